@@ -26,6 +26,7 @@ use shardwright_core::model::catalog::BucketEntry;
 use shardwright_core::model::ids::{Owner, Serial, ServerId, SetId};
 use shardwright_core::model::index::{Change, Index};
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::rows;
 use shardwright_core::model::set::Set;
 use shardwright_erasure::{Code, Level, Shape};
@@ -185,7 +186,7 @@ fn store_packs(dir: &Path, packs: &Packs) -> Result<()> {
         packs.store(&shares, owner)
     };
     thread::scope(|scope| {
-        let servers = packs.set.servers(packs.code.shape());
+        let servers = Numbering::uniform(packs.code.shape()).span(packs.set).servers();
         let workers: Vec<_> = servers.map(|server| scope.spawn(move || store(server))).collect();
         workers.into_iter().try_for_each(|worker| worker.join().expect("a worker panicked"))
     })
@@ -223,7 +224,8 @@ fn advance(meta: &mut ClusterMeta, segments: &Segments) -> Result<()> {
 
 /// Likewise for the packs.
 fn enter_packs(meta: &mut ClusterMeta, packs: &Packs) -> Result<()> {
-    let set = meta.sets.entry(packs.set).or_insert_with(|| Arc::new(Set::founded(meta.shape)));
+    let set =
+        meta.sets.entry(packs.set).or_insert_with(|| Arc::new(Set::founded(packs.code.shape())));
     let set = Arc::make_mut(set);
     ensure!(set.last_serial == Serial(0), "set {} has held packs before", packs.set);
     set.last_serial = Serial(packs.count);

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
 use shardwright_core::model::ids::{BatchId, Owner, PackId, Place, Serial, SessionId, SetId};
 use shardwright_core::model::index::{Change, Row};
+use shardwright_core::model::numbering::{Numbering, Span};
 use shardwright_core::model::rows::{self, Pack, Unlisted, Value};
 use shardwright_core::model::seal::{Label, Sealed, checksum};
 use shardwright_erasure::{Code, Level};
@@ -68,7 +69,7 @@ impl Packs {
                 extents: vec![self.pack(turn).extent(self.set, id(turn))],
                 layout: None,
                 contest: None,
-                gateway: self.set.server(self.code.shape(), Place(0)),
+                gateway: Numbering::uniform(self.code.shape()).span(self.set).first,
             };
             let key = Key { bucket: BUCKET.into(), key: turn.to_string() };
             (rows::object(&key), Some(rows::encode(&value)))
@@ -103,7 +104,7 @@ impl Packs {
 
     fn share(&self, turn: u64, owner: Owner) -> Vec<Sealed> {
         let shape = self.code.shape();
-        let row = id(turn).row(shape, owner.server.place(shape));
+        let row = id(turn).row(shape, Span::first(shape).place(owner.server));
         let share = self.code.encode_row(&content(turn), row, self.level);
         let seal = |(bytes, layer)| Sealed::new(Label { pack: id(turn), owner, layer }, bytes);
         share.into_iter().zip(0..).map(seal).collect()

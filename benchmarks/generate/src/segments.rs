@@ -9,6 +9,7 @@ use std::ops::Range;
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
 use shardwright_core::model::ids::{BatchId, PackId, Place, SessionId, SetId};
 use shardwright_core::model::index::Row;
+use shardwright_core::model::numbering::Span;
 use shardwright_core::model::rows::{self, Extent, MAX_PACK_BYTES, Value};
 use shardwright_erasure::Shape;
 use shardwright_store::{ImportedLevel, IndexSizes, RowRange};
@@ -101,7 +102,7 @@ impl Segments {
             attributes: Attributes { etag: Etag::of(md5.to_be_bytes()), headers: Vec::new() },
         };
         let gateway =
-            SetId::FIRST.server(self.shape, Place((stream % self.shape.servers() as u64) as u8));
+            Span::first(self.shape).server(Place((stream % self.shape.servers() as u64) as u8));
         let value = Value { info, extents, layout: None, contest: None, gateway };
         (
             rows::object(&Key { bucket: self.bucket.clone(), key }).into(),

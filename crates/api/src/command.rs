@@ -331,4 +331,9 @@ pub enum Change {
     Confirm(Confirmation),
     /// Drops the append that had this position before a recovery, unless it has been replayed.
     GiveUpAppend(Position),
+    /// Like `ReserveSet`, for the last of the sets that have these numbers of servers. It is also
+    /// refused if an earlier set has another size.
+    ReserveLastSet { sizes: Vec<u8> },
+    /// Like `Drain`, even if the sets that are left survive fewer failures.
+    Shrink { set: u16 },
 }

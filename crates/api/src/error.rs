@@ -136,4 +136,6 @@ pub enum Refusal {
     Duplicate { position: Position, etag: Etag },
     #[error("the playlist is under a redundant prefix, and this one would take it back")]
     GoesBack { position: Position, etag: Etag },
+    #[error("the other sets survive fewer failures; to drain this one even so, give --shrink")]
+    LargestSet,
 }

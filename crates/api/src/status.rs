@@ -54,6 +54,10 @@ pub struct Status {
     pub traffic: Traffic,
     /// The sets, by id.
     pub sets: Vec<SetStatus>,
+    /// The number of servers in each set, by id, including sets that have been removed or have yet to
+    /// start. Any later set is as large as the last.
+    #[serde(default)]
+    pub set_sizes: Vec<u8>,
     /// Their servers, by id. A set that has been removed has none.
     pub nodes: Vec<NodeStatus>,
     /// What each bucket holds, by name. A server outside the first set has to ask a voter, so it

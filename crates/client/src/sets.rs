@@ -6,10 +6,12 @@ use crate::request::{Effect, Request, Route};
 use crate::{Client, Result};
 
 impl<R: Route> Client<R> {
-    /// Takes an id for a new set, and returns whether nobody had taken it. If an attempt gets no
-    /// answer, the next may find that it has been taken, and the id then stays unused.
-    pub async fn reserve_set(&self, set: u16) -> Result<bool> {
-        let request = Request::new(Method::POST, &format!("/shardwright/sets/{set}/reserve"));
+    /// Takes the ids for a new set, given the sizes of all sets up to it, and returns whether nobody
+    /// had taken them. If an attempt gets no answer, the next may find that they have been taken, and
+    /// they then stay unused.
+    pub async fn reserve_set(&self, sizes: &[u8]) -> Result<bool> {
+        let sizes = Vec::from_iter(sizes.iter().map(u8::to_string)).join("-");
+        let request = Request::new(Method::POST, &format!("/shardwright/set-sizes/{sizes}"));
         match self.route.exchange(&request.effect(Effect::Idempotent)).await {
             Err(error) if error.has_code("SetExists") => Ok(false),
             answer => answer.map(|_| true),
@@ -19,6 +21,12 @@ impl<R: Route> Client<R> {
     /// Has a set move its values to the others. Once it is empty it is removed, for good.
     pub async fn drain_set(&self, set: u16) -> Result<()> {
         self.change_drain(Method::PUT, set).await
+    }
+
+    /// The same, even if the sets that are left survive fewer failures.
+    pub async fn shrink_by_set(&self, set: u16) -> Result<()> {
+        let request = Request::new(Method::PUT, &format!("/shardwright/sets/{set}/shrink"));
+        self.route.exchange(&request.effect(Effect::Overwrite)).await.map(drop)
     }
 
     /// Calls off a drain, unless the set has already been removed.

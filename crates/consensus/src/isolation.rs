@@ -90,11 +90,11 @@ fn round_trip(context: &Context, order: &Order) -> Duration {
 /// pings.
 fn voters_to_ask(context: &Context, order: &Order, steps: u32) -> impl Iterator<Item = ServerId> {
     let identity = context.identity;
-    let mut voters: Vec<_> =
-        SetId::FIRST.servers(identity.shape).filter(|&id| id != identity.me).collect();
+    let span = context.peers.span(SetId::FIRST);
+    let mut voters: Vec<_> = span.servers().filter(|&id| id != identity.me).collect();
     let count = match (order, steps) {
         (Order::Subscriber(subscriber), 0..STEPS_PER_PING) => {
-            voters.rotate_left(subscriber.relay().place(identity.shape).index());
+            voters.rotate_left(span.place(subscriber.relay()).index());
             if steps.is_multiple_of(2) { WIDENING.pow(steps / 2) } else { 0 }
         }
         _ if steps.is_multiple_of(STEPS_PER_PING) => voters.len(),

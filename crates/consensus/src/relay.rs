@@ -121,7 +121,6 @@ impl Relay {
     }
 
     async fn perform(&self, asker: ServerId, request: RelayRequest) -> Option<RelayReply> {
-        let set = asker.set(self.context.identity.shape);
         Some(match request {
             RelayRequest::Probe { followed, stale } => {
                 self.catch_up(followed.last_index()).await?;
@@ -146,10 +145,12 @@ impl Relay {
                 RelayReply::Follow(self.status(stale).await, reply)
             }
             RelayRequest::IsRemoved => {
-                RelayReply::IsRemoved(self.voter.state().meta.catalog.is(set, Phase::Removed))
+                let meta = self.voter.state().meta;
+                RelayReply::IsRemoved(meta.catalog.is(meta.numbering.set_of(asker), Phase::Removed))
             }
             RelayRequest::PackTable { from, followed } => {
                 let state = self.state_after(&followed).await?;
+                let set = state.meta.numbering.set_of(asker);
                 let set_view = state.meta.set_view(set).filter(|_| from < PackId::END)?;
                 let rows = self.context.settings.change_log_rows as usize;
                 let page = self.voter.read(move || state.pack_page(set, from..PackId::END, rows));
@@ -222,7 +223,7 @@ impl Relay {
     }
 
     async fn follow(&self, asker: ServerId, follow: Follow) -> Option<FollowReply> {
-        let set = asker.set(self.context.identity.shape);
+        let set = Some(follow.sizes.last()).filter(|span| span.contains(asker))?.set;
         let voter = &self.voter;
         if let Some(reply) = given_up(&voter.state().meta, asker, &follow.followed) {
             return Some(reply);
@@ -233,6 +234,9 @@ impl Relay {
         self.catch_up(follow.since).await?;
         let state = self.state_after(&follow.followed).await?;
         assert!(state.meta.applied >= follow.since, "a subscriber is never sent an older state");
+        if !state.meta.admits(&follow.sizes) {
+            return Some(FollowReply::OtherSizes(state.meta.numbering.clone()));
+        }
         let Some(set_view) = state.meta.set_view(set) else {
             let is_removed = state.meta.catalog.is(set, Phase::Removed);
             return Some(if is_removed { FollowReply::Removed } else { FollowReply::Unknown });
@@ -269,12 +273,11 @@ impl Relay {
 /// shares that only that history had. So an operator must have said so for most of its set.
 fn given_up(meta: &ClusterMeta, asker: ServerId, followed: &Lineage) -> Option<FollowReply> {
     let kept_at = meta.lineage.kept_over(followed)?;
-    let set = asker.set(meta.shape);
-    let sessions = meta.sets.get(&set).into_iter().flat_map(|set| &set.sessions);
-    let followers = sessions.filter(|(id, open)| {
-        id.0 >= kept_at && open.server != asker && open.server.set(meta.shape) == set
-    });
-    Some(FollowReply::GivenUp { may_forget: followers.count() >= meta.shape.threshold() })
+    let span = meta.numbering.span_of(asker);
+    let sessions = meta.sets.get(&span.set).into_iter().flat_map(|set| &set.sessions);
+    let followers = sessions
+        .filter(|(id, open)| id.0 >= kept_at && open.server != asker && span.contains(open.server));
+    Some(FollowReply::GivenUp { may_forget: followers.count() >= span.shape.threshold() })
 }
 
 /// What a subscriber must load if the change log no longer reaches back to its state. A pass that

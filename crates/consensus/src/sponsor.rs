@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use shardwright_core::model::effect::Effect;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::{Record, Rejoin};
 use shardwright_core::recovery::sponsor::{self, Decision};
 use shardwright_runtime::context::Context;
@@ -14,7 +15,13 @@ use shardwright_runtime::rpc::peers::Responder;
 use crate::order::Order;
 
 /// Proposes a rejoin record for a server that cannot, and tells it the outcome.
-pub fn sponsor(context: &Arc<Context>, order: &Order, rejoin: Rejoin, responder: Responder) {
+pub fn sponsor(
+    context: &Arc<Context>,
+    order: &Order,
+    rejoin: Rejoin,
+    sizes: Numbering,
+    responder: Responder,
+) {
     let env = &context.env;
     let context = context.clone();
     let order = order.clone();
@@ -24,8 +31,8 @@ pub fn sponsor(context: &Arc<Context>, order: &Order, rejoin: Rejoin, responder:
             match sponsor::decide(&current, rejoin.server, context.peers.stage_of(rejoin.server)) {
                 Decision::Propose => Reply::Rejoin(order.propose(Record::Rejoin(rejoin)).await),
                 Decision::Refuse => Reply::Refused,
-                Decision::AddSetFirst(set) => {
-                    order.propose_once(context.settings.add_set_record(set));
+                Decision::AddSetFirst => {
+                    order.propose_once(context.settings.add_set_record(sizes));
                     Reply::Refused
                 }
                 Decision::SetRemoved => Reply::Rejoin(Effect::Superseded),

@@ -46,6 +46,8 @@ pub enum Flaw {
     MoveBlindly,
     /// A set that is being drained is removed, whatever it still holds.
     RemoveUnemptied,
+    /// A set that cannot take a pack leaves it to one that survives fewer failures.
+    SpillIntoSmallerSet,
     /// A drained set is removed while its servers still have requests.
     RemoveUnclosed,
     /// A relay answers subscribers' queries from whatever it has applied, without a read index.
@@ -222,7 +224,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 70] = [
+    pub const ALL: [Flaw; 71] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -239,6 +241,7 @@ impl Flaw {
         Flaw::ForgetIdsAtRestart,
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,
+        Flaw::SpillIntoSmallerSet,
         Flaw::RemoveUnclosed,
         Flaw::RelayStale,
         Flaw::FeedWithGaps,

@@ -10,20 +10,20 @@ use bytes::Bytes;
 
 use crate::check::check_len;
 use crate::reed_solomon::{self, Piece};
-use crate::{Code, CodeRow, DecodeError};
+use crate::{Code, CodeRow, DecodeError, Shape};
 
-impl Code {
+impl Shape {
     /// Where `range` of the pack lies: plain rows, in order, each with a range of its layer 0.
     ///
     /// # Panics
     /// If `range` ends beyond the pack.
     pub fn locate(
-        &self,
+        self,
         pack_len: usize,
         range: Range<usize>,
     ) -> impl Iterator<Item = (CodeRow, Range<usize>)> + use<> {
         assert!(range.end <= pack_len, "{range:?} is outside a pack of {pack_len} bytes");
-        let fragment_len = self.layer_len(pack_len, 0);
+        let fragment_len = pack_len.div_ceil(self.threshold());
         let rows = if range.is_empty() {
             0..0
         } else {
@@ -33,6 +33,17 @@ impl Code {
             let offset = row * fragment_len;
             (CodeRow(row), range.start.saturating_sub(offset)..fragment_len.min(range.end - offset))
         })
+    }
+}
+
+impl Code {
+    /// See [`Shape::locate`].
+    pub fn locate(
+        &self,
+        pack_len: usize,
+        range: Range<usize>,
+    ) -> impl Iterator<Item = (CodeRow, Range<usize>)> + use<> {
+        self.shape().locate(pack_len, range)
     }
 
     /// Given the same columns of layer 0 from K or more rows, returns those columns of each

@@ -38,7 +38,7 @@ impl Closings {
             (server, context.env.timeout(ANSWER_TIMEOUT, reply).await)
         };
         let mut are_over = true;
-        for (server, reply) in join_all(set.servers(context.identity.shape).map(ask)).await {
+        for (server, reply) in join_all(context.peers.span(set).servers().map(ask)).await {
             let (rounds, silent_rounds) = self.0.entry(server).or_default();
             *rounds += 1;
             *silent_rounds += 1;

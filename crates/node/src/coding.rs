@@ -75,7 +75,7 @@ fn seal_and_check(
         if !plain[at].iter().any(|piece| piece.as_ptr() == bytes.as_ptr()) {
             pieces[at].push((row, bytes.clone()));
         }
-        let owner = identity.owner_of(identity.set().server(shape, place));
+        let owner = identity.owner_of(identity.server(place));
         Sealed::new(Label { pack: id, owner, layer }, bytes)
     };
     let sealed = (wanted.iter().zip(rows))

@@ -79,7 +79,7 @@ impl<T: Ord + Copy + Send + 'static> Lasting<T> {
 
 /// Has the servers that have no other fault in this `status` try their links to each other's sets.
 pub(crate) async fn check(context: &Context, status: &Status, links: Links) -> Broken {
-    let shape = context.identity.shape;
+    let set_of = |server: &ServerId| context.peers.set_of(*server);
     let well = status.nodes.iter().filter(|node| faults::is_well(node));
     let servers: Vec<_> = well.map(|node| ServerId(node.id)).collect();
     let links = if status.nodes.len() <= FEW_SERVERS { Links::All } else { links };
@@ -93,12 +93,12 @@ pub(crate) async fn check(context: &Context, status: &Status, links: Links) -> B
         let asked = context.peers.ask_any(contacts, request, wait, silent_of);
         context.env.timeout(wait, asked).await.flatten()
     };
-    let sets = servers.iter().map(|server| server.set(shape)).dedup();
+    let sets = servers.iter().map(set_of).dedup();
     let silent: Silent = join_all(sets.map(of_set)).await.into_iter().flatten().flatten().collect();
     let found = silent.iter().flat_map(|(from, all)| all.iter().map(|to| (from.0, to.0)));
     // Nobody vouches for a link of which neither end has reported.
     let mute: Vec<_> = servers.iter().filter(|server| !silent.contains_key(server)).collect();
-    let unknown = mute.iter().cartesian_product(&mute).filter(|(a, b)| a.set(shape) < b.set(shape));
+    let unknown = mute.iter().cartesian_product(&mute).filter(|(a, b)| set_of(a) < set_of(b));
     found.chain(unknown.map(|(a, b)| (a.0, b.0))).collect()
 }
 
@@ -115,7 +115,7 @@ pub(crate) async fn check_set(context: &Context, check: &LinkCheck) -> Silent {
         let reply = context.peers.call(server, Lane::Read, Request::CheckLinks(check.clone()));
         silent_of(context.env.timeout(SILENCE + MARGIN, reply).await?)
     };
-    let members = context.identity.set().servers(context.identity.shape);
+    let members = context.identity.servers();
     let alive = members.filter(|&server| context.peers.can_do(server, Work::Necessary));
     join_all(alive.map(ask)).await.into_iter().flatten().flatten().collect()
 }
@@ -123,14 +123,15 @@ pub(crate) async fn check_set(context: &Context, check: &LinkCheck) -> Silent {
 /// Tries this server's links to other sets. The main ones lead to the voters, and to the server of
 /// each set that it would ask first.
 pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
-    let (identity, shape) = (context.identity, context.identity.shape);
-    let is_foreign = |it: &&ServerId| identity.is_foreign(**it) && it.set(shape).exists_in(shape);
+    let (identity, peers) = (context.identity, &context.peers);
+    let is_foreign = |it: &&ServerId| identity.is_foreign(**it);
     let foreign: BTreeSet<_> = check.servers.iter().filter(is_foreign).collect();
     let mut tried = Vec::new();
-    for set in foreign.iter().map(|server| server.set(shape)).dedup() {
+    for set in foreign.iter().map(|&&server| peers.set_of(server)).dedup() {
         let is_whole = check.links == Links::All || set == SetId::FIRST;
-        let mut members: Vec<_> = set.servers(shape).collect();
-        members.rotate_left(identity.me.place(shape).index());
+        let span = peers.span(set);
+        let mut members: Vec<_> = span.servers().collect();
+        members.rotate_left(span.place(span.counterpart(identity.me)).index());
         members.retain(|server| foreign.contains(server));
         tried.extend(members.into_iter().take(if is_whole { usize::MAX } else { 1 }));
     }
@@ -141,7 +142,7 @@ pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
 
 /// A subscriber uses the lane on which only it dials a voter, since a firewall may stop one end alone.
 async fn answers(context: &Context, server: ServerId) -> bool {
-    let is_voter = server.set(context.identity.shape) == SetId::FIRST;
+    let is_voter = context.peers.set_of(server) == SetId::FIRST;
     answers_on(context, server, if is_voter { Lane::Order } else { Lane::Read }).await
 }
 
@@ -166,8 +167,7 @@ pub(crate) async fn lost_sets(context: Arc<Context>, order: Order) -> BTreeSet<S
             return None;
         }
         // Each peer tries one server, so that a set which is down costs few connections.
-        let check =
-            LinkCheck { servers: set.servers(identity.shape).collect(), links: Links::Main };
+        let check = LinkCheck { servers: peers.span(set).servers().collect(), links: Links::Main };
         let silent = check_set(&context, &check).await;
         let is_back = silent.get(&identity.me).is_some_and(Vec::is_empty);
         (!is_back && silent.values().any(Vec::is_empty)).then_some(set)

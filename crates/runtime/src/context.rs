@@ -93,8 +93,10 @@ impl Context {
             endpoint,
             locations,
             generation,
+            numbering,
         } = surroundings;
-        let peers = Arc::new(Peers::new(identity, &settings, env.clone(), network.clone()));
+        let peers =
+            Arc::new(Peers::new(identity, numbering, &settings, env.clone(), network.clone()));
         peers.enter_generation(generation);
         let code = Code::new(identity.shape);
         Context {
@@ -129,7 +131,7 @@ impl Context {
 
     /// Where the configuration puts a server of this set.
     pub fn configured_location(&self, id: ServerId) -> Location {
-        self.locations.get(id.place(self.identity.shape).index()).cloned().unwrap_or_default()
+        self.locations.get(self.identity.place_of(id).index()).cloned().unwrap_or_default()
     }
 
     /// A status for this server that says only which machine it is, and where.

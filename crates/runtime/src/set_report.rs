@@ -23,7 +23,7 @@ pub fn gather(context: &Context) -> SetReport {
     let mut caps = None;
     let mut unheard = BTreeSet::new();
     let mut damage = DamageCount::default();
-    let nodes = set.servers(context.identity.shape).map(|id| {
+    let nodes = context.identity.servers().map(|id| {
         let (report, alive) = context.peers.report_of(id);
         settled_at.extend(alive.then_some(report.settled_at));
         let mut status = NodeStatus { id: id.0, set: set.0, ..report.status };
@@ -44,7 +44,7 @@ pub fn gather(context: &Context) -> SetReport {
     let mut nodes: Vec<_> = nodes.collect();
     faults::blame_broken_links(&mut nodes, |from, to| unheard.contains(&(from, to)));
     let is_diskless = |&id: &ServerId| context.peers.stage_of(id) == Some(Stage::Diskless);
-    let diskless = set.servers(context.identity.shape).filter(is_diskless).count();
+    let diskless = context.identity.servers().filter(is_diskless).count();
     // Pings do not tell of these.
     let awaited_gateways = BTreeSet::new();
     let health = context.peers.set_health();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::contents::MAX_TABLE_BYTES;
-use shardwright_core::model::ids::SetId;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::MAX_PACK_BYTES;
@@ -441,13 +441,9 @@ impl Settings {
         }
     }
 
-    /// The record that adds a set to the cluster.
-    pub fn add_set_record(&self, set: SetId) -> Record {
-        if self.first_set_holds_values {
-            Record::AddSet(set)
-        } else {
-            Record::AddSetAndDrainFirst(set)
-        }
+    /// The record that adds the last of these sets to the cluster.
+    pub fn add_set_record(&self, sizes: Numbering) -> Record {
+        Record::AddLastSet { sizes, drains_first: !self.first_set_holds_values }
     }
 
     /// The limits on the replicated state that this server enforces when it leads.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use shardwright_api::Location;
 use shardwright_core::model::ids::{Generation, Owner};
 use shardwright_core::model::index::{self, Index};
+use shardwright_core::model::numbering::Numbering;
 use shardwright_env::{Disk, Env, Network};
 use shardwright_store::{IndexSizes, LsmIndex};
 
@@ -31,6 +32,8 @@ pub struct Surroundings {
     /// The cluster's generation, as the configuration has it. The disk or a peer may know a later
     /// one.
     pub generation: Generation,
+    /// The sizes of the sets, at least up to this server's.
+    pub numbering: Numbering,
 }
 
 /// Where a server's drives are mounted. The list may change while the server runs.

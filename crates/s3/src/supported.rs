@@ -316,6 +316,19 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
     {
         return Ok((Operation::Change(Change::ReserveSet { set: set_id(set)? }), &[]));
     }
+    if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/shrink"))
+        && method == "PUT"
+    {
+        return Ok((Operation::Change(Change::Shrink { set: set_id(set)? }), &[]));
+    }
+    if let Some(sizes) = path.strip_prefix("set-sizes/")
+        && method == "POST"
+    {
+        let parsed = sizes.split('-').map(str::parse).collect::<Result<_, _>>();
+        let sizes =
+            parsed.map_err(|_| s3_error!(InvalidArgument, "{sizes:?} is no list of sizes"))?;
+        return Ok((Operation::Change(Change::ReserveLastSet { sizes }), &[]));
+    }
     Ok(match (method, path, path.strip_prefix("log/")) {
         ("POST", "log", _) => (Operation::Append, &[]),
         ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),

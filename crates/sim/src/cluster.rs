@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
-use shardwright_core::model::ids::{Generation, Owner, ServerId};
+use shardwright_core::model::ids::{Generation, Owner, ServerId, SetId};
+use shardwright_core::model::numbering::Numbering;
 use shardwright_env::{Env, MemoryDisk};
 use shardwright_erasure::Shape;
 use shardwright_node::{Identity, IndexDir, LsmDir, Node, Settings, Stop, Surroundings};
@@ -127,7 +128,9 @@ impl Server {
 pub struct Cluster {
     pub world: World,
     pub network: Arc<SimNetwork>,
+    /// The size of the first set. Only some scenarios have sets of other sizes.
     pub shape: Shape,
+    pub sizes: Numbering,
     pub settings: Settings,
     index_sizes: IndexSizes,
     /// In how many lanes the servers that start from now on flush and compact.
@@ -142,8 +145,17 @@ pub struct Cluster {
 impl Cluster {
     /// Formats the disks of `sets` sets. Only the first is part of the cluster yet.
     pub fn new(world: World, shape: Shape, sets: usize, settings: Settings) -> Arc<Cluster> {
+        Cluster::with_sizes(
+            world,
+            Numbering::uniform(shape).through(SetId(sets as u16 - 1)),
+            settings,
+        )
+    }
+
+    /// The same for sets of any sizes.
+    pub fn with_sizes(world: World, sizes: Numbering, settings: Settings) -> Arc<Cluster> {
         let mut rng = world.with_rng(SimRng::fork);
-        let network = SimNetwork::new(world.clone(), rng.fork(), shape, sets);
+        let network = SimNetwork::new(world.clone(), rng.fork(), sizes.clone());
         let server = |_| Server {
             disk: MemoryDisk::new(rng.bits()),
             bays: Bays::default(),
@@ -168,14 +180,15 @@ impl Cluster {
             holds: 0,
             retired: false,
         };
-        let servers = (0..shape.servers() * sets).map(server).map(Mutex::new).collect();
+        let servers = (0..sizes.servers()).map(server).map(Mutex::new).collect();
         let (oracle, history) = Default::default();
         let stages = Mutex::new(vec![Stage::Kept]);
         let index_sizes = index::random_sizes(&mut rng);
         let cluster = Arc::new(Cluster {
             world,
             network,
-            shape,
+            shape: sizes.shape(SetId::FIRST),
+            sizes,
             settings,
             index_sizes,
             merge_lanes: Mutex::new(1),
@@ -200,7 +213,7 @@ impl Cluster {
 
     /// The number of servers in the sets that have been added, whether or not they have left.
     pub fn size(&self) -> usize {
-        self.shape.servers() * self.stages.lock().len()
+        self.members(self.stages.lock().len()).start
     }
 
     pub fn ids(&self) -> std::ops::Range<usize> {
@@ -317,6 +330,7 @@ impl Cluster {
             endpoint: String::new(),
             locations: Vec::new(),
             generation: Generation(0),
+            numbering: self.sizes.through(self.identity(id).set()),
         };
         let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);
         let settings = Settings { capacity_bytes, ..self.settings.clone() };
@@ -426,7 +440,7 @@ impl Cluster {
     }
 
     pub fn identity(&self, id: usize) -> Identity {
-        Identity { cluster: owner(id).cluster, me: ServerId(id as u16), shape: self.shape }
+        Identity::new(owner(id).cluster, ServerId(id as u16), &self.sizes)
     }
 
     /// The index on a server's disk, or on a copy of it.

@@ -113,7 +113,7 @@ impl Cluster {
         let Some(mut forgotten) = self.server(id).forgotten else { return };
         let Some((_, node)) = self.process(id) else { return };
         let status = node.status();
-        let own = &status.nodes[id % self.shape.servers()];
+        let own = &status.nodes[self.identity(id).place()];
         if own.incarnation != forgotten.incarnation || self.server(id).is_hiding_files {
             return;
         }

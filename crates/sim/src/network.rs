@@ -8,9 +8,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::seal::checksum;
 use shardwright_env::{Frame, Inbox, Lane, MAX_FRAME_BYTES, Network};
-use shardwright_erasure::Shape;
 
 use crate::garble::Garbler;
 use crate::rng::SimRng;
@@ -123,13 +123,13 @@ impl State {
 /// All the links of a cluster.
 pub struct SimNetwork {
     world: World,
-    shape: Shape,
+    sizes: Numbering,
     state: Mutex<State>,
 }
 
 impl SimNetwork {
-    pub fn new(world: World, rng: SimRng, shape: Shape, sets: usize) -> Arc<SimNetwork> {
-        let servers = shape.servers() * sets;
+    pub fn new(world: World, rng: SimRng, sizes: Numbering) -> Arc<SimNetwork> {
+        let servers = sizes.servers();
         let cuts = vec![0; servers * servers * LANES.len()];
         let state = State {
             rng,
@@ -146,7 +146,7 @@ impl SimNetwork {
             located: vec![BTreeSet::new(); servers],
             cert_versions: vec![0; servers],
         };
-        Arc::new(SimNetwork { world, shape, state: Mutex::new(state) })
+        Arc::new(SimNetwork { world, sizes, state: Mutex::new(state) })
     }
 
     /// The network interface through which one server sends.
@@ -269,7 +269,7 @@ impl SimNetwork {
 
     fn send(self: &Arc<Self>, link: Link, frame: Bytes) -> bool {
         let state = &mut *self.state.lock();
-        let set = |id| id / self.shape.servers();
+        let set = |id| self.sizes.set_of(ServerId(id as u16)).0;
         let is_configured = [0, set(link.from)].contains(&set(link.to));
         if !is_configured && !state.located[link.from].contains(&link.to) {
             count("network: no address for a server");

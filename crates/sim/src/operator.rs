@@ -67,14 +67,14 @@ pub fn author() -> Author {
 /// Asks a server for a change, once. Returns whether it is known to have been made.
 pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
     let Some((pid, node)) = cluster.process(server) else { return false };
-    let (Change::Drain { set } | Change::Keep { set }) = change else {
+    let (Change::Drain { set } | Change::Shrink { set } | Change::Keep { set }) = change else {
         unreachable!("not of a set")
     };
     let shift = |from, to| {
         let stage = &mut cluster.stages.lock()[usize::from(set)];
         *stage = if *stage == from { to } else { *stage };
     };
-    let is_drain = matches!(change, Change::Drain { .. });
+    let is_drain = !matches!(change, Change::Keep { .. });
     say(format_args!("the operator asks s{server}: {change:?}"));
     let was_kept = cluster.stages.lock()[usize::from(set)] == Stage::Kept;
     if is_drain {

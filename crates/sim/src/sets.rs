@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::Phase;
-use shardwright_core::model::ids::SetId;
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
 
 use crate::cluster::Cluster;
@@ -24,11 +24,12 @@ pub enum Stage {
 
 impl Cluster {
     pub fn set_of(&self, id: usize) -> usize {
-        id / self.shape.servers()
+        self.sizes.set_of(ServerId(id as u16)).0.into()
     }
 
     pub fn members(&self, set: usize) -> Range<usize> {
-        set * self.shape.servers()..(set + 1) * self.shape.servers()
+        let span = self.sizes.span(SetId(set as u16));
+        span.first.0.into()..usize::from(span.first.0) + span.shape.servers()
     }
 
     /// Makes the next set part of the run, and returns it. Its servers have yet to be started.

@@ -13,6 +13,7 @@ mod pack_table;
 mod placement;
 mod relays;
 mod resizing;
+mod sizes;
 
 use std::time::Duration;
 

@@ -67,9 +67,14 @@ impl Cluster {
 
     /// Configures and formats one more set. It joins when the servers that this returns are started.
     pub async fn add_set(&mut self) -> Vec<usize> {
-        let hosts = vec!["127.0.0.1"; self.set_size].join(",");
-        let port = self.site.more_ports(2 * self.servers.len(), 2 * self.set_size);
-        let add = format!("cluster add-set --hosts {hosts} --port {port}");
+        self.add_set_of(self.set_size).await
+    }
+
+    /// The same for a set of any size.
+    pub async fn add_set_of(&mut self, size: usize) -> Vec<usize> {
+        let hosts = vec!["127.0.0.1"; size].join(",");
+        let port = self.site.more_ports(2 * self.servers.len(), 2 * size);
+        let add = format!("cluster add-set --nodes {size} --hosts {hosts} --port {port}");
         succeeds(shardwright(&add).arg("--dir").arg(self.site.dir())).await;
         self.reload();
         self.format_new_servers().await
@@ -138,11 +143,16 @@ impl Cluster {
     }
 
     pub fn set(&self, set: usize) -> Vec<usize> {
-        (set * self.set_size..(set + 1) * self.set_size).collect()
+        self.file
+            .nodes
+            .iter()
+            .filter(|node| usize::from(node.set) == set)
+            .map(|node| node.id.into())
+            .collect()
     }
 
     pub fn set_of(&self, id: usize) -> usize {
-        id / self.set_size
+        self.file.nodes[id].set.into()
     }
 
     pub fn running_in(&self, set: usize) -> Vec<usize> {
@@ -154,10 +164,11 @@ impl Cluster {
         let ids = self.leader_and_others(self.running().len()).await;
         let minority = |set| {
             let members = self.set(set);
+            let faults = members.len() / 2;
             let may_go = move |id: &usize| members.contains(id) && !sparing.contains(id);
-            ids.iter().copied().filter(may_go).take(self.set_size / 2)
+            ids.iter().copied().filter(may_go).take(faults)
         };
-        (0..self.servers.len() / self.set_size).flat_map(minority).collect()
+        (0..=self.set_of(self.servers.len() - 1)).flat_map(minority).collect()
     }
 
     /// The leader, and then other running servers at random: `count` in all.

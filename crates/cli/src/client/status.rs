@@ -89,7 +89,10 @@ impl Overview<'_> {
     fn disk(&self) -> String {
         let disk_bytes: u64 = self.status.nodes.iter().map(|node| node.disk_bytes).sum();
         let (disk, live) = (bytes(disk_bytes), bytes(self.status.live_bytes));
-        let copies = self.status.nodes.len() / self.sets().count().max(1);
+        let copies = self
+            .sets()
+            .max_by_key(|set| set.live_bytes)
+            .map_or(self.status.nodes.len(), |set| self.size_of(set));
         match self.status.live_bytes {
             0 => format!("{disk}, and no live data"),
             live_bytes => {
@@ -151,6 +154,23 @@ impl Overview<'_> {
             1 => format!("the data survives 1 more failure{place}"),
             _ => format!("the data survives {spare} more failures{place}"),
         }
+    }
+
+    fn size_of(&self, set: &SetStatus) -> usize {
+        self.status.nodes.iter().filter(|node| node.set == set.id).count()
+    }
+
+    /// What limits a cluster whose sets have different sizes, even while all its servers are up.
+    fn weakest_set(&self) -> Option<String> {
+        let weakest = self.sets().min_by_key(|set| self.size_of(set))?;
+        let size = self.size_of(weakest);
+        self.sets().any(|set| self.size_of(set) > size).then(|| {
+            format!(
+                "the cluster is no safer than set {}, which may lose {} of its {size}",
+                weakest.id,
+                size / 2
+            )
+        })
     }
 
     /// The cluster's problem, and then any different one that a set reports.
@@ -407,6 +427,7 @@ impl fmt::Display for Overview<'_> {
         let leader = self.status.leader.map_or("none".to_owned(), |id| format!("server {id}"));
         writeln!(f, "servers   {}", self.servers())?;
         writeln!(f, "safety    {}", self.safety())?;
+        self.weakest_set().iter().try_for_each(|limit| writeln!(f, "          {limit}"))?;
         for tolerance in &self.status.tolerance {
             writeln!(f, "{}s     {}", tolerance.kind, describe_tolerance(tolerance))?;
         }
@@ -488,6 +509,18 @@ reads     none
         assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
         let all = Overview { status: &status, all: true }.to_string();
         assert!(all.contains("leader, scrubbed whole 20d ago"), "{all}");
+    }
+
+    #[test]
+    fn the_smallest_set_limits_what_the_cluster_survives() {
+        let set = |id| SetStatus { id, spare_failures: 1 + 3 * id as i16, ..Default::default() };
+        let node = |id| NodeStatus { id, set: (id >= 3).into(), ..NodeStatus::default() };
+        let (sets, nodes) = (vec![set(0), set(1)], (0..12).map(node).collect());
+        let status =
+            shardwright_client::Status { sets, nodes, spare_failures: 1, ..Default::default() };
+        let text = Overview { status: &status, all: false }.to_string();
+        assert!(text.contains("the data survives 1 more failure in set 0\n"), "{text}");
+        assert!(text.contains("no safer than set 0, which may lose 1 of its 3\n"), "{text}");
     }
 
     #[test]

@@ -10,6 +10,7 @@ use anyhow::{Context, Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_api::Location;
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
+use shardwright_core::model::numbering::{Numbering, Span};
 use shardwright_erasure::Shape;
 use shardwright_net::Credentials;
 use shardwright_node::{Identity, Settings};
@@ -32,8 +33,10 @@ pub struct Config {
     /// fenced.
     #[serde(default)]
     pub generation: Generation,
-    /// This server. With N in a set, set s has the ids from s·N on.
+    /// This server. The sets take the ids in order.
     pub id: ServerId,
+    /// The number of servers in each set up to its own. If absent, all have as many as `peers` lists.
+    pub set_sizes: Option<Numbering>,
     pub data_dir: PathBuf,
     /// Where its drives for volumes are mounted. A running server reads this list again.
     #[serde(default)]
@@ -185,28 +188,49 @@ impl Config {
         let cluster = u64::from_str_radix(&self.cluster, 16)
             .context("cluster: must be the hexadecimal id that `cluster init` made")?;
         let shape = Shape::new(self.peers.len()).context("peers")?;
-        let me = self.id;
+        let (me, numbering) = (self.id, self.numbering());
         let last = shape.servers() - 1;
         if self.voters.is_empty() {
-            ensure!(usize::from(me.0) <= last, "id: is {me}, but peers lists servers 0 to {last}");
-        } else {
             ensure!(
-                self.voters.len() == shape.servers(),
-                "voters: must list as many as peers does"
+                numbering.set_of(me) == SetId::FIRST,
+                "id: is {me}, but peers lists servers 0 to {last}"
             );
-            ensure!(usize::from(me.0) > last, "voters: is only for servers outside the first set");
-            ensure!(me.set(shape).exists_in(shape), "id: is too large");
+        } else {
+            let voters = numbering.span(SetId::FIRST);
+            let count = voters.shape.servers();
+            ensure!(
+                self.voters.len() == count,
+                "voters: must list as many as their set has, {count}"
+            );
+            ensure!(!voters.contains(me), "voters: is only for servers outside the first set");
+            ensure!(numbering.has_ids_for(numbering.set_of(me)), "id: is too large");
         }
-        Ok(Identity { cluster, me, shape })
+        let identity = Identity::new(cluster, me, &numbering);
+        ensure!(
+            identity.shape == shape,
+            "set_sizes: must give server {me}'s set as many as peers lists"
+        );
+        Ok(identity)
+    }
+
+    /// The sizes of the sets up to its own. The configuration must have been checked.
+    pub fn numbering(&self) -> Numbering {
+        let uniform = || Numbering::uniform(Shape::new(self.peers.len()).expect("it was checked"));
+        let sizes = self.set_sizes.clone().unwrap_or_else(uniform);
+        sizes.through(sizes.set_of(self.id))
+    }
+
+    pub fn span(&self) -> Span {
+        self.numbering().last()
     }
 
     pub fn set(&self) -> SetId {
-        SetId(self.id.0 / self.peers.len() as u16)
+        self.span().set
     }
 
     /// Where the others reach this server.
     pub fn address(&self) -> Result<&str> {
-        Ok(&self.peers[self.id.place(self.identity()?.shape)])
+        Ok(&self.peers[self.identity()?.place()])
     }
 
     /// Where clients reach it: at the host that its peers use, unless it listens on only one.
@@ -234,7 +258,7 @@ impl Config {
 
     /// Its own host, rack and zone.
     pub fn location(&self) -> Result<Location> {
-        Ok(self.locations()?.swap_remove(self.id.place(self.identity()?.shape).index()))
+        Ok(self.locations()?.swap_remove(self.identity()?.place().index()))
     }
 
     /// Sets the rack and zone of each server of its set.
@@ -262,11 +286,10 @@ impl Config {
 
     /// Reads the TLS files, so the configuration must have come from [`Config::load`].
     pub fn mesh_options(&self) -> Result<shardwright_net::Options> {
-        let shape = self.identity()?.shape;
         Ok(shardwright_net::Options {
             me: self.id,
             listen: self.peer_listen.clone(),
-            peers: self.id.set(shape).servers(shape).zip(self.peers.iter().cloned()).collect(),
+            peers: self.identity()?.servers().zip(self.peers.iter().cloned()).collect(),
             credentials: self.tls.read()?,
             delay: Duration::from_secs_f64(self.delay_ms / 1000.0),
             limits: shardwright_net::Limits {
@@ -383,6 +406,9 @@ pub(super) mod tests {
             ("id = 2", "id = 2\ntrusted_proxies = ['lb']", "trusted_proxies: \"lb\" is"),
             ("id = 2", "id = 2\npeer_labels = ['zone=a']", "as many as peers"),
             ("id = 2", "id = 2\npeer_labels = ['', '', 'row=1']", "neither zone=NAME"),
+            ("id = 2", "id = 2\nset_sizes = [5]", "set_sizes: must give server 2's set"),
+            ("id = 2", "id = 2\nset_sizes = [3, 4]", "odd number"),
+            ("id = 2", "id = 2\nset_sizes = []", "a cluster has from 1"),
             ("ff00", "xyz", "cluster: must"),
             (r#""a:9003", "#, "", "odd number"),
             ("a:9003", "b:9003", "listed twice"),

@@ -157,6 +157,7 @@ async fn serve(
         endpoint: config.endpoint()?,
         locations: config.locations()?,
         generation: config.generation,
+        numbering: config.numbering(),
     };
     let node = Node::start(config.identity()?, config.settings()?, surroundings);
     mesh.start(node.clone());

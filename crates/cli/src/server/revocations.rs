@@ -83,9 +83,9 @@ pub fn note(config: &Config, keys: &[String]) -> io::Result<()> {
 /// Whether the lists prove that no server of this one's cluster has ever revoked a key.
 pub fn rule_out(any: &Config, key: &str) -> bool {
     let search = |dir: Directory| {
-        let shape = any.identity()?.shape;
-        let last_set = dir.last_server()?.unwrap_or_default().set(shape);
-        for id in (0..=u16::MAX).map(ServerId).take_while(|id| id.set(shape) <= last_set) {
+        let numbering = dir.numbering(any)?;
+        let last_set = numbering.set_of(dir.last_server()?.unwrap_or_default());
+        for id in (0..=u16::MAX).map(ServerId).take_while(|&id| numbering.set_of(id) <= last_set) {
             let list = fs::read_to_string(list_path(&dir, id))?;
             ensure!(!has_line(&list, &format!("{key:?}")) && !has_line(&list, INCOMPLETE));
             if dir.config_path(id).exists() {

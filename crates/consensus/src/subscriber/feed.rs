@@ -79,8 +79,13 @@ impl Feed {
         let env = self.context.env.clone();
         let since = self.set_view.as_ref().map_or(0, |last| last.applied);
         let followed = self.uplink.followed();
-        let request =
-            RelayRequest::Follow(Follow { since, followed, is_urgent, stale: self.stale });
+        let request = RelayRequest::Follow(Follow {
+            sizes: self.context.peers.own_sizes(),
+            since,
+            followed,
+            is_urgent,
+            stale: self.stale,
+        });
         let asked_at = env.now();
         let answer = self.uplink.try_once(Lane::Background, request, &mut self.timeout).await;
         let Some(RelayReply::Follow(_, reply)) = answer else { return Ok(Step::Unanswered) };
@@ -92,8 +97,15 @@ impl Feed {
             FollowReply::None => return Ok(Step::Unchanged),
             FollowReply::Unknown => {
                 self.uplink.propose_once(
-                    self.context.settings.add_set_record(self.context.identity.set()),
+                    self.context.settings.add_set_record(self.context.peers.own_sizes()),
                 );
+            }
+            FollowReply::OtherSizes(sizes) => {
+                return Err(Stop::Fatal(format!(
+                    "the cluster's sets have {sizes} servers, but {} by this server's configuration; \
+                     use the file that `cluster add-set` wrote",
+                    self.context.peers.own_sizes()
+                )));
             }
             FollowReply::Removed => return Err(Stop::Removed),
             FollowReply::GivenUp { .. } if self.set_view.is_some() => {
@@ -130,12 +142,13 @@ impl Feed {
         let Update { set_view, catalog, changes, pages, stale, .. } = update;
         let shape = self.context.identity.shape;
         let mut sets = catalog.iter().flat_map(|catalog| catalog.phases.keys());
-        set_view.shape == shape
+        set_view.span == self.context.identity.span()
+            && set_view.numbering.agrees(&self.context.peers.own_sizes(), set_view.span.set)
             && set_view.applied >= since
             && pages.iter().all(PackPage::is_valid)
             && stale.is_none_or(|stale| stale.from < PackId::END)
             && set_view.set.is_valid(shape, set_view.applied)
-            && sets.all(|set| set.exists_in(shape))
+            && sets.all(|&set| set_view.numbering.has_ids_for(set))
             && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_valid(shape)))
     }
 
@@ -144,6 +157,7 @@ impl Feed {
     async fn take(&mut self, update: Update) -> Result<SetView, Contradiction> {
         let Update { mut set_view, catalog, sizes, changes, pages, stale } = update;
         *self.context.followed.lock() = set_view.lineage();
+        self.context.peers.learn_sizes(&set_view.numbering);
         let known = self.set_view.as_ref().map(|last| last.catalog.clone());
         set_view.catalog = catalog.or(known).unwrap_or_default();
         if pages.is_empty() && stale.is_none() {

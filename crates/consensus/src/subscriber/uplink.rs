@@ -304,10 +304,15 @@ impl Uplink {
     fn others(&self, relay: ServerId, shunned: Option<ServerId>, misses: u32) -> Vec<ServerId> {
         let identity = self.context.identity;
         let leader = self.leader();
-        let mut voters: Vec<_> =
-            SetId::FIRST.servers(identity.shape).filter(|&voter| voter != relay).collect();
-        let start = identity.me.place(identity.shape).index()
-            + (usize::from(identity.set().0) + misses as usize) * PROBES;
+        let mut voters: Vec<_> = self
+            .context
+            .peers
+            .span(SetId::FIRST)
+            .servers()
+            .filter(|&voter| voter != relay)
+            .collect();
+        let start =
+            identity.place().index() + (usize::from(identity.set().0) + misses as usize) * PROBES;
         let start = start % voters.len().max(1);
         voters.rotate_left(start);
         voters.truncate(PROBES);
@@ -349,6 +354,5 @@ impl Uplink {
 }
 
 fn usual_relay(context: &Context) -> ServerId {
-    let shape = context.identity.shape;
-    SetId::FIRST.server(shape, context.identity.me.place(shape))
+    context.peers.span(SetId::FIRST).counterpart(context.identity.me)
 }

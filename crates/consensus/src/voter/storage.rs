@@ -44,6 +44,7 @@ impl VoterStorage {
         let index = context.index_dir.open()?;
         let mut machine = Machine::open(index.clone(), context.identity.shape)?;
         let (state, _) = machine.publish();
+        context.peers.learn_sizes(&state.meta.numbering);
         let applied = Base { index: state.meta.applied, term: state.meta.term };
         check_fit(applied.index, &recovered, context.peers.generation()).map_err(Stop::Restart)?;
         let offset = applied.index - recovered.base.index;

@@ -19,7 +19,6 @@ use std::ops::Range;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Command, Info, Name, Position, Step};
-use shardwright_erasure::Shape;
 
 use crate::flaws;
 
@@ -100,8 +99,8 @@ impl LiveExtent {
     }
 
     /// Whether a value could have this extent. Check one that a peer sent before using it.
-    pub fn is_valid(&self, shape: Shape) -> bool {
-        self.extent.is_valid(shape) && self.extent.len <= MAX_PACK_BYTES
+    pub fn is_valid(&self) -> bool {
+        self.extent.is_valid() && self.extent.len <= MAX_PACK_BYTES
     }
 }
 

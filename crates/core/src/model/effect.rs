@@ -75,7 +75,7 @@ impl Record {
                     .then_some(Effect::Retracted)
             }
             &Record::Label(server, incarnation, number) => {
-                let labels = meta.labels.get(&server.set(meta.shape));
+                let labels = meta.labels.get(&meta.numbering.set_of(server));
                 (meta.member(server)?.incarnation > incarnation
                     || labels.is_some_and(|labels| labels.of(server) >= number))
                 .then_some(Effect::Labelled)
@@ -89,7 +89,10 @@ impl ClusterMeta {
     /// Whether the covers of all of a batch's packs still stand.
     pub(crate) fn is_covered(&self, batch: &Batch) -> bool {
         self.sets.get(&batch.set).is_some_and(|set| {
-            batch.packs.iter().all(|pack| set.is_covered(self.shape, &pack.cover))
+            batch
+                .packs
+                .iter()
+                .all(|pack| set.is_covered(self.numbering.shape(batch.set), &pack.cover))
         })
     }
 }

@@ -23,8 +23,8 @@ macro_rules! id {
 }
 
 id! {
-    /// A server's number in the cluster, which a replacement machine inherits. Set s has the
-    /// servers from s·N to s·N + N−1.
+    /// A server's number in the cluster, which a replacement machine inherits. The
+    /// [`Numbering`](super::numbering::Numbering) says which set it is in.
     ServerId(u16)
 }
 id! {
@@ -107,36 +107,9 @@ impl Incarnation {
     pub const FIRST: Incarnation = Incarnation(1);
 }
 
-impl ServerId {
-    /// The set that this server belongs to.
-    pub fn set(self, shape: Shape) -> SetId {
-        SetId(self.0 / shape.servers() as u16)
-    }
-
-    /// Its place in that set, from 0 to N−1.
-    pub fn place(self, shape: Shape) -> Place {
-        Place::at(usize::from(self.0) % shape.servers())
-    }
-}
-
 impl SetId {
     /// The set whose servers vote, and keep the index.
     pub const FIRST: SetId = SetId(0);
-
-    /// Whether there are enough server ids for this set.
-    pub fn exists_in(self, shape: Shape) -> bool {
-        (usize::from(self.0) + 1) * shape.servers() <= 1 << u16::BITS
-    }
-
-    /// The server at a place in this set.
-    pub fn server(self, shape: Shape, place: Place) -> ServerId {
-        ServerId(self.0 * shape.servers() as u16 + u16::from(place.0))
-    }
-
-    /// This set's servers, by place.
-    pub fn servers(self, shape: Shape) -> impl Iterator<Item = ServerId> + Clone {
-        Place::all(shape).map(move |place| self.server(shape, place))
-    }
 }
 
 /// The server that some stored bytes belong to. It names the cluster, because every other id here

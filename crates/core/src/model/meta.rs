@@ -19,6 +19,7 @@ use crate::model::labels::Labels;
 use crate::model::lineage::Lineage;
 use crate::model::losses::Losses;
 use crate::model::membership::{Membership, RaftId, raft_id};
+use crate::model::numbering::{Numbering, Span};
 use crate::model::retained::Retained;
 use crate::model::set::{Member, Set, SetView, Size};
 use crate::model::stored::{self, Format};
@@ -30,7 +31,7 @@ pub struct ClusterMeta {
     /// every voter, whenever each was upgraded.
     pub format: Format,
     /// The size of each set.
-    pub shape: Shape,
+    pub numbering: Numbering,
     /// The index of the last Raft entry applied.
     pub applied: u64,
     /// That entry's term.
@@ -92,10 +93,10 @@ impl ClusterMeta {
     /// The state before the first Raft entry, the same on every server, however late it joins.
     pub fn genesis(shape: Shape) -> ClusterMeta {
         let phases = [(SetId::FIRST, Phase::Active)].into();
-        let voters = SetId::FIRST.servers(shape).map(|server| raft_id(server, Incarnation::FIRST));
+        let voters = Span::first(shape).servers().map(|server| raft_id(server, Incarnation::FIRST));
         ClusterMeta {
             format: Format::V10,
-            shape,
+            numbering: Numbering::uniform(shape),
             applied: 0,
             term: 0,
             lineage: Lineage::default(),
@@ -152,9 +153,10 @@ impl ClusterMeta {
 
     /// The part of this state that the servers of one set need, if that set exists.
     pub fn set_view(&self, set: SetId) -> Option<SetView> {
-        let &ClusterMeta { shape, applied, changed_at, position, retained, .. } = self;
+        let &ClusterMeta { applied, changed_at, position, retained, .. } = self;
         Some(SetView {
-            shape,
+            span: self.numbering.span(set),
+            numbering: self.numbering.clone(),
             applied,
             changed_at,
             epoch: self.lineage.current(),
@@ -186,14 +188,25 @@ impl ClusterMeta {
 
     /// A server's current incarnation and watermarks, if its set exists.
     pub fn member(&self, server: ServerId) -> Option<&Member> {
-        self.sets.get(&server.set(self.shape))?.members.get(server.place(self.shape).index())
+        let span = self.numbering.span_of(server);
+        self.sets.get(&span.set)?.members.get(span.place(server).index())
     }
 
     /// The Raft id of the newest incarnation of each server of the first set.
     pub fn newest_voters(&self) -> Vec<RaftId> {
-        let incarnations =
-            SetId::FIRST.servers(self.shape).zip(self.sets[&SetId::FIRST].members.iter());
+        let incarnations = self
+            .numbering
+            .span(SetId::FIRST)
+            .servers()
+            .zip(self.sets[&SetId::FIRST].members.iter());
         incarnations.map(|(server, member)| raft_id(server, member.incarnation)).collect()
+    }
+
+    /// Whether these sizes leave every set that has been given its ids as it is.
+    pub fn admits(&self, sizes: &Numbering) -> bool {
+        let last_added = self.catalog.phases.keys().next_back().copied().unwrap_or_default();
+        let last_fixed = self.numbering.last().set.max(last_added);
+        self.numbering.agrees(sizes, last_fixed.min(sizes.last().set))
     }
 
     /// How much each set holds.

@@ -30,6 +30,7 @@ pub mod losses;
 pub mod membership;
 pub mod meta;
 mod migration;
+pub mod numbering;
 pub mod point;
 pub mod quorum;
 pub mod record;

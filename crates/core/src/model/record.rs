@@ -9,6 +9,7 @@ use shardwright_erasure::Level;
 
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
 use crate::model::losses::Settlement;
+use crate::model::numbering::Numbering;
 use crate::model::replays::Decision;
 use crate::model::retained::Caps;
 use crate::model::rows::{Extent, Hash, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
@@ -102,6 +103,13 @@ pub enum Record {
     Reconcile(ServerId, u64),
     /// Replays or drops some of the writes that `cluster recover` found in its source's tail.
     Replay(Vec<Decision>),
+    /// Like `AddSet` or `AddSetAndDrainFirst`, which only earlier releases write.
+    AddLastSet {
+        /// The sizes of the new set and of all before it. Nothing happens if they are not the cluster's.
+        sizes: Numbering,
+        /// Whether to drain the first set, if this is the second and no smaller.
+        drains_first: bool,
+    },
 }
 
 /// The writes that reached one gateway together.

@@ -169,12 +169,12 @@ impl Value {
 
     /// Whether its extents or its parts add up to its size. Check a value that a peer sent before
     /// using it.
-    pub fn is_valid(&self, shape: Shape) -> bool {
+    pub fn is_valid(&self) -> bool {
         let bytes = match &self.layout {
             Some(layout) => layout.measure().map(|(_, bytes)| bytes),
             None => Some(self.extents.iter().map(|extent| u64::from(extent.len)).sum()),
         };
-        let is_valid = |extent: &Extent| extent.is_valid(shape) && extent.len <= MAX_PACK_BYTES;
+        let is_valid = |extent: &Extent| extent.is_valid() && extent.len <= MAX_PACK_BYTES;
         bytes == Some(self.info.size) && self.extents.iter().all(is_valid)
     }
 }
@@ -191,12 +191,9 @@ impl Extent {
     }
 
     /// Whether it names some bytes of a pack that could exist.
-    pub fn is_valid(&self, shape: Shape) -> bool {
+    pub fn is_valid(&self) -> bool {
         let end = u64::from(self.offset) + u64::from(self.len);
-        self.set.exists_in(shape)
-            && self.len > 0
-            && end <= self.pack_len.into()
-            && self.pack_len <= MAX_VOLUME_BYTES
+        self.len > 0 && end <= self.pack_len.into() && self.pack_len <= MAX_VOLUME_BYTES
     }
 }
 

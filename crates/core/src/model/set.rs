@@ -16,6 +16,7 @@ use crate::model::catalog::Catalog;
 use crate::model::ids::{
     BatchId, COUNTER_LIMIT, Incarnation, PackId, Place, Serial, ServerId, SessionId, SetId,
 };
+use crate::model::numbering::{Numbering, Span};
 use crate::model::retained::Retained;
 
 use crate::model::labels::Labels;
@@ -156,8 +157,10 @@ pub enum Holding {
 /// other sets' traffic.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SetView {
+    /// The set's servers.
+    pub span: Span,
     /// The size of each set.
-    pub shape: Shape,
+    pub numbering: Numbering,
     /// The index of the last Raft entry applied.
     pub applied: u64,
     /// See [`ClusterMeta::changed_at`](crate::model::meta::ClusterMeta::changed_at).
@@ -187,7 +190,7 @@ impl SetView {
 
     /// The current incarnation of one of this set's servers.
     pub fn member(&self, server: ServerId) -> &Member {
-        &self.set.members[server.place(self.shape)]
+        &self.set.members[self.span.place(server)]
     }
 
     /// Replaces a cover that a retraction or a rejoin has invalidated, if a cover can still be
@@ -202,9 +205,9 @@ impl SetView {
             Holding::Unknown => acknowledged,
         };
         let held: Vec<_> = self.set.still_acknowledged(old).zip(answers).map(latest).collect();
-        let level = self.shape.cover(&held)?;
+        let level = self.span.shape.cover(&held)?;
         let absent =
-            held.iter().zip(Place::all(self.shape)).filter(|&(&held, _)| held < Some(level));
+            held.iter().zip(Place::all(self.span.shape)).filter(|&(&held, _)| held < Some(level));
         Some(Cover { level, absent: absent.map(|(_, place)| place).collect(), as_of: self.applied })
     }
 

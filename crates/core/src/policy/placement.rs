@@ -2,14 +2,26 @@
 //!
 //! A gateway uses its own set as long as that is healthy. Load then spreads as the clients do, and
 //! bytes travel on connections that are already open. Another set costs the pack one more hop, so
-//! it must be strictly better. The choice affects only cost: a covered pack is as safe in one set
-//! as in another.
+//! it must be strictly better. It must also survive as many failures, so that the choice affects
+//! only cost.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Phase;
 use shardwright_erasure::{Level, Shape};
 
+use crate::flaws::Flaw;
 use crate::maintenance::compaction::breaks_promise;
+use crate::model::ids::SetId;
+use crate::model::set::SetView;
+
+/// Whether the servers of this view's set may put packs in another. It may be smaller only if no
+/// larger one takes values, which is so only after an operator has asked to shrink the cluster.
+pub fn may_spill(view: &SetView, to: SetId) -> bool {
+    let faults = |set| view.numbering.shape(set).faults();
+    faults(to) >= faults(view.span.set)
+        || view.catalog.sets(Phase::Active).all(|active| faults(to) >= faults(active))
+        || Flaw::SpillIntoSmallerSet.is_planted()
+}
 
 /// How suitable a set is for new packs, from best to worst.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -245,8 +245,10 @@ impl Shortfall {
         let mut ranked = Vec::new();
         for run in watermarks::runs(edges.chain([through])) {
             let (serial, last) = run.into_inner();
-            let vouched: Vec<_> =
-                watermarks.iter().map(|watermarks| watermarks.at(set_view.shape, last)).collect();
+            let vouched: Vec<_> = watermarks
+                .iter()
+                .map(|watermarks| watermarks.at(set_view.span.shape, last))
+                .collect();
             ranked.extend(group_keys.iter().map(|&group_key| {
                 let holders =
                     vouched.iter().filter(|&&level| level >= Some(group_key.floor)).count();

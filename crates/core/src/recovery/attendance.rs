@@ -21,7 +21,8 @@ use shardwright_erasure::Shape;
 use super::Run;
 use super::timers::{LEASE, NOTICE};
 use crate::flaws::Flaw;
-use crate::model::ids::{ServerId, SetId};
+use crate::model::ids::ServerId;
+use crate::model::numbering::Span;
 use crate::model::quorum::Quorum;
 
 /// What may be made of a voter's silence.
@@ -83,7 +84,7 @@ struct Peer {
 impl Attendance {
     /// The record of a run that has heard nobody yet.
     pub fn new(shape: Shape, me: ServerId, silence_limit: Duration) -> Attendance {
-        let peers = SetId::FIRST.servers(shape).filter(|&peer| peer != me);
+        let peers = Span::first(shape).servers().filter(|&peer| peer != me);
         let unheard = Peer { due_at: silence_limit, ..Peer::default() };
         Attendance {
             me,

@@ -37,7 +37,8 @@ use shardwright_erasure::Shape;
 use super::Run;
 use super::attendance::Silence;
 use super::tail::LogEnd;
-use crate::model::ids::{ServerId, SetId};
+use crate::model::ids::ServerId;
+use crate::model::numbering::Span;
 
 /// One voter's inquiry on behalf of one run of a restarted voter, which may be itself.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -157,7 +158,7 @@ impl Inquiry {
 
     /// The voters that must still be asked.
     pub fn awaited(&self, shape: Shape, held: LogEnd) -> impl Iterator<Item = ServerId> {
-        let voters = SetId::FIRST.servers(shape);
+        let voters = Span::first(shape).servers();
         voters.filter(move |voter| self.must_ask(*voter, held))
     }
 }

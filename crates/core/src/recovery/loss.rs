@@ -4,7 +4,7 @@ use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Loss;
-use shardwright_erasure::{Code, Level, Shape};
+use shardwright_erasure::{Level, Shape};
 
 use crate::model::ids::{PackId, Place, Serial};
 use crate::model::rows::Extent;
@@ -23,9 +23,9 @@ pub struct LostPack {
 
 impl LostPack {
     /// Why an extent of this pack cannot be read, or `None` if it can.
-    pub fn loss_of(&self, code: &Code, extent: &Extent) -> Option<Loss> {
+    pub fn loss_of(&self, shape: Shape, extent: &Extent) -> Option<Loss> {
         let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-        let mut pieces = code.locate(extent.pack_len as usize, in_pack);
+        let mut pieces = shape.locate(extent.pack_len as usize, in_pack);
         pieces.any(|(row, _)| !self.rows.contains(&row.0)).then_some(self.loss)
     }
 }

@@ -41,8 +41,9 @@ use super::inquiry::Inquiry;
 use super::tail::{LogEnd, Tail};
 use super::{Run, Stage};
 use crate::flaws::Flaw;
-use crate::model::ids::{COUNTER_LIMIT, ServerId, SetId};
+use crate::model::ids::{COUNTER_LIMIT, ServerId};
 use crate::model::membership::RaftId;
+use crate::model::numbering::Span;
 use crate::model::quorum::Quorum;
 
 /// A tail may be megabytes, so each peer is asked for its tail at most this often.
@@ -526,7 +527,7 @@ impl Recovery {
     }
 
     fn voters(&self) -> impl Iterator<Item = ServerId> + use<> {
-        SetId::FIRST.servers(self.shape)
+        Span::first(self.shape).servers()
     }
 
     /// The end of the fullest log that this voter has, or has the tail of.

@@ -183,13 +183,13 @@ fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
     counters.contains(&meta.applied)
         && counters.contains(&meta.term)
         && meta.lineage.last_index() == meta.applied
-        && meta.shape == shape
+        && meta.numbering.shape(SetId::FIRST) == shape
         && meta.sets.contains_key(&SetId::FIRST)
         && meta.sets.keys().eq(present.map(|(set, _)| set))
         && meta.catalog.sets(Phase::Active).next().is_some()
         && meta.catalog.sets(Phase::Voting).next().is_none()
-        && phases.keys().all(|set| set.exists_in(shape))
-        && meta.sets.values().all(|set| set.is_valid(shape, meta.applied))
+        && phases.keys().all(|&set| meta.numbering.has_ids_for(set))
+        && meta.sets.iter().all(|(&id, set)| set.is_valid(meta.numbering.shape(id), meta.applied))
         && meta.position.0.max(meta.last_upload).max(meta.tokens.last_serial) < COUNTER_LIMIT
         && meta.retained.is_valid(meta.position)
         && meta.has_valid_counters()

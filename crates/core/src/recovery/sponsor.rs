@@ -25,7 +25,7 @@ pub enum Decision {
     /// Refuse. The asker looks at its disk again, and repeats the request if need be.
     Refuse,
     /// Refuse, but propose adding the asker's set, so that the next request can succeed.
-    AddSetFirst(SetId),
+    AddSetFirst,
     /// Answer that the asker's set has been removed, so that it stops for good.
     SetRemoved,
 }
@@ -33,7 +33,7 @@ pub enum Decision {
 /// Decides on a request from `asker`. `current` must come from a linearizable read that began after
 /// the request arrived, and `stage` is what the asker's latest ping says once that read is over.
 pub fn decide(current: &SetView, asker: ServerId, stage: Option<Stage>) -> Decision {
-    let set = asker.set(current.shape);
+    let set = current.numbering.set_of(asker);
     // The request may be seconds old, so a voter that has fallen silent may have found its disk
     // since. Servers of other sets send the voters no pings, and have no vote to lose.
     let may_have_disk = stage.map_or(set == SetId::FIRST, Stage::has_disk);
@@ -45,7 +45,7 @@ pub fn decide(current: &SetView, asker: ServerId, stage: Option<Stage>) -> Decis
         Some(_) => Decision::Propose,
         None if current.catalog.recoveries.is_empty() => Decision::Refuse,
         // The set may have been added in a part of the history that `cluster recover` gave up.
-        None => Decision::AddSetFirst(set),
+        None => Decision::AddSetFirst,
     }
 }
 
@@ -87,7 +87,7 @@ mod tests {
         let recovery =
             Recovery { generation: Generation(1), lost_from: Position(5), position: Position(9) };
         Arc::make_mut(&mut view.catalog).recoveries.push(recovery);
-        assert_eq!(decision(&view), Decision::AddSetFirst(SetId(1)));
+        assert_eq!(decision(&view), Decision::AddSetFirst);
         Arc::make_mut(&mut view.catalog).phases.insert(SetId(1), Phase::Removed);
         assert_eq!(decision(&view), Decision::SetRemoved);
     }

@@ -44,6 +44,10 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
         Change::Drain { set } => format!("drain set {set}"),
         Change::Keep { set } => format!("stop draining set {set}"),
         Change::ReserveSet { set } => format!("reserve the id of set {set}"),
+        Change::ReserveLastSet { sizes } => {
+            format!("reserve the last of the sets of {sizes:?} servers")
+        }
+        Change::Shrink { set } => format!("drain set {set}, even into smaller sets"),
         Change::Reopen { set } => format!("reopen set {set}"),
         Change::GiveUpLostWrites => "give up the writes that a recovery lost".into(),
         Change::GiveUpAppend(was) => format!("give up the undecided append at position {was}"),

@@ -125,7 +125,8 @@ fn every_row_is_the_same_with_any_lanes_rounds_and_restarts() {
         let (count, job_bytes) = (1 + seed as usize % 5, rng.random_range(0..60));
         let lanes = Lanes { count, job_bytes, helpers: Some(Arc::new(NewThreads)) };
         let index = Arc::new(MemoryIndex::with_lanes(lanes));
-        let open = || Machine::open(index.clone(), story.state.meta.shape).unwrap();
+        let open =
+            || Machine::open(index.clone(), story.state.meta.numbering.last().shape).unwrap();
         let (mut machine, mut applied) = (open(), 0);
         while applied < log.len() {
             let end = log.len().min(applied.max(first) + rng.random_range(1..40));

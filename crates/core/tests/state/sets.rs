@@ -4,6 +4,7 @@ use shardwright_api::{Author, Change, Command, Phase, Position, Refusal};
 use shardwright_core::model::catalog::Standing;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId, SessionId, SetId};
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::session::Outcome;
 use shardwright_core::voting::disk_budget::may_use_last_room;
@@ -166,7 +167,7 @@ fn a_new_address_makes_all_others_unconfirmed_until_they_are_announced_again() {
 fn is_silent_subscriber_confirmed(addresses: &[(u16, &str)]) -> bool {
     let mut story = Story::new();
     story.apply(Record::AddSet(SetId(1)));
-    let silent = SetId(1).servers(story.state.meta.shape).next().unwrap();
+    let silent = story.state.meta.numbering.span(SECOND).first;
     for &(server, at) in [(0, "a"), (1, "b"), (silent.0, "s")].iter().chain(addresses) {
         story.apply(Record::Locate(ServerId(server), Incarnation(1), at.into(), 0));
     }
@@ -185,7 +186,7 @@ fn a_voter_that_has_stayed_confirms_the_subscribers_but_none_of_a_copy_does() {
 fn a_new_server_can_claim_its_id_while_the_voters_are_full() {
     let mut story = Story::new();
     story.apply(Record::AddSet(SetId(1)));
-    let server = SetId(1).servers(story.state.meta.shape).next().unwrap();
+    let server = story.state.meta.numbering.span(SECOND).first;
     let claim = |incarnation| Record::Claim(server, Incarnation(incarnation), "here".into(), 0);
     assert!(may_use_last_room(&claim(1), &story.state.meta));
     assert!(!may_use_last_room(&claim(0), &story.state.meta), "it would change nothing");
@@ -197,10 +198,55 @@ fn a_new_server_can_claim_its_id_while_the_voters_are_full() {
 fn the_first_machine_to_claim_an_id_keeps_it() {
     let mut story = Story::new();
     story.apply(Record::AddSet(SetId(1)));
-    let server = SetId(1).servers(story.state.meta.shape).next().unwrap();
+    let server = story.state.meta.numbering.span(SECOND).first;
     for at in ["first", "second"] {
         story.apply(Record::Claim(server, Incarnation(1), at.into(), 0));
         let address = &story.state.meta.catalog.addresses[&server];
         assert_eq!((&*address.at, address.standing), ("first", Standing::Original));
     }
+}
+
+fn add_last(story: &mut Story, sizes: &[u8]) {
+    let sizes = Numbering::try_from(sizes.to_vec()).unwrap();
+    story.apply(Record::AddLastSet { sizes, drains_first: true });
+}
+
+fn members(story: &Story) -> Vec<usize> {
+    story.state.meta.sets.values().map(|set| set.members.len()).collect()
+}
+
+#[test]
+fn a_set_keeps_the_size_with_which_it_was_reserved_or_added() {
+    let mut story = guest();
+    let n = members(&story)[0] as u8;
+    let outcomes = [&[n, 7, 9][..], &[n, n, 8], &[n, n, 9], &[n, n, 9], &[n, n, 7], &[n, n, 7, 7]]
+        .map(|sizes| change(&mut story, Change::ReserveLastSet { sizes: sizes.to_vec() }));
+    let taken = || Err(Refusal::SetExists);
+    assert_eq!(outcomes, [taken(), Err(Refusal::NoSuchSet), Ok(()), taken(), taken(), taken()]);
+    add_last(&mut story, &[n, n, 7]);
+    assert_eq!(members(&story).len(), 2);
+
+    // After a recovery has lost the reservations, the sets may come in any order.
+    add_last(&mut story, &[n, n, 9, 1, 25]);
+    add_last(&mut story, &[n, n, 9, 3]);
+    assert_eq!(members(&story)[2..], [25]);
+    add_last(&mut story, &[n, n, 9, 1]);
+    add_last(&mut story, &[n, n, 9]);
+    assert_eq!(members(&story)[2..], [9, 1, 25]);
+}
+
+#[test]
+fn values_are_drained_into_smaller_sets_only_if_the_operator_says_so() {
+    let mut story = Story::new();
+    let n = members(&story)[0] as u8;
+    add_last(&mut story, &[n, 1]);
+    assert!(story.state.meta.catalog.is(SetId::FIRST, Phase::Active));
+
+    let mut story = guest();
+    add_last(&mut story, &[n, n, 9]);
+    add_last(&mut story, &[n, n, 9, 9]);
+    assert_eq!(change(&mut story, Change::Drain { set: 2 }), Ok(()));
+    assert_eq!(change(&mut story, Change::Drain { set: 3 }), Err(Refusal::LargestSet));
+    assert_eq!(change(&mut story, Change::Shrink { set: 3 }), Ok(()));
+    assert_eq!(change(&mut story, Change::Drain { set: 3 }), Ok(()));
 }

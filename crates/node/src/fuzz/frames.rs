@@ -16,6 +16,7 @@ use shardwright_api::{Attributes, Command, Name, Position, Result, Service};
 use shardwright_core::model::ids::{Generation, Incarnation, Serial, ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::server_of;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::model::rows::Pack;
 use shardwright_core::policy::room::Purpose;
@@ -70,7 +71,7 @@ pub(super) fn start(
     settings: Settings,
     wire: &mpsc::UnboundedSender<Sent>,
 ) -> Arc<Node> {
-    let identity = Identity { cluster: 1, me, shape: Shape::new(SERVERS.into()).unwrap() };
+    let identity = Identity::new(1, me, &sizes());
     let disk = MemoryDisk::new(1).shared();
     let index = Arc::new(LsmDir::new(disk.clone(), identity.owner()));
     format(identity, Generation(0), &disk, &*index).unwrap();
@@ -81,6 +82,7 @@ pub(super) fn start(
         identity,
         settings,
         Surroundings {
+            numbering: sizes(),
             drives: None,
             env,
             disk,
@@ -169,7 +171,7 @@ impl Mutator {
                 Some(
                     Body::Halted(_) | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
                 ) => OUTSIDER,
-                Some(Body::Request(_, Request::Rejoin(_))) => UNTRUSTED,
+                Some(Body::Request(_, Request::Rejoin(..))) => UNTRUSTED,
                 _ => sent.from,
             };
             self.well_formed.fetch_add(mutant.is_some().into(), Ordering::Relaxed);
@@ -236,6 +238,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             )),
             Request::Relay(RelayRequest::PackTable { from: *id, followed: Lineage::default() }),
             Request::Relay(RelayRequest::Follow(Follow {
+                sizes: sizes(),
                 since: 1,
                 followed: Lineage::default(),
                 is_urgent: true,
@@ -262,7 +265,10 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
                 pass: 1,
                 request: SnapshotRequest::Chunk { table: 0, offset: 0, len },
             },
-            Request::Rejoin(Rejoin { server: UNTRUSTED, nonce: 1, replaces: Default::default() }),
+            Request::Rejoin(
+                Rejoin { server: UNTRUSTED, nonce: 1, replaces: Default::default() },
+                sizes(),
+            ),
         ];
     }
     requests.into_iter().map(|request| Body::Request(0, request))
@@ -319,4 +325,9 @@ async fn mutated_frames_crash_nothing_and_allocate_nothing_wild() {
     println!("{well_formed} mutated frames decoded; {completed} of {turn} round trips completed");
     assert!(!PANICKED.load(Ordering::Relaxed), "a task has panicked");
     assert_no_wild_allocation();
+}
+
+/// The voters, and one other set.
+fn sizes() -> Numbering {
+    Numbering::uniform(Shape::new(SERVERS.into()).unwrap()).through(SetId(1))
 }

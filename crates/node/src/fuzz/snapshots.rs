@@ -11,6 +11,7 @@ use shardwright_api::Position;
 use shardwright_core::model::ids::{Owner, ServerId};
 use shardwright_core::model::index::{Index, Row, TableInfo};
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::state::read::State;
 
 use shardwright_core::recovery::snapshot::{self, Summary};
@@ -36,7 +37,7 @@ const LIES: [fn(&mut Vec<Row>); 14] = [
     |rows| change_meta(rows, |meta| meta.applied += 1000),
     |rows| change_meta(rows, |meta| meta.term = 0),
     |rows| change_meta(rows, |meta| meta.lineage = Default::default()),
-    |rows| change_meta(rows, |meta| meta.shape = Shape::new(25).unwrap()),
+    |rows| change_meta(rows, |meta| meta.numbering = Numbering::uniform(Shape::new(25).unwrap())),
     |rows| change_meta(rows, |meta| meta.sets.clear()),
     |rows| change_meta(rows, |meta| Arc::make_mut(&mut meta.membership).voters.clear()),
     |rows| {

@@ -185,7 +185,7 @@ fn any_expiry(random: &mut StdRng, meta: &ClusterMeta) -> Expiry {
 fn any_record(random: &mut StdRng, meta: &ClusterMeta) -> Record {
     let server = ServerId(random.random_range(0..7));
     let nonce = random.random();
-    let own = server.set(meta.shape);
+    let own = meta.numbering.set_of(server);
     let set = SetId(u16::from(random.random_ratio(1, 4)));
     let (Some(member), Some(state)) = (meta.member(server), meta.sets.get(&set)) else {
         return Record::AddSet(SetId(1));
@@ -303,7 +303,8 @@ fn the_state_does_not_depend_on_where_rounds_end_or_voters_restart() {
         let [index, other] = [empty_index(), empty_index()];
         let mut random = StdRng::seed_from_u64(seed);
         let (state, records, _) = live_through(&mut random, &index);
-        let open = || Machine::open(other.clone(), state.meta.shape).unwrap();
+        let open =
+            || Machine::open(other.clone(), state.meta.numbering.shape(SetId::FIRST)).unwrap();
         let mut machine = open();
         for (record, entry) in records.into_iter().zip(1..) {
             machine.apply(entry, 1, Payload::Record(record)).unwrap();
@@ -332,7 +333,7 @@ fn a_mutated_row_is_read_or_called_damaged() {
         for _ in 0..200 {
             let (key, sound) = &rows[random.random_range(0..rows.len())];
             index.write(vec![(key.to_vec(), Some(mutate(&mut random, sound)))]);
-            let machine = Machine::open(index.clone(), state.meta.shape);
+            let machine = Machine::open(index.clone(), state.meta.numbering.shape(SetId::FIRST));
             damaged += u64::from(!machine.is_ok_and(|mut machine| read_all(&machine.publish().0)));
             index.write(vec![(key.to_vec(), Some(sound.to_vec()))]);
         }
@@ -346,7 +347,8 @@ fn is_accepted(state: &State, table: &[shardwright_core::model::index::Row]) -> 
     let meta = table.iter().find(|(key, _)| key == rows::META).map(|(_, row)| &row[..]);
     table.is_sorted_by(|a, b| a.0 < b.0)
         && table.iter().all(|(key, row)| snapshot::is_valid_row(key, Some(row)))
-        && snapshot::check_meta(state.meta.shape, state.meta.applied, meta).is_ok()
+        && snapshot::check_meta(state.meta.numbering.shape(SetId::FIRST), state.meta.applied, meta)
+            .is_ok()
 }
 
 /// A snapshot is checked only for its form, so its rows may still contradict each other.
@@ -370,7 +372,8 @@ fn records_that_follow_a_mutated_snapshot_are_applied_or_give_an_error() {
             let index = empty_index();
             index
                 .write(rows.into_iter().map(|(key, row)| (key.into(), Some(row.into()))).collect());
-            let mut machine = Machine::open(index, state.meta.shape).unwrap();
+            let mut machine =
+                Machine::open(index, state.meta.numbering.shape(SetId::FIRST)).unwrap();
             for _ in 0..40 {
                 let meta = machine.publish().0.meta;
                 let record = Payload::Record(any_record(&mut random, &meta));

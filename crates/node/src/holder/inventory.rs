@@ -112,7 +112,7 @@ impl Holder {
         let replies: Vec<_> =
             self.context.peers.ask_own_set(|| Request::Watermarks).collect().await;
         let watermarks: Vec<_> = replies.into_iter().filter_map(take).collect();
-        let runs = loss::doubtful_runs(set_view.shape, &watermarks, set_view.set.last_serial);
+        let runs = loss::doubtful_runs(set_view.span.shape, &watermarks, set_view.set.last_serial);
         let mut doubtful: Vec<_> = {
             let planner = self.planner.lock();
             let packs = runs.into_iter().flat_map(|run| {

@@ -117,7 +117,7 @@ impl LossSearch {
     /// Those of these values that have an extent which cannot be read.
     async fn keep_lost(&self, suspects: Vec<Suspect>) -> Result<Vec<LostValue>> {
         let extents = || suspects.iter().flat_map(|suspect| &suspect.extents);
-        if !extents().all(|extent| extent.is_valid(self.context.identity.shape)) {
+        if !extents().all(|extent| extent.is_valid()) {
             return Err(errors::invalid_peer_reply());
         }
         let packs: Vec<_> = extents().map(|extent| (extent.set, extent.pack)).collect();
@@ -125,8 +125,9 @@ impl LossSearch {
         let catalog = self.order.current().await.catalog;
         let describe = |suspect: Suspect| {
             let loss = |extent: &Extent| {
-                let of_pack =
-                    lost.get(&extent.pack).and_then(|it| it.loss_of(&self.context.code, extent));
+                let of_pack = lost
+                    .get(&extent.pack)
+                    .and_then(|it| it.loss_of(self.context.peers.span(extent.set).shape, extent));
                 of_pack.or(catalog.damage.includes(extent).then_some(Loss::Unreachable))
             };
             let state = suspect.extents.iter().filter_map(loss).max()?;
@@ -142,9 +143,6 @@ impl LossSearch {
     ) -> Result<BTreeMap<PackId, LostPack>> {
         let mut by_set: BTreeMap<SetId, BTreeSet<PackId>> = BTreeMap::new();
         for &(set, pack) in packs {
-            if !set.exists_in(self.context.identity.shape) {
-                return Err(errors::invalid_peer_reply());
-            }
             by_set.entry(set).or_default().insert(pack);
         }
         let asked = by_set.into_iter().map(|(set, packs)| self.lost_among(set, packs));

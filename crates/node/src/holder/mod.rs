@@ -407,7 +407,7 @@ impl Holder {
 
     fn repair_level(&self) -> Level {
         let identity = self.context.identity;
-        let place = identity.me.place(identity.shape);
+        let place = identity.place();
         let absent = self.context.peers.set_health().repair_level(place);
         self.patience.lock().level(absent)
     }

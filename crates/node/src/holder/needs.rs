@@ -64,7 +64,7 @@ impl Holder {
         let Context { code, identity, .. } = &*self.context;
         let bytes = next.map_or(0, |want| bytes_wanted(code, want.pack.len, want.held, want.level));
         if !self.has_room_after(0, Purpose::Upkeep, bytes) {
-            while self.planner.lock().forgive(identity.me.place(identity.shape)) {
+            while self.planner.lock().forgive(identity.place()) {
                 self.env().sleep(FORGIVING_PAUSE).await;
             }
         }
@@ -107,8 +107,7 @@ impl Holder {
         }
         let identity = self.context.identity;
         let serving: Vec<_> = identity
-            .set()
-            .servers(identity.shape)
+            .servers()
             .map(|server| self.context.peers.can_do(server, Work::Necessary))
             .collect();
         let level = self.repair_level();

@@ -81,6 +81,7 @@ async fn fetch_page(
     let reply = context.peers.call(peer, Lane::Background, request);
     let reply = context.env.timeout(context.settings.request_timeout(), reply).await?;
     let Reply::Relay(RelayReply::PackTable(later, page)) = reply else { return None };
-    let is_valid = later.shape == shape && later.set.is_valid(shape, later.applied);
+    let is_valid =
+        later.span == context.identity.span() && later.set.is_valid(shape, later.applied);
     (is_valid && page.is_valid()).then_some((later, page))
 }

@@ -117,8 +117,8 @@ impl Holder {
     }
 
     fn is_parity(&self, pack: PackId) -> bool {
-        let (shape, me) = (self.context.identity.shape, self.context.identity.me);
-        pack.row(shape, me.place(shape)).0 >= shape.threshold()
+        let (shape, place) = (self.context.identity.shape, self.context.identity.place());
+        pack.row(shape, place).0 >= shape.threshold()
     }
 }
 

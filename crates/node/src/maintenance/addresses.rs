@@ -118,7 +118,7 @@ pub(crate) async fn announce(context: Arc<Context>, order: Order, incarnation: I
 }
 
 /// The servers that may not know where to find the others: those of this set that are not up. A
-/// voter that has moved hears nothing of other sets, so it tells its counterpart in each.
+/// voter that has moved hears nothing of other sets, so it tells the servers whose counterpart it is.
 fn may_be_lost(context: &Context, catalog: &Catalog, has_moved: bool) -> Vec<ServerId> {
     let identity = context.identity;
     let is_up = |peer| {
@@ -128,8 +128,7 @@ fn may_be_lost(context: &Context, catalog: &Catalog, has_moved: bool) -> Vec<Ser
     let mut servers: Vec<_> = identity.peers().filter(|&peer| !is_up(peer)).collect();
     if has_moved && identity.is_voter() {
         let is_counterpart = |server: &ServerId| {
-            *server != identity.me
-                && server.place(identity.shape) == identity.me.place(identity.shape)
+            identity.is_foreign(*server) && identity.span().counterpart(*server) == identity.me
         };
         servers.extend(catalog.addresses.keys().copied().filter(is_counterpart));
     }

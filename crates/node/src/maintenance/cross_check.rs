@@ -78,7 +78,7 @@ fn pause_after(Server { context, order, .. }: &Server, pack: &Pack) -> Duration 
 /// Whether this server has the first of a pack's rows whose holder is alive.
 fn is_responsible(Context { identity, peers, .. }: &Context, id: PackId) -> bool {
     let shape = identity.shape;
-    let mut holders = shape.rows().map(|row| identity.set().server(shape, id.place(shape, row)));
+    let mut holders = shape.rows().map(|row| identity.server(id.place(shape, row)));
     holders.find(|&server| peers.can_do(server, Work::Necessary)) == Some(identity.me)
 }
 

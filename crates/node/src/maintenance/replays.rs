@@ -77,7 +77,8 @@ async fn look_for<W>(
     let extents = writes.iter().flat_map(|(_, extents)| extents);
     let packs: Vec<_> = extents.map(|extent| (extent.set, extent.pack)).collect();
     let lost = search.lost_among_sets(packs.iter().collect()).await.ok()?;
-    let loss_of = |extent: &Extent| lost.get(&extent.pack)?.loss_of(&search.context.code, extent);
+    let loss_of =
+        |extent: &Extent| lost.get(&extent.pack)?.loss_of(meta.numbering.shape(extent.set), extent);
     let judge = |extents: &[Extent]| {
         let gone = extents.iter().filter(|it| loss_of(it) == Some(Loss::Gone)).map(|it| it.pack);
         match extents.iter().filter_map(loss_of).max() {

@@ -16,7 +16,6 @@ use shardwright_core::model::retained::Caps;
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::disk_budget::Limits;
-use shardwright_erasure::Shape;
 use shardwright_runtime::context::Context;
 
 use crate::closing::Closings;
@@ -106,9 +105,9 @@ pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
             unrenewed.clear();
             continue;
         }
-        let (meta, shape) = (voter.state().meta, context.identity.shape);
-        closings.retain(|server| meta.catalog.is_leaving(server.set(shape)));
-        for set in drained.due(&meta, shape) {
+        let meta = voter.state().meta;
+        closings.retain(|server| meta.catalog.is_leaving(meta.numbering.set_of(server)));
+        for set in drained.due(&meta) {
             if closings.are_over(&context, set).await {
                 voter.propose_once(Record::RemoveSet(set));
             }
@@ -137,7 +136,7 @@ struct Drained {
 
 impl Drained {
     /// Counts one more interval, and returns the sets whose time has come.
-    fn due(&mut self, meta: &ClusterMeta, shape: Shape) -> Vec<SetId> {
+    fn due(&mut self, meta: &ClusterMeta) -> Vec<SetId> {
         let leaving =
             meta.catalog.sets(Phase::Draining).filter(|&set| meta.catalog.is_leaving(set));
         let empty: Vec<_> = leaving
@@ -150,7 +149,7 @@ impl Drained {
             for (&id, session) in meta.sets[&set].sessions.iter() {
                 batches.extend(session.released().except.iter().map(|&batch| (set, id, batch)));
                 sessions.push((set, id, session.released().below));
-                busy.extend((session.server.set(shape) != set).then_some(set));
+                busy.extend((meta.numbering.set_of(session.server) != set).then_some(set));
             }
         }
         busy.extend(seen_for(&mut self.open, batches.into_iter(), 2).iter().map(|open| open.0));

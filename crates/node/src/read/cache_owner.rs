@@ -128,11 +128,11 @@ impl Reader {
 
     fn is_valid(&self, extent: &Extent, range: &Range<u32>) -> bool {
         let identity = self.context.identity;
-        extent.set == identity.me.set(identity.shape)
+        extent.set == identity.set()
             && !range.is_empty()
             && range.end <= extent.len
             && extent.len <= MAX_PACK_BYTES
-            && extent.is_valid(identity.shape)
+            && extent.is_valid()
     }
 }
 

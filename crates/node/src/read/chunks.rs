@@ -129,7 +129,7 @@ impl Remaining {
         if value.info.position != self.position {
             return Err(Refusal::Gone.into());
         }
-        if !value.is_valid(reader.context.identity.shape) || value.info.size < self.unlisted.end {
+        if !value.is_valid() || value.info.size < self.unlisted.end {
             return Err(errors::invalid_peer_reply());
         }
         Ok(value)
@@ -156,7 +156,7 @@ impl Remaining {
                 return Err(errors::invalid_peer_reply());
             }
             for ((number, held), value) in parts.into_iter().zip(values) {
-                if value.layout.is_some() || !value.is_valid(reader.context.identity.shape) {
+                if value.layout.is_some() || !value.is_valid() {
                     return Err(errors::invalid_peer_reply());
                 }
                 if value.info.size != held.end - held.start {

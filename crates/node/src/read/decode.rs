@@ -38,7 +38,7 @@ impl Reader {
         let bytes = decoded_bytes.max(extent.pack_len.min(MAX_PACK_BYTES).into()) * 4;
         let _memory = self.decodes.reserve(bytes).await.ok()?;
         let mut arrivals =
-            self.ask_for_shares(extent.set.servers(shape), extent, &stripe.columns, lane);
+            self.ask_for_shares(self.context.identity.servers(), extent, &stripe.columns, lane);
         let gather = async move {
             let (mut shares, mut levels) = (Vec::new(), Vec::new());
             while shape.rebuild_level(&levels).is_none() {
@@ -68,7 +68,7 @@ impl Reader {
         columns: &Range<usize>,
         lane: Lane,
     ) -> impl Stream<Item = Share> + Unpin + use<'_, I> {
-        let (shape, extent) = (self.context.identity.shape, *extent);
+        let (span, extent) = (self.context.identity.span(), *extent);
         let Extent { pack, pack_len, .. } = extent;
         let by_layer = self.context.code.columns_by_layer(pack_len as usize, columns.clone());
         let start = columns.start as u32;
@@ -88,7 +88,7 @@ impl Reader {
                     self.verified_range(&extent, server, layer, range, sealed)
                 })
                 .collect();
-            let row = pack.row(shape, server.place(shape));
+            let row = pack.row(span.shape, span.place(server));
             std::future::ready((!layers.is_empty()).then_some((row, layers)))
         })
     }

@@ -288,7 +288,7 @@ async fn fetch_with_retries(
             && !has_died
             && let Some(&extent) = value.extents.get(chunk.number)
             && (extent.len, extent.checksum) == (chunk.extent.len, chunk.extent.checksum)
-            && extent.is_valid(reader.context.identity.shape)
+            && extent.is_valid()
         {
             if extent.set != chunk.extent.set {
                 tracing::debug!("a download followed its value to another set");

@@ -142,10 +142,7 @@ impl Reader {
         source: Source,
         rank: Rank,
     ) -> Result<Option<BufferHandle>> {
-        assert!(
-            extent.is_valid(self.context.identity.shape),
-            "an extent is checked before it is read"
-        );
+        assert!(extent.is_valid(), "an extent is checked before it is read");
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
         let bytes = self.bytes_to_fetch(extent, &range);
         let memory = self.read_ahead.reserve(client, bytes as u64).await?;

@@ -44,17 +44,16 @@ impl Reader {
         let checksum = Site::Verifier.expose(Bytes::from_owner(checksum.to_be_bytes())).get_u32();
         let set = identity.set();
         let whole = Extent { set, pack: id, pack_len: len, offset: 0, len, checksum, hash: None };
-        if !whole.is_valid(identity.shape) {
+        if !whole.is_valid() {
             return responder.reply(Reply::Refused);
         }
         self.context.env.spawn(responder.reply_after(async move {
-            let holds = |server: ServerId| !cover.absent.contains(&server.place(identity.shape));
+            let holds = |server: ServerId| !cover.absent.contains(&identity.place_of(server));
             let Check { mut consistency, is_summed, prints } =
                 reader.check_shares(&whole, holds).await;
-            let row = |server: ServerId| id.row(identity.shape, server.place(identity.shape));
+            let row = |server: ServerId| id.row(identity.shape, identity.place_of(server));
             let is_heard = |server| prints.iter().flatten().any(|print| print.0 == row(server));
-            let unheard =
-                set.servers(identity.shape).filter(|&it| holds(it) && !is_heard(it)).collect();
+            let unheard = identity.servers().filter(|&it| holds(it) && !is_heard(it)).collect();
             if matches!(consistency, Consistency::Layers(1..)) && !is_summed {
                 consistency = reader
                     .compare_with_pack(&whole, prints)
@@ -84,7 +83,7 @@ impl Reader {
         let Context { code, identity, peers, settings, .. } = &*self.context;
         let (shape, pack) = (identity.shape, whole.pack);
         let ask = async |row| {
-            let server = whole.set.server(shape, pack.place(shape, row));
+            let server = identity.server(pack.place(shape, row));
             if !is_asked(server) || !peers.can_do(server, Work::Necessary) {
                 return Reply::Refused;
             }

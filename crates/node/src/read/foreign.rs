@@ -26,16 +26,16 @@ impl Reader {
     /// The holder of an extent's first byte. Everybody asks that server first, so the set caches
     /// the extent only once.
     pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
-        let shape = self.context.identity.shape;
+        let span = self.context.peers.span(extent.set);
         let start = extent.offset as usize;
-        let first = self.context.code.locate(extent.pack_len as usize, start..start + 1).next();
-        extent.set.server(shape, extent.pack.place(shape, first.map_or(CodeRow(0), |(row, _)| row)))
+        let first = span.shape.locate(extent.pack_len as usize, start..start + 1).next();
+        span.server(extent.pack.place(span.shape, first.map_or(CodeRow(0), |(row, _)| row)))
     }
 
     /// How many plain fragments an extent lies in.
     pub(super) fn fragments_of(&self, extent: &Extent) -> usize {
         let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-        self.context.code.locate(extent.pack_len as usize, in_pack).count()
+        self.context.peers.span(extent.set).shape.locate(extent.pack_len as usize, in_pack).count()
     }
 
     /// Reads a range of an extent through a server of its set. Returns `None` if too few servers

@@ -52,7 +52,7 @@ impl Reader {
         // Two sets must not ask each other for ever, each in order to judge its own extent.
         let may_ask = |extent: &Extent| extent.hash.is_some() || extent.set >= identity.set();
         if !value.extents.iter().all(may_ask)
-            || !value.is_valid(identity.shape)
+            || !value.is_valid()
             || !value.extents.contains(&live.extent)
         {
             return None;

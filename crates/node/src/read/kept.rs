@@ -114,7 +114,7 @@ impl Reader {
             checksum: 0,
             hash: None,
         };
-        if !whole.is_valid(identity.shape) {
+        if !whole.is_valid() {
             return None;
         }
         let _memory = self.rebuilds.reserve(len.into()).await.ok()?;

@@ -136,7 +136,7 @@ impl Reader {
         let request = move || Request::Lease(packs.clone());
         if set == identity.set() {
             let ask = |server| drop(context.peers.call(server, Lane::Read, request()));
-            return set.servers(identity.shape).for_each(ask);
+            return identity.servers().for_each(ask);
         }
         self.context.env.spawn(async move {
             let take = |reply| matches!(reply, Reply::Lease).then_some(());

@@ -128,7 +128,7 @@ impl Reader {
         let memory =
             self.searches.memory.reserve(most_bytes).await.or(Err(NotFound::TooFewShares))?;
         let gather = async |stripe: Stripe| {
-            let holders = extent.set.servers(shape);
+            let holders = self.context.identity.servers();
             let arrivals = self.ask_for_shares(holders, extent, &stripe.columns, lane);
             let limit = env.sleep(self.wait_for_shares(extent, lane));
             (stripe, arrivals.take_until(limit).collect::<Vec<_>>().await)
@@ -161,13 +161,13 @@ impl Reader {
         let whole = Checksummed { bytes, checksum: pack.checksum };
         let encode = async |server: ServerId, level| {
             let (context, whole) = (self.context.clone(), whole.clone());
-            let wanted = (server.place(identity.shape), 0..=level);
+            let wanted = (identity.place_of(server), 0..=level);
             self.compute(pack.len, move || coding::seal_share(&context, id, &whole, wanted)).await
         };
         let columns = 0..self.context.code.layer_len(pack.len as usize, 0);
         let by_layer = self.context.code.columns_by_layer(pack.len as usize, columns.clone());
         let (mut has_found, mut seen) = (false, 0);
-        for server in extent.set.servers(identity.shape) {
+        for server in identity.servers() {
             if !self.context.peers.can_do(server, Work::Necessary) {
                 continue;
             }
@@ -190,7 +190,7 @@ impl Reader {
 
     fn blame(&self, extent: &Extent, row: CodeRow) {
         let (shape, pack) = (self.context.identity.shape, extent.pack);
-        let server = extent.set.server(shape, pack.place(shape, row));
+        let server = self.context.identity.server(pack.place(shape, row));
         if insert_bounded(&self.suspicions.shares, (pack, server)) {
             tracing::error!(%pack, %server, "this server holds a miscoded share, and will replace it");
             self.suspicions.has_culprit.notify_one();

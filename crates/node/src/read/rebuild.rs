@@ -18,7 +18,7 @@ impl Reader {
     /// Reads and verifies a whole extent on the background lane. The extent may come from a peer,
     /// so it is validated first.
     pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
-        if !extent.is_valid(self.context.identity.shape) {
+        if !extent.is_valid() {
             return None;
         }
         let bytes = self.read_unchecked(extent).await?;

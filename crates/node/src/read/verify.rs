@@ -147,7 +147,7 @@ impl Reader {
         let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
         let (mut end, mut asked) = (0, Vec::new());
         for (row, range) in context.code.locate(extent.pack_len as usize, in_pack) {
-            let server = extent.set.server(shape, extent.pack.place(shape, row));
+            let server = context.identity.server(extent.pack.place(shape, row));
             if !context.peers.can_do(server, Work::Optional) {
                 return None;
             }

@@ -132,7 +132,7 @@ impl Reader {
 
     pub(super) fn holder_of(&self, extent: &Extent, row: CodeRow) -> ServerId {
         let shape = self.context.identity.shape;
-        extent.set.server(shape, extent.pack.place(shape, row))
+        self.context.identity.server(extent.pack.place(shape, row))
     }
 
     /// Sends a peer all of this server's layer 0 of a pack.

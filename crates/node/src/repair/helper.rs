@@ -72,7 +72,7 @@ impl Repairer {
         let code = move || {
             let is_trusted = is_invited && Flaw::TrustDecodedPack.is_planted();
             let checksum = if is_trusted { checksum(&bytes) } else { pack.checksum };
-            let wanted = (asker.place(context.identity.shape), first_layer..=level);
+            let wanted = (context.identity.place_of(asker), first_layer..=level);
             let mut share =
                 coding::seal_share(&context, id, &Checksummed { bytes, checksum }, wanted)?;
             // A plain fragment would keep the whole pack in memory while it waits to be sent.

@@ -12,12 +12,13 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::RoomFor;
 use shardwright_consensus::voter::VoterStorage;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::model::ids::{Generation, Incarnation};
+use shardwright_core::model::ids::{Generation, Incarnation, ServerId};
 use shardwright_core::model::index::IndexError;
 use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
 use shardwright_env::Disk;
+use shardwright_erasure::Shape;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
@@ -47,7 +48,8 @@ const FULL_RETRY: Duration = Duration::from_millis(500);
 pub(super) struct IdentityFile {
     /// The version comes first, so that it can be read whatever the format of the rest.
     version: u8,
-    identity: Identity,
+    /// The cluster, the server, and the size of its set.
+    identity: (u64, ServerId, Shape),
     pub(super) generation: Generation,
     pub(super) incarnation: Incarnation,
 }
@@ -189,7 +191,12 @@ pub(super) fn seal(
 ) -> Result<(), Stop> {
     [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(disk, name))?;
     note::save(disk, identity.owner(), VERSION_NOTE, &VERSION)?;
-    let stored = IdentityFile { version: VERSION, identity, generation, incarnation };
+    let stored = IdentityFile {
+        version: VERSION,
+        identity: (identity.cluster, identity.me, identity.shape),
+        generation,
+        incarnation,
+    };
     Ok(note::save(disk, identity.owner(), IDENTITY, &stored)?)
 }
 
@@ -309,8 +316,8 @@ pub(super) fn read_identity(expected: Identity, disk: &dyn Disk) -> Result<Ident
     else {
         return Err(Stop::Restart("the data directory has no identity".into()));
     };
-    if identity != expected {
-        let Identity { cluster, me, shape } = identity;
+    if identity != (expected.cluster, expected.me, expected.shape) {
+        let (cluster, me, shape) = identity;
         return Err(Stop::Fatal(format!(
             "the data directory belongs to server {me} of the {} in cluster {cluster:x}",
             shape.servers()

@@ -50,7 +50,7 @@ pub(super) async fn ask(context: &Context, rejoin: Rejoin) -> Option<Effect> {
         true => peers.any(Work::Necessary)?,
         false => any_voter(context),
     };
-    let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin));
+    let reply = peers.call(voter, Lane::Order, Request::Rejoin(rejoin, peers.own_sizes()));
     match env.timeout(REJOIN_WAIT, reply).await? {
         Reply::Rejoin(effect) => Some(effect),
         _ => None,
@@ -86,6 +86,6 @@ pub(super) async fn await_removal(context: &Context) {
 }
 
 fn any_voter(context: &Context) -> ServerId {
-    let shape = context.identity.shape;
-    SetId::FIRST.server(shape, Place((context.env.random() % shape.servers() as u64) as u8))
+    let span = context.peers.span(SetId::FIRST);
+    span.server(Place((context.env.random() % span.shape.servers() as u64) as u8))
 }

@@ -13,7 +13,7 @@ use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_env::{Env, Lane, Moment};
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::rpc::message::{Flow, Reply, STREAM_HOLD, StreamId, StreamKey};
-use shardwright_runtime::rpc::peers::Responder;
+use shardwright_runtime::rpc::peers::{Peers, Responder};
 use tokio::sync::Notify;
 
 /// How often a gateway announces an upload.
@@ -24,8 +24,8 @@ const MAX_KEYS: usize = 65_536;
 const MAX_UPLOADS_OF_KEY: usize = 8;
 
 /// The voters that are told of a key's uploads, in the order in which to ask them.
-pub(super) fn keepers(identity: Identity, key: &StreamKey) -> Vec<ServerId> {
-    let mut voters = Vec::from_iter(SetId::FIRST.servers(identity.shape));
+pub(super) fn keepers(peers: &Peers, key: &StreamKey) -> Vec<ServerId> {
+    let mut voters = Vec::from_iter(peers.span(SetId::FIRST).servers());
     let count = voters.len();
     voters.rotate_left(checksum(key.key.key.as_bytes()) as usize % count);
     voters.truncate(count / 2 + 1);

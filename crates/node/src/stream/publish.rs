@@ -138,7 +138,7 @@ impl Streaming {
 
     fn announce(&self, key: &StreamKey, tape: &Tape, flow: Flow) {
         let Context { peers, identity, .. } = &*self.context;
-        for voter in directory::keepers(*identity, key) {
+        for voter in directory::keepers(peers, key) {
             let notice = Notice::Stream { key: key.clone(), random: tape.id.random, flow };
             peers.notify_on(directory::lane(*identity), voter, notice);
         }

@@ -71,7 +71,7 @@ impl Streaming {
     fn source(&self, StreamId { gateway, .. }: StreamId) -> ServerId {
         let Context { peers, identity, .. } = &*self.context;
         match identity.is_foreign(gateway) && !peers.reserve_for_optional_work(gateway) {
-            true => peers.contacts(gateway.set(identity.shape), None, None)[0],
+            true => peers.contacts(peers.set_of(gateway), None, None)[0],
             false => gateway,
         }
     }

@@ -79,7 +79,7 @@ async fn poll(context: Arc<Context>, key: StreamKey, found: Arc<Found>) {
     let Context { env, peers, identity, .. } = &*context;
     let mut known = None;
     loop {
-        let mut voters = directory::keepers(*identity, &key);
+        let mut voters = directory::keepers(peers, &key);
         voters.sort_by_cached_key(|&voter| !peers.is_likely_to_answer(voter));
         let hold = if known.is_some() { STREAM_HOLD } else { Duration::ZERO };
         let hedge = hold + HEDGE + 2 * peers.round_trip();

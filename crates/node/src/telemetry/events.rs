@@ -59,7 +59,7 @@ impl Events {
         self.of_servers(&set_report, set_report.spare_failures(context.identity.shape));
         self.of_sets(&server.order.set_view().catalog.phases);
         self.of_voters(server.order.room().check_write(true).err());
-        let me = &set_report.nodes[context.identity.me.place(context.identity.shape)];
+        let me = &set_report.nodes[context.identity.place()];
         self.of_repair(now, me);
         self.of_health(me);
         self.me = me.clone();

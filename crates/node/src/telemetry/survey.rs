@@ -112,10 +112,10 @@ async fn gather(server: &Server) -> Status {
     status.settled &= is_current;
     let mut tally = Tally::default();
     for ((&set, &phase), set_report) in set_view.catalog.phases.iter().zip(set_reports) {
+        let shape = set_view.numbering.shape(set);
         let size = sizes.get(&set).copied().unwrap_or_default();
         let phase = size.shown_phase(set, phase);
-        let problem =
-            set_report.as_ref().and_then(|set_report| all_problems(set_report, identity.shape));
+        let problem = set_report.as_ref().and_then(|set_report| all_problems(set_report, shape));
         status.sets.push(SetStatus {
             id: set.0,
             phase,
@@ -123,7 +123,7 @@ async fn gather(server: &Server) -> Status {
             packs: size.packs,
             spare_failures: set_report
                 .as_ref()
-                .map_or(0, |set_report| set_report.spare_failures(identity.shape)),
+                .map_or(0, |set_report| set_report.spare_failures(shape)),
             lost_packs: set_report.as_ref().map_or(0, SetReport::lost_packs),
             unreachable_packs: set_report.as_ref().map_or(0, SetReport::unreachable_packs),
             damaged_values: set_view.catalog.damage.count(set).values,
@@ -135,8 +135,7 @@ async fn gather(server: &Server) -> Status {
         });
         if let Some(set_report) = set_report {
             status.settled &= phase != Phase::Draining && set_report.is_settled_at(&set_view);
-            status.spare_failures =
-                status.spare_failures.min(set_report.spare_failures(identity.shape));
+            status.spare_failures = status.spare_failures.min(set_report.spare_failures(shape));
             tally = tally.plus(*set_report.tally);
             status.nodes.extend(set_report.nodes);
         }
@@ -242,7 +241,7 @@ fn loss(set_report: &SetReport, shape: Shape) -> Option<String> {
 
 /// The report for a set in which no server answers.
 fn silent_set(server: &Server, set: SetId) -> SetReport {
-    let servers = set.servers(server.context.identity.shape);
+    let servers = server.context.peers.span(set).servers();
     let nodes = servers.map(|id| NodeStatus { id: id.0, set: set.0, ..NodeStatus::default() });
     SetReport {
         nodes: nodes.collect(),

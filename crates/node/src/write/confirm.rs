@@ -86,7 +86,7 @@ impl Gateway {
         // retracts at a later index than the new cover's, which invalidates that cover.
         let set_view = self.order.current().await;
         let ids: Vec<_> = old.iter().map(|&(id, _)| id).collect();
-        let mut holdings = vec![vec![Holding::Unknown; set_view.shape.servers()]; old.len()];
+        let mut holdings = vec![vec![Holding::Unknown; set_view.span.shape.servers()]; old.len()];
         let mut replies = self.context.peers.ask_own_set(|| Request::Levels(ids.clone()));
         loop {
             let set_health = self.context.peers.set_health();

@@ -71,7 +71,7 @@ impl Gateway {
     /// without, or every pack would wait for its first attempt to fail.
     fn sources(&self, dispersal: &Dispersal) -> Vec<ServerId> {
         let (peers, identity) = (&self.context.peers, self.context.identity);
-        let server = |place| identity.set().server(identity.shape, place);
+        let server = |place| identity.server(place);
         let mut sources: Vec<_> = dispersal.present().map(server).collect();
         let spare = (sources.len() + usize::from(dispersal.level()))
             .saturating_sub(identity.shape.servers());
@@ -115,7 +115,7 @@ impl Gateway {
         }
         tracing::debug!("gathered a pack to code its own share");
         whole.bytes = Site::Forward.expose(whole.bytes);
-        let own = (identity.me.place(identity.shape), 0..=plan.level);
+        let own = (identity.place(), 0..=plan.level);
         let layers = coding::seal_share(context, pack, &whole, own)?;
         Some(Delivery { pack, first_layer: 0, layers })
     }

@@ -12,7 +12,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shardwright_api::Phase;
 use shardwright_core::model::ids::SetId;
-use shardwright_core::policy::placement::Fitness;
+use shardwright_core::policy::placement::{Fitness, may_spill};
 use shardwright_core::policy::room::Purpose;
 use shardwright_env::{Lane, Moment};
 use shardwright_runtime::rpc::message::{Reply, Request};
@@ -75,7 +75,8 @@ impl Gateway {
     pub(super) async fn place(&self, purpose: Purpose) -> SetId {
         loop {
             let own = self.context.identity.set();
-            let catalog = self.order.set_view().catalog;
+            let set_view = self.order.set_view();
+            let catalog = &set_view.catalog;
             let is_move_within = purpose == Purpose::Upkeep && !catalog.is(own, Phase::Draining);
             if catalog.phases.len() == 1 || is_move_within {
                 return own;
@@ -84,8 +85,9 @@ impl Gateway {
             if fitness == Fitness::Sound {
                 return own;
             }
-            let fitter =
-                |found: Option<(Fitness, SetId)>| Some(found.filter(|found| found.0 < fitness)?.1);
+            let fitter = |found: Option<(Fitness, SetId)>| {
+                Some(found.filter(|it| it.0 < fitness && may_spill(&set_view, it.1))?.1)
+            };
             let (searches, mut found) = self.placement.found.get();
             self.placement.wanted.notify_one();
             if fitter(found).is_none() && fitness >= Fitness::Draining {
@@ -157,11 +159,14 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
     loop {
         placement.wanted.notified().await;
         let (searches, last) = placement.found.get();
-        let catalog = gateway.order.set_view().catalog;
+        let set_view = gateway.order.set_view();
+        let (catalog, is_safe) =
+            (&set_view.catalog, |&set: &SetId| set != own && may_spill(&set_view, set));
         // Each change of set costs a session, so one that is still sound is kept.
-        let mut found = gateway.fittest(last.iter().map(|&(_, set)| set).collect()).await;
+        let mut found =
+            gateway.fittest(last.iter().map(|&(_, set)| set).filter(is_safe).collect()).await;
         if found.is_none_or(|(fitness, _)| fitness != Fitness::Sound) {
-            let mut sets: Vec<_> = catalog.sets(Phase::Active).filter(|&set| set != own).collect();
+            let mut sets: Vec<_> = catalog.sets(Phase::Active).filter(is_safe).collect();
             sets.sort_by_cached_key(|_| env.random());
             for sample in sets.chunks(SAMPLE) {
                 // If no set answers, the trouble is probably at this server, and more connections
@@ -176,7 +181,7 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
         // A drained first set is the last resort. It moves such packs out again as soon as it can.
         let is_stuck = gateway.fitness() == Fitness::Unable
             && found.is_none_or(|(fitness, _)| fitness == Fitness::Unable);
-        if is_stuck && own != SetId::FIRST && catalog.is(SetId::FIRST, Phase::Draining) {
+        if is_stuck && is_safe(&SetId::FIRST) && catalog.is(SetId::FIRST, Phase::Draining) {
             found = gateway.fittest(vec![SetId::FIRST]).await;
         }
         placement.found.set((searches + 1, found));

@@ -345,7 +345,7 @@ impl Gateway {
         longest: &Mutex<Option<Duration>>,
     ) -> (Place, Option<Level>) {
         let (context, identity) = (&self.context, self.context.identity);
-        let server = identity.set().server(identity.shape, place);
+        let server = identity.server(place);
         let to = set_view.member(server).incarnation;
         let purpose = recipients.purpose(place);
         let request = Request::Store { to, purpose, pack, first_layer, layers };

@@ -48,6 +48,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::IndexFull => custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::SetExists => custom(StatusCode::CONFLICT, "SetExists"),
+        Refusal::LargestSet => custom(StatusCode::CONFLICT, "LargestSet"),
         Refusal::LastSet => custom(StatusCode::CONFLICT, "LastSet"),
         Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),
         Refusal::CredentialExists => custom(StatusCode::CONFLICT, "CredentialExists"),

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use shardwright_core::model::contents;
 use shardwright_core::model::ids::{PackId, ServerId};
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::stored;
 use shardwright_env::MemoryDisk;
@@ -54,14 +55,14 @@ fn assert_is_table(rest: &[u8]) {
 }
 
 pub struct Auditor {
-    code: Code,
+    sizes: Numbering,
     /// The servers that each pack was last rebuilt from, so that the same work is not repeated.
     rebuilt: BTreeMap<PackId, Survivors>,
 }
 
 impl Auditor {
     pub fn new(cluster: &Cluster) -> Auditor {
-        Auditor { code: Code::new(cluster.shape), rebuilt: BTreeMap::new() }
+        Auditor { sizes: cluster.sizes.clone(), rebuilt: BTreeMap::new() }
     }
 
     pub fn audit(&mut self, cluster: &Cluster) {
@@ -108,11 +109,11 @@ impl Auditor {
 
     /// Decodes an extent's pack from the worst survivors, unless they are the same as last time.
     fn rebuild(&mut self, stores: &BTreeMap<usize, Holdings>, extent: &Extent) -> Option<Bytes> {
-        let (shape, pack) = (self.code.shape(), extent.pack);
-        let holders =
-            stores.iter().filter(|&(&id, _)| ServerId(id as u16).set(shape) == extent.set);
+        let span = self.sizes.span(extent.set);
+        let (shape, pack) = (span.shape, extent.pack);
+        let holders = stores.iter().filter(|&(&id, _)| span.contains(ServerId(id as u16)));
         let held: Survivors = holders.map(|(&id, all)| (all.best(pack).level(pack), id)).collect();
-        let row = |id| pack.row(shape, ServerId(id as u16).place(shape));
+        let row = |id| pack.row(shape, span.place(ServerId(id as u16)));
         let mut survivors = held.clone();
         survivors.sort_by_key(|&(level, id)| (level, row(id).0.wrapping_neg()));
         survivors.truncate(shape.threshold());
@@ -125,7 +126,7 @@ impl Auditor {
             Some((row(id), layers.map(|sealed| sealed.bytes).collect()))
         };
         let shares: Vec<_> = survivors.iter().filter_map(share).collect();
-        let Ok(bytes) = self.code.decode(extent.pack_len as usize, &shares) else {
+        let Ok(bytes) = Code::new(shape).decode(extent.pack_len as usize, &shares) else {
             panic!("not durable: pack {pack} would not survive; the sound servers hold {held:?}");
         };
         count("check: packs rebuilt from the worst survivors");

@@ -26,7 +26,7 @@ pub async fn check(cluster: &Cluster) -> Result<(), String> {
 fn all_say_so(cluster: &Cluster) -> Result<(), String> {
     cluster.present().into_iter().try_for_each(|id| {
         let (_, node) = cluster.process(id).ok_or(format!("server {id} is down"))?;
-        is_settled(cluster, id, &node.status(), cluster.shape.servers())
+        is_settled(cluster, id, &node.status(), cluster.identity(id).shape.servers())
     })
 }
 
@@ -83,11 +83,11 @@ fn sets_are_in_order(cluster: &Cluster) -> Result<(), String> {
         }
         let sessions = &meta.sets[&set].sessions;
         if let Some((id, guest)) =
-            sessions.iter().find(|(_, open)| open.server.set(meta.shape) != set)
+            sessions.iter().find(|(_, open)| meta.numbering.set_of(open.server) != set)
         {
             return Err(format!("a guest is left in set {set}: session {id}, {guest:?}"));
         }
-        if sessions.len() != cluster.shape.servers() {
+        if sessions.len() != cluster.sizes.shape(set).servers() {
             return Err(format!("set {set} has the sessions {sessions:?}"));
         }
     }
@@ -122,7 +122,7 @@ fn machines_are_known(cluster: &Cluster) -> Result<(), String> {
 /// Whether every disk of a set has one good fragment of each of its live packs, and no more than the
 /// store's allowance besides: no surplus layer, no orphan, no dead pack, and few dead values.
 fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
-    let (oracle, code) = (cluster.oracle.lock(), Code::new(cluster.shape));
+    let (oracle, code) = (cluster.oracle.lock(), Code::new(cluster.sizes.shape(SetId(set as u16))));
     let extents = oracle.contents.live().flat_map(|(_, (position, _))| &oracle.extents[&position]);
     let extents: Vec<_> = extents.filter(|extent| usize::from(extent.set.0) == set).collect();
     let packs: BTreeMap<PackId, u32> =
@@ -130,7 +130,7 @@ fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
     let floor_bytes: u64 = packs.values().map(|&len| code.layer_len(len as usize, 0) as u64).sum();
     let live_bytes: u64 = extents.iter().map(|extent| u64::from(extent.len)).sum();
     let pack_bytes: u64 = packs.keys().map(|pack| u64::from(oracle.value_bytes[pack])).sum();
-    let slack_bytes = cluster.settings.compaction_slack_bytes * cluster.shape.servers() as u64;
+    let slack_bytes = cluster.settings.compaction_slack_bytes * code.shape().servers() as u64;
     if pack_bytes > live_bytes * 115 / 100 + slack_bytes {
         return Err(format!(
             "{live_bytes} live bytes are left in packs of {pack_bytes} in set {set}"

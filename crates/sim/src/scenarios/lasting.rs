@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, Service};
-use shardwright_erasure::Shape;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_node::Settings;
 
 use super::restarts::links_between;
@@ -93,9 +93,21 @@ fn play<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
+    play_on_sizes(seed, &vec![servers as u8; sets], settings, scenario);
+}
+
+pub(super) fn play_on_sizes<F>(
+    seed: u64,
+    sizes: &[u8],
+    settings: Settings,
+    scenario: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
     let world = World::new(SimRng::new(seed));
-    let cluster = Cluster::new(world.clone(), Shape::new(servers).unwrap(), sets, settings);
-    (1..sets).for_each(|_| _ = cluster.add_set());
+    let cluster =
+        Cluster::with_sizes(world.clone(), Numbering::try_from(sizes.to_vec()).unwrap(), settings);
+    (1..sizes.len()).for_each(|_| _ = cluster.add_set());
     let stage = cluster.clone();
     let mut finished = Box::pin(world.launch(async move {
         create_cluster(stage.clone()).await;

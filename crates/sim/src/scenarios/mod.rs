@@ -42,6 +42,7 @@ mod relays;
 mod repair;
 mod restarts;
 mod resumed;
+mod set_sizes;
 mod sets;
 mod slow_failovers;
 mod slow_servers;

@@ -12,6 +12,7 @@ use shardwright_api::{
 use shardwright_core::model::ids::{
     BatchId, Incarnation, Place, Serial, ServerId, SessionId, SetId,
 };
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::{
     Action, Batch, Cover, Expiry, NewPack, Record, Slice, Write,
 };
@@ -83,7 +84,7 @@ pub fn attributes(number: u64, is_playlist: bool) -> Attributes {
 
 pub struct Live {
     load: Load,
-    shape: Shape,
+    numbering: Numbering,
     prefixes: Vec<String>,
     gateways: Vec<(ServerId, BatchId)>,
     /// Three for each turn.
@@ -102,14 +103,20 @@ impl Live {
     pub fn new(load: Load, shape: Shape) -> (Live, Vec<Record>) {
         let mut records = Vec::from_iter((1..=SETS).map(|set| Record::AddSet(SetId(set))));
         let mut gateways = Vec::new();
-        for server in (1..=SETS).flat_map(|set| SetId(set).servers(shape)) {
-            records.push(Record::OpenSession { set: server.set(shape), server, nonce: 1, seen: 0 });
+        let numbering = Numbering::uniform(shape);
+        for server in (1..=SETS).flat_map(|set| numbering.span(SetId(set)).servers()) {
+            records.push(Record::OpenSession {
+                set: numbering.set_of(server),
+                server,
+                nonce: 1,
+                seen: 0,
+            });
             let (session, sequence) = (SessionId(records.len() as u64), mix(server.0.into()) >> 32);
             gateways.push((server, BatchId { session, sequence }));
         }
         let mut live = Live {
             load,
-            shape,
+            numbering,
             prefixes: (0..load.streams).map(|stream| load.prefix(stream)).collect(),
             gateways,
             step: 0,
@@ -224,7 +231,7 @@ impl Live {
         Record::Batch(Batch {
             id: *id,
             digest: Digest::default(),
-            set: server.set(self.shape),
+            set: self.numbering.set_of(server),
             release: Release { below: id.sequence + 1, except: vec![last, id.sequence] },
             time_ms,
             ordered: Some(Time { earliest_ms: time_ms - 2, latest_ms: time_ms + 2 }),

@@ -7,10 +7,12 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 use shardwright_client::{Client, ClusterFile, ClusterNode, NodeState, Status};
-use shardwright_core::model::ids::{Place, ServerId, SetId};
+use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::numbering::Numbering;
 use shardwright_erasure::Shape;
 use tokio::time::{sleep, timeout};
 
@@ -36,6 +38,9 @@ pub struct Args {
     /// The directory of `cluster up` or `cluster init`.
     #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
     dir: PathBuf,
+    /// Servers in the new set: an odd number, 2F+1, to survive F failures [default: as in the last set]
+    #[arg(long, value_name = "N")]
+    nodes: Option<usize>,
     #[command(flatten)]
     hosts: Hosts,
     #[command(flatten)]
@@ -53,15 +58,16 @@ struct Addition<'a> {
     roster_lock: RosterLock,
     /// Server 0's configuration, which is the template for the new servers.
     voter: Config,
-    shape: Shape,
-    set: SetId,
+    /// The sizes of all sets. The new one is the last.
+    sizes: Numbering,
 }
 
 pub async fn run(args: Args) -> Result<()> {
     let dir = Directory::open(&args.dir)?;
     let hosts = args.hosts.list()?;
     let (voter, path) = (dir.read_config(ServerId(0))?, dir.path().display());
-    let shape = voter.identity()?.shape;
+    let known = dir.numbering(&voter)?;
+    let shape = args.nodes.map_or(Ok(known.last().shape), Shape::new).context("--nodes")?;
     let is_local = dir.created_marker_path().exists();
     ensure!(voter.https.is_some() || !args.overrides.https, "--https is for a whole cluster");
     if is_local {
@@ -70,25 +76,32 @@ pub async fn run(args: Args) -> Result<()> {
     } else {
         let wanted = shape.servers();
         let given = hosts.len();
-        ensure!(given == wanted, "a set needs {wanted} in --hosts or --hosts-file, not {given}");
+        ensure!(
+            given == wanted,
+            "a set needs {wanted} in --hosts or --hosts-file, not {given}; --nodes gives it another size"
+        );
     }
     let (endpoints, key) = (dir.read_cluster_file()?.endpoints(), dir.client_config(&voter));
-    let status = fetch_status(&endpoints, &key).await;
-    let status = status.context("cannot learn which sets the cluster has had")?;
+    let look = async || {
+        fetch_status(&endpoints, &key).await.context("cannot learn which sets the cluster has had")
+    };
+    let status = look().await?;
 
     let roster_lock = RosterLock::take(dir.path())?;
-    let set = unused_set(&dir, shape, &status)?;
+    let sizes = with_unused_set(&dir, &voter, shape, &status, SetId::FIRST)?;
     let authority = dir.read_authority()?;
-    let mut addition = Addition { args: &args, dir: &dir, roster_lock, voter, shape, set };
+    let mut addition = Addition { args: &args, dir: &dir, roster_lock, voter, sizes };
     let client = Client::new(&endpoints, &key)?;
     // A command that is refused takes no id. Another copy of the directory may have taken this one.
     let (configs, placements) = loop {
         let plan =
             if is_local { addition.plan_here()? } else { addition.plan_on(hosts.clone())? };
-        if client.reserve_set(addition.set.0).await.context("cannot reserve an id for the set")? {
+        let sizes = Vec::from(addition.sizes.clone());
+        if client.reserve_set(&sizes).await.context("cannot reserve an id for the set")? {
             break plan;
         }
-        addition.set = set_after(Some(addition.set.0), shape)?;
+        let taken = addition.sizes.last().set;
+        addition.sizes = with_unused_set(&dir, &addition.voter, shape, &look().await?, taken)?;
     };
     dir.populate(&authority, &configs)?;
     if !is_local {
@@ -96,47 +109,61 @@ pub async fn run(args: Args) -> Result<()> {
     }
     // `cluster up` starts them.
     dir.format(&configs)?;
-    addition.roster_lock.note_added(addition.set)?;
+    addition.roster_lock.note_added(addition.sizes.last().set)?;
     drop(addition);
     wait_for(&dir, &configs).await
 }
 
-/// The next set id that has never been used. Both sources are needed: the directory knows of sets
-/// that have not started yet, and the cluster knows of sets that were added from another copy of
-/// the directory.
-fn unused_set(dir: &Directory, shape: Shape, status: &Status) -> Result<SetId> {
+/// The sets' sizes, up to the next id after `taken` that has never been used. Both sources are needed:
+/// the directory knows of sets that have not started yet, and the cluster knows of sets that were added
+/// from another copy of the directory.
+fn with_unused_set(
+    dir: &Directory,
+    voter: &Config,
+    shape: Shape,
+    status: &Status,
+    taken: SetId,
+) -> Result<Numbering> {
     if status.leader.is_none() || status.sets.is_empty() {
         let why = status.problem.as_deref().unwrap_or("it has no leader");
         bail!("cannot learn which sets the cluster has had: {why}");
     }
     let Roster { added, removed } = Roster::read(dir.path())?;
-    let on_disk =
-        added.into_iter().chain(removed).chain(dir.last_server()?.map(|id| id.set(shape)));
-    let last = on_disk.map(|set| set.0).chain(status.sets.iter().map(|set| set.id)).max();
-    set_after(last, shape)
-}
-
-fn set_after(last: Option<u16>, shape: Shape) -> Result<SetId> {
-    let next = last.and_then(|last| last.checked_add(1)).map(SetId);
-    next.filter(|set| set.exists_in(shape)).context("the cluster has run out of server ids")
+    let here = dir.numbering(voter)?;
+    let here = here.through(here.set_of(dir.last_server()?.unwrap_or_default()));
+    let there = Numbering::try_from(status.set_sizes.clone()).map_err(anyhow::Error::msg)?;
+    let known = if here.is_longer_than(&there) { here } else { there.clone() };
+    let started = status.sets.iter().map(|set| SetId(set.id)).fold(there.last().set, SetId::max);
+    ensure!(
+        known.agrees(&there, started),
+        "the cluster's sets have {there} servers, but {known} by the files in {}",
+        dir.path().display()
+    );
+    let last =
+        added.into_iter().chain(removed).chain([taken, started]).fold(known.last().set, SetId::max);
+    let sizes = last.0.checked_add(1).map(|set| known.with(SetId(set), shape));
+    sizes
+        .filter(|it| it.has_ids_for(it.last().set))
+        .context("the cluster has run out of server ids")
 }
 
 impl Addition<'_> {
     fn plan_here(&self) -> Result<(Vec<Config>, Vec<Placement>)> {
-        let placements = Loopback::of(&self.voter)?.place(self.set)?;
+        let placements = Loopback::of(&self.voter)?.place(self.sizes.last())?;
         let mut configs = self.configs(&placements)?;
-        configs.iter_mut().for_each(|config| config.peer_labels = self.voter.peer_labels.clone());
+        let zones = self.voter.peer_labels.iter().unique().cycle().take(configs.len());
+        configs.iter_mut().for_each(|config| config.peer_labels = zones.clone().cloned().collect());
         ensure_ports_free(&configs)?;
         Ok((configs, placements))
     }
 
     fn plan_on(&self, hosts: Vec<Host>) -> Result<(Vec<Config>, Vec<Placement>)> {
-        let Addition { dir, shape, .. } = *self;
+        let (dir, shape) = (self.dir, self.sizes.last().shape);
         let nodes = dir.read_cluster_file()?.nodes;
         let mut taken: Vec<_> = nodes.iter().map(|node| node.endpoint.clone()).collect();
         let mut existing = Vec::new();
-        for node in nodes.iter().filter(|node| ServerId(node.id).place(shape) == Place(0)) {
-            let config = dir.read_config(ServerId(node.id))?;
+        for set in nodes.chunk_by(|a, b| a.set == b.set) {
+            let config = dir.read_config(ServerId(set[0].id))?;
             existing.extend(config.locations()?);
             taken.extend(config.peers);
         }
@@ -147,7 +174,7 @@ impl Addition<'_> {
     }
 
     fn publish(self, configs: &[Config], placements: &[Placement]) -> Result<()> {
-        let Addition { dir, set, .. } = self;
+        let (dir, set) = (self.dir, self.sizes.last().set);
         self.roster_lock.note_added(set)?;
         let mut nodes = dir.read_cluster_file()?.nodes;
         nodes.extend(init::describe(dir, configs, placements));
@@ -162,8 +189,7 @@ impl Addition<'_> {
     fn configs(&self, placements: &[Placement]) -> Result<Vec<Config>> {
         let data_base = self.args.on_host.data_dir.as_deref().or(self.voter.data_dir.parent());
         let data_base = data_base.unwrap_or(Path::new(""));
-        let mut configs =
-            configs::for_set(&self.voter, self.shape, self.set, placements, data_base);
+        let mut configs = configs::for_set(&self.voter, &self.sizes, placements, data_base);
         configs.iter_mut().try_for_each(|config| self.args.overrides.apply(config))?;
         Ok(configs)
     }

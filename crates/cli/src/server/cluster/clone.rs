@@ -49,14 +49,14 @@ pub fn run(args: Args) -> Result<()> {
     let shape = source.read_config(ServerId(0))?.identity()?.shape;
     let originals = source.read_members()?;
     for set in originals.chunk_by(|a, b| a.set() == b.set()) {
-        ensure!(set.len() == shape.servers(), "some files of set {} are missing", set[0].set());
+        ensure!(set.len() == set[0].peers.len(), "some files of set {} are missing", set[0].set());
     }
     let placements = place(&args, &source, &originals)?;
     let voters = configs::addresses(&placements[..shape.servers()]);
     let mut clones = originals.clone();
-    for (set, placements) in
-        clones.chunks_mut(shape.servers()).zip(placements.chunks(shape.servers()))
-    {
+    let mut unused = &placements[..];
+    for set in clones.chunk_by_mut(|a, b| a.set() == b.set()) {
+        let placements = unused.split_off(..set.len()).expect("each server has been placed");
         for config in set {
             configs::locate(config, placements, &voters);
             if !source.created_marker_path().exists() {
@@ -91,8 +91,8 @@ fn place(args: &Args, source: &Directory, originals: &[Config]) -> Result<Vec<Pl
             "a cluster of `cluster up` has no hosts; give its clone a --port"
         );
         let layout = Loopback { port: args.port, ..Loopback::of(&originals[0])? };
-        let sets: Vec<SetId> = originals.iter().step_by(shape.servers()).map(Config::set).collect();
-        let placed = sets.into_iter().map(|set| layout.place(set)).collect::<Result<Vec<_>>>()?;
+        let sets = originals.chunk_by(|a, b| a.set() == b.set());
+        let placed = sets.map(|set| layout.place(set[0].span())).collect::<Result<Vec<_>>>()?;
         return Ok(placed.into_iter().flatten().collect());
     }
     ensure!(

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use rand::distr::{Alphanumeric, SampleString};
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
+use shardwright_core::model::numbering::Numbering;
 use shardwright_erasure::Shape;
 
 use super::hosts::Placement;
@@ -24,6 +25,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         cluster: format!("{:016x}", rand::random::<u64>()),
         generation: Generation(0),
         id: ServerId(0),
+        set_sizes: None,
         data_dir: data_base.into(),
         drives: Vec::new(),
         s3_listen: String::new(),
@@ -47,22 +49,25 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         https: None,
         tuning: toml::Table::new(),
     };
-    let sets = (0..).map(SetId).zip(placements.chunks(shape.servers()));
-    sets.flat_map(|(set, placements)| for_set(&model, shape, set, placements, data_base)).collect()
+    let sets = (0..)
+        .map(|set| Numbering::uniform(shape).through(SetId(set)))
+        .zip(placements.chunks(shape.servers()));
+    sets.flat_map(|(sizes, placements)| for_set(&model, &sizes, placements, data_base)).collect()
 }
 
-/// The configurations of one set. They are copies of `voter`, with their own ids, paths and
-/// addresses.
+/// The configurations of the last of these sets. They are copies of `voter`, with their own ids, paths
+/// and addresses.
 pub fn for_set(
     voter: &Config,
-    shape: Shape,
-    set: SetId,
+    sizes: &Numbering,
     placements: &[Placement],
     data_base: &Path,
 ) -> Vec<Config> {
+    let is_uniform = sizes.agrees(&Numbering::uniform(sizes.last().shape), sizes.last().set);
     let config = |id| {
         let data_dir = data_base.join(format!("node-{id}"));
         let mut config = Config { id, data_dir, tls: tls_files(id), ..voter.clone() };
+        config.set_sizes = (!is_uniform).then(|| sizes.clone());
         config.drives = voter.drives.iter().map(|path| drive_of(id, path, voter.id)).collect();
         if voter.https == Some(https::usual_files(voter.id)) {
             config.https = Some(https::usual_files(id));
@@ -71,7 +76,7 @@ pub fn for_set(
         config.label(placements.iter().map(|placement| &placement.location));
         config
     };
-    set.servers(shape).map(config).collect()
+    sizes.last().servers().map(config).collect()
 }
 
 /// Where `cluster up` puts one of a server's drives.
@@ -90,10 +95,10 @@ fn drive_of(id: ServerId, path: &Path, model: ServerId) -> PathBuf {
 
 /// Tells a server where its own set is, and where the voters are.
 pub fn locate(config: &mut Config, own_set: &[Placement], voters: &[String]) {
-    let placement = &own_set[usize::from(config.id.0) % own_set.len()];
+    config.peers = addresses(own_set);
+    let placement = &own_set[config.span().place(config.id).index()];
     config.s3_listen = placement.s3_listen();
     config.peer_listen = placement.peer_listen();
-    config.peers = addresses(own_set);
     config.voters = if config.set() == SetId::FIRST { Vec::new() } else { voters.to_vec() };
 }
 

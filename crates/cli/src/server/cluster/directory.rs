@@ -25,8 +25,8 @@ use std::{io, iter, thread};
 
 use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
-use shardwright_core::model::ids::{ServerId, SetId};
-use shardwright_erasure::Shape;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::numbering::{Numbering, Span};
 use shardwright_net::{Authority, Expiry};
 use time::OffsetDateTime;
 
@@ -203,8 +203,15 @@ impl Directory {
         Config::read(&self.config_path(id))
     }
 
-    pub fn read_set(&self, shape: Shape, set: SetId) -> Result<Vec<Config>> {
-        set.servers(shape).map(|id| self.read_config(id)).collect()
+    /// The sizes of the sets, by the last configuration that is here, or else by `any`.
+    pub fn numbering(&self, any: &Config) -> Result<Numbering> {
+        let ids = (any.id.0..=self.last_server()?.unwrap_or_default().0).map(ServerId);
+        let last = ids.rev().find_map(|id| self.read_config(id).ok());
+        Ok(last.as_ref().unwrap_or(any).numbering())
+    }
+
+    pub fn read_set(&self, span: Span) -> Result<Vec<Config>> {
+        span.servers().map(|id| self.read_config(id)).collect()
     }
 }
 

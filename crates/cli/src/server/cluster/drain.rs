@@ -36,11 +36,14 @@ pub struct Args {
     /// Return as soon as the drain has begun.
     #[arg(long, conflicts_with = "cancel")]
     no_wait: bool,
+    /// Drain it even if the sets that are left are smaller, and so survive fewer failures.
+    #[arg(long, conflicts_with = "cancel")]
+    shrink: bool,
     #[command(flatten)]
     connect: Connect,
 }
 
-pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
+pub async fn run(Args { set, cancel, no_wait, shrink, connect }: Args) -> Result<()> {
     let client = connect.client()?;
     if cancel {
         client
@@ -56,11 +59,8 @@ pub async fn run(Args { set, cancel, no_wait, connect }: Args) -> Result<()> {
         let status = fetch_status(&endpoints, &config).await.ok()?;
         status.sets.into_iter().find(|it| it.id == set)
     };
-    client
-        .drain_set(set)
-        .await
-        .map_err(write_failed)
-        .with_context(|| format!("cannot drain set {set}"))?;
+    let began = if shrink { client.shrink_by_set(set).await } else { client.drain_set(set).await };
+    began.map_err(write_failed).with_context(|| format!("cannot drain set {set}"))?;
     // An earlier drain may have ended while nobody was watching.
     if no_wait && look().await.is_none_or(|it| it.phase != Phase::Removed) {
         say!("Set {set} is draining. Without --no-wait, this command follows it.");

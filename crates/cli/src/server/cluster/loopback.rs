@@ -10,8 +10,7 @@ use std::ops::RangeInclusive;
 
 use anyhow::{Context, Result};
 use shardwright_api::Location;
-use shardwright_core::model::ids::SetId;
-use shardwright_erasure::Shape;
+use shardwright_core::model::numbering::Span;
 
 use super::hosts::{Placement, port_of};
 use super::terminal::say;
@@ -19,7 +18,6 @@ use crate::server::config::Config;
 
 #[derive(Clone, Copy)]
 pub struct Loopback {
-    pub shape: Shape,
     pub port: NonZero<u16>,
     /// How many servers the cluster was created with.
     pub founders: usize,
@@ -30,12 +28,12 @@ impl Loopback {
     pub fn of(first: &Config) -> Result<Loopback> {
         let (port, peer_port) = (port_of(&first.s3_listen)?, port_of(&first.peer_listen)?);
         let founders = peer_port.get().abs_diff(port.get()).into();
-        Ok(Loopback { shape: first.identity()?.shape, port, founders })
+        Ok(Loopback { port, founders })
     }
 
-    pub fn place(self, set: SetId) -> Result<Vec<Placement>> {
-        let nodes = self.shape.servers();
-        let earlier = usize::from(set.0) * nodes;
+    pub fn place(self, span: Span) -> Result<Vec<Placement>> {
+        let nodes = span.shape.servers();
+        let earlier = usize::from(span.first.0);
         let (start, gap) =
             if earlier < self.founders { (earlier, self.founders) } else { (2 * earlier, nodes) };
         let port = |offset: usize| {
@@ -79,13 +77,17 @@ fn ephemeral_ports() -> Option<RangeInclusive<u16>> {
 
 #[cfg(test)]
 mod tests {
+    use shardwright_core::model::ids::SetId;
+    use shardwright_core::model::numbering::Numbering;
+
     use super::*;
 
     #[test]
     fn added_sets_follow_the_founders_without_gap_or_overlap() {
-        let (shape, port) = (Shape::new(25).unwrap(), NonZero::new(9000).unwrap());
-        let layout = Loopback { shape, port, founders: 1000 };
-        let placed: Vec<_> = (0..42).flat_map(|set| layout.place(SetId(set)).unwrap()).collect();
+        let sizes = Numbering::try_from([&[25; 40][..], &[9, 41]].concat()).unwrap();
+        let layout = Loopback { port: NonZero::new(9000).unwrap(), founders: 1000 };
+        let placed: Vec<_> =
+            (0..42).flat_map(|set| layout.place(sizes.span(SetId(set))).unwrap()).collect();
         assert_eq!(placed[999].s3_address(), "127.0.0.1:9999");
         let addresses = placed.iter().flat_map(|at| [at.s3_address(), at.peer_address()]);
         let mut ports: Vec<_> = addresses.map(|at| port_of(&at).unwrap().get()).collect();

@@ -60,16 +60,19 @@ pub async fn run(args: Args) -> Result<()> {
     let at = at.with_context(|| format!("the cluster in {path} has no server {id}"))?;
     let configs = nodes.iter().map(|node| dir.read_config(ServerId(node.id)));
     let mut configs = configs.collect::<Result<Vec<_>>>()?;
-    let shape = configs[at].identity()?.shape;
+    let span = configs[at].span();
 
     let mut others = configs.iter().map(Config::location).collect::<Result<Vec<_>>>()?;
     let old = others.remove(at);
     let mut host = Host::parse(&args.host).context("--host")?;
     infer_labels(&mut host.location, &old, &others);
-    let members = configs.iter().filter(|config| config.set() == id.set(shape));
+    let members = configs.iter().filter(|config| config.set() == span.set);
     let mut set = members.map(Config::location).collect::<Result<Vec<_>>>()?;
-    let place = id.place(shape).index();
-    ensure!(set.len() == shape.servers(), "cluster.json does not list all of server {id}'s set");
+    let place = span.place(id).index();
+    ensure!(
+        set.len() == span.shape.servers(),
+        "cluster.json does not list all of server {id}'s set"
+    );
     set[place] = host.location.clone();
     args.layout.check_move(&set, place, &old, &others)?;
 
@@ -77,14 +80,14 @@ pub async fn run(args: Args) -> Result<()> {
     for (node, config) in nodes.iter().zip(&configs).filter(|(node, _)| node.id != id.0) {
         taken.extend([node.endpoint.clone(), config.address()?.into()]);
     }
-    let placed = hosts::place(slice::from_ref(&host), shape, args.on_host.port, &taken);
+    let placed = hosts::place(slice::from_ref(&host), span.shape, args.on_host.port, &taken);
     let placement = placed.context("--host")?.remove(0);
     for config in &mut configs {
-        if config.set() == id.set(shape) {
+        if config.set() == span.set {
             config.label(&set);
         }
-        let list = match config.set() == id.set(shape) {
-            true => config.peers.get_mut(id.place(shape).index()),
+        let list = match config.set() == span.set {
+            true => config.peers.get_mut(place),
             false => config.voters.get_mut(usize::from(id.0)),
         };
         list.into_iter().for_each(|address| *address = placement.peer_address());

@@ -8,7 +8,6 @@ use anyhow::{Result, bail};
 use indicatif::ProgressIterator;
 use shardwright_client::{ClusterNode, Phase};
 use shardwright_core::model::ids::{ServerId, SetId};
-use shardwright_erasure::Shape;
 use tokio::time::{MissedTickBehavior, interval};
 
 use super::directory::Directory;
@@ -24,7 +23,7 @@ const MAX_DEATHS_LISTED: usize = 12;
 
 pub struct Supervisor<'a> {
     dir: &'a Directory,
-    shape: Shape,
+
     /// The configuration of server 0, which is never removed.
     voter: Config,
     /// The roster as it was when it was last acted on.
@@ -35,10 +34,9 @@ pub struct Supervisor<'a> {
 }
 
 impl<'a> Supervisor<'a> {
-    pub fn new(dir: &'a Directory, voter: &Config, roster: Roster) -> Result<Supervisor<'a>> {
-        let (shape, voter) = (voter.identity()?.shape, voter.clone());
+    pub fn new(dir: &'a Directory, voter: &Config, roster: Roster) -> Supervisor<'a> {
         let (members, servers) = Default::default();
-        Ok(Supervisor { dir, shape, voter, roster, members, servers })
+        Supervisor { dir, voter: voter.clone(), roster, members, servers }
     }
 
     pub fn members(&self) -> Vec<ClusterNode> {
@@ -104,7 +102,7 @@ impl<'a> Supervisor<'a> {
         let roster = Roster::read(self.dir.path())?;
         for &set in &(&roster.added - &self.roster.added) {
             // A set that cannot start is reported, but does not stop the rest of the cluster.
-            let configs = self.dir.read_set(self.shape, set);
+            let configs = self.dir.read_set(self.dir.numbering(&self.voter)?.span(set));
             match configs.and_then(|all| all.iter().try_for_each(|config| self.launch(config))) {
                 Ok(()) => say!("Set {} has been added.", set.0),
                 Err(error) => say!("Cannot start set {}: {error:#}", set.0),
@@ -118,8 +116,10 @@ impl<'a> Supervisor<'a> {
     /// Whether a server exited because its set was removed. One that was told to stop has the same
     /// exit status, so this asks the cluster.
     async fn is_of_removed_set(&mut self, death: &Death) -> Result<bool> {
-        let set = death.id.set(self.shape);
-        if self.members.contains_key(&death.id) && death.status.success() && set != SetId::FIRST {
+        let Some(set) = self.members.get(&death.id).map(|node| SetId(node.set)) else {
+            return Ok(true);
+        };
+        if death.status.success() && set != SetId::FIRST {
             let endpoints: Vec<_> =
                 self.members.values().map(|node| node.endpoint.clone()).collect();
             let status = fetch_status(&endpoints, &self.dir.client_config(&self.voter))
@@ -135,8 +135,7 @@ impl<'a> Supervisor<'a> {
 
     fn stop_set(&mut self, set: SetId) {
         let before = self.members.len();
-        for id in set.servers(self.shape) {
-            self.members.remove(&id);
+        for (id, _) in self.members.extract_if(.., |_, node| node.set == set.0) {
             self.servers.kill(id);
         }
         if self.members.len() < before {

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::numbering::Numbering;
 use shardwright_erasure::Shape;
 
 use super::configs;
@@ -74,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     };
     block_on(async {
         let mut signals = process::StopSignals::catch()?;
-        let mut supervisor = Supervisor::new(&dir, &configs[0], roster)?;
+        let mut supervisor = Supervisor::new(&dir, &configs[0], roster);
         let supervise = async {
             supervisor.start(&configs).await?;
             welcome(&dir, &configs[0], &supervisor.members());
@@ -96,10 +97,10 @@ pub fn run(args: Args) -> Result<()> {
 fn create(dir: &Directory, shape: Shape, args: &Args) -> Result<Vec<Config>> {
     let sets = args.sets.map_or(1, NonZero::get);
     let founders = usize::from(sets) * shape.servers();
-    let layout = Loopback { shape, port: args.port.unwrap_or(DEFAULT_PORT), founders };
+    let layout = Loopback { port: args.port.unwrap_or(DEFAULT_PORT), founders };
     let mut placements = Vec::new();
     for set in 0..sets {
-        placements.extend(layout.place(SetId(set))?);
+        placements.extend(layout.place(Numbering::uniform(shape).span(SetId(set)))?);
     }
     let mut configs = configs::for_cluster(&placements, shape, Path::new(""));
     args.creation.apply(&mut configs)?;
@@ -144,8 +145,9 @@ fn has_been_used(path: &Path) -> bool {
 }
 
 fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> {
-    let layout = Loopback::of(&dir.read_config(ServerId(0))?)?;
-    let nodes = layout.shape.servers();
+    let first = dir.read_config(ServerId(0))?;
+    let (layout, numbering, nodes) =
+        (Loopback::of(&first)?, dir.numbering(&first)?, first.peers.len());
     let path = dir.path().display();
     ensure!(
         args.nodes.is_none_or(|asked| asked == nodes),
@@ -163,7 +165,7 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
     );
     let mut saved = Vec::new();
     for &set in &sets {
-        saved.extend(dir.read_set(layout.shape, set)?);
+        saved.extend(dir.read_set(numbering.span(set))?);
     }
     args.creation.check(&saved[0])?;
     ensure!(
@@ -193,9 +195,9 @@ fn label_zones(config: &mut Config, zones: Option<NonZero<usize>>) {
 }
 
 fn relocate(configs: &mut [Config], layout: Loopback) -> Result<()> {
-    let voters = configs::addresses(&layout.place(SetId::FIRST)?);
-    for set in configs.chunks_mut(layout.shape.servers()) {
-        let placements = layout.place(set[0].set())?;
+    let voters = configs::addresses(&layout.place(configs[0].numbering().span(SetId::FIRST))?);
+    for set in configs.chunk_by_mut(|a, b| a.set() == b.set()) {
+        let placements = layout.place(set[0].span())?;
         set.iter_mut().for_each(|config| configs::locate(config, &placements, &voters));
     }
     Ok(())
@@ -208,8 +210,12 @@ fn welcome(dir: &Directory, first: &Config, members: &[ClusterNode]) {
     let nodes = peers.len();
     let faults = peers.len() / 2;
     let program = program();
-    let size = match servers / nodes {
+    let sizes = Vec::from_iter(members.chunk_by(|a, b| a.set == b.set).map(<[_]>::len));
+    let size = match sizes.len() {
         1 => format!("{servers}, of which any {faults} may fail"),
+        _ if sizes.iter().any(|&size| size != nodes) => {
+            format!("{servers}, in sets of {sizes:?}. Any minority of each set may fail")
+        }
         sets => format!("{servers}, in {sets} sets. Any {faults} of each set may fail"),
     };
     let (path, cluster_file) = (dir.path().display(), dir.cluster_file_path());

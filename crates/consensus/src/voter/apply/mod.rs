@@ -176,6 +176,7 @@ impl Applier {
         }
         self.apply(&round, &mut puts)?;
         let (state, changes) = self.machine.publish();
+        self.shared.context.peers.learn_sizes(&state.meta.numbering);
         let mut ours = Vec::new();
         let mut change_log = self.shared.change_log.lock();
         for ((set, id), pack) in changes {

@@ -19,6 +19,7 @@ use crate::model::labels::Labels;
 use crate::model::lineage::Lineage;
 use crate::model::membership::Membership;
 use crate::model::meta::{self, Tokens};
+use crate::model::numbering::Numbering;
 use crate::model::record::{self, Cover, Expiry, Rejoin, Unschedule};
 use crate::model::retained::{self, Caps};
 use crate::model::session::{self, Decision, Digest, Outcome, Release};
@@ -116,10 +117,16 @@ frozen! {
     } with { hash: None };
 }
 
+impl Upgrade<Numbering> for Shape {
+    fn upgrade(self) -> Numbering {
+        Numbering::uniform(self)
+    }
+}
+
 // The cluster metadata.
 frozen! {
     struct ClusterMeta => meta::ClusterMeta {
-        shape: Shape,
+        [old] numbering: Shape,
         applied: u64,
         term: u64,
         [old] lineage: Lineage,

@@ -44,11 +44,11 @@ impl<S: LocalShares> PrunePlanner<S> {
     /// The newest pack that has been [forgiven](PrunePlanner::forgive), and for which the watermarks of
     /// a later state make a worse cover. Whoever has withdrawn a claim may have been forgiven too.
     fn newest_uncovered(&self, later: &Set) -> Option<Serial> {
-        let SetView { shape, set, .. } = &self.set_view;
+        let SetView { span, set, .. } = &self.set_view;
         if self.forgiven_through < Serial::FIRST || set.members == later.members {
             return None;
         }
-        let cover = |set: &Set, serial| set.vouched_cover(*shape, serial).unwrap_or(Level::MAX);
+        let cover = |set: &Set, serial| set.vouched_cover(span.shape, serial).unwrap_or(Level::MAX);
         let members = set.members.iter().chain(later.members.iter());
         let edges = members.flat_map(|member| member.watermarks.edges());
         let uncovered = |run: RangeInclusive<Serial>| {
@@ -179,7 +179,7 @@ impl<S: LocalShares> PrunePlanner<S> {
 
 fn check_row(set_view: &SetView, pack: &Pack) -> Result<(), Contradiction> {
     let is_given_out = (Serial::FIRST..=set_view.set.last_serial).contains(&pack.serial);
-    ensure(is_given_out && pack.is_valid(set_view.shape), "a row is impossible")
+    ensure(is_given_out && pack.is_valid(set_view.span.shape), "a row is impossible")
 }
 
 fn ensure(holds: bool, otherwise: &'static str) -> Result<(), Contradiction> {

@@ -295,15 +295,15 @@ impl<S: LocalShares> PrunePlanner<S> {
     /// Its announced watermarks must claim no more than it holds, and must make a cover with those of
     /// the others. Only one at the floor will do, since a higher level may have been pruned.
     pub fn forgive(&mut self, place: Place) -> bool {
-        let SetView { shape, set, .. } = &self.set_view;
+        let SetView { span, set, .. } = &self.set_view;
         for _ in 0..self.step_packs {
             let Some((serial, held)) = self.short.last_up_to(self.owed_through) else {
                 return false;
             };
-            let vouched = set.members[place].watermarks.at(*shape, serial);
+            let vouched = set.members[place].watermarks.at(span.shape, serial);
             let floor = self.floor(&self.row(serial).1);
             let may_claim_more = vouched > held || self.lost.get(serial).is_some();
-            if may_claim_more || set.vouched_cover(*shape, serial).is_none_or(|it| it > floor) {
+            if may_claim_more || set.vouched_cover(span.shape, serial).is_none_or(|it| it > floor) {
                 return false;
             }
             self.owed_through = Serial(serial.0 - 1);
@@ -506,7 +506,7 @@ impl<S: LocalShares> PrunePlanner<S> {
 
 /// Whether a planted flaw lets a server finish recovering although it is short of this pack.
 fn flaw_excuses(set_view: &SetView, serial: Serial, held: Option<Level>) -> bool {
-    let seems_covered = || set_view.set.vouched_cover(set_view.shape, serial).is_some();
+    let seems_covered = || set_view.set.vouched_cover(set_view.span.shape, serial).is_some();
     Flaw::RejoinWithOneFragment.is_planted() && held.is_some()
         || Flaw::RejoinOnOthersWord.is_planted() && seems_covered()
 }

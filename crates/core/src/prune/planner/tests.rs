@@ -91,7 +91,7 @@ impl World {
         let set = Arc::make_mut(&mut self.set_view.set);
         Arc::make_mut(&mut set.members)[place].watermarks = watermarks;
         let watermarks: Vec<_> = set.members.iter().map(|member| &member.watermarks).collect();
-        Arc::make_mut(&mut set.floors).lower(self.set_view.shape, &watermarks);
+        Arc::make_mut(&mut set.floors).lower(self.set_view.span.shape, &watermarks);
     }
 
     fn follow(&mut self, ids: &[PackId]) {
@@ -133,7 +133,7 @@ impl World {
         let watermarks = self.planner.watermarks();
         for (pack, held) in self.short() {
             assert!(
-                watermarks.at(self.set_view.shape, pack.serial) <= held,
+                watermarks.at(self.set_view.span.shape, pack.serial) <= held,
                 "{watermarks:?} of {pack:?}"
             );
         }
@@ -144,7 +144,7 @@ impl World {
             let floor = self.floor(pack);
             let members = self.set_view.set.members.iter().zip(serving).filter(|(_, up)| **up);
             let vouched =
-                members.map(|(one, _)| one.watermarks.at(self.set_view.shape, pack.serial));
+                members.map(|(one, _)| one.watermarks.at(self.set_view.span.shape, pack.serial));
             vouched.filter(|&level| level >= Some(floor)).count() + usize::from(floor)
         };
         let wanted = self.short().filter(|(pack, held)| *held < Some(self.floor(pack).min(absent)));
@@ -245,7 +245,7 @@ fn new_packs_are_vouched_for_behind_a_backlog_of_any_length() {
     let watermarks = world.planner.watermarks();
     assert!(
         (100_001..100_098)
-            .all(|serial| watermarks.at(world.set_view.shape, Serial(serial)) == Some(2))
+            .all(|serial| watermarks.at(world.set_view.span.shape, Serial(serial)) == Some(2))
     );
 }
 

@@ -84,9 +84,11 @@ impl Machine {
     /// Applies an administrative change, and returns whether anything changed.
     fn change(&mut self, author: &Author, change: Change) -> Answer<bool> {
         Ok(match change {
-            Change::Drain { set } => self.drain(set),
+            Change::Drain { set } => self.drain(set, false),
             Change::Keep { set } => self.stop_draining(set),
             Change::ReserveSet { set } => self.reserve_set(SetId(set))?,
+            Change::ReserveLastSet { sizes } => self.reserve_last_set(sizes)?,
+            Change::Shrink { set } => self.drain(set, true),
             Change::Reopen { set } => self.reopen(SetId(set)),
             Change::GiveUpLostWrites => Ok(self.give_up_lost_writes()),
             Change::GiveUpAppend(was) => self.give_up_append(was)?,

@@ -56,13 +56,13 @@ impl Machine {
 
         Arc::make_mut(&mut meta.losses).recovered_at = meta.applied;
 
-        let shape = meta.shape;
+        let voters = meta.numbering.span(SetId::FIRST);
         let position = meta.position;
         let catalog = self.catalog();
         catalog.recoveries.push(Recovery { generation: plan.generation, lost_from, position });
         // A new machine cannot announce its address until there is a leader, so the voters must
         // find each other by their configuration files.
-        for voter in SetId::FIRST.servers(shape) {
+        for voter in voters.servers() {
             if let Some(Address { standing, .. }) = catalog.addresses.get_mut(&voter) {
                 *standing = Standing::of(false, standing.is_confirmed());
             }

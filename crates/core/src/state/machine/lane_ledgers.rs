@@ -91,7 +91,7 @@ fn write_packs<'a>(
     let (mut fork, sets) = (base.fork(), &base.machine.meta.sets);
     fork.deferred = None;
     fork.buffer.reserve(decided.positions.len() / lanes);
-    let empty = Set::founded(fork.meta.shape);
+    let empty = Set::founded(fork.meta.numbering.last().shape);
     let sized =
         sets.iter().map(|(&id, set)| (id, Arc::new(Set { size: set.size, ..empty.clone() })));
     fork.meta.sets = sized.collect();

@@ -237,7 +237,9 @@ impl Machine {
     }
 
     fn apply_record(&mut self, record: Record) -> Result<()> {
-        if let Record::AddSet(_) | Record::AddSetAndDrainFirst(_) = record {
+        if let Record::AddSet(_) | Record::AddSetAndDrainFirst(_) | Record::AddLastSet { .. } =
+            record
+        {
             self.note(|| Note::Set(record.clone()));
         }
         match record {
@@ -258,6 +260,7 @@ impl Machine {
             Record::Trim(caps) => self.trim(caps)?,
             Record::AddSet(set) => self.add_set(set),
             Record::AddSetAndDrainFirst(set) => self.add_set_and_drain_first(set),
+            Record::AddLastSet { sizes, drains_first } => self.add_last_set(sizes, drains_first),
             Record::RemoveSet(set) => self.remove_set(set),
             Record::SetAddress(server, incarnation, at, cert_version) => {
                 self.set_address(server, incarnation, at, cert_version)
@@ -329,7 +332,7 @@ impl Machine {
     /// Outdates a server's earlier labels.
     fn label(&mut self, server: ServerId, incarnation: Incarnation, number: u64) {
         if self.member(server, incarnation).is_some() && number < COUNTER_LIMIT {
-            let labels = self.meta.labels.entry(server.set(self.meta.shape)).or_default();
+            let labels = self.meta.labels.entry(self.meta.numbering.set_of(server)).or_default();
             Arc::make_mut(labels).raise(server, number);
         }
     }
@@ -353,10 +356,10 @@ impl Machine {
     ) {
         let Some(member) = self.member(server, incarnation) else { return };
         member.watermarks = watermarks;
-        let shape = self.meta.shape;
-        let set = self.set(server.set(shape)).expect("it has a member");
+        let span = self.meta.numbering.span_of(server);
+        let set = self.set(span.set).expect("it has a member");
         let watermarks: Vec<_> = set.members.iter().map(|member| &member.watermarks).collect();
-        Arc::make_mut(&mut set.floors).lower(shape, &watermarks);
+        Arc::make_mut(&mut set.floors).lower(span.shape, &watermarks);
     }
 
     /// The rows as they are now, for a range scan. Scans are rare, so this writes the buffer to the
@@ -387,9 +390,9 @@ impl Machine {
 
     /// A server's state, if `incarnation` is its current one.
     fn member(&mut self, server: ServerId, incarnation: Incarnation) -> Option<&mut Member> {
-        let shape = self.meta.shape;
-        let set = self.set(server.set(shape))?;
-        let member = &mut Arc::make_mut(&mut set.members)[server.place(shape)];
+        let span = self.meta.numbering.span_of(server);
+        let set = self.set(span.set)?;
+        let member = &mut Arc::make_mut(&mut set.members)[span.place(server)];
         (member.incarnation == incarnation).then_some(member)
     }
 }

@@ -12,8 +12,8 @@ use crate::model::session::Session;
 
 impl Machine {
     pub(super) fn overrule(&mut self, voters: Vec<ServerId>) {
-        let (applied, shape) = (self.meta.applied, self.meta.shape);
-        for voter in voters.into_iter().filter(|voter| voter.set(shape) == SetId::FIRST) {
+        let (applied, span) = (self.meta.applied, self.meta.numbering.span(SetId::FIRST));
+        for voter in voters.into_iter().filter(|&voter| span.contains(voter)) {
             self.losses().overruled.entry(voter).or_insert(applied);
         }
     }

@@ -14,7 +14,7 @@ use crate::model::session::Session;
 impl Machine {
     pub(super) fn open_session(&mut self, set: SetId, server: ServerId, nonce: u64, seen: u64) {
         let sets = &self.meta.sets;
-        let own = server.set(self.meta.shape);
+        let own = self.meta.numbering.set_of(server);
         let is_resident = || sets.get(&own).is_some_and(|own| own.session_of(server).is_some());
         let Some(state) = sets.get(&set).filter(|_| set == own || is_resident()) else { return };
         match state.session_of(server) {
@@ -29,7 +29,7 @@ impl Machine {
 
     pub(super) fn close_session(&mut self, set: SetId, id: SessionId) {
         let Some(closed) = self.end_session(set, id) else { return };
-        if closed.server.set(self.meta.shape) == set && !Flaw::KeepIdleGuests.is_planted() {
+        if self.meta.numbering.set_of(closed.server) == set && !Flaw::KeepIdleGuests.is_planted() {
             self.close_guest_sessions(closed.server);
         }
     }

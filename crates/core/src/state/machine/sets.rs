@@ -11,6 +11,7 @@ use super::Machine;
 use crate::flaws::Flaw;
 use crate::model::catalog::{Address, Standing};
 use crate::model::ids::{Incarnation, ServerId, SetId};
+use crate::model::numbering::Numbering;
 use crate::model::rows;
 use crate::model::set::Set;
 use crate::state::read::Answer;
@@ -18,9 +19,28 @@ use crate::state::read::Answer;
 impl Machine {
     /// Gives an id to only one of those who ask for it. The set is added when its servers start.
     pub(super) fn reserve_set(&mut self, set: SetId) -> Answer<bool> {
-        if !set.exists_in(self.meta.shape) {
+        if !self.meta.numbering.has_ids_for(set) {
             return Ok(Err(Refusal::NoSuchSet));
         }
+        self.take_id(set)
+    }
+
+    /// The same for the last of these sets, whose sizes it fixes.
+    pub(super) fn reserve_last_set(&mut self, sizes: Vec<u8>) -> Answer<bool> {
+        let Ok(sizes) = Numbering::try_from(sizes) else { return Ok(Err(Refusal::NoSuchSet)) };
+        if !self.meta.admits(&sizes) {
+            return Ok(Err(Refusal::SetExists));
+        }
+        Ok(self.take_id(sizes.last().set)?.inspect(|_| self.fix_sizes(sizes)))
+    }
+
+    fn fix_sizes(&mut self, sizes: Numbering) {
+        if sizes.is_longer_than(&self.meta.numbering) {
+            self.meta.numbering = sizes;
+        }
+    }
+
+    fn take_id(&mut self, set: SetId) -> Answer<bool> {
         let row = rows::reserved_set(set);
         if self.meta.catalog.phases.contains_key(&set) || self.buffer.get::<()>(&row)?.is_some() {
             return Ok(Err(Refusal::SetExists));
@@ -29,9 +49,18 @@ impl Machine {
         Ok(Ok(true))
     }
 
+    /// The set's servers give its size again, since a recovery can lose a reservation.
+    pub(super) fn add_last_set(&mut self, sizes: Numbering, drains_first: bool) {
+        if self.meta.admits(&sizes) {
+            let set = sizes.last().set;
+            self.fix_sizes(sizes);
+            if drains_first { self.add_set_and_drain_first(set) } else { self.add_set(set) }
+        }
+    }
+
     pub(super) fn add_set(&mut self, set: SetId) {
-        let shape = self.meta.shape;
-        if set.exists_in(shape) && !self.meta.catalog.phases.contains_key(&set) {
+        let shape = self.meta.numbering.shape(set);
+        if self.meta.numbering.has_ids_for(set) && !self.meta.catalog.phases.contains_key(&set) {
             self.meta.sets.insert(set, Arc::new(Set::founded(shape)));
             self.catalog().phases.insert(set, Phase::Active);
         }
@@ -42,7 +71,7 @@ impl Machine {
     pub(super) fn add_set_and_drain_first(&mut self, set: SetId) {
         let was_alone = self.meta.catalog.phases.len() == 1;
         self.add_set(set);
-        if was_alone && self.has_active_set_besides(SetId::FIRST) {
+        if was_alone && self.has_active_set_as_large_as(SetId::FIRST) {
             self.catalog().phases.insert(SetId::FIRST, Phase::Draining);
         }
     }
@@ -51,7 +80,12 @@ impl Machine {
         self.meta.catalog.sets(Phase::Active).any(|other| other != set)
     }
 
-    pub(super) fn drain(&mut self, set: u16) -> Result<bool, Refusal> {
+    fn has_active_set_as_large_as(&self, set: SetId) -> bool {
+        let size = |set| self.meta.numbering.shape(set).servers();
+        self.meta.catalog.sets(Phase::Active).any(|other| other != set && size(other) >= size(set))
+    }
+
+    pub(super) fn drain(&mut self, set: u16, may_shrink: bool) -> Result<bool, Refusal> {
         // An empty set is removed within seconds, so a client that repeats its request may find it
         // gone.
         if self.meta.catalog.is(SetId(set), Phase::Removed) {
@@ -59,6 +93,10 @@ impl Machine {
         }
         if !self.has_active_set_besides(SetId(set)) {
             return Err(Refusal::LastSet);
+        }
+        let is_active = self.meta.catalog.is(SetId(set), Phase::Active);
+        if is_active && !may_shrink && !self.has_active_set_as_large_as(SetId(set)) {
+            return Err(Refusal::LargestSet);
         }
         self.enter(SetId(set), Phase::Draining)
     }
@@ -87,7 +125,7 @@ impl Machine {
         self.meta.sets.remove(&set);
         self.meta.labels.remove(&set);
         self.catalog().phases.insert(set, Phase::Removed);
-        for server in set.servers(self.meta.shape) {
+        for server in self.meta.numbering.span(set).servers() {
             self.catalog().addresses.remove(&server);
             self.close_guest_sessions(server);
         }
@@ -125,8 +163,8 @@ impl Machine {
         at: String,
         cert_version: u64,
     ) {
-        let (shape, applied) = (self.meta.shape, self.meta.applied);
-        let is_voter = |server: ServerId| server.set(shape) == SetId::FIRST;
+        let (voters, applied) = (self.meta.numbering.span(SetId::FIRST), self.meta.applied);
+        let is_voter = |server: ServerId| voters.contains(server);
         let before = self.meta.catalog.addresses.get(&server).cloned();
         self.set_address(server, incarnation, at.clone(), cert_version);
         let addresses = &self.meta.catalog.addresses;

@@ -22,6 +22,7 @@ use super::replays::Fate;
 use super::writes::Incoming;
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
+use crate::model::ids::SetId;
 use crate::model::index::Result;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::{Action, Batch, Record};
@@ -161,7 +162,7 @@ impl Machine {
         self.view();
         self.buffer.return_to_mark()?;
         self.view();
-        *self = Machine::open(self.index.clone(), self.meta.shape)?;
+        *self = Machine::open(self.index.clone(), self.meta.numbering.shape(SetId::FIRST))?;
         self.meta = tail.committed;
         Ok(tail.notes)
     }

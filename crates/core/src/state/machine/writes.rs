@@ -343,7 +343,7 @@ impl Machine {
         for slice in batch.writes.iter().flat_map(|write| &write.slices) {
             used[slice.number as usize] += slice.len;
         }
-        let shape = self.meta.shape;
+        let shape = self.meta.numbering.shape(batch.set);
         let first_position = self.meta.position + 1;
         let born_s = u32::try_from(time_ms.div_ceil(1000)).unwrap_or(u32::MAX);
         for ((new, live_bytes), number) in batch.packs.iter().zip(used).zip(0..) {

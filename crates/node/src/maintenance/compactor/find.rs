@@ -87,7 +87,7 @@ impl Compactor {
                 found.values.extend(survivors.found);
             }
         }
-        found.values.retain(|value| value.is_valid(identity.shape));
+        found.values.retain(|value| value.is_valid());
         Ok(found)
     }
 
@@ -115,7 +115,7 @@ impl Compactor {
                 None => search.sought.clear(),
             }
         }
-        values.retain(|value| value.is_valid(self.context.identity.shape));
+        values.retain(|value| value.is_valid());
         Ok(values)
     }
 }

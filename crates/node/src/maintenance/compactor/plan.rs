@@ -149,7 +149,7 @@ impl Compactor {
         // volumes.
         if slowness::max_slow_servers(shape) > 0 {
             let leader = self.order.leader();
-            workers.retain(|&place| Some(context.identity.set().server(shape, place)) != leader);
+            workers.retain(|&place| Some(context.identity.server(place)) != leader);
         }
         let now_s = self.now_s();
         let age_ms = self.merge_after_ms();
@@ -204,7 +204,7 @@ impl Compactor {
     /// one, and they all go on to the next together, so that every server tries every part.
     fn partitions_of_another(&self, workers: &[Place]) -> Vec<Partition> {
         let identity = self.context.identity;
-        let me = identity.me.place(identity.shape);
+        let me = identity.place();
         let (Some(at), 2..) = (workers.iter().position(|&place| place == me), workers.len()) else {
             return Vec::new();
         };
@@ -216,10 +216,6 @@ impl Compactor {
     /// This server's part of the work that the servers at these places share.
     fn partitions(&self, workers: &[Place]) -> Vec<Partition> {
         let identity = self.context.identity;
-        candidates::partitions_of(
-            identity.me.place(identity.shape),
-            workers,
-            identity.shape.servers(),
-        )
+        candidates::partitions_of(identity.place(), workers, identity.shape.servers())
     }
 }

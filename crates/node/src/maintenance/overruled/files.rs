@@ -85,16 +85,16 @@ async fn save_write(
 }
 
 async fn read(server: &Server, voter: &Voter, extent: &Extent) -> Option<Vec<Bytes>> {
-    let Context { env, identity, settings, .. } = &*server.context;
+    let Context { env, peers, settings, .. } = &*server.context;
     let mut failures = 0;
-    while failures < READ_ATTEMPTS && extent.is_valid(identity.shape) {
+    while failures < READ_ATTEMPTS && extent.is_valid() {
         let rank = Rank { class: Class::Bulk, began: env.now(), bytes: extent.len.into() };
         let fetch = server.reader.fetch_from_set(extent, 0..extent.len as usize, rank);
         if let Some(Ok(Some(bytes))) = env.timeout(settings.request_timeout(), fetch).await {
             return Some(bytes);
         }
         let set = voter.state().meta.sets.get(&extent.set)?.clone();
-        let all_run = extent.set.servers(identity.shape).all(|it| set.session_of(it).is_some());
+        let all_run = peers.span(extent.set).servers().all(|it| set.session_of(it).is_some());
         failures += u32::from(all_run);
         env.sleep(RETRY).await;
     }

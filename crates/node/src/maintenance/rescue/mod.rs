@@ -334,7 +334,7 @@ impl Rescue {
             let Some(Some(page)) = env.timeout(KEPT_PAGE_LIMIT, asked).await else { return false };
             page.values
                 .into_iter()
-                .filter(|it| it.extent.is_valid(identity.shape))
+                .filter(|it| it.extent.is_valid())
                 .for_each(|it| copies.note(it));
             is_complete &= page.is_complete;
             from = page.next;

@@ -23,6 +23,7 @@ use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, Serial, ServerId};
 use shardwright_core::model::index::TableInfo;
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::{Cover, NewPack, Record, Rejoin};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, Pack};
@@ -282,7 +283,7 @@ pub enum Request {
     Snapshot { pass: u64, request: SnapshotRequest },
     /// To a voter: propose this record for the asker, which has lost its disk and cannot propose it
     /// itself.
-    Rejoin(Rejoin),
+    Rejoin(Rejoin, Numbering),
     /// To a server of the extent's set: send these bytes of the extent, through the cache.
     Extent { extent: Extent, start: u32, end: u32, priority: Priority },
     /// From a subscriber to its relay.

@@ -9,6 +9,7 @@ use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::{Pack, PackPage};
 use shardwright_core::model::set::{SetView, Size};
@@ -53,6 +54,8 @@ impl RelayRequest {
 /// A subscriber's request for the changes to its set.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Follow {
+    /// The sizes of the asker's set and of all before it, by its configuration.
+    pub sizes: Numbering,
     /// The Raft index that the asker has reached. The answer is never from an earlier one.
     pub since: u64,
     /// The history that it has followed, in this run or an earlier one. The answer continues that.
@@ -134,6 +137,8 @@ pub enum FollowReply {
         /// F+1 other servers of its set follow the one that was kept, so it is to do the same.
         may_forget: bool,
     },
+    /// The sets have these sizes, and not the asker's.
+    OtherSizes(Numbering),
 }
 
 /// A later state of one set.

@@ -163,15 +163,11 @@ impl Peers {
         self: &Arc<Self>,
         request: impl Fn() -> Request,
     ) -> impl Stream<Item = (Place, Reply)> + Unpin {
-        let shape = self.identity.shape;
+        let span = self.identity.span();
         let ask = |server: ServerId| {
-            self.call(server, Lane::Read, request()).map(move |reply| (server.place(shape), reply))
+            self.call(server, Lane::Read, request()).map(move |reply| (span.place(server), reply))
         };
-        let alive = self
-            .identity
-            .set()
-            .servers(shape)
-            .filter(|&server| self.can_do(server, Work::Necessary));
+        let alive = self.identity.servers().filter(|&server| self.can_do(server, Work::Necessary));
         let replies: FuturesUnordered<_> = alive.map(ask).collect();
         replies.take_until(Box::pin(self.env.sleep(ANSWER_WAIT)))
     }

@@ -2,8 +2,7 @@
 //!
 //! Servers ping only their own set, so all that is known of a server in another set is whether it
 //! has lately failed to answer. Each one that is asked costs a connection, so their number is
-//! limited. Beyond that limit, a server uses only its *counterpart* in each set: the one at its own
-//! place.
+//! limited. Beyond that limit, a server uses only its *counterpart* in each set.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -73,12 +72,12 @@ impl Peers {
         first: Option<ServerId>,
         spare: Option<ServerId>,
     ) -> Vec<ServerId> {
-        let shape = self.identity.shape;
+        let span = self.span(set);
         let now = self.env.now();
         let first = first.filter(|&first| self.reserve_for_optional_work(first));
-        let mut servers = set.servers(shape).collect::<Vec<_>>();
+        let mut servers = span.servers().collect::<Vec<_>>();
         let contacts = self.contacts.lock();
-        servers.rotate_left(self.identity.me.place(shape).index());
+        servers.rotate_left(span.place(span.counterpart(self.identity.me)).index());
         servers.sort_by_key(|&server| {
             (contacts.is_suspected(server, now), Some(server) == spare, Some(server) != first)
         });

@@ -75,7 +75,7 @@ impl Peers {
     }
 
     pub(super) fn heard_of_halt(&self, from: ServerId, histories: Vec<Lineage>) {
-        if from.set(self.identity.shape) != SetId::FIRST {
+        if self.set_of(from) != SetId::FIRST {
             return;
         }
         *self.halted_peer.lock() = Some((from, self.env.now()));

@@ -37,7 +37,7 @@ impl Peers {
             let lacks_data = status.repair_packs > 0 || status.snapshot.is_some();
             is_alive && status.state == NodeState::Recovering && lacks_data
         };
-        let mut servers = self.identity.set().servers(self.identity.shape);
+        let mut servers = self.identity.servers();
         let is_urgent = servers.any(|server| self.with_report(server, needs_link) == Some(true));
         self.outbound.set_bulk_urgent(is_urgent);
         self.inbound.set_bulk_urgent(is_urgent);

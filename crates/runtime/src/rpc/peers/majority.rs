@@ -54,7 +54,7 @@ impl Peers {
             return None;
         }
         let heard_at = |peer: ServerId| {
-            let at_us = &self.majority.heard_at_us[peer.place(self.identity.shape)];
+            let at_us = &self.majority.heard_at_us[self.identity.place_of(peer)];
             Duration::from_micros(at_us.load(Ordering::Relaxed))
         };
         let mut moments: Vec<_> = self.identity.peers().map(heard_at).collect();
@@ -71,7 +71,7 @@ impl Peers {
             _ => false,
         };
         if hears_us {
-            let at_us = &self.majority.heard_at_us[from.place(self.identity.shape)];
+            let at_us = &self.majority.heard_at_us[self.identity.place_of(from)];
             at_us.store(self.env.now().as_micros() as u64, Ordering::Relaxed);
         }
     }

@@ -9,6 +9,7 @@
 //! - `time` tells the time of day by a majority of the set's clocks.
 //! - `contacts` chooses servers in other sets, and `detour` routes around a broken link to the
 //!   leader.
+//! - `sets` knows which servers those sets have.
 //! - `moves` has the servers that are not where the configuration says.
 //! - `continuity` holds back Raft's messages after a break in contact, and `attendance` tells how
 //!   long a silent voter must be waited for.
@@ -29,6 +30,7 @@ mod majority;
 mod moves;
 mod pings;
 mod restarts;
+mod sets;
 mod time;
 
 use std::collections::BTreeMap;
@@ -37,10 +39,11 @@ use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::numbering::Numbering;
 use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::tail::Tail;
@@ -76,6 +79,7 @@ pub trait Handler: Send + Sync {
 /// This server's view of all other servers, and its means to send to them.
 pub struct Peers {
     identity: Identity,
+    numbering: RwLock<Numbering>,
     env: Env,
     network: Arc<dyn Network>,
     /// What this server sends, to peers and to clients, waits here for its turn.
@@ -128,6 +132,7 @@ impl Peers {
     /// queues.
     pub fn new(
         identity: Identity,
+        numbering: Numbering,
         settings: &Settings,
         env: Env,
         network: Arc<dyn Network>,
@@ -139,6 +144,7 @@ impl Peers {
         let ping_timeout = pings::ping_timeout(identity, settings);
         Peers {
             identity,
+            numbering: RwLock::new(numbering),
             network,
             outbound,
             inbound,

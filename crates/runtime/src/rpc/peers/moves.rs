@@ -74,7 +74,6 @@ impl Peers {
 
     /// Whether the configuration of the server `at` names this `server`.
     pub fn is_configured_at(&self, at: ServerId, server: ServerId) -> bool {
-        let shape = self.identity.shape;
-        [SetId::FIRST, at.set(shape)].contains(&server.set(shape))
+        [SetId::FIRST, self.set_of(at)].contains(&self.set_of(server))
     }
 }

@@ -108,7 +108,7 @@ impl Peers {
         }
         let turns = intervals_between_pings(self.identity) as usize;
         for peer in self.identity.peers() {
-            let is_due = peer.place(self.identity.shape).index() % turns == interval % turns;
+            let is_due = self.identity.place_of(peer).index() % turns == interval % turns;
             if is_due || has_changed || !self.can_do(peer, Work::Necessary) {
                 self.ping(peer);
             }
@@ -164,7 +164,7 @@ impl Peers {
     /// What each server of this set can be asked to do. Each report is read once, so that no
     /// decision mixes two reports of the same server.
     pub fn set_health(&self) -> SetHealth {
-        let servers = self.identity.set().servers(self.identity.shape);
+        let servers = self.identity.servers();
         SetHealth::new(self.identity.shape, servers.map(|server| self.health(server)).collect())
     }
 
@@ -189,7 +189,7 @@ impl Peers {
     /// What each of the set's servers that is alive has been writing, this one included.
     pub fn write_classes(&self) -> Vec<WriteClasses> {
         let write_classes = |report: &Report, alive: bool| alive.then_some(report.write_classes);
-        let servers = self.identity.set().servers(self.identity.shape);
+        let servers = self.identity.servers();
         servers.filter_map(|server| self.with_report(server, write_classes)?).collect()
     }
 

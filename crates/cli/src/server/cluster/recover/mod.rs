@@ -277,7 +277,7 @@ fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
         "the voters' disks are on other machines, so compare their --reports; see {RUNBOOK}"
     );
     let lock = |id| Voter::lock(Config::load(&dir.config_path(id))?);
-    let voters = SetId::FIRST.servers(first.identity()?.shape).map(lock).collect::<Result<_>>();
+    let voters = first.identity()?.servers().map(lock).collect::<Result<_>>();
     match dir.is_locked() {
         true => voters.map_err(|error| anyhow!("{error:#}; stop `cluster up`, and run this again")),
         false => voters,
@@ -293,7 +293,7 @@ fn read_reports(paths: &[PathBuf], first: &Config) -> Result<Vec<DiskReport>> {
             continue;
         }
         let (report, path): (DiskReport, _) = (read_json(path)?, path.display());
-        let is_voter = report.server.set(identity.shape) == SetId::FIRST;
+        let is_voter = !identity.is_foreign(report.server);
         ensure!(report.cluster == identity.cluster && is_voter, "{path} is of another cluster");
         let is_new = reports.iter().all(|other| other.server != report.server);
         ensure!(is_new, "{path} is a second report of server {}; keep one", report.server);

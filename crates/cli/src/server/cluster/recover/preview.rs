@@ -1,6 +1,7 @@
 //! What `cluster recover` shows before it changes anything.
 
 use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::numbering::Span;
 use shardwright_core::model::set::Size;
 use shardwright_core::recovery::disaster::{DiskReport, History, Plan};
 use shardwright_erasure::Shape;
@@ -14,7 +15,7 @@ use crate::server::cluster::terminal::say;
 pub fn show_disks(shape: Shape, reports: &[DiskReport]) {
     let (mut empty, mut unreported) = (Vec::new(), Vec::new());
     say!("server  generation  term     Raft index       position  shares  can vote");
-    for id in SetId::FIRST.servers(shape) {
+    for id in Span::first(shape).servers() {
         match reports.iter().find(|report| report.server == id) {
             None => unreported.push(id),
             Some(DiskReport { history: None, has_shares: false, vote: Err(_), .. }) => {
