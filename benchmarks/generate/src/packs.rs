@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use shardwright_api::{Attributes, Etag, Info, Key, Position};
-use shardwright_core::model::ids::{BatchId, Owner, PackId, Place, Serial, SessionId, SetId};
+use shardwright_core::model::ids::{BatchId, Owner, PackId, Serial, SessionId, SetId};
 use shardwright_core::model::index::{Change, Row};
 use shardwright_core::model::numbering::{Numbering, Span};
 use shardwright_core::model::rows::{self, Pack, Unlisted, Value};

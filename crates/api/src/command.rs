@@ -336,4 +336,7 @@ pub enum Change {
     ReserveLastSet { sizes: Vec<u8> },
     /// Like `Drain`, even if the sets that are left survive fewer failures.
     Shrink { set: u16 },
+    /// Raises the cluster's level. The gateway first makes sure that every server knows the new one,
+    /// or with `ignores_down` every server that runs.
+    Raise { level: u8, ignores_down: bool },
 }

@@ -138,4 +138,6 @@ pub enum Refusal {
     GoesBack { position: Position, etag: Etag },
     #[error("the other sets survive fewer failures; to drain this one even so, give --shrink")]
     LargestSet,
+    #[error("some server is down, or runs a release that does not know that level")]
+    NotUpgraded,
 }

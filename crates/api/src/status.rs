@@ -58,6 +58,9 @@ pub struct Status {
     /// start. Any later set is as large as the last.
     #[serde(default)]
     pub set_sizes: Vec<u8>,
+    /// The version of the formats that the cluster uses. It is 0 while this server starts.
+    #[serde(default)]
+    pub level: u8,
     /// Their servers, by id. A set that has been removed has none.
     pub nodes: Vec<NodeStatus>,
     /// What each bucket holds, by name. A server outside the first set has to ask a voter, so it
@@ -163,6 +166,15 @@ pub struct NodeStatus {
     /// Its zone, if it has that label.
     #[serde(default)]
     pub zone: Option<String>,
+    /// The version of its program. It is empty if it has not been heard from.
+    #[serde(default)]
+    pub version: String,
+    /// The level that its directory is stamped with.
+    #[serde(default)]
+    pub level: u8,
+    /// The highest level that its program knows.
+    #[serde(default)]
+    pub highest_level: u8,
     /// Whether it can be counted on.
     pub state: NodeState,
     /// Why it counts as a failure although it runs, unless it is catching up or has broken links.

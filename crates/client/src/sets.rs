@@ -1,4 +1,5 @@
-//! Adding and draining sets of servers. [`Client::status`] shows how far a drain has come.
+//! Adding and draining sets of servers, and upgrading them.
+//! [`Client::status`] shows how far a drain has come.
 
 use hyper::Method;
 
@@ -27,6 +28,13 @@ impl<R: Route> Client<R> {
     pub async fn shrink_by_set(&self, set: u16) -> Result<()> {
         let request = Request::new(Method::PUT, &format!("/shardwright/sets/{set}/shrink"));
         self.route.exchange(&request.effect(Effect::Overwrite)).await.map(drop)
+    }
+
+    /// Raises the cluster's level, if every server's release knows the new one. There is no way back.
+    pub async fn raise_level(&self, level: u8, ignores_down: bool) -> Result<()> {
+        let suffix = if ignores_down { "/ignore-down" } else { "" };
+        let request = Request::new(Method::POST, &format!("/shardwright/level/{level}{suffix}"));
+        self.route.exchange(&request.effect(Effect::Idempotent)).await.map(drop)
     }
 
     /// Calls off a drain, unless the set has already been removed.

@@ -48,6 +48,8 @@ pub enum Flaw {
     RemoveUnemptied,
     /// A set that cannot take a pack leaves it to one that survives fewer failures.
     SpillIntoSmallerSet,
+    /// A new release stamps its directory when it starts, and not when the level is raised.
+    StampBeforeRaise,
     /// A drained set is removed while its servers still have requests.
     RemoveUnclosed,
     /// A relay answers subscribers' queries from whatever it has applied, without a read index.
@@ -224,7 +226,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 71] = [
+    pub const ALL: [Flaw; 72] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -242,6 +244,7 @@ impl Flaw {
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,
         Flaw::SpillIntoSmallerSet,
+        Flaw::StampBeforeRaise,
         Flaw::RemoveUnclosed,
         Flaw::RelayStale,
         Flaw::FeedWithGaps,

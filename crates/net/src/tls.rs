@@ -30,8 +30,8 @@ use crate::{Credentials, Error, Expiry};
 /// Every lane, each at the index `lane as usize`.
 pub(crate) const LANES: [Lane; 4] = [Lane::Order, Lane::Write, Lane::Read, Lane::Background];
 
-/// The version of the wire format. It also covers the effect of applying a record, since all voters
-/// must agree on that.
+/// The version of the wire format. Releases that have a level all keep this one, and name their level
+/// in each frame.
 const VERSION: u32 = 11;
 
 /// Why a handshake failed.
@@ -267,7 +267,7 @@ pub(crate) fn replaced() -> io::Error {
     io::Error::other("that machine has been replaced")
 }
 
-/// The ALPN name for a lane. It includes the version, so that a later release can offer two.
+/// The ALPN name for a lane. It includes the version.
 fn protocol(lane: Lane) -> Vec<u8> {
     let lane = match lane {
         Lane::Order => "order",

@@ -45,6 +45,7 @@ impl Node {
         });
         context.spawn_vital(startup::await_recovery(context.clone()));
         context.spawn_vital(stop_when_ousted(context.clone()));
+        context.spawn_vital(startup::stop_when_outdated(context.clone()));
         let starting = node.clone();
         context.spawn_vital(async move {
             let context = &starting.context;

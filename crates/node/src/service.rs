@@ -18,6 +18,8 @@ use shardwright_api::{
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
 use shardwright_core::model::rows::new_reader;
+use shardwright_core::model::stored::Format;
+use shardwright_core::policy::upgrade;
 use shardwright_core::state::query::{HistoryFrom, TokensAfter};
 use shardwright_core::state::trimmed::SkipTrimmed;
 use shardwright_runtime::context::Context;
@@ -99,6 +101,15 @@ impl Service for Node {
             catalog.keyring.check(&author)?;
             if catalog.configured(bucket, setting.clone(), Some(&author))?.is_none() {
                 return Ok(());
+            }
+        }
+        if let Change::Raise { level, ignores_down } = change {
+            let current = self.serve(async |server| Ok(server.order.current().await.level)).await?;
+            if Format(level) > current
+                && upgrade::obstacle(&self.cluster_status().await, Format(level), ignores_down)
+                    .is_some()
+            {
+                return Err(Refusal::NotUpgraded.into());
             }
         }
         if let Change::GiveUpLostWrites = change {

@@ -94,9 +94,16 @@ impl Context {
             locations,
             generation,
             numbering,
+            highest_level,
         } = surroundings;
-        let peers =
-            Arc::new(Peers::new(identity, numbering, &settings, env.clone(), network.clone()));
+        let peers = Arc::new(Peers::new(
+            identity,
+            numbering,
+            highest_level,
+            &settings,
+            env.clone(),
+            network.clone(),
+        ));
         peers.enter_generation(generation);
         let code = Code::new(identity.shape);
         Context {
@@ -137,8 +144,16 @@ impl Context {
     /// A status for this server that says only which machine it is, and where.
     pub fn blank_status(&self) -> NodeStatus {
         let (id, cert_version) = (self.identity.me.0, self.network.cert_version());
-        NodeStatus { id, cert_version, endpoint: self.endpoint.clone(), ..NodeStatus::default() }
-            .at(self.configured_location(self.identity.me))
+        NodeStatus {
+            id,
+            cert_version,
+            endpoint: self.endpoint.clone(),
+            version: env!("CARGO_PKG_VERSION").into(),
+            level: self.peers.level().0,
+            highest_level: self.peers.highest_level().0,
+            ..NodeStatus::default()
+        }
+        .at(self.configured_location(self.identity.me))
     }
 
     /// Spawns a task whose failure stops the server.

@@ -7,6 +7,7 @@ use shardwright_api::Location;
 use shardwright_core::model::ids::{Generation, Owner};
 use shardwright_core::model::index::{self, Index};
 use shardwright_core::model::numbering::Numbering;
+use shardwright_core::model::stored::Format;
 use shardwright_env::{Disk, Env, Network};
 use shardwright_store::{IndexSizes, LsmIndex};
 
@@ -34,6 +35,8 @@ pub struct Surroundings {
     pub generation: Generation,
     /// The sizes of the sets, at least up to this server's.
     pub numbering: Numbering,
+    /// [`Format::CURRENT`], unless a test has this server play a later release.
+    pub highest_level: Format,
 }
 
 /// Where a server's drives are mounted. The list may change while the server runs.

@@ -343,6 +343,9 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
         ("POST", ..) if let Some(was) = path.strip_prefix("lost/give-up/") => {
             (Operation::Change(Change::GiveUpAppend(position_in(was)?)), &[])
         }
+        ("POST", ..) if let Some(rest) = path.strip_prefix("level/") => {
+            (Operation::Change(raise_route(rest)?), &[])
+        }
         ("POST", "keys", _) => (Operation::Keys(KeyOperation::Create), &[]),
         ("POST", "keys/confirm", _) => (Operation::Keys(KeyOperation::Confirm), &[]),
         ("GET", "keys/suspended-buckets", _) => (Operation::Keys(KeyOperation::ListSuspended), &[]),
@@ -366,6 +369,13 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
 
 fn set_id(text: &str) -> S3Result<u16> {
     text.parse().map_err(|_| s3_error!(InvalidArgument, "{text:?} is not a set's id"))
+}
+
+fn raise_route(path: &str) -> S3Result<Change> {
+    let number = path.strip_suffix("/ignore-down").unwrap_or(path);
+    let level =
+        number.parse().map_err(|_| s3_error!(InvalidArgument, "{number:?} is not a level"))?;
+    Ok(Change::Raise { level, ignores_down: number != path })
 }
 
 fn drain_route(method: &str, set: &str) -> S3Result<Change> {

@@ -7,6 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{NodeState, NodeStatus, Service};
 use shardwright_core::model::ids::{Generation, Owner, ServerId, SetId};
 use shardwright_core::model::numbering::Numbering;
+use shardwright_core::model::stored::Format;
 use shardwright_env::{Env, MemoryDisk};
 use shardwright_erasure::Shape;
 use shardwright_node::{Identity, IndexDir, LsmDir, Node, Settings, Stop, Surroundings};
@@ -92,6 +93,8 @@ pub struct Server {
     pub holds: u32,
     /// It has stopped because its set was removed, and never starts again.
     pub retired: bool,
+    /// What the release knows that it runs from its next start on.
+    pub highest_level: Format,
 }
 
 impl Server {
@@ -179,6 +182,7 @@ impl Cluster {
             quota_bytes: None,
             holds: 0,
             retired: false,
+            highest_level: Format::CURRENT,
         };
         let servers = (0..sizes.servers()).map(server).map(Mutex::new).collect();
         let (oracle, history) = Default::default();
@@ -329,6 +333,7 @@ impl Cluster {
             address: format!("s{id}"),
             endpoint: String::new(),
             locations: Vec::new(),
+            highest_level: server.highest_level,
             generation: Generation(0),
             numbering: self.sizes.through(self.identity(id).set()),
         };

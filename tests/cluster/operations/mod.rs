@@ -7,6 +7,7 @@ mod counting;
 mod formatting;
 mod replacing;
 #[cfg(target_os = "linux")]
+mod rolling;
 mod runbooks;
 mod stopping;
 #[cfg(target_os = "linux")]

@@ -15,6 +15,7 @@ mod may_stop;
 mod mirror;
 mod modes;
 mod objects;
+mod releases;
 mod status;
 mod streams;
 pub mod units;

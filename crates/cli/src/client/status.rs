@@ -14,6 +14,7 @@ use shardwright_client::{
 
 use super::connect::Connect;
 use super::lost::KEPT_ADVICE;
+use super::releases;
 use super::units::{self, bytes};
 use super::wait::{self, Goal};
 
@@ -193,10 +194,12 @@ impl Overview<'_> {
         join([(true, served.unwrap_or("none".to_owned())), (stats.failures > 0, failed)])
     }
 
-    fn row(&self, node: &NodeStatus, place: &str) -> String {
+    fn row(&self, node: &NodeStatus, place: &str, shows_release: bool) -> String {
         let time = |seconds: Option<u64>| units::seconds(seconds.unwrap_or(0));
+        let release = releases::of_server(node, self.status).filter(|_| shows_release);
         let notes = [
             (self.status.leader == Some(node.id), "leader".to_owned()),
+            (release.is_some(), format!("version {}", release.unwrap_or_default())),
             (node.fault.is_some(), node.fault.clone().unwrap_or_default()),
             (!node.cut_off_from.is_empty(), wait::broken_links(node)),
             (node.full, "disk full".to_owned()),
@@ -279,10 +282,11 @@ impl Overview<'_> {
         }
         let (shown, more) =
             listed.split_at(listed.len().min(if all { usize::MAX } else { FEW_SERVERS }));
+        let shows_release = self.all || releases::count(self.status).len() > 1;
         let (heading, places) = location_columns(shown);
         writeln!(f, "server  {heading}state           disk  to repair   to prune")?;
         for (node, place) in shown.iter().zip(places) {
-            writeln!(f, "{}", self.row(node, &place).trim_end())?;
+            writeln!(f, "{}", self.row(node, &place, shows_release).trim_end())?;
         }
         if !more.is_empty() {
             writeln!(f, "        and {} more with problems; --all lists them", more.len())?;
@@ -432,6 +436,7 @@ impl fmt::Display for Overview<'_> {
             writeln!(f, "{}s     {}", tolerance.kind, describe_tolerance(tolerance))?;
         }
         writeln!(f, "leader    {leader}")?;
+        releases::summary(self.status).iter().try_for_each(|it| writeln!(f, "version   {it}"))?;
         writeln!(f, "position  {}", self.status.position)?;
         writeln!(f, "disk      {}", self.disk())?;
         if self.status.pauses_expiry {

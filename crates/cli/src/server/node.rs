@@ -12,6 +12,7 @@ use anyhow::{Context, Result, bail};
 use futures::FutureExt;
 use shardwright_api::Service;
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::stored::Format;
 use shardwright_env::{Env, TokioRuntime};
 use shardwright_loops::{Loops, hosted};
 use shardwright_net::Mesh;
@@ -39,6 +40,8 @@ const OPENING_POLL: Duration = Duration::from_millis(20);
 
 /// A server that restarts itself passes its certificate version to its next run in this variable.
 const FORMER_CERT_VERSION: &str = "SHARDWRIGHT_FORMER_CERT_VERSION";
+/// If this is set, the server plays a later release. It lets tests upgrade a cluster with one binary.
+const REHEARSAL: &str = "SHARDWRIGHT_TEST_AS_LATER_RELEASE";
 
 /// The options of `node`.
 #[derive(clap::Args)]
@@ -158,6 +161,7 @@ async fn serve(
         locations: config.locations()?,
         generation: config.generation,
         numbering: config.numbering(),
+        highest_level: env::var_os(REHEARSAL).map_or(Format::CURRENT, |_| Format::REHEARSAL),
     };
     let node = Node::start(config.identity()?, config.settings()?, surroundings);
     mesh.start(node.clone());

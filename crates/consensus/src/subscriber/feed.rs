@@ -45,7 +45,7 @@ pub struct Feed {
 enum Step {
     Unanswered,
     Unchanged,
-    Later(SetView),
+    Later(Box<SetView>),
 }
 
 impl Feed {
@@ -70,7 +70,7 @@ impl Feed {
     pub(super) async fn first_set_view(&mut self) -> Result<SetView, Stop> {
         loop {
             if let Step::Later(set_view) = self.step(true).await? {
-                return Ok(set_view);
+                return Ok(*set_view);
             }
         }
     }
@@ -124,7 +124,7 @@ impl Feed {
             }
             FollowReply::Update(update) if self.is_valid(&update, since) => {
                 match self.take(*update).await {
-                    Ok(set_view) => return Ok(Step::Later(set_view)),
+                    Ok(set_view) => return Ok(Step::Later(Box::new(set_view))),
                     Err(why) => tracing::warn!("a relay's update was refused: {why}"),
                 }
             }
@@ -223,7 +223,7 @@ pub(super) async fn run(
                 let is_later = set_view.applied >= subscriber.set_view().applied;
                 assert!(is_later, "a subscriber's state never goes back");
                 *subscriber.sizes.lock() = feed.sizes.clone();
-                subscriber.set_view.set(set_view);
+                subscriber.set_view.set(*set_view);
             }
         }
         // That view was current, so this incarnation was granted in a history that has been given up.

@@ -27,8 +27,8 @@ use crate::model::stored::{self, Format};
 /// All the replicated state that does not grow with the data.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClusterMeta {
-    /// The latest format of any record so far, whose rules are in force. It rises at the same entry on
-    /// every voter, whenever each was upgraded.
+    /// The level: the format whose rules are in force. It rises at the same entry on every voter,
+    /// whenever each was upgraded: a raise, or the first record of that format.
     pub format: Format,
     /// The size of each set.
     pub numbering: Numbering,
@@ -157,6 +157,7 @@ impl ClusterMeta {
         Some(SetView {
             span: self.numbering.span(set),
             numbering: self.numbering.clone(),
+            level: self.format.max(Format::BASE),
             applied,
             changed_at,
             epoch: self.lineage.current(),

@@ -18,6 +18,7 @@ use crate::model::ids::{
 };
 use crate::model::numbering::{Numbering, Span};
 use crate::model::retained::Retained;
+use crate::model::stored::Format;
 
 use crate::model::labels::Labels;
 use crate::model::lineage::{Epoch, Lineage};
@@ -161,6 +162,8 @@ pub struct SetView {
     pub span: Span,
     /// The size of each set.
     pub numbering: Numbering,
+    /// The cluster's level.
+    pub level: Format,
     /// The index of the last Raft entry applied.
     pub applied: u64,
     /// See [`ClusterMeta::changed_at`](crate::model::meta::ClusterMeta::changed_at).

@@ -13,7 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::model::index::{IndexError, Result};
 
-/// A version of all that is stored, and of the rules by which records are applied.
+/// A version of all that is stored and sent, and of the rules by which records are applied. The one
+/// that a cluster uses is its *level*: see [`upgrade`](crate::policy::upgrade).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Format(pub u8);
 
@@ -22,8 +23,12 @@ impl Format {
     pub const V10: Format = Format(10);
     /// The first with marks.
     pub const V11: Format = Format(11);
-    /// The one that this program writes.
+    /// The lowest level at which this program runs. It writes this format until the level is raised.
+    pub const BASE: Format = Format::V11;
+    /// The highest.
     pub const CURRENT: Format = Format::V11;
+    /// The level of a later release, as tests play it. Its rules are those of [`Format::CURRENT`].
+    pub const REHEARSAL: Format = Format(127);
 
     /// The format that a row or a record is marked with, and its bytes after the mark.
     pub fn of(bytes: &[u8]) -> (Format, &[u8]) {

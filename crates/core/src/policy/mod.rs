@@ -18,3 +18,4 @@ pub mod health;
 pub mod placement;
 pub mod room;
 pub mod slowness;
+pub mod upgrade;

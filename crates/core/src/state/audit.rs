@@ -47,6 +47,7 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
         Change::ReserveLastSet { sizes } => {
             format!("reserve the last of the sets of {sizes:?} servers")
         }
+        Change::Raise { level, .. } => format!("upgrade the cluster to level {level}"),
         Change::Shrink { set } => format!("drain set {set}, even into smaller sets"),
         Change::Reopen { set } => format!("reopen set {set}"),
         Change::GiveUpLostWrites => "give up the writes that a recovery lost".into(),

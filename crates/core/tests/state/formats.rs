@@ -68,7 +68,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(343, 3936919619), (806, 1749213825)]
+        [(343, 3936919619), (807, 3806301367)]
     );
 }
 
@@ -85,7 +85,7 @@ fn dated_batches_and_what_they_store_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(142, 3141142797), (395, 4198758164)]
+        [(142, 3141142797), (396, 4086144304)]
     );
     let meta = &*story.state.meta;
     assert_eq!(ClusterMeta::decode(&meta.encode()).unwrap(), *meta);

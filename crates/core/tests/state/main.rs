@@ -10,6 +10,7 @@ mod formats;
 mod index;
 mod keyring;
 mod lanes;
+mod levels;
 mod lifecycle;
 mod migration;
 mod pins;

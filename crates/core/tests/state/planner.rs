@@ -49,7 +49,7 @@ impl Holder {
         let mut story = Story::new();
         let batch = story.batch(2, [put("k")]);
         let held = Held(Rc::new(Cell::new(level)), PackId { batch: batch.id, number: 0 });
-        let planner = PrunePlanner::new(held.clone(), story.set_view().shape, 100);
+        let planner = PrunePlanner::new(held.clone(), story.set_view().span.shape, 100);
         Holder { story, batch, held, planner }
     }
 

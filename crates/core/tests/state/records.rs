@@ -152,7 +152,7 @@ fn a_retraction_voids_older_covers_once_and_their_batches_may_be_proposed_again(
 
     let set_view = story.set_view();
     let old = batch.packs[0].cover.clone();
-    let mut answers = vec![Holding::Unknown; set_view.shape.servers()];
+    let mut answers = vec![Holding::Unknown; set_view.span.shape.servers()];
     assert_eq!(set_view.renew(&old, &answers), None);
     answers[3] = Holding::Known(None);
     assert_eq!(set_view.renew(&old, &answers), None);

@@ -19,6 +19,7 @@ use shardwright_core::model::membership::server_of;
 use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::model::rows::Pack;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Purpose;
 use shardwright_core::recovery::continuity::Greeting;
 use shardwright_core::state::query::{LiveExtentsIn, SearchFor};
@@ -83,6 +84,7 @@ pub(super) fn start(
         settings,
         Surroundings {
             numbering: sizes(),
+            highest_level: Format::CURRENT,
             drives: None,
             env,
             disk,
@@ -123,7 +125,8 @@ impl Mutator {
     }
 
     fn meddle(&self, node: &Node, sent: &Sent, random: &mut StdRng) {
-        let Envelope { generation, origin, mut body } = Envelope::decode(&sent.frame).unwrap();
+        let Envelope { level, generation, origin, mut body } =
+            Envelope::decode(&sent.frame).unwrap();
         if let Body::Request(id, _) = &mut body {
             // Clear the id, or the refusal of a copy would be taken for the answer, and no write
             // would succeed.
@@ -134,7 +137,7 @@ impl Mutator {
         let mut examples = vec![postcard::to_stdvec(&body).unwrap(); count];
         examples.extend(rare_requests(&body).map(|body| postcard::to_stdvec(&body).unwrap()));
         for example in examples {
-            let head = postcard::to_stdvec(&(generation, origin)).unwrap();
+            let head = postcard::to_stdvec(&(level, generation, origin)).unwrap();
             let frame = Bytes::from(match random.random_range(0..8) {
                 0 => mutate(random, &[head, example, NO_BULK.into()].concat()),
                 _ => [head, mutate(random, &example), NO_BULK.into()].concat(),

@@ -30,12 +30,10 @@ use super::{generation, newcomer};
 use crate::holder::label::Unlabelled;
 
 pub(super) const IDENTITY: &str = "identity";
-/// The directory's format version. It is raised whenever any stored format or rule changes.
-const VERSION: u8 = Format::CURRENT.0;
-/// A directory of this version or a later one is read too, and is marked as [`VERSION`] at its first
-/// start. Only this one has no label on its shares.
+/// A directory of this version or a later one is read too, and is stamped with [`Format::BASE`] at its
+/// first start. Only this one has no label on its shares.
 const OLDEST_VERSION: u8 = 7;
-/// Holds [`VERSION`] by itself, since shares outlive an identity.
+/// Holds the directory's version by itself, since shares outlive an identity.
 pub(super) const VERSION_NOTE: &str = "version";
 /// This empty file says that the last run stopped because it met damage.
 const SUSPECT: &str = "suspect";
@@ -190,9 +188,10 @@ pub(super) fn seal(
     disk: &dyn Disk,
 ) -> Result<(), Stop> {
     [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(disk, name))?;
-    note::save(disk, identity.owner(), VERSION_NOTE, &VERSION)?;
+    let version = stamps(identity, disk)?.into_iter().fold(Format::BASE.0, u8::max);
+    note::save(disk, identity.owner(), VERSION_NOTE, &version)?;
     let stored = IdentityFile {
-        version: VERSION,
+        version,
         identity: (identity.cluster, identity.me, identity.shape),
         generation,
         incarnation,
@@ -214,8 +213,16 @@ fn create_log(
 /// the server to the same generation. This comes before all else.
 pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     let (identity, disk) = (context.identity, &*context.disk);
-    if let Some(version) = check_format(identity, disk)?.filter(|&version| version < VERSION) {
-        upgrade(identity, disk, version)?;
+    let highest = context.peers.highest_level();
+    if let Some(version) = check_format(identity, disk, highest)? {
+        let least = if Flaw::StampBeforeRaise.is_planted() { highest } else { Format::BASE };
+        if version.0 == OLDEST_VERSION {
+            Unlabelled::Upgraded.save(disk, identity.owner())?;
+        }
+        if version < least {
+            stamp(identity, disk, least)?;
+        }
+        context.peers.enter_level(version);
     }
     let of_identity = match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => Generation(0),
@@ -231,41 +238,48 @@ pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     generation::enter(disk, identity.owner(), context.peers.generation())
 }
 
-/// Marks a directory of an earlier version as this one's, so that the earlier release refuses it
-/// before it holds anything that that release could not read. No other file needs to change.
-fn upgrade(identity: Identity, disk: &dyn Disk, version: u8) -> Result<(), Stop> {
+/// Raises the directory's version, so that earlier releases refuse it before it holds anything that
+/// they could not read. No other file needs to change.
+pub(super) fn stamp(
+    identity: Identity,
+    disk: &dyn Disk,
+    Format(version): Format,
+) -> Result<(), Stop> {
     let stored = match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => None,
-        stored => Some(IdentityFile { version: VERSION, ..stored? }),
+        stored => Some(IdentityFile { version, ..stored? }),
     };
-    if version == OLDEST_VERSION {
-        Unlabelled::Upgraded.save(disk, identity.owner())?;
-    }
-    note::save(disk, identity.owner(), VERSION_NOTE, &VERSION)?;
+    note::save(disk, identity.owner(), VERSION_NOTE, &version)?;
     Ok(stored.iter().try_for_each(|stored| note::save(disk, identity.owner(), IDENTITY, stored))?)
 }
 
-/// Refuses the files of another format version or another server. They would otherwise look like
-/// damage, and be overwritten by a rejoin. Returns the directory's version, if it says.
-pub(super) fn check_format(identity: Identity, disk: &dyn Disk) -> Result<Option<u8>, Stop> {
-    let mut version = None;
-    // Either note will do, if the other is lost.
-    for name in [VERSION_NOTE, IDENTITY] {
-        let found = match note::load::<u8>(disk, identity.owner(), name) {
-            Err(StoreError::Damaged(_)) => None,
-            found => found?,
-        };
-        if let Some(found) = found.filter(|found| !(OLDEST_VERSION..=VERSION).contains(found)) {
-            return Err(Stop::Fatal(format!(
-                "the data directory is in format version {found}, and this program knows only \
-                 versions {OLDEST_VERSION} to {VERSION}; nothing was changed, so run the release \
-                 that wrote it"
-            )));
-        }
-        version = found.or(version);
+/// The versions in the two notes, in the order in which they are written. Either will do, if the other
+/// is lost.
+fn stamps(identity: Identity, disk: &dyn Disk) -> Result<Vec<u8>, StoreError> {
+    let load = |name| match note::load(disk, identity.owner(), name) {
+        Err(StoreError::Damaged(_)) => None,
+        found => found.transpose(),
+    };
+    [VERSION_NOTE, IDENTITY].into_iter().filter_map(load).collect()
+}
+
+/// Refuses the files of an unknown version or another server. They would otherwise look like damage,
+/// and be overwritten by a rejoin. Returns the directory's version, if it says.
+pub(super) fn check_format(
+    identity: Identity,
+    disk: &dyn Disk,
+    Format(highest): Format,
+) -> Result<Option<Format>, Stop> {
+    let stamps = stamps(identity, disk)?;
+    if let Some(found) = stamps.iter().find(|&found| !(OLDEST_VERSION..=highest).contains(found)) {
+        return Err(Stop::Fatal(format!(
+            "the data directory is in format version {found}, and this program knows only \
+             versions {OLDEST_VERSION} to {highest}; nothing was changed, so run the release \
+             that wrote it"
+        )));
     }
     ShareStore::check_owner(disk, identity.owner())?;
-    Ok(version)
+    Ok(stamps.last().copied().map(Format))
 }
 
 /// Refuses an index of another server or version. A rejoin could not replace it, so the server must

@@ -14,7 +14,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_runtime::watch::Watch;
 
 use super::directory::{Contents, retry_while_full};
-use super::newcomer;
+use super::{level, newcomer};
 use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
@@ -115,6 +115,7 @@ pub(crate) async fn launch(
     context.env.spawn(server.reader.clone().renew_leases());
     context.env.spawn(miscoded::run(server.clone()));
     context.env.spawn(cross_check::run(server.clone()));
+    context.spawn_vital(level::follow(context.clone(), server.order.clone()));
     context.env.spawn(tasks::fence(context.clone(), server.order.clone()));
     context.spawn_vital(addresses::learn(
         context.clone(),

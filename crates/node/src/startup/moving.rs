@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use shardwright_core::model::stored::Format;
 use shardwright_env::Disk;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
@@ -18,7 +19,7 @@ pub fn hand_over(
     copy: &Arc<dyn Disk>,
 ) -> Result<(), Stop> {
     let owner = identity.owner();
-    check_format(identity, &**copy)?;
+    check_format(identity, &**copy, Format::CURRENT)?;
     load_identity(identity, &**copy)?;
     let mut progress = None;
     if identity.is_voter() {

@@ -7,6 +7,7 @@ use shardwright_consensus::voter::{check_fit, record_bytes};
 use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::{Index, IndexError};
 use shardwright_core::model::record::Record;
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::disaster::{DiskReport, History, LAST_GENERATION, Plan};
 use shardwright_core::state::machine::{Machine, Payload};
 use shardwright_env::Disk;
@@ -40,7 +41,7 @@ pub fn inspect(
     index: &dyn IndexDir,
 ) -> Result<DiskReport, Stop> {
     let disk = &**disk;
-    directory::check_format(identity, disk)?;
+    directory::check_format(identity, disk, Format::CURRENT)?;
     let replayed = unless_damaged(replay(identity, disk, index).and_then(|replayed| {
         replayed.index.scrub(u64::MAX).map_err(IndexError::insisting)?;
         Ok(replayed)
@@ -87,7 +88,7 @@ pub fn refound(
     if plan.cluster != identity.cluster || !identity.is_voter() || !is_possible {
         return refuse("the plan is not for this server's cluster and set");
     }
-    directory::check_format(identity, &**disk)?;
+    directory::check_format(identity, &**disk, Format::CURRENT)?;
     if generation::known(&**disk, identity.owner())? > plan.generation {
         return refuse("this server knows of a later recovery than the plan's");
     }

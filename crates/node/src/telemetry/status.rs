@@ -20,6 +20,7 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
         let suspended = &set_view.catalog.keyring.suspended;
         status.pauses_expiry = suspended.buckets.keys().any(|it| suspended.pauses_expiry(it));
         status.set_sizes = set_view.numbering.clone().into();
+        status.level = set_view.level.0;
         status.position = set_view.position.0;
         status.live_bytes =
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);

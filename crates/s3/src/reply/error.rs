@@ -49,6 +49,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::SetExists => custom(StatusCode::CONFLICT, "SetExists"),
         Refusal::LargestSet => custom(StatusCode::CONFLICT, "LargestSet"),
+        Refusal::NotUpgraded => custom(StatusCode::CONFLICT, "NotUpgraded"),
         Refusal::LastSet => custom(StatusCode::CONFLICT, "LastSet"),
         Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),
         Refusal::CredentialExists => custom(StatusCode::CONFLICT, "CredentialExists"),

@@ -231,7 +231,7 @@ impl Live {
         Record::Batch(Batch {
             id: *id,
             digest: Digest::default(),
-            set: self.numbering.set_of(server),
+            set: self.numbering.set_of(*server),
             release: Release { below: id.sequence + 1, except: vec![last, id.sequence] },
             time_ms,
             ordered: Some(Time { earliest_ms: time_ms - 2, latest_ms: time_ms + 2 }),

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use shardwright_api::Location;
 use shardwright_client::ClusterFile;
-use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::ids::ServerId;
 use shardwright_store::OsDisk;
 
 use super::directory::Directory;

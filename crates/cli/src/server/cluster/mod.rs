@@ -25,6 +25,7 @@ mod servers;
 mod supervisor;
 mod terminal;
 mod up;
+mod upgrade;
 
 use anyhow::Result;
 
@@ -47,6 +48,8 @@ pub enum Command {
     AddSet(add_set::Args),
     /// Move a set's values to the other sets, and remove it.
     Drain(drain::Args),
+    /// Turn on a new release's formats, once every server runs it. Until then any server may go back.
+    Upgrade(upgrade::Args),
     /// Replace a server's dead machine with another, at a new address.
     Replace(replace::Args),
     /// Rebuild the first set from a surviving voter, after most of its disks are lost.
@@ -73,6 +76,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Hosts(args) => host_list::run(args),
         Command::AddSet(args) => block_on(add_set::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
+        Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Replace(args) => block_on(replace::run(args)),
         Command::Recover(args) => recover::run(args),
         Command::GiveUp(args) => block_on(losses::give_up(args)),

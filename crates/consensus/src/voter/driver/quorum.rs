@@ -1,7 +1,6 @@
 //! Winning a term together with its quorum, and standing again when another quorum is needed.
 
 use itertools::Itertools;
-use shardwright_core::model::ids::SetId;
 use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::Stage;
@@ -67,7 +66,7 @@ impl Driver {
         if quorum == Quorum::Wide {
             tracing::info!("more than a bare majority keeps up, so this leader stands again");
         } else {
-            let voters = SetId::FIRST.servers(context.identity.shape);
+            let voters = context.identity.servers();
             let without = voters.filter(|&voter| quorum.leaves_out(voter)).join(", ");
             tracing::info!(without, "only a bare majority keeps up, so this leader stands again");
         }

@@ -15,6 +15,7 @@
 //! 2. Give its new fields their values for old data, after `with`.
 //! 3. In the table below, list the row as `since` this format, `from` its copy. If it was listed so
 //!    before, that line now describes the copy: conversions form a chain.
+//! 4. Keep writing the copy until the level is raised, as CONTRIBUTING.md says.
 
 mod convert;
 mod v10;
@@ -46,7 +47,7 @@ macro_rules! stored {
     )*};
 }
 
-// A record's mark also says which rules apply to it, so `Record` changes with every format. `Info`,
+// A record's mark puts its format in force, so from 11 on `Record` only gains variants. `Info`,
 // `Pack` and `PageHead` are read from the start of the row above them, and so change with it.
 stored! {
     Record: since V11 from v10::Record;

@@ -14,6 +14,7 @@ use super::writes::{Incoming, Verdict};
 use crate::model::ids::SetId;
 use crate::model::index::Result;
 use crate::model::stored;
+use crate::model::stored::Format;
 use crate::state::audit::{self, Event};
 use crate::state::read::Answer;
 
@@ -88,6 +89,7 @@ impl Machine {
             Change::Keep { set } => self.stop_draining(set),
             Change::ReserveSet { set } => self.reserve_set(SetId(set))?,
             Change::ReserveLastSet { sizes } => self.reserve_last_set(sizes)?,
+            Change::Raise { level, .. } => Ok(self.raise(Format(level))?),
             Change::Shrink { set } => self.drain(set, true),
             Change::Reopen { set } => self.reopen(SetId(set)),
             Change::GiveUpLostWrites => Ok(self.give_up_lost_writes()),

@@ -1,11 +1,12 @@
-//! What the first record of a format does, on every voter alike, before it is applied.
+//! What the beginning of a format does, at the same entry on every voter.
 
 use shardwright_api::Op;
 
 use super::Machine;
-use crate::model::index::Result;
+use crate::model::index::{IndexError, Result};
 use crate::model::rows::{self, ByPosition};
 use crate::model::stored::Format;
+use crate::policy::upgrade;
 
 /// The most lines of history that are searched. All writes wait meanwhile.
 const SEARCHED_LINES: u64 = 2_000_000;
@@ -19,6 +20,17 @@ impl Machine {
             self.identify_buckets()?;
         }
         Ok(())
+    }
+
+    /// Raises the level, and returns whether that is a change. Nothing after a level that this program
+    /// does not know may be applied, since the rules may differ even where the records do not.
+    pub(super) fn raise(&mut self, level: Format) -> Result<bool> {
+        if level > Format::CURRENT && level != Format::REHEARSAL {
+            return Err(IndexError::Unsupported(upgrade::too_old(level, Format::CURRENT)));
+        }
+        let is_higher = level > self.meta.format;
+        self.enter_format(level)?;
+        Ok(is_higher)
     }
 
     /// Gives each bucket the position of its creation, if recent history shows it. That hides the lines

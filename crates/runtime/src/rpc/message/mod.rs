@@ -28,6 +28,7 @@ use shardwright_core::model::record::{Cover, NewPack, Record, Rejoin};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES, Pack};
 use shardwright_core::model::seal::Sealed;
+use shardwright_core::model::stored::Format;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::policy::placement::Fitness;
 use shardwright_core::policy::room::{Headroom, Purpose};
@@ -66,9 +67,27 @@ pub const MAX_LEASED_PACKS: usize = 16_384;
 /// The servers that may not be where a configuration says.
 pub type Moves = BTreeMap<ServerId, Address>;
 
+/// The start of a frame, in every release: the sender's level, and a hash of that. A few corrupt bytes
+/// must not stop a server.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LevelMark([u8; 4]);
+
+impl LevelMark {
+    pub fn new(Format(level): Format) -> LevelMark {
+        let [a, b, c, _] = u32::from(level).wrapping_mul(0x9e37_79b1).to_be_bytes();
+        LevelMark([level, a, b, c])
+    }
+
+    pub(crate) fn read(frame: &[u8]) -> Option<Format> {
+        let level = Format(*frame.first()?);
+        frame.starts_with(&LevelMark::new(level).0).then_some(level)
+    }
+}
+
 /// The contents of one network frame.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Envelope {
+    pub level: LevelMark,
     /// The sender's generation. A server drops frames of any other generation than its own.
     pub generation: Generation,
     pub origin: Origin,
@@ -429,7 +448,7 @@ impl Request {
             Disperse { .. }
                 | Recent { .. }
                 | Extent { .. }
-                | Rejoin(_)
+                | Rejoin(..)
                 | Relay(_)
                 | Fitness
                 | SetReport

@@ -13,6 +13,7 @@
 //! - `moves` has the servers that are not where the configuration says.
 //! - `continuity` holds back Raft's messages after a break in contact, and `attendance` tells how
 //!   long a silent voter must be waited for.
+//! - `level` notices that the cluster has been upgraded beyond this release.
 //! - `restarts` carries the messages by which voters recover.
 //! - `fence` drops frames of another generation, and `halt` nearly all frames after a divergence.
 
@@ -25,6 +26,7 @@ mod distance;
 mod errands;
 mod fence;
 mod halt;
+mod level;
 mod link;
 mod majority;
 mod moves;
@@ -44,6 +46,7 @@ use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::numbering::Numbering;
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::tail::Tail;
@@ -57,12 +60,13 @@ use self::continuity::Doubts;
 use self::distance::Distance;
 use self::errands::Errands;
 pub use self::halt::Divergence;
+use self::level::Levels;
 pub use self::link::SMALL_BYTES;
 use self::majority::MajorityContact;
 use self::pings::LastPing;
 pub use self::pings::Presence;
 use crate::identity::Identity;
-use crate::rpc::message::{Body, Envelope, Moves, Notice, Reply, Report, Request};
+use crate::rpc::message::{Body, Envelope, LevelMark, Moves, Notice, Reply, Report, Request};
 use crate::settings::Settings;
 use crate::watch::Watch;
 
@@ -80,6 +84,7 @@ pub trait Handler: Send + Sync {
 pub struct Peers {
     identity: Identity,
     numbering: RwLock<Numbering>,
+    levels: Levels,
     env: Env,
     network: Arc<dyn Network>,
     /// What this server sends, to peers and to clients, waits here for its turn.
@@ -133,6 +138,7 @@ impl Peers {
     pub fn new(
         identity: Identity,
         numbering: Numbering,
+        highest_level: Format,
         settings: &Settings,
         env: Env,
         network: Arc<dyn Network>,
@@ -145,6 +151,7 @@ impl Peers {
         Peers {
             identity,
             numbering: RwLock::new(numbering),
+            levels: Levels::new(highest_level),
             network,
             outbound,
             inbound,
@@ -217,10 +224,10 @@ impl Peers {
 
     /// Takes a frame from the network.
     pub fn receive(self: &Arc<Self>, from: ServerId, lane: Lane, frame: Bytes) {
-        if !self.is_listening.load(Ordering::SeqCst) {
+        if !self.is_listening.load(Ordering::SeqCst) || !self.knows_level_of(&frame) {
             return;
         }
-        let Some(Envelope { generation, origin, body }) = Envelope::decode(&frame) else {
+        let Some(Envelope { generation, origin, body, .. }) = Envelope::decode(&frame) else {
             tracing::warn!(%from, "dropped a malformed frame");
             return;
         };
@@ -318,7 +325,13 @@ impl Peers {
     }
 
     fn frame(&self, body: Body) -> Frame {
-        Envelope { generation: self.generation(), origin: self.origin(), body }.encode()
+        Envelope {
+            level: LevelMark::new(self.level()),
+            generation: self.generation(),
+            origin: self.origin(),
+            body,
+        }
+        .encode()
     }
 
     fn deliver(&self, from: ServerId, body: Body) {

@@ -1,0 +1,44 @@
+//! How a server follows the cluster to a higher level, or stops if it cannot. [`upgrade`] says why.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_consensus::order::Order;
+use shardwright_core::policy::upgrade;
+use shardwright_runtime::context::{Context, on_disk};
+use shardwright_runtime::stop::Stop;
+
+use super::directory;
+
+/// Waiting for the state instead would wake the task after every round of writes.
+const INTERVAL: Duration = Duration::from_millis(500);
+
+/// Stamps the directory whenever the level has risen. Until then the server uses the earlier formats.
+pub(super) async fn follow(context: Arc<Context>, order: Order) -> Result<(), Stop> {
+    let peers = &context.peers;
+    loop {
+        context.env.tick(INTERVAL).await;
+        let level = order.set_view().level;
+        if level <= peers.level() {
+            continue;
+        }
+        if level > peers.highest_level() {
+            return Err(Stop::Fatal(upgrade::too_old(level, peers.highest_level())));
+        }
+        let stamp = move |it: &Context| directory::stamp(it.identity, &*it.disk, level);
+        match on_disk(&context, stamp).await {
+            Err(Stop::Full) => {}
+            stamped => {
+                stamped?;
+                peers.enter_level(level);
+                tracing::info!("the cluster has been upgraded to level {}", level.0);
+            }
+        }
+    }
+}
+
+/// Stops a server that has missed a raise beyond its release, as soon as it hears from any other.
+pub(crate) async fn stop_when_outdated(context: Arc<Context>) -> Result<(), Stop> {
+    let level = context.peers.unknown_level().await;
+    Err(Stop::Fatal(upgrade::too_old(level, context.peers.highest_level())))
+}
