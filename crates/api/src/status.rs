@@ -166,15 +166,6 @@ pub struct NodeStatus {
     /// Its zone, if it has that label.
     #[serde(default)]
     pub zone: Option<String>,
-    /// The version of its program. It is empty if it has not been heard from.
-    #[serde(default)]
-    pub version: String,
-    /// The level that its directory is stamped with.
-    #[serde(default)]
-    pub level: u8,
-    /// The highest level that its program knows.
-    #[serde(default)]
-    pub highest_level: u8,
     /// Whether it can be counted on.
     pub state: NodeState,
     /// Why it counts as a failure although it runs, unless it is catching up or has broken links.
@@ -190,6 +181,15 @@ pub struct NodeStatus {
     /// The version of its certificate: 0 on its first machine, and higher on each replacement.
     #[serde(default)]
     pub cert_version: u64,
+    /// The version of its program. It is empty if it has not been heard from.
+    #[serde(default)]
+    pub version: String,
+    /// The level that its directory is stamped with.
+    #[serde(default)]
+    pub level: u8,
+    /// The highest level that its program knows.
+    #[serde(default)]
+    pub highest_level: u8,
     /// 1 for a founding member, and one more each time it has lost its disk.
     pub incarnation: u32,
     /// The bytes allocated to its data directory and its drives.
