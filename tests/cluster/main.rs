@@ -71,6 +71,7 @@ mod unequal_disks;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;
 #[cfg(target_os = "linux")]
+mod versions;
 mod waiting;
 #[cfg(target_os = "linux")]
 mod write_classes;

@@ -134,7 +134,7 @@ def deletes_have_their_own_conditions_and_results():
     assert refusal(writer.delete_object, **d, IfMatch=etags[2]) == "NoSuchKey"
 
     objects = [{"Key": keys[0], "ETag": etags[0]}, {"Key": keys[1]}, {"Key": "d"}]
-    objects += [{"Key": "e", "Size": 2}, {"Key": "f", "VersionId": "7"}]
+    objects += [{"Key": "e", "Size": 2}, {"Key": "f", "VersionId": "seven"}]
     done = writer.delete_objects(Bucket="video", Delete={"Objects": objects})
     assert [item["Key"] for item in done["Deleted"]] == keys[:3]
     errors = {item["Key"]: item["Code"] for item in done["Errors"]}

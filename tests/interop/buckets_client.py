@@ -192,7 +192,7 @@ def lifecycle():
         {"Filter": {"Tag": {"Key": "k", "Value": "v"}}},
         {"Filter": {"And": {"Prefix": "a", "ObjectSizeGreaterThan": 5}}},
         {"Transitions": [{"Days": 30, "StorageClass": "GLACIER"}]},
-        {"NoncurrentVersionExpiration": {"NoncurrentDays": 1}},
+        {"NoncurrentVersionTransitions": [{"NoncurrentDays": 30, "StorageClass": "GLACIER"}]},
     ]:
         assert refused(rules[0] | fields) == "NotImplemented", fields
     assert refused(rules[0], rules[0]) == refused(rules[0] | {"Expiration": {"Days": 0}}) == "InvalidArgument"

@@ -23,3 +23,4 @@ mod redundant;
 mod s3fs;
 mod shells;
 mod sync;
+mod versions;

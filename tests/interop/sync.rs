@@ -86,7 +86,7 @@ async fn the_aws_cli_syncs_both_ways() {
 }
 
 /// An rclone command, for which the remote `it:` is one server.
-fn rclone(cluster: &Cluster, id: usize, arguments: &str) -> Command {
+pub fn rclone(cluster: &Cluster, id: usize, arguments: &str) -> Command {
     let remote = "[it]\ntype = s3\nprovider = Other\nenv_auth = true\n";
     fs::write(cluster.site.path("rclone.conf"), remote).unwrap();
     let mut command = configured(cluster, "rclone");

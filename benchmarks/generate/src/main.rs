@@ -152,7 +152,12 @@ fn main() -> Result<()> {
 
 /// The row that counts what a bucket holds. An empty bucket has none.
 fn usage_row(bucket: &str, objects: u64, object_bytes: u32) -> Option<Change> {
-    let usage = rows::Usage { objects, bytes: objects * u64::from(object_bytes) };
+    let usage = rows::Usage {
+        objects,
+        bytes: objects * u64::from(object_bytes),
+        version_bytes: 0,
+        versions: 0,
+    };
     (objects > 0).then(|| (rows::usage(bucket), Some(rows::encode(&usage))))
 }
 

@@ -99,7 +99,12 @@ impl Segments {
             size: extents.iter().map(|extent| u64::from(extent.len)).sum(),
             modified_ms: FIRST_MS + age_ms,
             shares_second: false,
-            attributes: Attributes { etag: Etag::of(md5.to_be_bytes()), headers: Vec::new() },
+            attributes: Attributes {
+                etag: Etag::of(md5.to_be_bytes()),
+                headers: Vec::new(),
+                lock: None,
+            },
+            version: None,
         };
         let gateway =
             Span::first(self.shape).server(Place((stream % self.shape.servers() as u64) as u8));

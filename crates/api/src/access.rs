@@ -12,8 +12,8 @@ use crate::{Position, Refusal, RevokedTokens, Suspended, TokenSerial};
 /// Every server holds the whole keyring, so it must stay small.
 pub const MAX_KEYS: usize = 2000;
 
-/// What a caller may do. Each right includes those before it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// What a caller may do. Each right includes the lesser ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Right {
     /// See how the cluster is doing, but none of its data.
@@ -24,6 +24,22 @@ pub enum Right {
     Write,
     /// Create, configure and delete buckets. Over all buckets, also run the cluster.
     Admin,
+    /// Put and append, but neither delete nor overwrite a value that the bucket would not keep.
+    Put,
+}
+
+impl Ord for Right {
+    fn cmp(&self, other: &Right) -> std::cmp::Ordering {
+        let ascending = [Right::Watch, Right::Read, Right::Put, Right::Write, Right::Admin];
+        let rank = |right| ascending.iter().position(|it| it == right);
+        rank(self).cmp(&rank(other))
+    }
+}
+
+impl PartialOrd for Right {
+    fn partial_cmp(&self, other: &Right) -> Option<std::cmp::Ordering> {
+        Some(self.cmp(other))
+    }
 }
 
 /// A right, and where it holds.

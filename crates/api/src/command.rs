@@ -7,8 +7,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackupChange, BucketSetting, Confirmation, Credential, Grantee, Info, Position, Refusal,
-    Secret, Step, TokenRecord, TokenSerial, UploadId,
+    BackupChange, BucketSetting, Confirmation, Credential, Grantee, Info, Lock, Position, Refusal,
+    Secret, Step, TokenRecord, TokenSerial, UploadId, VersionChange, VersionId,
 };
 
 /// A lease is a multipart upload to this key that is never completed. See [`Condition::Leased`].
@@ -58,6 +58,8 @@ pub struct Attributes {
     /// Content type, user metadata and the like, in an encoding that the front end owns. Every
     /// voter stores them, so each byte here costs as many bytes as there are voters.
     pub headers: Vec<u8>,
+    /// What keeps it from being deleted, in a bucket that has Object Lock.
+    pub lock: Option<Lock>,
 }
 
 /// What must be true of a key when a write is applied, for the write to take effect.
@@ -151,6 +153,10 @@ pub enum Command {
     Place { position: Position, attributes: Attributes },
     /// Notes that a redundant encoder's playlist shows its segment to be short. It takes no position.
     Disown { key: Key },
+    /// Deletes or changes one version of a key. Without an id, that is the latest.
+    Version { key: Key, id: Option<VersionId>, change: VersionChange },
+    /// Like `CreateBucket`, for a bucket that has versioning and Object Lock from its start.
+    CreateLockedBucket { bucket: String, is_public: bool },
 }
 
 /// Adds the SHA-256 of an append's value to its idempotency key, since two values can be made to have
@@ -215,12 +221,10 @@ impl Command {
     /// The bucket that it acts on.
     pub fn bucket(&self) -> Option<&str> {
         match self.plain() {
-            Command::CreateBucket { bucket, .. } | Command::DeleteBucket { bucket } => Some(bucket),
-            Command::Put { key, .. }
-            | Command::Delete { key, .. }
-            | Command::Disown { key }
-            | Command::Multipart { key, .. } => Some(&key.bucket),
-            _ => None,
+            Command::CreateBucket { bucket, .. }
+            | Command::CreateLockedBucket { bucket, .. }
+            | Command::DeleteBucket { bucket } => Some(bucket),
+            command => command.key().map(|key| &*key.bucket),
         }
     }
 
@@ -263,6 +267,7 @@ impl Command {
             Command::Put { key, .. }
             | Command::Delete { key, .. }
             | Command::Disown { key }
+            | Command::Version { key, .. }
             | Command::Multipart { key, .. } => Some(key),
             _ => None,
         }
@@ -277,6 +282,7 @@ impl Command {
     pub fn condition(&self) -> Option<&Condition> {
         match (self.plain(), self.step()) {
             (Command::Put { condition, .. } | Command::Delete { condition, .. }, _)
+            | (Command::Version { change: VersionChange::Delete { condition, .. }, .. }, _)
             | (_, Some(Step::Complete { condition, .. })) => Some(condition),
             _ => None,
         }
@@ -289,7 +295,9 @@ impl Command {
             Command::CreateBucket { .. }
             | Command::Put { .. }
             | Command::Append { .. }
+            | Command::CreateLockedBucket { .. }
             | Command::Place { .. } => true,
+            Command::Version { .. } => false,
             Command::DeleteBucket { .. } | Command::Delete { .. } | Command::Trim { .. } => false,
             Command::Disown { .. } => false,
             Command::Multipart { step, .. } => match **step {

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Mode, Modes};
+use crate::{Mode, Modes, Versioning};
 
 const SECOND_MS: u64 = 1000;
 const DAY_MS: u64 = 86_400 * SECOND_MS;
@@ -29,6 +29,9 @@ pub struct BucketConfig {
     /// How the keys under some prefixes are read and written.
     #[serde(default)]
     pub modes: Modes,
+    /// Whether it keeps old versions, and can lock them.
+    #[serde(default)]
+    pub versioning: Versioning,
 }
 
 /// A new value for one field of a [`BucketConfig`].
@@ -52,6 +55,8 @@ pub enum BucketSetting {
         prefix: String,
         mode: Mode,
     },
+    /// See [`Versioning::changed_to`].
+    Versioning(Versioning),
 }
 
 /// What some web pages may do. Origins and headers are patterns, with one `*` at most.
@@ -87,6 +92,21 @@ pub struct LifecycleRule {
     pub objects: Option<Lifetime>,
     /// How long an unfinished multipart upload lasts once it is begun.
     pub uploads: Option<Lifetime>,
+    /// How long a version lasts once it is noncurrent.
+    #[serde(default)]
+    pub noncurrent: Option<NoncurrentRule>,
+    /// How long a delete marker lasts once it is written, if it is its key's only version.
+    #[serde(default)]
+    pub markers: Option<Lifetime>,
+}
+
+/// When a noncurrent version expires.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NoncurrentRule {
+    /// It has been noncurrent for this long.
+    pub lifetime: Lifetime,
+    /// And at least this many of its key's noncurrent versions are newer.
+    pub newer: u8,
 }
 
 /// How long something lasts.
@@ -139,15 +159,27 @@ impl BucketConfig {
             BucketSetting::Wait(wait_s) => self.wait_s = wait_s,
             BucketSetting::Modes(modes) => self.modes = modes,
             BucketSetting::Mode { prefix, mode } => self.modes.set(prefix, mode),
+            BucketSetting::Versioning(wanted) => {
+                self.versioning = self.versioning.changed_to(wanted).unwrap_or(self.versioning);
+            }
         }
     }
 
     /// The settings that turn any configuration into this one.
     pub fn into_settings(self) -> impl Iterator<Item = BucketSetting> {
         use BucketSetting::{Cors, Modes, Policy, Public, Rules, Wait};
-        let BucketConfig { cors, lifecycle, policy, is_public, wait_s, varies_by_class, modes } =
-            self;
+        let BucketConfig {
+            cors,
+            lifecycle,
+            policy,
+            is_public,
+            wait_s,
+            varies_by_class,
+            modes,
+            versioning,
+        } = self;
         [
+            BucketSetting::Versioning(versioning),
             Public(is_public),
             Wait(wait_s),
             Modes(modes),

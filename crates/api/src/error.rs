@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Etag, Position};
+use crate::{Etag, Position, VersionId};
 
 /// The result of a call to a server.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -140,4 +140,20 @@ pub enum Refusal {
     LargestSet,
     #[error("some server is down, or runs a release that does not know that level")]
     NotUpgraded,
+    #[error("the key has no version with that id")]
+    NoSuchVersion,
+    #[error("the version {id} is a delete marker")]
+    DeleteMarker { id: VersionId },
+    #[error("the version is protected by its retention or by a legal hold")]
+    Locked,
+    #[error("the bucket does not have Object Lock")]
+    NoObjectLock,
+    #[error("versioning cannot be turned off, nor suspended in a bucket that has Object Lock")]
+    VersioningStays,
+    #[error("the bucket exists already, without Object Lock")]
+    BucketHasNoLock,
+    #[error(
+        "this key may put but not delete, and the bucket would not keep the value that is there"
+    )]
+    MayOnlyAdd,
 }

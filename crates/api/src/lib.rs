@@ -16,6 +16,7 @@ pub mod fair;
 mod history;
 mod identity;
 mod location;
+mod lock;
 mod loss;
 mod modes;
 mod multipart;
@@ -28,6 +29,7 @@ mod tenure;
 mod time;
 mod token;
 mod traffic;
+mod versions;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -50,7 +52,8 @@ pub use command::{
     MAX_STORED_HEADERS, Sent, WriteId, seal, unseal,
 };
 pub use config::{
-    BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, Policy, PrefixPattern,
+    BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, NoncurrentRule, Policy,
+    PrefixPattern,
 };
 pub use content::{Content, Edge, IgnoredEnd, Standing, Window, is_playlist};
 pub use error::{Error, Refusal, Result};
@@ -58,6 +61,7 @@ pub use fair::Client;
 pub use history::{History, Mark};
 pub use identity::ClusterIdentity;
 pub use location::{DomainKind, Location, Tolerance};
+pub use lock::{DefaultRetention, Lock, Period, Retention, RetentionMode};
 pub use loss::{Loss, LostPage, LostValue, ValueName};
 pub use modes::{Mode, Modes};
 pub use multipart::{
@@ -82,6 +86,9 @@ pub use token::{
     token_id, token_serial,
 };
 pub use traffic::{Meter, RequestCounters, RequestStats, Tally, Traffic};
+pub use versions::{
+    Successor, VersionChange, VersionId, VersionListing, VersionState, Versioning, VersionsRequest,
+};
 
 /// The store, as seen through one server.
 #[async_trait]
@@ -190,6 +197,9 @@ pub trait Service: Send + Sync + 'static {
 
     /// One page of a bucket's keys.
     async fn list(&self, request: &ListRequest) -> Result<Listing>;
+
+    /// One page of a bucket's versions and delete markers.
+    async fn versions(&self, request: VersionsRequest) -> Result<VersionListing>;
 
     /// One page of a bucket's pending multipart uploads.
     async fn uploads(&self, request: UploadsRequest) -> Result<UploadListing>;

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Attributes, Condition, Info, Key};
+use crate::{Attributes, Condition, Info, Key, VersionId};
 
 /// An upload's name: 1, 2, 3… in the order in which they were begun.
 pub type UploadId = u64;
@@ -169,6 +169,8 @@ pub struct PartListing {
 pub struct ObjectPartsRequest {
     /// The object.
     pub key: Key,
+    /// Its version, unless it is the current one.
+    pub version: Option<VersionId>,
     /// How many to skip.
     pub after: u16,
     /// At most this many.

@@ -8,7 +8,9 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 use crate::content::IgnoredEnd;
-use crate::{Attributes, Etag, Key, Position, Refusal, Result, Standing, UploadId};
+use crate::{
+    Attributes, Etag, Key, Position, Refusal, Result, Standing, UploadId, VersionId, VersionState,
+};
 
 /// A way to name a value.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +25,9 @@ pub enum Name {
     /// What was put under a key, or appended, at a position: while it lives, or a backup's snapshot has it.
     #[allow(missing_docs, reason = "said above")]
     Version { key: Option<Key>, position: Position },
+    /// A key's version with this id, or else its latest. Reading a marker is refused as such.
+    #[allow(missing_docs, reason = "said above")]
+    Versioned { key: Key, id: Option<VersionId> },
 }
 
 /// A value's metadata.
@@ -39,6 +44,8 @@ pub struct Info {
     pub shares_second: bool,
     /// What its writer sent with it.
     pub attributes: Attributes,
+    /// Only an object in a bucket with versions has this. See [`Info::state`].
+    pub version: Option<Box<VersionState>>,
 }
 
 /// An HTTP byte range, which means something only once the value's size is known.
@@ -149,7 +156,10 @@ impl Op {
     pub fn bucket(&self) -> Option<&str> {
         match self {
             Op::CreateBucket { bucket } | Op::DeleteBucket { bucket } => Some(bucket),
-            Op::Put { key, .. } | Op::Delete { key } => Some(&key.bucket),
+            Op::Put { key, .. }
+            | Op::Delete { key }
+            | Op::DeleteVersion { key, .. }
+            | Op::ChangeVersion { key, .. } => Some(&key.bucket),
             Op::Append { .. } => Some("shardwright"),
             // A trim or a recovery removes history from every reader, so every reader must see it.
             Op::Trim { .. } | Op::Recover { .. } | Op::RecoverInDoubt { .. } => None,
@@ -203,5 +213,18 @@ pub enum Op {
     RecoverInDoubt {
         lost_from: Position,
         doubtful_from: Position,
+    },
+    /// A version has been removed for good. If it was the latest, the next older one now is.
+    DeleteVersion {
+        key: Key,
+        id: VersionId,
+        written_at: Position,
+        was_latest: bool,
+    },
+    /// What is kept beside a version has changed. Its bytes have not.
+    ChangeVersion {
+        key: Key,
+        id: VersionId,
+        written_at: Position,
     },
 }

@@ -98,6 +98,12 @@ pub struct BucketUsage {
     pub objects: u64,
     /// The sum of their sizes.
     pub bytes: u64,
+    /// The number of its noncurrent values and delete markers.
+    #[serde(default)]
+    pub versions: u64,
+    /// The sum of their sizes.
+    #[serde(default)]
+    pub version_bytes: u64,
 }
 
 /// The state of one set of servers.

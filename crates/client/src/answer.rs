@@ -79,6 +79,10 @@ impl Answer {
         self.header("x-shardwright-position")
     }
 
+    pub(crate) fn version_id(&self) -> Option<String> {
+        self.header("x-amz-version-id")
+    }
+
     pub(crate) fn cluster(&self) -> Option<ClusterIdentity> {
         self.header(ClusterIdentity::HEADER)
     }

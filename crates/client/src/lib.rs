@@ -47,15 +47,18 @@ mod routing;
 mod sets;
 mod sign;
 mod trust;
+mod version_listing;
+mod versions;
 
 use std::time::Duration;
 
 pub use shardwright_api::{
-    BucketUsage, ClusterIdentity, Confirmation, CredentialKind, DomainKind, DriveState,
-    DriveStatus, Grant, History, IndexSpace, IssuedCredential, Links, ListedCredential, Loss,
-    LostPage, LostValue, Mark, Mode, Modes, NewCredential, NodeState, NodeStatus, Phase,
-    RequestStats, Right, RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Tolerance,
-    Traffic, ValueName, WriteClass,
+    BucketUsage, ClusterIdentity, Confirmation, CredentialKind, DefaultRetention, DomainKind,
+    DriveState, DriveStatus, Grant, History, IndexSpace, IssuedCredential, Links, ListedCredential,
+    Lock, Loss, LostPage, LostValue, Mark, Mode, Modes, NewCredential, NodeState, NodeStatus,
+    Period, Phase, RequestStats, Retention, RetentionMode, Right, RoomFor, Secret, SetStatus,
+    SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, VersionId, Versioning,
+    WriteClass,
 };
 
 pub use cluster_file::{ClusterFile, ClusterNode};
@@ -76,6 +79,7 @@ pub use request::Route;
 pub use resume::{Reader, Tail};
 pub use routing::{KeyRouter, Routed};
 pub use trust::Trust;
+pub use version_listing::{ListedVersion, VersionListing, VersionsOptions};
 
 /// A write's number in the one total order, as the HTTP interface gives it: 1, 2, 3…
 pub type Position = u64;

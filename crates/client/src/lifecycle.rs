@@ -129,6 +129,7 @@ impl Lifecycle {
             let (before, rest) = rule.xml.split_once("<Expiration>").unwrap_or_default();
             rule.xml = [before, rest.split_once("</Expiration>").unwrap_or_default().1].concat();
             rule.xml.contains("<AbortIncompleteMultipartUpload>")
+                || rule.xml.contains("<NoncurrentVersionExpiration>")
                 || rule.xml.contains("Transition>")
         });
     }

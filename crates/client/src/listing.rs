@@ -70,9 +70,9 @@ struct BucketsXml {
 }
 
 #[derive(Deserialize)]
-struct NameXml {
+pub(crate) struct NameXml {
     #[serde(rename = "Name", alias = "Prefix")]
-    name: String,
+    pub(crate) name: String,
 }
 
 impl<R: Route> Client<R> {
@@ -95,7 +95,7 @@ impl<R: Route> Client<R> {
             .param_if("max-keys", options.limit);
         let xml: KeysXml = self.route.exchange(&request).await?.xml()?;
         let decode = |name: String| match xml.encoding_type {
-            Some(_) => percent_decode_str(&name.replace('+', " ")).decode_utf8_lossy().into_owned(),
+            Some(_) => url_decoded(&name),
             None => name,
         };
         let decoded = |listed: Listed| Listed {
@@ -123,4 +123,8 @@ impl<R: Route> Client<R> {
             }
         }
     }
+}
+
+pub(crate) fn url_decoded(name: &str) -> String {
+    percent_decode_str(&name.replace('+', " ")).decode_utf8_lossy().into_owned()
 }

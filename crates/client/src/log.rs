@@ -28,6 +28,9 @@ pub struct LogLine {
     /// The key that it put or deleted.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub key: Option<String>,
+    /// The id of the version that it removed or changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version_id: Option<String>,
     /// The length of its value in bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub size: Option<u64>,
@@ -62,6 +65,8 @@ pub enum LogOp {
     DeleteBucket,
     Trim,
     Recover,
+    DeleteVersion,
+    ChangeVersion,
 }
 
 /// Which lines to read.

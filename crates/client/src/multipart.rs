@@ -150,7 +150,7 @@ impl<R: Route> Client<R> {
         let request = request.effect(Effect::Idempotent).payload(document.into());
         let answer = self.route.exchange(&request).await?;
         let etag = answer.xml::<Completed>()?.etag.trim_matches('"').to_owned();
-        Ok(Written { position: answer.position(), etag })
+        Ok(Written { position: answer.position(), etag, version_id: answer.version_id() })
     }
 
     /// Ends an upload, and frees its parts.

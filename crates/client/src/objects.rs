@@ -8,7 +8,8 @@ use time::format_description::well_known::Rfc2822;
 
 use crate::answer::Answer;
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Error, Lease, Metadata, Payload, Position, Result, Span};
+use crate::versions::lock_in;
+use crate::{Client, Error, Lease, Lock, Metadata, Payload, Position, Result, Span};
 
 /// What must be true of a key for a write to take effect. Otherwise it is refused with 412, or
 /// with 404 if it needed a value and there is none.
@@ -43,6 +44,8 @@ pub struct Written {
     pub position: Option<Position>,
     /// The value's entity tag, without quotes.
     pub etag: String,
+    /// Its id, if its bucket's versioning is enabled.
+    pub version_id: Option<String>,
 }
 
 /// A value's metadata.
@@ -58,6 +61,10 @@ pub struct Info {
     pub content_type: Option<String>,
     /// When it was written, by the store's clock, in seconds since 1970.
     pub modified_s: Option<i64>,
+    /// Its id, if its bucket has versions.
+    pub version_id: Option<String>,
+    /// What keeps it from being deleted.
+    pub lock: Lock,
 }
 
 /// A value, or a range of it, in memory.
@@ -141,7 +148,11 @@ impl<R: Route> Client<R> {
             .header_if("content-type", options.content_type)
             .payload(value.into());
         let answer = self.route.exchange(&conditional(request, options.condition)).await?;
-        Ok(Written { position: answer.position(), etag: answer.etag() })
+        Ok(Written {
+            position: answer.position(),
+            etag: answer.etag(),
+            version_id: answer.version_id(),
+        })
     }
 
     /// Removes a key. It succeeds even if the key holds nothing.
@@ -211,7 +222,7 @@ pub(crate) fn conditional(request: Request, condition: Condition) -> Request {
     }
 }
 
-fn reading(bucket: &str, key: &str, span: Option<Span>) -> Result<Request> {
+pub(crate) fn reading(bucket: &str, key: &str, span: Option<Span>) -> Result<Request> {
     if matches!(span, Some(Span::From { first, last: Some(last) }) if last < first) {
         // A server must ignore such a range, and would send the whole value.
         return Err(Error::Invalid("the range ends before it begins".into()));
@@ -237,9 +248,11 @@ pub(crate) fn describe(answer: &Answer) -> Result<Info> {
         modified_s: (answer.header::<String>("last-modified"))
             .and_then(|date| OffsetDateTime::parse(&date, &Rfc2822).ok())
             .map(OffsetDateTime::unix_timestamp),
+        version_id: answer.version_id(),
+        lock: lock_in(answer),
     })
 }
 
-fn into_object(answer: Answer) -> Result<Object> {
+pub(crate) fn into_object(answer: Answer) -> Result<Object> {
     Ok(Object { info: describe(&answer)?, bytes: answer.bytes })
 }

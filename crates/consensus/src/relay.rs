@@ -129,7 +129,8 @@ impl Relay {
             RelayRequest::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
                 let _memory = self.records.try_reserve(bytes as u64)?;
-                RelayReply::Propose(self.voter.decide(record).await)
+                let effect = self.voter.decide(record).await;
+                RelayReply::Propose(effect, self.voter.peek_catalog(|catalog| catalog.changed_at))
             }
             RelayRequest::Ask(queries, followed) => {
                 let state = match Flaw::RelayStale.is_planted() {

@@ -40,6 +40,10 @@ pub enum Flaw {
     ApplyTwice,
     /// Writes are dealt to the lanes in turn, whatever their keys.
     SplitKeyAmongLanes,
+    /// A version loses its lock when a newer one is written.
+    UnlockWhenOverwritten,
+    /// Expiry removes a noncurrent version although it is locked.
+    ExpireLockedVersions,
     /// A voter that starts does not load the ids of balancers' writes from its index.
     ForgetIdsAtRestart,
     /// A move takes effect even if its key has been overwritten since the value was read.
@@ -226,7 +230,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 72] = [
+    pub const ALL: [Flaw; 74] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -240,6 +244,8 @@ impl Flaw {
         Flaw::VoteAsFormerSelf,
         Flaw::ApplyTwice,
         Flaw::SplitKeyAmongLanes,
+        Flaw::UnlockWhenOverwritten,
+        Flaw::ExpireLockedVersions,
         Flaw::ForgetIdsAtRestart,
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,

@@ -13,7 +13,7 @@ use shardwright_api::{
     ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Meter, Name, ObjectParts,
     ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
     Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing,
-    UploadsRequest, WriteClass,
+    UploadsRequest, VersionListing, VersionsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -211,6 +211,10 @@ impl Service for Node {
 
     async fn list(&self, request: &ListRequest) -> Result<Listing> {
         self.serve(async |server| server.order.ask(request.clone()).await).await
+    }
+
+    async fn versions(&self, request: VersionsRequest) -> Result<VersionListing> {
+        self.serve(async |server| server.order.ask(request).await).await
     }
 
     async fn uploads(&self, request: UploadsRequest) -> Result<UploadListing> {

@@ -13,8 +13,8 @@ use hyper::HeaderMap;
 use s3s::xml::Serializer;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Checksummed, Client, Command, Condition, Download, Error, Info, Key, Name, Position, Refusal,
-    Service, Span, WriteClass,
+    Attributes, Checksummed, Client, Command, Condition, Download, Error, Info, Key, Lock, Name,
+    Position, Refusal, Service, Span, VersionId, WriteClass,
 };
 use tokio::time::timeout;
 
@@ -28,11 +28,12 @@ use crate::head::header;
 use crate::limits::Limits;
 use crate::multipart::Slot;
 use crate::object::conditions::{self, Read};
-use crate::object::stored;
+use crate::object::{lock, stored};
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Finding, Reply};
 use crate::request::COPY_SOURCE;
+use crate::version;
 
 /// A copy of this size or more is a bulk write. The threshold is lower than for a PUT, because a
 /// client can request any number of copies without sending their bytes.
@@ -43,6 +44,8 @@ const CONDITIONS: [&str; 4] =
 /// What is copied where.
 pub struct Copy {
     pub source: Key,
+    /// The source's version, unless it is the current one.
+    pub version: Option<VersionId>,
     pub target: Key,
     /// Whether the target is a part of a multipart upload, and not an object.
     pub is_part: bool,
@@ -72,7 +75,7 @@ impl Copy {
             true => Some(Slot::find(&*service, self.target.clone(), query).await?),
             false => None,
         };
-        let source = Name::Key(self.source.clone());
+        let source = Name::of(self.source.clone(), self.version);
         let download = open(&*service, client, &source, request, limits.value_bytes).await;
         if let Some(grantee) = caller.grantee() {
             let found =
@@ -80,16 +83,26 @@ impl Copy {
             tenure::confirm(&*service, &grantee, &self.source.bucket, found).await?;
         }
         let download = download?;
+        let (source, bucket) = (source.lasting(&download.info), self.target.bucket.clone());
+        let mut headers = HeaderMap::new();
+        version::announce(&download.info, version::SOURCE_ID, &mut headers);
+        let lock = lock::asked_by(&*service, request)?;
         let (root, target) = match slot {
             Some(slot) => ("CopyPartResult", Target::Part(slot)),
-            None => ("CopyObjectResult", self.object(&download.info, request)?),
+            None => ("CopyObjectResult", self.object(&download.info, request, lock)?),
         };
-        let copying = Box::pin(transfer(service, caller, client, source, download, target));
-        answer(root, limits.keep_alive_time, copying).await
+        let copying = Box::pin(transfer(service.clone(), caller, client, source, download, target));
+        let (position, mut reply) = answer(root, limits.keep_alive_time, copying).await?;
+        reply.headers_mut().extend(headers);
+        Ok(position
+            .into_iter()
+            .fold(reply, |reply, at| version::written(&*service, &bucket, at, reply)))
     }
 
-    fn object(self, source: &Info, request: &HeaderMap) -> S3Result<Target> {
-        let is_onto_itself = self.source == self.target;
+    fn object(self, source: &Info, request: &HeaderMap, lock: Option<Lock>) -> S3Result<Target> {
+        // A copy of a named version onto its key is how S3 restores that version.
+        let is_onto_itself =
+            self.source == self.target && (self.version.is_none() || source.version.is_none());
         let kept = &source.attributes.headers;
         let asked = Algorithm::asked_by(request)?;
         let changes_more = asked.is_some() || request.contains_key("x-amz-storage-class");
@@ -105,7 +118,7 @@ impl Copy {
         let condition = conditions::of_write(request)?;
         let condition = if is_onto_itself { guarded(condition, source)? } else { condition };
         let algorithm = asked.or(stored::checksums(kept)?.first().map(|sum| sum.algorithm));
-        Ok(Target::Object { key: self.target, headers, condition, algorithm })
+        Ok(Target::Object { key: self.target, headers, condition, algorithm, lock })
     }
 }
 
@@ -122,7 +135,13 @@ fn guarded(asked: Condition, source: &Info) -> S3Result<Condition> {
 }
 
 enum Target {
-    Object { key: Key, headers: Vec<u8>, condition: Condition, algorithm: Option<Algorithm> },
+    Object {
+        key: Key,
+        headers: Vec<u8>,
+        condition: Condition,
+        algorithm: Option<Algorithm>,
+        lock: Option<Lock>,
+    },
     Part(Slot),
 }
 
@@ -220,9 +239,9 @@ async fn transfer(
         Target::Part(slot) => {
             upload.finish(slot.fill(&verified).by(caller.grantee())).await.map(|_| None)
         }
-        Target::Object { key, headers, condition, .. } => {
+        Target::Object { key, headers, condition, lock, .. } => {
             let is_guarded = matches!(condition, Condition::Unchanged(_));
-            let attributes = stored::attributes(headers, &verified);
+            let attributes = Attributes { lock, ..stored::attributes(headers, &verified) };
             match upload
                 .finish(Command::Put { key, attributes, condition }.by(caller.grantee()))
                 .await
@@ -258,12 +277,10 @@ async fn answer(
     root: &'static str,
     keep_alive: Duration,
     mut copy: BoxFuture<'static, Copied>,
-) -> S3Result<Reply> {
+) -> S3Result<(Option<Position>, Reply)> {
     if let Ok(copied) = timeout(keep_alive, &mut copy).await {
         let (position, document) = copied?;
-        return Ok(position
-            .into_iter()
-            .fold(document.reply(root), |reply, at| reply::at(at, reply)));
+        return Ok((position, document.reply(root)));
     }
     let rest = stream::unfold(Some(copy), move |copy| async move {
         let mut copy = copy?;
@@ -274,7 +291,7 @@ async fn answer(
         })
     });
     let body = stream::iter([Bytes::from(document::DECLARATION)]).chain(rest);
-    Ok(reply::typed(document::CONTENT_TYPE, reply::stream(body.map(Ok::<_, Error>))))
+    Ok((None, reply::typed(document::CONTENT_TYPE, reply::stream(body.map(Ok::<_, Error>)))))
 }
 
 /// MinIO's client takes any element for the result, whatever its name, and `mc mv` then deletes the

@@ -15,7 +15,7 @@ use crate::auth::caller::Caller;
 use crate::auth::keys::{self, KeyOperation};
 use crate::body::payload::Payload;
 use crate::bucket::config::Configs;
-use crate::bucket::{Buckets, modes};
+use crate::bucket::{Buckets, modes, version_listing};
 use crate::options::BeforeRevoking;
 use crate::query::SIGNATURE_PARAMETERS;
 
@@ -136,9 +136,9 @@ impl Dispatcher {
                 Box::pin(provisional::read(&self.service, streams, viewer, key, request)).await
             }
             Operation::Read(name) => object::read(service, client, name, head, query).await,
-            Operation::Delete(key) => object::delete(service, key, &head.headers, payload).await,
+            Operation::Delete(key) => object::delete(service, key, request, &caller, payload).await,
             Operation::Attributes(key) => {
-                Box::pin(attributes::get(service, key, &head.headers)).await
+                Box::pin(attributes::get(service, key, &head.headers, query)).await
             }
             // A second attempt may read another version of the source, so it is not the same write.
             Operation::Copy(_) if payload.write_id.is_some() => Err(s3_error!(
@@ -173,6 +173,9 @@ impl Dispatcher {
                 Box::pin(multipart::list_uploads(service, bucket, query)).await
             }
 
+            Operation::ListVersions(bucket) => {
+                Box::pin(version_listing::list(service, bucket, query)).await
+            }
             Operation::Xml => Box::pin(delegate(&self.buckets, request, caller, document)).await,
             Operation::Config => Box::pin(delegate(&self.configs, request, caller, document)).await,
             Operation::GetModes(bucket) => Box::pin(modes::get(service, &bucket, query)).await,
@@ -282,8 +285,8 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
     match operation {
         Operation::Xml if has("delete") => PAGE_BYTES,
         Operation::Xml if request.head.method != Method::GET || !request.key.is_empty() => 0,
-        Operation::Xml if has("location") || has("versioning") => 0,
-        Operation::Xml => page_bytes("max-keys"),
+        Operation::Xml if has("location") => 0,
+        Operation::Xml | Operation::ListVersions(_) => page_bytes("max-keys"),
         Operation::ListUploads(_) => page_bytes("max-uploads"),
         Operation::Config | Operation::Keys(KeyOperation::List) | Operation::ListLost => PAGE_BYTES,
         // A completion reads all 10,000 parts, however few it names.

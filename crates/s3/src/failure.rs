@@ -1,8 +1,8 @@
 //! Failures as HTTP answers: XML for S3, and JSON with the same codes for our own routes.
 
-use hyper::StatusCode;
-use hyper::header::CONTENT_RANGE;
+use hyper::header::{CONTENT_RANGE, HeaderValue};
 use hyper::http::request::Parts;
+use hyper::{Method, StatusCode};
 use s3s::S3Error;
 use serde_json::json;
 use shardwright_api::Refusal;
@@ -12,6 +12,7 @@ use crate::head::{self, RESERVED};
 use crate::redact::without_secrets;
 use crate::reply::{self, Reply};
 use crate::request::COPY_SOURCE;
+use crate::version;
 
 /// A message may quote a request, and must not make an answer or a log line as long as that.
 const MAX_QUOTED_BYTES: usize = 1024;
@@ -43,8 +44,19 @@ pub fn answer(request: &Parts, path: &str, mut failure: S3Error) -> Reply {
     };
     *reply.status_mut() = failure.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
     reply.headers_mut().insert(reply::REQUEST_ID, reply::text(id));
-    if let Some(Refusal::BadRange { size }) = refusal {
-        reply.headers_mut().insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));
+    let headers = reply.headers_mut();
+    match refusal {
+        Some(Refusal::BadRange { size }) => {
+            headers.insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));
+        }
+        Some(Refusal::DeleteMarker { id }) => version::announce_marker(id, headers),
+        // The answer to a HEAD has no body in which to say more.
+        Some(Refusal::NoSuchKey)
+            if request.method == Method::HEAD && request.uri.query().is_none() =>
+        {
+            headers.insert(version::IS_MARKER, HeaderValue::from_static("false"));
+        }
+        _ => {}
     }
     reply
 }
@@ -67,7 +79,9 @@ fn as_xml(
     let document = match refusal {
         // It may be the source that is missing.
         _ if request.headers.contains_key(COPY_SOURCE) => document,
-        Some(Refusal::NoSuchKey) => document.text_if("Key", name(key)),
+        Some(Refusal::NoSuchKey | Refusal::NoSuchVersion | Refusal::DeleteMarker { .. }) => {
+            document.text_if("Key", name(key))
+        }
         Some(Refusal::NoSuchBucket | Refusal::BucketNotEmpty | Refusal::BucketExists) => {
             document.text_if("BucketName", name(bucket))
         }

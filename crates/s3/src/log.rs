@@ -246,6 +246,17 @@ enum JsonOp<'a> {
         bucket: &'a str,
         key: &'a str,
     },
+    DeleteVersion {
+        bucket: &'a str,
+        key: &'a str,
+        version_id: String,
+        was_latest: bool,
+    },
+    ChangeVersion {
+        bucket: &'a str,
+        key: &'a str,
+        version_id: String,
+    },
     Append {
         size: u64,
         etag: String,
@@ -272,6 +283,17 @@ impl<'a> JsonLine<'a> {
                 JsonOp::Put { bucket: &key.bucket, key: &key.key, size, etag: etag.to_string() }
             }
             Op::Delete { ref key } => JsonOp::Delete { bucket: &key.bucket, key: &key.key },
+            Op::DeleteVersion { ref key, id, was_latest, .. } => JsonOp::DeleteVersion {
+                bucket: &key.bucket,
+                key: &key.key,
+                version_id: id.to_string(),
+                was_latest,
+            },
+            Op::ChangeVersion { ref key, id, .. } => JsonOp::ChangeVersion {
+                bucket: &key.bucket,
+                key: &key.key,
+                version_id: id.to_string(),
+            },
             Op::Append { size, etag } => JsonOp::Append { size, etag: etag.to_string() },
             Op::Trim { before } => JsonOp::Trim { before },
             Op::Recover { lost_from } => JsonOp::Recover { lost_from },

@@ -5,11 +5,11 @@ use hyper::HeaderMap;
 use hyper::http::request::Parts;
 use s3s::dto::CopySource;
 use s3s::{S3Result, s3_error};
-use shardwright_api::Key;
+use shardwright_api::{Key, VersionId};
 
 use crate::head::{header, reads, split};
 use crate::query::Query;
-use crate::version::check_version;
+use crate::version;
 
 pub const COPY_SOURCE: &str = "x-amz-copy-source";
 
@@ -37,14 +37,14 @@ impl<'a> Request<'a> {
 
 /// The object that a request copies, if it is a copy. Authorisation and the copy itself both call
 /// this, so they cannot differ.
-pub fn copy_source(request: &HeaderMap) -> S3Result<Option<Key>> {
+pub fn copy_source(request: &HeaderMap) -> S3Result<Option<(Key, Option<VersionId>)>> {
     // S3 reads a plus here as a space, and some clients write spaces that way.
     let parse = |source: &str| CopySource::parse(&source.replace('+', "%20"));
     match header(request, COPY_SOURCE)?.map(parse) {
         None => Ok(None),
         Some(Ok(CopySource::Bucket { bucket, key, version_id })) => {
-            check_version(version_id.as_deref())?;
-            Ok(Some(Key { bucket: bucket.into(), key: key.into() }))
+            let id = version::parse(version_id.as_deref())?;
+            Ok(Some((Key { bucket: bucket.into(), key: key.into() }, id)))
         }
         Some(Ok(_)) => Err(s3_error!(NotImplemented, "{COPY_SOURCE} cannot be an ARN")),
         Some(Err(_)) => Err(s3_error!(InvalidArgument, "{COPY_SOURCE} must be BUCKET/KEY")),

@@ -9,17 +9,17 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position};
+use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position, VersionId};
 
 use crate::auth::keys::KeyOperation;
 use crate::copy::Copy;
 use crate::head::RESERVED;
 use crate::multipart::Verb;
+use crate::object::lock;
 use crate::query::Query;
 use crate::reply::error::custom;
 use crate::request::{COPY_SOURCE, Request, copy_source};
-use crate::version::check_version;
-use crate::{agent, backup, checksum};
+use crate::{agent, backup, checksum, version};
 
 /// The prefixes of the headers that request an S3 feature. A request with one is refused unless its
 /// operation supports that feature. Any other `x-amz-*` header is ignored, as it is by S3.
@@ -64,6 +64,7 @@ pub enum Operation {
     /// Any other step of an upload.
     Multipart(Verb, Key),
     ListUploads(String),
+    ListVersions(String),
     Copy(Box<Copy>),
     Append,
     ReadLog,
@@ -107,7 +108,7 @@ impl Operation {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
         }
         check_named_operation(request)?;
-        check_version(query.get("versionId"))?;
+        version::asked_by(query)?;
         if !request.reads() && !operation.takes_lease() && headers.contains_key(LEASE_HEADER) {
             return Err(s3_error!(NotImplemented, "this write cannot have a lease"));
         }
@@ -127,13 +128,13 @@ impl Operation {
     }
 
     /// A put that names a source is a copy.
-    fn with_source(self, source: Option<Key>) -> Operation {
-        let (source, target, is_part) = match (source, self) {
+    fn with_source(self, source: Option<(Key, Option<VersionId>)>) -> Operation {
+        let ((source, version), target, is_part) = match (source, self) {
             (Some(source), Operation::Put(key)) => (source, key, false),
             (Some(source), Operation::PutPart(key)) => (source, key, true),
             (_, other) => return other,
         };
-        Operation::Copy(Box::new(Copy { source, target, is_part }))
+        Operation::Copy(Box::new(Copy { source, version, target, is_part }))
     }
 
     fn takes_lease(&self) -> bool {
@@ -171,7 +172,13 @@ impl Operation {
             "x-amz-acl" => matches!(value, b"private" | b"bucket-owner-full-control"),
             "x-amz-storage-class" => value == b"STANDARD",
             "x-amz-object-ownership" => value == b"BucketOwnerEnforced",
-            "x-amz-bucket-object-lock-enabled" => value.eq_ignore_ascii_case(b"false"),
+            "x-amz-bucket-object-lock-enabled" => {
+                matches!(self, Operation::Xml) || value.eq_ignore_ascii_case(b"false")
+            }
+            _ if lock::HEADERS.contains(&header) => match self {
+                Operation::Copy(copy) => !copy.is_part,
+                _ => matches!(self, Put(_) | Multipart(Verb::Begin, _)),
+            },
             "x-amz-tagging" => value.is_empty(),
             // The operations that use these headers check their values. MinIO's SDK also sends the
             // first two with a body, where they only describe the accompanying checksum.
@@ -258,10 +265,12 @@ fn object_route(method: &str, key: Key, query: &Query) -> S3Result<Route> {
         "GET" | "HEAD" if has("partNumber") => (Operation::ReadPart(key), READ),
         "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
         "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
+        "GET" | "PUT" if has("retention") => (Operation::Xml, &["retention", "versionId"]),
+        "GET" | "PUT" if has("legal-hold") => (Operation::Xml, &["legal-hold", "versionId"]),
         "GET" if has("attributes") => (Operation::Attributes(key), &["attributes", "versionId"]),
         // S3 has no such POST. DASH-IF ingest allows it, and several encoders use it by default.
         "PUT" | "POST" => (Operation::Put(key), &[]),
-        "GET" | "HEAD" => (Operation::Read(Name::Key(key)), READ),
+        "GET" | "HEAD" => (Operation::Read(Name::of(key, version::asked_by(query)?)), READ),
         "DELETE" => (Operation::Delete(key), &["versionId"]),
         _ => return Err(unknown()),
     })
@@ -275,6 +284,8 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
         "GET" | "PUT" | "DELETE" if has("lifecycle") => (Operation::Config, &["lifecycle"]),
         "GET" | "PUT" | "DELETE" if has("policy") => (Operation::Config, &["policy"]),
         "GET" | "PUT" if has("acl") => (Operation::Config, &["acl"]),
+        "GET" | "PUT" if has("versioning") => (Operation::Config, &["versioning"]),
+        "GET" | "PUT" if has("object-lock") => (Operation::Config, &["object-lock"]),
         "GET" if has("wait") => (Operation::GetModes(bucket), &["wait"]),
         "GET" if has("modes") => (Operation::GetModes(bucket), &["modes"]),
         "PUT" if has("wait") => (Operation::PutMode(bucket), &["wait"]),
@@ -283,8 +294,7 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
         "PUT" | "HEAD" | "DELETE" => (Operation::Xml, &[]),
         "GET" if has("uploads") => (Operation::ListUploads(bucket), &["uploads"]),
         "GET" if has("location") => (Operation::Xml, &["location"]),
-        "GET" if has("versioning") => (Operation::Xml, &["versioning"]),
-        "GET" if has("versions") => (Operation::Xml, &["versions"]),
+        "GET" if has("versions") => (Operation::ListVersions(bucket), &["versions"]),
         "GET" if query.get("list-type") == Some("2") => (Operation::Xml, &["list-type"]),
         "GET" => (Operation::Xml, &[]),
         _ => return Err(unknown()),

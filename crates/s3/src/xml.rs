@@ -35,7 +35,11 @@ const ROOTS: &[&str] = &[
     "CORSConfiguration",
     "CreateBucketConfiguration",
     "Delete",
+    "LegalHold",
     "LifecycleConfiguration",
+    "ObjectLockConfiguration",
+    "Retention",
+    "VersioningConfiguration",
 ];
 
 /// S3's schema for those documents. It includes features that we lack, such as transitions, so that
@@ -100,6 +104,12 @@ fn content_of(element: &str) -> Content {
         }
         "Transition" => &["Date", "Days", "StorageClass"],
 
+        "VersioningConfiguration" => &["MfaDelete", "Status"],
+        "ObjectLockConfiguration" => &["ObjectLockEnabled", "Rule"],
+        "DefaultRetention" => &["Days", "Mode", "Years"],
+        "Retention" => &["Mode", "RetainUntilDate"],
+        "LegalHold" => &["Status"],
+
         "Days"
         | "DaysAfterInitiation"
         | "MaxAgeSeconds"
@@ -108,7 +118,8 @@ fn content_of(element: &str) -> Content {
         | "ObjectSizeGreaterThan"
         | "ObjectSizeLessThan"
         | "PartNumber"
-        | "Size" => return Content::Integer,
+        | "Size"
+        | "Years" => return Content::Integer,
         _ => return Content::Text,
     })
 }
@@ -174,7 +185,11 @@ struct Writer {
 
 impl Writer {
     fn content(&self) -> Content {
-        self.open.last().map_or(Content::Elements(ROOTS), |element| content_of(element))
+        match self.open[..] {
+            [] => Content::Elements(ROOTS),
+            ["ObjectLockConfiguration", "Rule"] => Content::Elements(&["DefaultRetention"]),
+            [.., element] => content_of(element),
+        }
     }
 
     fn parent(&self) -> &'static str {
@@ -186,6 +201,8 @@ impl Writer {
         let found = match tag.name().0 {
             "CompletedMultipartUpload" | "MultipartUpload" => "CompleteMultipartUpload",
             "BucketLifecycleConfiguration" => "LifecycleConfiguration",
+            "ObjectLockRetention" => "Retention",
+            "ObjectLockLegalHold" => "LegalHold",
             name => name,
         };
         let known = match self.content() {

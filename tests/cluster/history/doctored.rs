@@ -32,6 +32,7 @@ fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> Log
         before: None,
         lost_from: None,
         doubtful_from: None,
+        version_id: None,
     }
 }
 

@@ -92,7 +92,13 @@ async fn any_server_tells_what_each_bucket_holds_and_only_the_leader_exports_it(
     }
     client.delete(BUCKET, "c").await.unwrap();
     client.append(Value::fresh(KIB).bytes()).await.unwrap();
-    let usage = |name: &str, objects, bytes| BucketUsage { name: name.into(), objects, bytes };
+    let usage = |name: &str, objects, bytes| BucketUsage {
+        name: name.into(),
+        objects,
+        bytes,
+        version_bytes: 0,
+        versions: 0,
+    };
     let mut expected = vec![usage("empty", 0, 0), usage(BUCKET, 2, 2300)];
     expected.sort_by(|one, other| one.name.cmp(&other.name));
     let is_right = |status: &Status| status.buckets.as_ref() == Some(&expected);

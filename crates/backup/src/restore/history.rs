@@ -108,7 +108,11 @@ impl Relation {
             LogOp::CreateBucket => _ = self.created_buckets.insert(bucket),
             LogOp::DeleteBucket => _ = self.deleted_buckets.insert(bucket),
             LogOp::Recover => self.recovered_at = Some(position),
-            LogOp::Put | LogOp::Append | LogOp::Trim => {}
+            LogOp::Put
+            | LogOp::Append
+            | LogOp::Trim
+            | LogOp::DeleteVersion
+            | LogOp::ChangeVersion => {}
         }
     }
 

@@ -4,7 +4,7 @@ use std::io::{self, Write};
 
 use anyhow::Result;
 use clap::Subcommand;
-use shardwright_client::Mode;
+use shardwright_client::{Mode, Versioning};
 
 use super::connect::{Connected, write_failed};
 use super::expiry::{Expire, Keep};
@@ -36,6 +36,14 @@ pub enum Action {
     Expire(Expire),
     /// Remove its lifecycle rules, or one of them.
     Keep(Keep),
+    /// Keep each value that is overwritten or deleted, as an old version. This can only be suspended again.
+    Versioning {
+        /// The bucket's name.
+        bucket: String,
+        /// Keep no further versions. Those that it has stay.
+        #[arg(long)]
+        suspend: bool,
+    },
     /// Make reads of a missing or unchanged object wait for a put, before they get 404 or 304.
     Wait(Wait),
     /// Let the new keys under a prefix be read while their PUTs are still arriving.
@@ -67,6 +75,13 @@ impl Bucket {
             }
             Action::Expire(expire) => expire.run(&client).await,
             Action::Keep(keep) => keep.run(&client).await,
+            Action::Versioning { bucket, suspend } => {
+                let (state, done) = match suspend {
+                    true => (Versioning::Suspended, "keeps no further versions"),
+                    false => (Versioning::Enabled, "keeps old versions"),
+                };
+                client.set_versioning(&bucket, state).await.map(|()| format!("{bucket} {done}"))
+            }
             Action::Wait(wait) => wait.run(&client).await,
             Action::Stream(switch) => switch.run(&client, Mode::Streamed).await,
             Action::Ingest(ingest) => ingest.switch.run(&client, Mode::Redundant).await,

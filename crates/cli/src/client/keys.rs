@@ -108,6 +108,8 @@ enum RightName {
     Watch,
     /// Get and list.
     Read,
+    /// Put and append, but never delete, nor overwrite a value that its bucket would not keep.
+    Put,
     /// Put, delete and append.
     Write,
     /// Create, configure and delete buckets. Over all buckets, also manage keys and the cluster.
@@ -119,6 +121,7 @@ impl From<RightName> for Right {
         match name {
             RightName::Watch => Right::Watch,
             RightName::Read => Right::Read,
+            RightName::Put => Right::Put,
             RightName::Write => Right::Write,
             RightName::Admin => Right::Admin,
         }

@@ -325,17 +325,23 @@ impl Overview<'_> {
         if buckets.is_empty() {
             return Ok(());
         }
-        buckets.sort_by_key(|bucket| Reverse(bucket.bytes));
+        buckets.sort_by_key(|bucket| Reverse(bucket.bytes.saturating_add(bucket.version_bytes)));
         let smaller =
             buckets.split_off(buckets.len().min(if self.all { usize::MAX } else { FEW_BUCKETS }));
         let rest = (!smaller.is_empty()).then(|| BucketUsage {
             name: format!("in {} more; --all lists them", smaller.len()),
             objects: smaller.iter().map(|bucket| bucket.objects).sum(),
             bytes: smaller.iter().map(|bucket| bucket.bytes).sum(),
+            versions: smaller.iter().map(|bucket| bucket.versions).sum(),
+            version_bytes: smaller.iter().map(|bucket| bucket.version_bytes).sum(),
         });
         writeln!(f, "     objects       size  bucket")?;
         for bucket in buckets.into_iter().chain(&rest) {
-            writeln!(f, "{:>12}  {:>9}  {}", bucket.objects, bytes(bucket.bytes), bucket.name)?;
+            write!(f, "{:>12}  {:>9}  {}", bucket.objects, bytes(bucket.bytes), bucket.name)?;
+            match (bucket.versions, bytes(bucket.version_bytes)) {
+                (0, _) => writeln!(f)?,
+                (count, size) => writeln!(f, " (and {size} in {count} old versions and markers)")?,
+            }
         }
         writeln!(f)
     }
@@ -530,7 +536,12 @@ reads     none
 
     #[test]
     fn the_largest_buckets_are_listed_and_the_rest_summed_up() {
-        let bucket = |n| BucketUsage { name: format!("b{n}"), objects: n, bytes: n * 1000 };
+        let bucket = |n| BucketUsage {
+            name: format!("b{n}"),
+            objects: n,
+            bytes: n * 1000,
+            ..Default::default()
+        };
         let buckets = Some((1..=12).map(bucket).collect());
         let status = shardwright_client::Status { buckets, ..Default::default() };
         let text = Overview { status: &status, all: false }.to_string();

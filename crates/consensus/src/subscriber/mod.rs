@@ -156,7 +156,15 @@ impl Subscriber {
         // message.
         let timeout = self.uplink.timeout() * 2;
         match self.uplink.send(Lane::Order, RelayRequest::Propose(record), timeout).await {
-            RelayReply::Propose(effect) => effect,
+            RelayReply::Propose(effect, changed_at) => {
+                // The answer to a write depends on its bucket's versioning.
+                if matches!(effect, Effect::Decided(_))
+                    && self.peek_catalog(|it| it.changed_at) < changed_at
+                {
+                    Box::pin(self.current()).await;
+                }
+                effect
+            }
             _ => Effect::Fenced,
         }
     }

@@ -71,7 +71,9 @@ impl Watches {
     pub(super) fn collect(&self, writes: &[Op], puts: &mut Vec<KeyHash>) {
         if !writes.is_empty() && !self.table.lock().watchers.is_empty() {
             puts.extend(writes.iter().filter_map(|write| match write {
-                Op::Put { key, .. } => Some(KeyHash::of(key)),
+                Op::Put { key, .. } | Op::DeleteVersion { key, was_latest: true, .. } => {
+                    Some(KeyHash::of(key))
+                }
                 _ => None,
             }));
         }

@@ -14,7 +14,7 @@
 //! [`Search`] and [`ScheduleCleanup`] keep only a cursor in memory. They rely on each step's record
 //! being applied before the next step, and on no other server changing the schedule meanwhile.
 
-use shardwright_api::{Lifetime, Pending};
+use shardwright_api::{Key, Lifetime, Pending};
 
 use crate::model::catalog::Catalog;
 use crate::model::index::{Result, View};
@@ -44,10 +44,11 @@ impl ExpiryRule {
         match self.target {
             ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => ByKey::Objects,
             ExpiryTarget::Upload => ByKey::Uploads,
+            ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_) => ByKey::Versions,
         }
     }
 
-    fn life_in(&self, row: &[u8]) -> Result<Life> {
+    fn life_in(&self, view: &dyn View, (key, row): (&[u8], &[u8]), now_ms: u64) -> Result<Life> {
         let (start_ms, number, extents) = match self.target {
             ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => {
                 let Value { info, extents, .. } = rows::decode(row)?;
@@ -57,8 +58,34 @@ impl ExpiryRule {
                 let Pending { begun_ms, upload, .. } = rows::decode(row)?;
                 (begun_ms, upload, 0)
             }
+            ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_) => {
+                let key = Key {
+                    bucket: self.bucket.clone(),
+                    key: self.table().key_in(&self.bucket, key)?,
+                };
+                return self.life_of_version(view, &key, &rows::decode(row)?, now_ms);
+            }
         };
         Ok(Life { end_ms: self.lifetime.end_ms(start_ms), number, extents })
+    }
+
+    /// A version that is spared is looked at again after another lifetime, or at midnight if that is sooner.
+    fn life_of_version(
+        &self,
+        view: &dyn View,
+        key: &Key,
+        version: &Value,
+        now_ms: u64,
+    ) -> Result<Life> {
+        let start_ms = self.target.start_ms(key, version);
+        let mut end_ms = start_ms.map_or(u64::MAX, |start_ms| self.lifetime.end_ms(start_ms));
+        if end_ms <= now_ms && self.target.spares(view, key, version, now_ms)? {
+            end_ms = self.lifetime.end_ms(now_ms).min(Lifetime::Days(0).end_ms(now_ms));
+        }
+        // Counting a newer version costs about as much as freeing an extent.
+        let newer = if let ExpiryTarget::Noncurrent(_, newer) = self.target { newer } else { 0 };
+        let extents = version.extents.len() + usize::from(newer);
+        Ok(Life { end_ms, number: version.info.position.0, extents })
     }
 
     /// When to rescan a run that is scanned at `now_ms`, if its first remaining object expires at
@@ -216,7 +243,7 @@ impl Search {
             {
                 continue;
             }
-            let life = rule.life_in(&row)?;
+            let life = rule.life_in(view, (&key, &row), now_ms)?;
             if life.end_ms > now_ms {
                 first_end_ms = first_end_ms.min(life.end_ms);
                 continue;

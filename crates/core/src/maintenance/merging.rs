@@ -147,7 +147,7 @@ enum Group {
 impl Group {
     fn of(name: &Name) -> Group {
         match name {
-            Name::Key(key) => Group::Bucket(key.bucket.clone()),
+            Name::Key(key) | Name::Versioned { key, .. } => Group::Bucket(key.bucket.clone()),
             Name::Position(_) => Group::Log,
             Name::Version { .. } => Group::Kept,
             Name::Part { upload, .. } => Group::Upload(*upload),
@@ -157,7 +157,9 @@ impl Group {
 
 fn expiry_ms(value: &LiveExtent, catalog: &Catalog) -> Option<u64> {
     let Name::Key(key) = &value.name else { return None };
-    Some(catalog.configs.get(&key.bucket)?.expiry(&key.key, value.modified_ms)?.0)
+    // With versioning, expiry only makes a value noncurrent.
+    let config = catalog.configs.get(&key.bucket).filter(|it| !it.versioning.is_enabled())?;
+    Some(config.expiry(&key.key, value.modified_ms)?.0)
 }
 
 /// The size of the largest pack that is worth merging with all the smaller ones, or 0 if none is.

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
     Author, Bucket, BucketConfig, BucketSetting, Keyring, Modes, Phase, Position, Refusal,
+    Versioning,
 };
 
 use crate::model::damage::Damage;
@@ -159,6 +160,10 @@ impl Catalog {
         {
             return Err(Refusal::ConditionFailed);
         }
+        if matches!(setting, BucketSetting::Versioning(it) if old.versioning.changed_to(it).is_none())
+        {
+            return Err(Refusal::VersioningStays);
+        }
         let mut config = BucketConfig::clone(&old);
         let ends_suspension = self.keyring.suspended.is_replaced_by(bucket, &setting);
         config.set(setting);
@@ -189,6 +194,11 @@ impl Catalog {
         others.filter_map(|name| Some(config_bytes(name, self.configs.get(name)?))).sum()
     }
 
+    /// Whether a bucket keeps old versions.
+    pub fn versioning(&self, bucket: &str) -> Versioning {
+        self.configs.get(bucket).map_or(Versioning::Off, |config| config.versioning)
+    }
+
     /// The recovery in which this position was lost or skipped, if there is one.
     pub fn recovery_that_lost(&self, position: Position) -> Option<&Recovery> {
         self.recoveries.iter().find(|it| (it.lost_from..it.position).contains(&position))
@@ -215,7 +225,8 @@ impl Catalog {
 fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
     // What format 11 has added counts only beyond its defaults, so that the limits decide an entry of
     // any format alike.
-    let added_bytes = stored::unmarked(&(false, Modes::default())).len();
+    let added_bytes = stored::unmarked(&(false, Modes::default(), Versioning::Off)).len()
+        + 2 * config.lifecycle.len();
     let bytes = || stored::unmarked(&(bucket, config)).len() - added_bytes;
     if *config == BucketConfig::default() { 0 } else { bytes() }
 }

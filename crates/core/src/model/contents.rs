@@ -22,6 +22,7 @@ use shardwright_api::{Command, Info, Name, Position, Step};
 
 use crate::flaws;
 
+use crate::model::catalog::Catalog;
 use crate::model::record::{Action, Write};
 use crate::model::rows::{Extent, MAX_PACK_BYTES, Pack, Unlisted, Value};
 use crate::model::stored;
@@ -86,7 +87,7 @@ impl LiveExtent {
         for &extent in &value.extents {
             if is_wanted(&extent) {
                 found.push(LiveExtent {
-                    name: name.clone(),
+                    name: name.lasting(&value.info),
                     extent,
                     modified_ms,
                     origin,
@@ -213,7 +214,12 @@ fn listed_at(padded: &[u8], start: usize, least_len: usize) -> Option<Vec<Guess>
 impl Unlisted {
     /// The values of a batch's pack that its table omits. The batch's writes take positions from
     /// `first` onwards.
-    pub(crate) fn of(pack: &Pack, writes: &[Write], first: Position) -> Unlisted {
+    pub(crate) fn of(
+        pack: &Pack,
+        writes: &[Write],
+        first: Position,
+        catalog: &Catalog,
+    ) -> Unlisted {
         let is_append =
             |write: &Write| matches!(write.action, Action::Client(Command::Append { .. }));
         if writes.iter().any(is_append) {
@@ -221,7 +227,20 @@ impl Unlisted {
         }
         let mut values = writes.iter().filter(|write| !write.slices.is_empty());
         let name = (pack.value_bytes == pack.len).then(|| values.next()?.action.value_name());
+        let mut keys = writes.iter().filter_map(|write| write.action.command()?.key());
+        if keys.any(|key| catalog.versioning(&key.bucket).is_enabled()) {
+            return Unlisted::Versions { first, count: writes.len() as u32, whole: name.flatten() };
+        }
         name.flatten().map_or(Unlisted::Nothing, Unlisted::Whole)
+    }
+
+    /// The value that has all of a pack without a table.
+    pub(crate) fn whole(&self) -> Option<&Name> {
+        match self {
+            Unlisted::Whole(name) => Some(name),
+            Unlisted::Versions { whole, .. } => whole.as_ref(),
+            Unlisted::Nothing | Unlisted::Appends { .. } => None,
+        }
     }
 }
 

@@ -44,4 +44,5 @@ pub mod session;
 pub mod set;
 pub mod stored;
 pub mod validate;
+pub mod versions;
 pub mod watermarks;

@@ -14,7 +14,7 @@
 //! | `vw` a new position | the position that the write had at first |
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Author, Command, Name, Position, Step, UploadId, unseal};
+use shardwright_api::{Author, Command, Name, Position, Step, UploadId, Versioning, unseal};
 
 use crate::model::ids::ServerId;
 use crate::model::rows;
@@ -37,6 +37,8 @@ pub struct Replay {
     pub time_ms: u64,
     /// The server that received it.
     pub gateway: ServerId,
+    /// Its bucket's versioning at the time, which decides what it replaces.
+    pub versioning: Versioning,
 }
 
 /// What is to become of one [`Replay`].

@@ -3,6 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `B` | the tables of [backups](super::backups) |
+//! | `N`, `O` | the [versions](super::versions) of keys, other than their current values |
 //! | `a` position | an appended [`Value`] |
 //! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery of format 10 |
 //! | `c` bucket | its [`Usage`], if it has any objects |
@@ -43,6 +44,7 @@ use crate::model::ids::{PackId, Serial, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
 use crate::model::seal::checksum;
 pub use crate::model::stored::{decode, encode};
+use crate::model::versions;
 
 /// The key of the cluster metadata. It sorts after every other.
 pub const META: &[u8] = b"z";
@@ -85,6 +87,10 @@ pub struct Usage {
     pub objects: u64,
     /// The sum of their sizes.
     pub bytes: u64,
+    /// The number of its noncurrent values and delete markers.
+    pub versions: u64,
+    /// The sum of their sizes.
+    pub version_bytes: u64,
 }
 
 /// A queued task of part GC: freeing the parts of one upload that are no longer wanted.
@@ -165,6 +171,12 @@ impl Value {
             description.extend(checksum.to_le_bytes());
             description.extend(hash.map_or([0; 16], |hash| hash.0));
         }
+        description.extend(attributes.lock.iter().flat_map(crate::model::stored::unmarked));
+    }
+
+    /// Whether its lock refuses a delete, given the time that has surely passed.
+    pub(crate) fn is_locked(&self, passed_ms: u64, may_bypass: bool) -> bool {
+        self.info.attributes.lock.is_some_and(|lock| lock.holds(passed_ms, may_bypass))
     }
 
     /// Whether its extents or its parts add up to its size. Check a value that a peer sent before
@@ -267,12 +279,18 @@ pub(crate) fn idempotency(key: &str) -> Vec<u8> {
 pub(crate) enum ByKey {
     Objects = b'o',
     Uploads = b'u',
+    Versions = b'O',
 }
 
 impl ByKey {
     /// The common prefix of the rows of all keys in `bucket` that start with `prefix`.
     pub(crate) fn start(self, bucket: &str, prefix: &str) -> Vec<u8> {
-        [&[self as u8], bucket.as_bytes(), b"\0", prefix.as_bytes()].concat()
+        let start = |prefix: &[u8]| [&[self as u8], bucket.as_bytes(), b"\0", prefix].concat();
+        if let ByKey::Versions = self {
+            start(&versions::escape(prefix))
+        } else {
+            start(prefix.as_bytes())
+        }
     }
 
     /// Extracts the client's key from the key of one of `bucket`'s rows.
@@ -280,6 +298,12 @@ impl ByKey {
         let suffix_len = match self {
             ByKey::Objects => 0,
             ByKey::Uploads => 1 + size_of::<UploadId>(),
+            ByKey::Versions => {
+                return row
+                    .get(bucket.len() + 2..)
+                    .and_then(versions::unescape)
+                    .ok_or_else(too_short);
+            }
         };
         let key = row.get(bucket.len() + 2..row.len().saturating_sub(suffix_len));
         Ok(String::from_utf8_lossy(key.ok_or_else(too_short)?).into_owned())
@@ -409,10 +433,10 @@ pub(crate) fn info_in(row: &[u8]) -> Result<Info> {
     decode(row)
 }
 
-/// The key of a value's row.
+/// The key of a value's row. A version has it only while it is current: see [`versions::locate`].
 pub(crate) fn value(name: &Name) -> Vec<u8> {
     match name {
-        Name::Key(key) => object(key),
+        Name::Key(key) | Name::Versioned { key, .. } => object(key),
         Name::Position(position) => ByPosition::Appends.key(*position),
         Name::Part { upload, number } => part(*upload, *number),
         Name::Version { key, position } => kept(&live(key.as_ref(), *position), *position),
@@ -429,15 +453,18 @@ pub(crate) fn kept(live: &[u8], position: Position) -> Vec<u8> {
     [b"Bv", live, &position.0.to_be_bytes()].concat()
 }
 
-/// The ranges of keys whose rows hold values: kept ones, appends, parts and objects.
-pub(crate) const VALUES: [(&[u8], &[u8]); 4] =
-    [(b"Bv", b"Bw"), (b"a", b"b"), (b"m", b"n"), (b"o", b"p")];
+/// The ranges of keys whose rows hold values: kept ones, versions, appends, parts and objects.
+pub(crate) const VALUES: [(&[u8], &[u8]); 5] =
+    [(b"Bv", b"Bw"), (b"O", b"P"), (b"a", b"b"), (b"m", b"n"), (b"o", b"p")];
 
 /// The reverse of [`value`].
 pub(crate) fn name_in(row: &[u8]) -> Result<Name> {
     if let [b'B', b'v', live @ .., _, _, _, _, _, _, _, _] = row {
         let key = if let Name::Key(key) = name_in(live)? { Some(key) } else { None };
         return Ok(Name::Version { key, position: position_in(row)? });
+    }
+    if row.starts_with(b"O") {
+        return versions::name_in(row);
     }
     if let [b'm', upload @ .., _, _] = row {
         return Ok(Name::Part {
@@ -486,6 +513,10 @@ pub enum Unlisted {
     /// The pack has appends, which are among the `count` positions from `first` onwards.
     #[allow(missing_docs, reason = "said above")]
     Appends { first: Position, count: u32 },
+    /// The pack has versions, which are among the `count` positions from `first` onwards. Its table has
+    /// only their keys. If it has no table, all of it belongs to `whole`.
+    #[allow(missing_docs, reason = "said above")]
+    Versions { first: Position, count: u32, whole: Option<Name> },
 }
 
 /// All the rows that a set's pack table has in one range of ids.

@@ -6,12 +6,14 @@
 //! needs no rows, and nor does a rule whose keys fit in a single run.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{LifecycleRule, Lifetime};
+use shardwright_api::{Key, LifecycleRule, Lifetime, Versioning};
 
+use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
 use crate::model::index::{IndexError, Result, Row, View};
-use crate::model::rows;
+use crate::model::rows::{self, Value};
 use crate::model::stored;
+use crate::model::versions::{self, Rows};
 
 const BY_KEY: u8 = b'e';
 const BY_TIME: u8 = b'f';
@@ -42,20 +44,20 @@ impl ExpiryRule {
         let is_paused = catalog.keyring.suspended.pauses_expiry(bucket);
         let config = catalog.configs.get(bucket).filter(|_| !is_paused);
         let rules = config.into_iter().flat_map(|config| &config.lifecycle);
+        let has_versions = config.is_some_and(|config| config.versioning != Versioning::Off);
         rules.filter(|rule| rule.is_enabled).flat_map(move |rule| {
-            let objects = match LifecycleRule::suffix_in(&rule.id) {
-                "" => ExpiryTarget::Object,
-                suffix => ExpiryTarget::ObjectEndingIn(suffix.into()),
-            };
-            [objects, ExpiryTarget::Upload].into_iter().filter_map(move |target| {
-                let lifetime = target.lifetime(rule)?;
-                Some(ExpiryRule {
-                    bucket: bucket.into(),
-                    prefix: rule.prefix.clone(),
-                    target,
-                    lifetime,
-                })
-            })
+            let targets = ExpiryTarget::all_of(rule).into_iter();
+            targets.filter(move |target| has_versions || !target.is_version()).filter_map(
+                move |target| {
+                    let lifetime = target.lifetime(rule)?;
+                    Some(ExpiryRule {
+                        bucket: bucket.into(),
+                        prefix: rule.prefix.clone(),
+                        target,
+                        lifetime,
+                    })
+                },
+            )
         })
     }
 
@@ -73,14 +75,75 @@ pub enum ExpiryTarget {
     Upload,
     /// An object whose key has this suffix.
     ObjectEndingIn(String),
+    /// A noncurrent version of a key with this suffix, which has this many newer ones that are
+    /// noncurrent too.
+    Noncurrent(String, u8),
+    /// A delete marker that is the only version of a key with this suffix.
+    Marker(String),
 }
 
 impl ExpiryTarget {
+    /// All that a lifecycle rule could give a lifetime.
+    pub(crate) fn all_of(rule: &LifecycleRule) -> [ExpiryTarget; 4] {
+        let suffix = LifecycleRule::suffix_in(&rule.id);
+        let objects = match suffix {
+            "" => ExpiryTarget::Object,
+            suffix => ExpiryTarget::ObjectEndingIn(suffix.into()),
+        };
+        let noncurrent =
+            ExpiryTarget::Noncurrent(suffix.into(), rule.noncurrent.map_or(0, |it| it.newer));
+        [objects, ExpiryTarget::Upload, noncurrent, ExpiryTarget::Marker(suffix.into())]
+    }
+
+    pub(crate) fn is_version(&self) -> bool {
+        matches!(self, ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_))
+    }
+
+    /// When the lifetime of a noncurrent value or a marker began, if it is of this kind.
+    pub(crate) fn start_ms(&self, key: &Key, version: &Value) -> Option<u64> {
+        match (self, version.info.state().successor) {
+            (ExpiryTarget::Noncurrent(end, _), Some(it)) if key.key.ends_with(end) => {
+                Some(it.since_ms)
+            }
+            (ExpiryTarget::Marker(end), None) if key.key.ends_with(end) => {
+                Some(version.info.modified_ms)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether such a version must stay for now, although its lifetime is over.
+    pub(crate) fn spares<R: Rows + ?Sized>(
+        &self,
+        index: &R,
+        key: &Key,
+        version: &Value,
+        passed_ms: u64,
+    ) -> Result<bool> {
+        Ok(match *self {
+            ExpiryTarget::Noncurrent(_, newer) => {
+                version.is_locked(passed_ms, false) && !Flaw::ExpireLockedVersions.is_planted()
+                    || !versions::has_newer(index, key, version, newer)?
+            }
+            _ => version.info.state().older.is_some(),
+        })
+    }
+
     /// The lifetime that a lifecycle rule gives to this kind of thing, if any.
     pub fn lifetime(&self, rule: &LifecycleRule) -> Option<Lifetime> {
         match self {
             ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => rule.objects,
             ExpiryTarget::Upload => rule.uploads,
+            ExpiryTarget::Noncurrent(_, newer) => {
+                rule.noncurrent.filter(|it| it.newer == *newer).map(|it| it.lifetime)
+            }
+            // As in S3, a rule that expires objects also clears away the markers that it leaves.
+            ExpiryTarget::Marker(_) => {
+                rule.markers.or(rule.objects.map(|lifetime| match lifetime {
+                    Lifetime::Until(_) => Lifetime::Days(0),
+                    age => age,
+                }))
+            }
         }
     }
 }

@@ -17,6 +17,7 @@ use crate::model::replays::Replay;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::schedule;
 use crate::model::stored::{self, Format, Stored};
+use crate::model::versions::Anchors;
 
 /// A row as this program would write it, if it has the key and the value that its table calls for.
 /// Voters that were upgraded at different entries have rows that are equal only in this form.
@@ -37,6 +38,8 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
             (b'v', 1..) => exactly::<Value>(row),
             _ => None,
         },
+        b'N' if name.contains(&0) => exactly::<Anchors>(row),
+        b'O' if rows::name_in(key).is_ok() => exactly::<Value>(row),
         b'a' if is_number => exactly::<Value>(row),
         b'b' if is_number => exactly::<Fallback>(row),
         b'c' => exactly::<Usage>(row),

@@ -32,6 +32,9 @@ pub(crate) fn describe_command(command: &Command) -> String {
         Command::CreateBucket { bucket, is_public } => {
             format!("create the bucket {bucket} with the ACL {}", acl(*is_public))
         }
+        Command::CreateLockedBucket { bucket, is_public } => {
+            format!("create the bucket {bucket} with Object Lock and the ACL {}", acl(*is_public))
+        }
         Command::DeleteBucket { bucket } => format!("delete the bucket {bucket}"),
         Command::Trim { before } => format!("trim the log before position {before}"),
         _ => "write or delete a value".into(),
@@ -111,6 +114,7 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
         }
         BucketSetting::Wait(wait_s) => format!("have reads of {bucket} wait for up to {wait_s} s"),
         BucketSetting::Mode { prefix, mode } => format!("set {prefix:?} in {bucket} to {mode:?}"),
+        BucketSetting::Versioning(state) => format!("set the versioning of {bucket} to {state:?}"),
         BucketSetting::Modes(_) => format!("replace the modes of the prefixes of {bucket}"),
         BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),
         BucketSetting::Policy(Some(policy)) => {
@@ -138,7 +142,9 @@ fn describe_rule(rule: &LifecycleRule) -> String {
     };
     let objects = rule.objects.map(|lifetime| ends("objects", lifetime));
     let uploads = rule.uploads.map(|lifetime| ends("unfinished uploads", lifetime));
-    Vec::from_iter(objects.into_iter().chain(uploads)).join(" and")
+    let noncurrent = rule.noncurrent.map(|it| ends("noncurrent versions", it.lifetime));
+    let markers = rule.markers.map(|_| " lone delete markers expire".to_owned());
+    Vec::from_iter([objects, uploads, noncurrent, markers].into_iter().flatten()).join(" and")
 }
 
 fn acl(is_public: bool) -> &'static str {

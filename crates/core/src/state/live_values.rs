@@ -12,6 +12,7 @@ use crate::model::contents::{Entry, LiveExtent, LiveExtents, MAX_ENTRIES, PAGE_P
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::{Result, Row};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
+use crate::model::versions;
 use crate::state::read::State;
 
 /// How many extents one page of a search looks at. An empty value counts as one.
@@ -42,15 +43,15 @@ impl State {
         let mut found = Vec::new();
         for (name, offset) in entries.iter().take(MAX_ENTRIES) {
             let is_listed = |extent: &Extent| is_inside(extent) && extent.offset == *offset;
-            let value = self.get(&rows::value(name))?;
+            let value = self.stored_as(name)?;
             found.extend(
                 value.iter().flat_map(|value| LiveExtent::matching(name, value, is_listed)),
             );
         }
         match unlisted.clone() {
-            Unlisted::Nothing => {}
-            Unlisted::Whole(name) => {
-                let value = self.get(&rows::value(&name))?;
+            Unlisted::Nothing | Unlisted::Versions { whole: None, .. } => {}
+            Unlisted::Whole(name) | Unlisted::Versions { whole: Some(name), .. } => {
+                let value = self.stored_as(&name)?;
                 found.extend(
                     value.iter().flat_map(|value| LiveExtent::matching(&name, value, is_inside)),
                 );
@@ -76,6 +77,17 @@ impl State {
             LiveExtents { found, missing_bytes }
         };
         let mut live_extents = in_order(found);
+        if live_extents.missing_bytes > 0 {
+            let names = entries.iter().take(MAX_ENTRIES).map(|entry| &entry.0);
+            let mut seen = BTreeSet::new();
+            for name in names.chain(unlisted.whole()).filter(|name| seen.insert(rows::value(name)))
+            {
+                for value in self.versions_under(name, &unlisted)? {
+                    live_extents.found.extend(LiveExtent::matching(name, &value, is_inside));
+                }
+            }
+            live_extents = in_order(live_extents.found);
+        }
         let retained = &self.meta.retained;
         if live_extents.missing_bytes > 0 && retained.kept_from < retained.kept_to {
             let names = entries.iter().take(MAX_ENTRIES).map(|entry| &entry.0);
@@ -93,6 +105,10 @@ impl State {
             live_extents = in_order(live_extents.found);
         }
         Ok(live_extents)
+    }
+
+    fn stored_as(&self, name: &Name) -> Result<Option<Value>> {
+        Ok(versions::locate(self.view(), name)?.map(|(_, value)| value))
     }
 
     /// The row of a pack, if it is live.
@@ -129,7 +145,7 @@ impl State {
     /// Whether each of these extents still belongs to its value.
     pub fn in_place(&self, live_extents: &[LiveExtent]) -> Result<Vec<bool>> {
         let is_in_place = |LiveExtent { name, extent, .. }: &LiveExtent| {
-            Ok(self.get(&rows::value(name))?.is_some_and(|value| value.extents.contains(extent)))
+            Ok(self.stored_as(name)?.is_some_and(|value| value.extents.contains(extent)))
         };
         live_extents.iter().map(is_in_place).collect()
     }

@@ -20,9 +20,10 @@ use crate::state::read::State;
 const PAGE_EXTENTS: usize = 4096;
 const PAGE_VALUES: usize = 256;
 
-/// The ranges of rows to search: appends, objects, pending uploads and replays. Parts are reached
+/// The ranges of rows to search: versions, appends, objects, pending uploads and replays. Parts are reached
 /// through those, since a part's own row does not say which key it belongs to.
-const TABLES: [(&[u8], &[u8]); 4] = [(b"a", b"b"), (b"o", b"p"), (b"u", b"v"), (b"vk", b"vl")];
+const TABLES: [(&[u8], &[u8]); 5] =
+    [(b"O", b"P"), (b"a", b"b"), (b"o", b"p"), (b"u", b"v"), (b"vk", b"vl")];
 
 /// A value that has bytes in some of the packs being searched for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,7 +131,9 @@ impl State {
         let extents = self.extents_with_parts(search, value)?;
         if !extents.is_empty() {
             let owner = match rows::name_in(row_key)? {
-                Name::Key(key) => Owner::Object(key, value.info.position),
+                Name::Key(key) | Name::Versioned { key, .. } => {
+                    Owner::Object(key, value.info.position)
+                }
                 _ => Owner::Append(value.info.position),
             };
             search.found.push(Suspect { owner, size: value.info.size, extents });

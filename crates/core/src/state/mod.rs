@@ -22,3 +22,4 @@ pub mod read;
 mod snapshots;
 pub mod trimmed;
 pub mod undecided;
+mod versions;

@@ -36,10 +36,11 @@ impl State {
 
     /// An object, and one page of the parts that it consists of.
     pub fn object_parts(&self, request: &ObjectPartsRequest) -> Answer<ObjectParts> {
-        let Value { info, layout, .. } = match self.value(&Name::Key(request.key.clone()))? {
-            Ok(value) => value,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
+        let Value { info, layout, .. } =
+            match self.value(&Name::of(request.key.clone(), request.version))? {
+                Ok(value) => value,
+                Err(refusal) => return Ok(Err(refusal)),
+            };
         let mut parts = Vec::new();
         if let Some(layout) = layout {
             for (number, range) in layout.parts().skip(request.after.into()).take(request.limit) {

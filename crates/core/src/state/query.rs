@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{
     BackupAnswer, BackupQuery, BucketUsage, History, Line, ListRequest, Listing, LogRequest, Mark,
     Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, TokenRecord,
-    TokenSerial, UploadId, UploadListing, UploadsRequest,
+    TokenSerial, UploadId, UploadListing, UploadsRequest, VersionListing, VersionsRequest,
 };
 
 use crate::model::contents::{Entry, LiveExtent, LiveExtents};
@@ -101,9 +101,9 @@ impl AnyQuery {
     /// The bucket, if this is a listing.
     pub fn listed_bucket(&self) -> Option<&str> {
         match self {
-            AnyQuery::ListRequest(keys) | AnyQuery::UploadsRequest(UploadsRequest { keys, .. }) => {
-                Some(&keys.bucket)
-            }
+            AnyQuery::ListRequest(keys)
+            | AnyQuery::VersionsRequest(VersionsRequest { keys, .. })
+            | AnyQuery::UploadsRequest(UploadsRequest { keys, .. }) => Some(&keys.bucket),
             _ => None,
         }
     }
@@ -166,4 +166,5 @@ queries! {
     TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_after(asked.0).map(Ok);
     HistoryFrom -> History, Row: |state, asked| state.history(asked.0).map(Ok);
     BackupQuery -> BackupAnswer, Upkeep: State::answer_backup;
+    VersionsRequest -> VersionListing, Listing: State::versions;
 }

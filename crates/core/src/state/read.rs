@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use shardwright_api::{
     BucketUsage, History, Line, LogRequest, Mark, Name, Op, Position, Refusal, TOKENS_PER_PAGE,
-    TokenRecord, TokenSerial,
+    TokenRecord, TokenSerial, VersionId,
 };
 
 use crate::model::ids::{PackId, SetId};
@@ -13,6 +13,7 @@ use crate::model::index::{IndexError, Result, Row, View};
 use crate::model::meta::ClusterMeta;
 use crate::model::replays::Replay;
 use crate::model::rows::{self, ByPosition, Pack, PackPage, Usage, Value};
+use crate::model::versions;
 
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
@@ -34,13 +35,18 @@ impl State {
     /// The value that a name stands for.
     pub fn value(&self, name: &Name) -> Answer<Value> {
         match name {
-            Name::Key(key) if !self.meta.catalog.buckets.contains_key(&key.bucket) => {
+            Name::Key(key) | Name::Versioned { key, .. }
+                if !self.meta.catalog.buckets.contains_key(&key.bucket) =>
+            {
                 Ok(Err(Refusal::NoSuchBucket))
             }
-            Name::Key(key) if self.is_undecided(key, Replay::changes_object)? => {
+            Name::Key(key) | Name::Versioned { key, .. }
+                if self.is_undecided(key, Replay::changes_object)? =>
+            {
                 Ok(Err(Refusal::InDoubt))
             }
             Name::Key(key) => Ok(self.get(&rows::object(key))?.ok_or(Refusal::NoSuchKey)),
+            Name::Versioned { key, id } => self.value_by_id(key, *id),
             Name::Position(position) => self.value_at(*position),
             Name::Version { key, position } => {
                 Ok(self.version(key.as_ref(), *position)?.ok_or(Refusal::Gone))
@@ -68,8 +74,8 @@ impl State {
         let line = self.log(LogRequest { from: position, limit: 1, appends_only: false })?;
         Ok(match line.as_deref() {
             Ok([Line { op: Op::Put { key, .. }, .. }]) => {
-                let held = self.get(&rows::object(key))?;
-                held.filter(|held| held.info.position == position).ok_or(Refusal::Gone)
+                versions::find(self.view(), key, Some(VersionId::Value(position)))?
+                    .ok_or(Refusal::Gone)
             }
             Ok(_) => Err(Refusal::NoSuchPosition),
             Err(_) => Err(Refusal::Gone),
@@ -154,9 +160,9 @@ impl State {
     pub fn usage(&self) -> Result<Vec<BucketUsage>> {
         let of_bucket = |name: &String| {
             let row = self.view.get(&rows::usage(name))?;
-            let Usage { objects, bytes } =
+            let Usage { objects, bytes, versions, version_bytes } =
                 row.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
-            Ok(BucketUsage { name: name.clone(), objects, bytes })
+            Ok(BucketUsage { name: name.clone(), objects, bytes, versions, version_bytes })
         };
         self.meta.catalog.buckets.keys().map(of_bucket).collect()
     }

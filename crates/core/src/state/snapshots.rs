@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use shardwright_api::{
     Access, Ancestry, BackupAnswer, BackupQuery, Digest, Item, Key, Line, LogRequest, Name, Op,
-    Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version,
+    Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version, VersionId,
 };
 
 use crate::model::backups::{self, Hold, Landmark, Table};
 use crate::model::index::{Result, Row};
 use crate::model::rows::{self, Unlisted, Value};
+use crate::model::versions;
 use crate::state::read::{Answer, State};
 
 /// A page ends once it has read this many rows. It does not end among an object's parts.
@@ -54,10 +55,11 @@ impl State {
     /// The value of one write, if it lives or is kept.
     pub(crate) fn version(&self, key: Option<&Key>, position: Position) -> Result<Option<Value>> {
         let row = rows::live(key, position);
-        match self.get(&row)? {
-            Some(value) if value.info.position == position => Ok(Some(value)),
-            _ => self.get(&rows::kept(&row, position)),
-        }
+        let live = match key {
+            Some(key) => versions::find(self.view(), key, Some(VersionId::Value(position)))?,
+            None => self.get(&row)?,
+        };
+        if live.is_some() { Ok(live) } else { self.get(&rows::kept(&row, position)) }
     }
 
     /// The kept values that a pack may have, given the names under which it was written.
@@ -68,11 +70,10 @@ impl State {
     ) -> Result<Vec<(Name, Value)>> {
         let mut ranges = Vec::from_iter(names.map(|name| [name; 2].map(rows::value)));
         ranges.extend(match unlisted {
-            Unlisted::Nothing => None,
-            Unlisted::Whole(name) => Some([name; 2].map(rows::value)),
             &Unlisted::Appends { first, count } => {
                 Some([first, first.saturating_add(count.into())].map(|at| rows::live(None, at)))
             }
+            _ => unlisted.whole().map(|name| [name; 2].map(rows::value)),
         });
         let scan = |[first, last]: [Vec<u8>; 2]| {
             // Positions are below this, so the scan passes few longer keys.
@@ -118,7 +119,7 @@ impl State {
                 let (key, value) = match key.first() {
                     Some(b'B') => {
                         let name = rows::decode(&row)?;
-                        let value = self.get(&rows::value(&name))?;
+                        let value = versions::locate(self.view(), &name)?.map(|(_, value)| value);
                         (key_of(name), value)
                     }
                     _ => (key_of(rows::name_in(&key)?), Some(rows::decode(&row)?)),
@@ -158,6 +159,7 @@ impl State {
                     continue;
                 }
                 Op::CreateBucket { .. } | Op::DeleteBucket { .. } | Op::Trim { .. } => continue,
+                Op::DeleteVersion { .. } | Op::ChangeVersion { .. } => continue,
                 Op::Recover { .. } | Op::RecoverInDoubt { .. } => continue,
             };
             let value = self.version(key.as_ref(), position)?;
@@ -230,7 +232,7 @@ impl State {
 
 fn key_of(name: Name) -> Option<Key> {
     match name {
-        Name::Key(key) => Some(key),
+        Name::Key(key) | Name::Versioned { key, .. } => Some(key),
         Name::Version { key, .. } => key,
         Name::Position(_) | Name::Part { .. } => None,
     }

@@ -29,6 +29,7 @@ pub enum Finding {
 pub fn decide(findings: &[(Replay, Finding)], is_patient: bool) -> Vec<Decision> {
     let is_final = |(replay, finding): &&(Replay, Finding)| {
         *finding == Finding::Readable
+            && !replay.versioning.is_enabled()
             && matches!(replay.command.plain(), Command::Put { .. } | Command::Delete { .. })
     };
     let last_readable: BTreeMap<_, _> =
@@ -37,7 +38,9 @@ pub fn decide(findings: &[(Replay, Finding)], is_patient: bool) -> Vec<Decision>
     let mut decisions = Vec::new();
     for (replay, finding) in findings {
         let key = replay.command.key();
-        let is_replaced = replay.changes_object() && last_readable.get(&key) > Some(&replay.number);
+        let is_replaced = replay.changes_object()
+            && !replay.versioning.is_enabled()
+            && last_readable.get(&key) > Some(&replay.number);
         let is_known = match finding {
             Finding::Readable | Finding::Gone => true,
             Finding::Missing => is_replaced,

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::thread;
 
 use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    BackupChange, BucketSetting, Change, Command, Condition, LifecycleRule, Lifetime, Name,
-    Position, Sent, Time, WriteId,
+    Author, BackupChange, BucketSetting, Change, Command, Condition, LifecycleRule, Lifetime, Name,
+    Position, Sent, Time, Versioning, WriteId,
 };
 use shardwright_core::lanes::{Helpers, Lanes};
 use shardwright_core::model::record::{Action, Batch, Expiry, Record, Slice};
@@ -21,6 +22,7 @@ use crate::index::MemoryIndex;
 use crate::sets::change;
 use crate::story::{Story, append, delete, key, put, put_if};
 use crate::tokens::issue;
+use crate::versions::delete_version;
 
 struct NewThreads;
 
@@ -93,6 +95,33 @@ fn record(story: &mut Story, rng: &mut StdRng, now_ms: u64) -> Record {
 
 #[test]
 fn every_row_is_the_same_with_any_lanes_rounds_and_restarts() {
+    compare_lanes(record);
+}
+
+#[test]
+fn so_are_the_rows_of_versions() {
+    compare_lanes(|story, rng, now_ms| {
+        let mut batch = match rng.random_range(0..40) {
+            0 => story.batch(1, [delete("")]),
+            1..10 => {
+                let versions = story.list_versions("", 1000);
+                let chosen = versions.choose_multiple(rng, 4);
+                let batch = story
+                    .batch(1, chosen.map(|(name, id)| delete_version(name, id.unwrap(), false)));
+                return Record::Batch(Batch { ordered: Some(Time::exactly(now_ms)), ..batch });
+            }
+            _ => return record(story, rng, now_ms),
+        };
+        let state =
+            if rng.random_ratio(1, 3) { Versioning::Suspended } else { Versioning::Enabled };
+        let change =
+            Change::Configure { bucket: "b".into(), setting: BucketSetting::Versioning(state) };
+        batch.writes[0].action = Action::Change(Author::FoundingKey("operator".into()), change);
+        Record::Batch(batch)
+    });
+}
+
+fn compare_lanes(record: fn(&mut Story, &mut StdRng, u64) -> Record) {
     let mut steps_in_lanes = 0;
     for seed in 0..20 {
         let (mut story, mut rng) = (Story::new(), StdRng::seed_from_u64(seed));

@@ -163,7 +163,7 @@ pub fn key(key: &str) -> Key {
 }
 
 fn tagged(tag: u8) -> Attributes {
-    Attributes { etag: Etag::of([tag; 16]), headers: Vec::new() }
+    Attributes { etag: Etag::of([tag; 16]), headers: Vec::new(), lock: None }
 }
 
 pub fn put_if(name: &str, tag: u8, condition: Condition) -> Command {

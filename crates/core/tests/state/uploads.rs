@@ -27,7 +27,7 @@ pub fn part(upload: UploadId, number: u16) -> Command {
 fn complete_if(upload: UploadId, numbers: &[u16], replaced: u64, condition: Condition) -> Command {
     let layout = Layout::new(upload, numbers.iter().map(|&number| (number, PART_BYTES)));
     let etag = Etag { md5: [1; 16], parts: numbers.len() as u16 };
-    let attributes = Attributes { etag, headers: Vec::new() };
+    let attributes = Attributes { etag, headers: Vec::new(), lock: None };
     step("k", Step::Complete { layout, replaced, attributes, condition })
 }
 
@@ -76,8 +76,12 @@ fn only_completing_takes_a_position_and_it_is_one_put() {
     let lines = story.state.log(LogRequest { from: Position(2), limit: 9, appends_only: false });
     let ops: Vec<_> = lines.unwrap().unwrap().into_iter().map(|line| line.op).collect();
     assert!(matches!(ops[..], [Op::Put { size: 300, etag: Etag { parts: 3, .. }, .. }]), "{ops:?}");
-    let object =
-        story.state.object_parts(&ObjectPartsRequest { key: key("k"), after: 2, limit: 9 });
+    let object = story.state.object_parts(&ObjectPartsRequest {
+        key: key("k"),
+        after: 2,
+        limit: 9,
+        version: None,
+    });
     assert_eq!(object.unwrap().unwrap().parts, [(200..300, Attributes::default())]);
     assert_eq!(story.trimmed(), 3);
 }

@@ -49,6 +49,6 @@ pub fn key(name: &str) -> Key {
 }
 
 pub fn put(name: &str) -> Action {
-    let attributes = Attributes { etag: Etag::of([0; 16]), headers: Vec::new() };
+    let attributes = Attributes { etag: Etag::of([0; 16]), headers: Vec::new(), lock: None };
     Action::Client(Command::Put { key: key(name), attributes, condition: Condition::Always })
 }

@@ -257,7 +257,9 @@ fn read_all(state: &State) -> bool {
     sound.extend([
         state.parts(&parts).is_ok(),
         state.tokens_after(0).is_ok(),
-        state.object_parts(&ObjectPartsRequest { key: key(0), after: 0, limit: 9 }).is_ok(),
+        state
+            .object_parts(&ObjectPartsRequest { key: key(0), after: 0, limit: 9, version: None })
+            .is_ok(),
         state.uploads(&UploadsRequest { keys: list, after_upload: None }).is_ok(),
     ]);
     !sound.contains(&false)

@@ -72,7 +72,7 @@ impl Remaining {
         wanted: Range<u64>,
     ) -> Result<Remaining> {
         let mut remaining = Remaining {
-            name: Arc::new(name.clone()),
+            name: Arc::new(name.lasting(&value.info)),
             position: value.info.position,
             source: if value.layout.is_some() {
                 Source::Fragments

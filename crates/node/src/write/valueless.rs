@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Change, Client, Command, Error, Position, Refusal, Result};
+use shardwright_api::{Change, Client, Command, Error, Position, Refusal, Result, Versioning};
 use shardwright_core::model::record::Action;
 use shardwright_env::{Class, Env};
 use shardwright_runtime::budget::{Budget, Reservation};
@@ -31,8 +31,8 @@ pub(super) fn memory(env: &Env) -> Budget {
 impl Gateway {
     /// Performs a client's command that has no value, such as a delete.
     pub(crate) async fn execute(self: &Arc<Self>, command: Command) -> Result<Position> {
-        self.order.room().check_write(command.adds_rows())?;
-        let memory = self.admit_valueless(bucket_of(&command), 1).await?;
+        self.order.room().check_write(self.adds_rows(&command))?;
+        let memory = self.admit_valueless(command.bucket(), 1).await?;
         // A multipart command's layout can be tens of kilobytes, so it gets a record of its own.
         if let Command::Multipart { .. } = command {
             return Ok(self.commit_alone(vec![Action::Client(command)], memory).await?[0]?);
@@ -56,8 +56,8 @@ impl Gateway {
         commands: Vec<Command>,
     ) -> Result<Vec<Result<Position, Refusal>>> {
         let Some(first) = commands.first() else { return Ok(Vec::new()) };
-        self.order.room().check_write(commands.iter().any(Command::adds_rows))?;
-        let memory = self.admit_valueless(bucket_of(first), commands.len()).await?;
+        self.order.room().check_write(commands.iter().any(|command| self.adds_rows(command)))?;
+        let memory = self.admit_valueless(first.bucket(), commands.len()).await?;
         let actions = commands.into_iter().map(Action::Client).collect();
         Ok(self.commit_alone(actions, memory).await?.to_vec())
     }
@@ -71,12 +71,18 @@ impl Gateway {
             }
             Action::Administer(_, command) => match &**command {
                 Command::DeleteBucket { bucket } => (Some(&**bucket), BUCKET_CHANGE_WRITES),
-                command => (bucket_of(command), 1),
+                command => (command.bucket(), 1),
             },
             _ => (None, 1),
         };
         let memory = self.admit_valueless(bucket, writes).await?;
         Ok(self.commit_alone(vec![action], memory).await?[0]?)
+    }
+
+    /// In a bucket with versions a delete adds a marker, and so must not use the voters' reserve.
+    fn adds_rows(&self, command: &Command) -> bool {
+        let Command::Delete { key, .. } = command.plain() else { return command.adds_rows() };
+        self.order.config_of(&key.bucket).is_some_and(|it| it.versioning != Versioning::Off)
     }
 
     async fn admit_valueless(&self, bucket: Option<&str>, writes: usize) -> Result<Reservation> {
@@ -103,15 +109,5 @@ impl Gateway {
             drop(client.send(batch.map(|(_, results)| results)));
         });
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))
-    }
-}
-
-fn bucket_of(command: &Command) -> Option<&str> {
-    match command.plain() {
-        Command::Put { key, .. } | Command::Delete { key, .. } | Command::Multipart { key, .. } => {
-            Some(&key.bucket)
-        }
-        Command::CreateBucket { bucket, .. } | Command::DeleteBucket { bucket } => Some(bucket),
-        _ => None,
     }
 }

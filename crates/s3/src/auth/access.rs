@@ -7,7 +7,9 @@
 
 use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Error, Grant, Keyring, LogRequest, Position, Refusal, Right, Service};
+use shardwright_api::{
+    Error, Grant, Keyring, LogRequest, Position, Refusal, Right, Service, Versioning,
+};
 
 use crate::aliases;
 use crate::auth::caller::{Authenticated, Caller};
@@ -51,7 +53,7 @@ impl<'a> Need<'a> {
             (RESERVED, "status" | "metrics" | "") if reads => Need::Watch,
             (RESERVED, "log" | "history") if reads => Need::Filtered,
             (RESERVED, "history") if posts => Need::ReadAll,
-            (RESERVED, "log") if posts => Need::Bucket(Right::Write, RESERVED),
+            (RESERVED, "log") if posts => Need::Bucket(Right::Put, RESERVED),
             (RESERVED, route) if route == "keys" || route.starts_with("keys/") => Need::Keys,
             (RESERVED, route) => match route.strip_prefix("log/").map(str::parse) {
                 Some(Ok(position)) if reads => Need::ValueAt(position),
@@ -60,7 +62,9 @@ impl<'a> Need<'a> {
             (_, "") if reads => Need::Bucket(Right::Read, bucket),
             (_, "") if posts && request.query.has("delete") => Need::Bucket(Right::Write, bucket),
             (_, "") => Need::Bucket(Right::Admin, bucket),
-            _ => Need::Object(if reads { Right::Read } else { Right::Write }, bucket, key),
+            _ if reads => Need::Object(Right::Read, bucket, key),
+            _ if only_adds(request) => Need::Object(Right::Put, bucket, key),
+            _ => Need::Object(Right::Write, bucket, key),
         }
     }
 
@@ -71,7 +75,11 @@ impl<'a> Need<'a> {
         let has_only = |known: &[&str]| query.beyond(known).is_none();
         match self {
             Need::Object(Right::Read, bucket, key) if has_only(&["partNumber", "versionId"]) => {
-                service.bucket(bucket).is_some_and(|config| config.is_open(key))
+                // What has been deleted or overwritten is no longer public, and its id is easy to guess.
+                service.bucket(bucket).is_some_and(|config| {
+                    config.is_open(key)
+                        && (config.versioning == Versioning::Off || !query.has("versionId"))
+                })
             }
             Need::Bucket(Right::Read, bucket) if has_only(&["list-type"]) => {
                 let prefix = query.get("prefix").unwrap_or_default();
@@ -100,6 +108,13 @@ impl<'a> Need<'a> {
             Need::Keys | Need::Cluster => grant.allows_everywhere(Right::Admin),
         })
     }
+}
+
+/// Whether a write to a key is a put, a copy, a step of an upload, or a lock. The state machine sees to
+/// it that a key with [`Right::Put`] overwrites nothing.
+fn only_adds(Request { head, query, .. }: &Request) -> bool {
+    let known = ["uploads", "uploadId", "partNumber", "retention", "legal-hold", "versionId"];
+    (head.method != Method::DELETE || query.has("uploadId")) && query.beyond(&known).is_none()
 }
 
 /// Why a request is allowed.
@@ -139,7 +154,7 @@ pub async fn authorise(
             "a cache could take this key for one outside the token's prefix"
         ));
     }
-    if let Some(source) = copy_source(&head.headers)?
+    if let Some((source, _)) = copy_source(&head.headers)?
         && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
     {
         return Err(denied(caller));

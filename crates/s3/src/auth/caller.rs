@@ -53,7 +53,7 @@ impl Caller {
 
     /// The caller, if it is limited to some buckets.
     pub fn grantee(&self) -> Option<Grantee> {
-        self.grant()?.buckets.as_ref()?;
+        self.grant().filter(|grant| grant.buckets.is_some() || grant.right == Right::Put)?;
         match self {
             Caller::Token(token) => Some(Grantee::Token(token.serial)),
             _ => self.author().ok().map(Grantee::Key),

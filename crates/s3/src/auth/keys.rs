@@ -193,7 +193,7 @@ fn check(
     if let Some(name) = buckets.iter().flatten().find(|name| !check_bucket_name(name)) {
         return Err(format!("{name:?} is not a bucket's name"));
     }
-    if class.is_some() && *right < Right::Write {
+    if class.is_some() && *right < Right::Put {
         return Err("a class is for writes, which this right does not allow".into());
     }
     let buckets = buckets.as_ref().map(|buckets| buckets.len());

@@ -1,5 +1,5 @@
-//! The operations on a bucket's configuration: `?cors`, `?lifecycle`, `?policy` and `?acl`. This
-//! module also adds CORS and expiry headers to other answers, from the server's local copy.
+//! The operations on a bucket's configuration: `?cors`, `?lifecycle`, `?policy`, `?acl` and so on.
+//! This module also adds CORS and expiry headers to other answers, from the server's local copy.
 
 use std::sync::Arc;
 
@@ -14,7 +14,7 @@ use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Condition, Re
 use crate::aliases;
 use crate::auth::caller::Caller;
 use crate::bucket::owner::owner;
-use crate::bucket::{cors, lifecycle, policy};
+use crate::bucket::{cors, lifecycle, policy, versioning};
 use crate::head::split;
 use crate::object::conditions;
 use crate::query::Query;
@@ -183,6 +183,49 @@ impl S3 for Configs {
         let expected = self.expected_rules(&request.input.bucket, &request.headers).await?;
         let none = BucketSetting::Rules { lifecycle: Vec::new(), varies_by_class: false, expected };
         self.set(author, request.input.bucket, none).await
+    }
+
+    async fn put_bucket_versioning(
+        &self,
+        request: S3Request<PutBucketVersioningInput>,
+    ) -> S3Result<S3Response<PutBucketVersioningOutput>> {
+        let author = Caller::of(&request).author()?;
+        let state = versioning::from_xml(request.input.versioning_configuration)?;
+        self.set(author, request.input.bucket, BucketSetting::Versioning(state)).await
+    }
+
+    async fn get_bucket_versioning(
+        &self,
+        request: S3Request<GetBucketVersioningInput>,
+    ) -> S3Result<S3Response<GetBucketVersioningOutput>> {
+        let status = versioning::status(self.current(&request.input.bucket).await?.versioning);
+        Ok(S3Response::new(GetBucketVersioningOutput { status, mfa_delete: None }))
+    }
+
+    async fn put_object_lock_configuration(
+        &self,
+        request: S3Request<PutObjectLockConfigurationInput>,
+    ) -> S3Result<S3Response<PutObjectLockConfigurationOutput>> {
+        let author = Caller::of(&request).author()?;
+        let PutObjectLockConfigurationInput { bucket, object_lock_configuration, .. } =
+            request.input;
+        let state = versioning::locks_from_xml(object_lock_configuration.unwrap_or_default())?;
+        if !self.current(&bucket).await?.versioning.is_enabled() {
+            return Err(s3_error!(
+                InvalidBucketState,
+                "Object Lock needs versioning to be enabled"
+            ));
+        }
+        self.set(author, bucket, BucketSetting::Versioning(state)).await
+    }
+
+    async fn get_object_lock_configuration(
+        &self,
+        request: S3Request<GetObjectLockConfigurationInput>,
+    ) -> S3Result<S3Response<GetObjectLockConfigurationOutput>> {
+        let state = self.current(&request.input.bucket).await?.versioning;
+        let object_lock_configuration = Some(versioning::locks_to_xml(state)?);
+        Ok(S3Response::new(GetObjectLockConfigurationOutput { object_lock_configuration }))
     }
 
     async fn put_bucket_policy(

@@ -1,12 +1,14 @@
 //! DeleteObjects: many deletes that share one record, each with its own condition and result.
 
+use futures::future::join_all;
 use s3s::dto::{self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ObjectIdentifier};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Command, Condition, Grantee, Key, Position, Refusal, Service};
+use shardwright_api::{Condition, Grantee, Key, Position, Refusal, Service};
 
 use crate::object::conditions;
+use crate::object::deletion::Deletion;
 use crate::reply::error::from_service;
-use crate::version::check_version;
+use crate::version;
 
 const MAX_KEYS: usize = 1000;
 const MAX_KEY_BYTES: usize = 1024;
@@ -15,6 +17,7 @@ const MAX_KEY_BYTES: usize = 1024;
 pub async fn delete_objects(
     service: &dyn Service,
     by: Option<Grantee>,
+    may_bypass: bool,
     input: DeleteObjectsInput,
 ) -> S3Result<(DeleteObjectsOutput, Option<Position>)> {
     let DeleteObjectsInput { bucket, delete: dto::Delete { objects, quiet }, .. } = input;
@@ -22,33 +25,41 @@ pub async fn delete_objects(
         return Err(s3_error!(MalformedXML, "a request deletes 1 to {MAX_KEYS} keys"));
     }
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-    let (mut commands, mut asked) = (Vec::new(), Vec::new());
+    let (mut preparing, mut asked) = (Vec::new(), Vec::new());
     for object in objects {
-        match condition(&object) {
-            Ok(condition) => {
+        match condition(&object)
+            .and_then(|it| Ok((it, version::parse(object.version_id.as_deref())?)))
+        {
+            Ok((condition, id)) => {
                 let key = Key { bucket: bucket.clone(), key: object.key.clone() };
-                asked.push((object, conditions::allows_missing_key(&condition)));
-                commands.push(Command::Delete { key, condition }.by(by.clone()));
+                preparing.push(Deletion::prepare(service, (key, id), condition, may_bypass));
+                asked.push(object);
             }
             Err(error) => errors.push(failed(object, &error)),
         }
     }
 
+    let prepared = join_all(preparing).await.into_iter();
+    let (deletions, commands): (Vec<_>, _) =
+        prepared.map(|(it, command)| (it, command.by(by.clone()))).unzip();
     let results = service.execute_all(commands).await.map_err(from_service)?;
     if !results.is_empty() && results.iter().all(|result| *result == Err(Refusal::NoSuchBucket)) {
         return Err(from_service(Refusal::NoSuchBucket.into()));
     }
     let last = results.iter().flatten().max().copied();
-    for ((object, allows_missing_key), result) in asked.into_iter().zip(results) {
+    let versioning = version::of_bucket(service, &bucket);
+    for ((object, deletion), result) in asked.into_iter().zip(deletions).zip(results) {
+        let marker = deletion.marker(versioning, result.ok());
         match result {
-            Err(refusal) if !(allows_missing_key && refusal == Refusal::NoSuchKey) => {
+            Err(refusal) if !deletion.forgives(refusal) => {
                 errors.push(failed(object, &from_service(refusal.into())));
             }
             _ if quiet == Some(true) => {}
             _ => deleted.push(DeletedObject {
                 key: Some(object.key),
                 version_id: object.version_id,
-                ..Default::default()
+                delete_marker: marker.map(|_| true),
+                delete_marker_version_id: marker.map(|id| id.to_string()),
             }),
         }
     }
@@ -60,7 +71,6 @@ fn condition(object: &ObjectIdentifier) -> S3Result<Condition> {
     if !(1..=MAX_KEY_BYTES).contains(&object.key.len()) {
         return Err(s3_error!(InvalidArgument, "a key has 1 to {MAX_KEY_BYTES} bytes"));
     }
-    check_version(object.version_id.as_deref())?;
     let tag = object.e_tag.as_ref().map(|tag| tag.as_strong().unwrap_or_default());
     let modified = object.last_modified_time.clone().map(time::OffsetDateTime::from);
     let size = object.size.map(u64::try_from).transpose();

@@ -13,11 +13,11 @@ use md5_many::Md5State;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::{
     self, AbortIncompleteMultipartUpload, ExpirationStatus, LifecycleExpiration,
-    LifecycleRuleAndOperator, LifecycleRuleFilter,
+    LifecycleRuleAndOperator, LifecycleRuleFilter, NoncurrentVersionExpiration,
     TransitionDefaultMinimumObjectSize as MinimumSize,
 };
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime};
+use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime, NoncurrentRule};
 use time::{OffsetDateTime, Time, UtcOffset};
 
 use crate::date;
@@ -83,9 +83,6 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
     if rule.transitions.is_some() || rule.noncurrent_version_transitions.is_some() {
         return Err(unsupported("transitions"));
     }
-    if rule.noncurrent_version_expiration.is_some() {
-        return Err(unsupported("versions"));
-    }
     let id = rule.id.filter(|id| !id.is_empty()).unwrap_or_else(|| format!("rule-{number}"));
     let is_enabled = match rule.status.as_str() {
         ExpirationStatus::ENABLED => true,
@@ -98,10 +95,24 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
         (None, Some(filter)) => prefix_of(filter)?,
         _ => return Err(s3_error!(MalformedXML, "a rule has either a Filter or a Prefix")),
     };
-    let objects = rule.expiration.map(|expiration| lifetime_of(&id, expiration)).transpose()?;
+    let noncurrent =
+        rule.noncurrent_version_expiration.map(|it| noncurrent_of(&id, it)).transpose()?;
+    let (objects, markers) = match rule.expiration {
+        None => (None, None),
+        Some(LifecycleExpiration {
+            days: None,
+            date: None,
+            expired_object_delete_marker: Some(is_on),
+        }) => {
+            // They go at the next midnight, unless the rule counts in seconds.
+            let seconds = noncurrent.map(|it| it.lifetime).filter(|_| id.starts_with(IN_SECONDS));
+            (None, is_on.then_some(seconds.unwrap_or(Lifetime::Days(0))))
+        }
+        Some(expiration) => (Some(lifetime_of(&id, expiration)?), None),
+    };
     let uploads = rule.abort_incomplete_multipart_upload;
     let uploads = uploads.map(|abort| age(&id, abort.days_after_initiation)).transpose()?;
-    if objects.is_none() && uploads.is_none() {
+    if objects.or(uploads).or(markers).is_none() && noncurrent.is_none() {
         return Err(s3_error!(InvalidRequest, "the rule {id:?} does nothing"));
     }
     let suffix = LifecycleRule::suffix_in(&id);
@@ -111,7 +122,25 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
             "a suffix must not be empty, and its rule can only expire objects"
         ));
     }
-    Ok(LifecycleRule { id, prefix, has_bare_prefix, is_enabled, objects, uploads })
+    Ok(LifecycleRule {
+        id,
+        prefix,
+        has_bare_prefix,
+        is_enabled,
+        objects,
+        uploads,
+        noncurrent,
+        markers,
+    })
+}
+
+fn noncurrent_of(id: &str, rule: NoncurrentVersionExpiration) -> S3Result<NoncurrentRule> {
+    match rule.newer_noncurrent_versions.unwrap_or(0) {
+        newer @ 0..=100 => {
+            Ok(NoncurrentRule { lifetime: age(id, rule.noncurrent_days)?, newer: newer as u8 })
+        }
+        _ => Err(s3_error!(InvalidArgument, "NewerNoncurrentVersions may be up to 100")),
+    }
 }
 
 fn prefix_of(filter: LifecycleRuleFilter) -> S3Result<String> {
@@ -142,7 +171,10 @@ fn prefix_of(filter: LifecycleRuleFilter) -> S3Result<String> {
 
 fn lifetime_of(id: &str, expiration: LifecycleExpiration) -> S3Result<Lifetime> {
     if expiration.expired_object_delete_marker == Some(true) {
-        return Err(unsupported("delete markers"));
+        return Err(s3_error!(
+            MalformedXML,
+            "ExpiredObjectDeleteMarker goes with no Days and no Date"
+        ));
     }
     match (expiration.days, expiration.date.map(OffsetDateTime::from)) {
         (days, None) => age(id, days),
@@ -185,15 +217,19 @@ pub fn to_xml(rule: &LifecycleRule) -> dto::LifecycleRule {
             prefix: Some(rule.prefix.clone()),
             ..Default::default()
         }),
-        expiration: (rule.objects.map(split)).map(|(days, date)| LifecycleExpiration {
-            days,
-            date,
-            ..Default::default()
-        }),
+        expiration: (rule.objects.map(split))
+            .map(|(days, date)| LifecycleExpiration { days, date, ..Default::default() })
+            .or(rule.markers.map(|_| LifecycleExpiration {
+                expired_object_delete_marker: Some(true),
+                ..Default::default()
+            })),
         abort_incomplete_multipart_upload: (rule.uploads.map(split))
             .map(|(days, _)| AbortIncompleteMultipartUpload { days_after_initiation: days }),
         transitions: None,
-        noncurrent_version_expiration: None,
+        noncurrent_version_expiration: rule.noncurrent.map(|it| NoncurrentVersionExpiration {
+            noncurrent_days: split(it.lifetime).0,
+            newer_noncurrent_versions: (it.newer > 0).then_some(it.newer.into()),
+        }),
         noncurrent_version_transitions: None,
     }
 }

@@ -1,6 +1,4 @@
-//! S3's three ways to list a bucket. They differ only in the names of their fields.
-
-use std::time::{Duration, SystemTime};
+//! S3's two ways to list a bucket's objects. They differ only in the names of their fields.
 
 use base64_simd::URL_SAFE_NO_PAD as TOKEN;
 use percent_encoding::utf8_percent_encode;
@@ -13,7 +11,6 @@ use crate::document::xml_carries;
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply;
 use crate::reply::error::from_service;
-use crate::version::{ONLY_VERSION, check_version};
 
 const MAX_KEYS: i32 = 1000;
 
@@ -66,44 +63,6 @@ pub async fn v2(service: &dyn Service, input: ListObjectsV2Input) -> S3Result<Li
     })
 }
 
-/// ListObjectVersions. Each key has one version, so only the key marker matters.
-pub async fn versions(
-    service: &dyn Service,
-    input: ListObjectVersionsInput,
-) -> S3Result<ListObjectVersionsOutput> {
-    let ListObjectVersionsInput { bucket, prefix, delimiter, key_marker, max_keys, .. } = input;
-    check_version(input.version_id_marker.as_deref().filter(|marker| !marker.is_empty()))?;
-    let request = request(bucket, prefix, delimiter, key_marker, max_keys)?;
-    let encode = encoder(input.encoding_type.as_ref().map(EncodingType::as_str))?;
-    let page = Page::fetch(service, &request, encode, Some(owner())).await?;
-    let version = |Object { key, size, e_tag, last_modified, owner, .. }| ObjectVersion {
-        key,
-        version_id: Some(ONLY_VERSION.into()),
-        is_latest: Some(true),
-        size,
-        e_tag,
-        last_modified,
-        owner,
-        storage_class: Some(ObjectVersionStorageClass::STANDARD.to_owned().into()),
-        ..Default::default()
-    };
-    Ok(ListObjectVersionsOutput {
-        name: Some(request.bucket),
-        prefix: Some(encode(request.prefix)),
-        delimiter: page.delimiter,
-        key_marker: Some(encode(request.after)),
-        version_id_marker: Some(input.version_id_marker.unwrap_or_default()),
-        encoding_type: input.encoding_type,
-        max_keys: max_keys.or(Some(MAX_KEYS)),
-        is_truncated: Some(page.next.is_some()),
-        next_version_id_marker: page.next.as_ref().map(|_| ONLY_VERSION.into()),
-        next_key_marker: page.next.map(encode),
-        versions: Some(page.objects.into_iter().map(version).collect()),
-        common_prefixes: Some(page.prefixes),
-        ..Default::default()
-    })
-}
-
 /// Succeeds if the bucket exists now. It asks for a key that cannot exist, and so passes no others.
 pub async fn check_bucket(service: &dyn Service, bucket: String) -> S3Result<()> {
     match service.head(&Name::Key(Key { bucket, key: String::new() })).await {
@@ -112,7 +71,7 @@ pub async fn check_bucket(service: &dyn Service, bucket: String) -> S3Result<()>
     }
 }
 
-fn request(
+pub fn request(
     bucket: String,
     prefix: Option<String>,
     delimiter: Option<String>,
@@ -125,7 +84,7 @@ fn request(
     Ok(ListRequest { bucket, prefix, delimiter, after, limit })
 }
 
-/// What the three answers have in common. All but `next` is encoded.
+/// What the two answers have in common. All but `next` is encoded.
 struct Page {
     objects: Vec<Object>,
     prefixes: Vec<CommonPrefix>,
@@ -150,7 +109,7 @@ impl Page {
             key: Some(encode(key)),
             size: Some(info.size as i64),
             e_tag: Some(ETag::Strong(info.attributes.etag.to_string())),
-            last_modified: Some(exact_time(info.modified_ms).into()),
+            last_modified: Some(reply::exact_time(info.modified_ms).into()),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner.clone(),
             ..Default::default()
@@ -159,12 +118,6 @@ impl Page {
         let delimiter = (!request.delimiter.is_empty()).then(|| encode(request.delimiter.clone()));
         Ok(Page { objects: objects.collect(), prefixes: prefixes.collect(), delimiter, next })
     }
-}
-
-/// A listing's times have milliseconds. In whole seconds an object could seem older than the file
-/// that it was just made from, and `aws s3 sync` would send it again.
-fn exact_time(since_1970_ms: u64) -> SystemTime {
-    reply::time(since_1970_ms) + Duration::from_millis(since_1970_ms % 1000)
 }
 
 /// The continuation token for what comes after this name.

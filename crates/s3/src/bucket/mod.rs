@@ -11,6 +11,8 @@ pub mod modes;
 pub mod object_acl;
 pub mod owner;
 pub mod policy;
+pub mod version_listing;
+mod versioning;
 
 use std::sync::Arc;
 
@@ -23,8 +25,9 @@ use self::listing::{check_bucket, from_token, token};
 use self::owner::owner;
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
-use crate::reply;
+use crate::object::lock::{self, Subject};
 use crate::reply::error::from_service;
+use crate::{reply, version};
 
 /// S3's first region. Clients rely on its special cases, such as an empty location constraint.
 const CLASSIC_REGION: &str = "us-east-1";
@@ -41,7 +44,13 @@ impl S3 for Buckets {
         request: S3Request<CreateBucketInput>,
     ) -> S3Result<S3Response<CreateBucketOutput>> {
         let author = Caller::of(&request).author()?;
-        let CreateBucketInput { bucket, create_bucket_configuration, acl, .. } = request.input;
+        let CreateBucketInput {
+            bucket,
+            create_bucket_configuration,
+            acl,
+            object_lock_enabled_for_bucket,
+            ..
+        } = request.input;
         self.check_configuration(create_bucket_configuration.unwrap_or_default())?;
         if bucket.contains(".-") || bucket.contains("-.") {
             return Err(s3_error!(InvalidBucketName, "a hyphen cannot be next to a dot"));
@@ -49,7 +58,10 @@ impl S3 for Buckets {
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
         let is_public =
             acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
-        let create = Command::CreateBucket { bucket, is_public };
+        let create = match object_lock_enabled_for_bucket {
+            Some(true) => Command::CreateLockedBucket { bucket, is_public },
+            _ => Command::CreateBucket { bucket, is_public },
+        };
         // Clients routinely create a bucket that exists, and S3 answers success in `us-east-1`.
         // Such a request changes nothing, so it must fail if it names an ACL that the bucket lacks.
         let is_repeat = |refusal| match refusal {
@@ -136,13 +148,6 @@ impl S3 for Buckets {
         listing::v1(&*self.service, request.input).await.map(S3Response::new)
     }
 
-    async fn list_object_versions(
-        &self,
-        request: S3Request<ListObjectVersionsInput>,
-    ) -> S3Result<S3Response<ListObjectVersionsOutput>> {
-        listing::versions(&*self.service, request.input).await.map(S3Response::new)
-    }
-
     async fn delete_objects(
         &self,
         request: S3Request<DeleteObjectsInput>,
@@ -151,6 +156,7 @@ impl S3 for Buckets {
             match deletes::delete_objects(
                 &*self.service,
                 Caller::of(&request).grantee(),
+                lock::may_bypass(Caller::of(&request), &request.input.bucket, &request.headers),
                 request.input,
             )
             .await?
@@ -161,12 +167,41 @@ impl S3 for Buckets {
         )
     }
 
-    /// An empty answer means that versioning has never been on.
-    async fn get_bucket_versioning(
+    async fn get_object_retention(
         &self,
-        request: S3Request<GetBucketVersioningInput>,
-    ) -> S3Result<S3Response<GetBucketVersioningOutput>> {
-        check_bucket(&*self.service, request.input.bucket).await?;
+        request: S3Request<GetObjectRetentionInput>,
+    ) -> S3Result<S3Response<GetObjectRetentionOutput>> {
+        let GetObjectRetentionInput { bucket, key, version_id, .. } = request.input;
+        let retention = Some(self.subject(bucket, key, version_id).retention().await?);
+        Ok(S3Response::new(GetObjectRetentionOutput { retention }))
+    }
+
+    async fn put_object_retention(
+        &self,
+        request: S3Request<PutObjectRetentionInput>,
+    ) -> S3Result<S3Response<PutObjectRetentionOutput>> {
+        let caller = Caller::of(&request).clone();
+        let PutObjectRetentionInput { bucket, key, version_id, retention, .. } = request.input;
+        self.subject(bucket, key, version_id).retain(&caller, &request.headers, retention).await?;
+        Ok(S3Response::new(Default::default()))
+    }
+
+    async fn get_object_legal_hold(
+        &self,
+        request: S3Request<GetObjectLegalHoldInput>,
+    ) -> S3Result<S3Response<GetObjectLegalHoldOutput>> {
+        let GetObjectLegalHoldInput { bucket, key, version_id, .. } = request.input;
+        let legal_hold = Some(self.subject(bucket, key, version_id).legal_hold().await?);
+        Ok(S3Response::new(GetObjectLegalHoldOutput { legal_hold }))
+    }
+
+    async fn put_object_legal_hold(
+        &self,
+        request: S3Request<PutObjectLegalHoldInput>,
+    ) -> S3Result<S3Response<PutObjectLegalHoldOutput>> {
+        let caller = Caller::of(&request).clone();
+        let PutObjectLegalHoldInput { bucket, key, version_id, legal_hold, .. } = request.input;
+        self.subject(bucket, key, version_id).hold(&caller, legal_hold).await?;
         Ok(S3Response::new(Default::default()))
     }
 
@@ -174,7 +209,7 @@ impl S3 for Buckets {
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> S3Result<S3Response<GetObjectTaggingOutput>> {
-        self.existing(request.input.bucket, request.input.key).await?;
+        self.existing(request.input.bucket, request.input.key, request.input.version_id).await?;
         Ok(S3Response::new(Default::default()))
     }
 
@@ -182,7 +217,9 @@ impl S3 for Buckets {
         &self,
         request: S3Request<GetObjectAclInput>,
     ) -> S3Result<S3Response<GetObjectAclOutput>> {
-        let key = self.existing(request.input.bucket, request.input.key).await?;
+        let key = self
+            .existing(request.input.bucket, request.input.key, request.input.version_id)
+            .await?;
         let owner = Some(owner());
         let grants = Some(object_acl::grants(&*self.service, &key).await?);
         Ok(S3Response::new(GetObjectAclOutput { owner, grants, request_charged: None }))
@@ -192,7 +229,9 @@ impl S3 for Buckets {
         &self,
         request: S3Request<PutObjectAclInput>,
     ) -> S3Result<S3Response<PutObjectAclOutput>> {
-        let key = self.existing(request.input.bucket, request.input.key).await?;
+        let key = self
+            .existing(request.input.bucket, request.input.key, request.input.version_id)
+            .await?;
         if let Some(asked) = request.input.access_control_policy {
             object_acl::check_document(&*self.service, &key, asked).await?;
         }
@@ -201,9 +240,14 @@ impl S3 for Buckets {
 }
 
 impl Buckets {
-    async fn existing(&self, bucket: String, key: String) -> S3Result<Key> {
+    fn subject(&self, bucket: String, key: String, version_id: Option<String>) -> Subject<'_> {
+        Subject { service: &*self.service, key: Key { bucket, key }, version_id }
+    }
+
+    async fn existing(&self, bucket: String, key: String, id: Option<String>) -> S3Result<Key> {
         let key = Key { bucket, key };
-        self.service.head(&Name::Key(key.clone())).await.map_err(from_service)?;
+        let name = Name::of(key.clone(), version::parse(id.as_deref())?);
+        self.service.head(&name).await.map_err(from_service)?;
         Ok(key)
     }
 

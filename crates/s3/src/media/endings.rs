@@ -102,8 +102,14 @@ impl Endings {
                 (merge::ended(&held, end.at_ms)?, headers)
             }
         };
-        let merged =
-            Merged { input: end.input, key: key.clone(), headers, text, replaces: info.position };
+        let merged = Merged {
+            input: end.input,
+            key: key.clone(),
+            headers,
+            lock: None,
+            text,
+            replaces: info.position,
+        };
         merged.put(&*self.service, Client::default(), None).await.ok().map(drop)
     }
 

@@ -3,8 +3,8 @@
 
 use md5_many::Md5State;
 use shardwright_api::{
-    Attributes, Client, Command, Condition, Content, Etag, Grantee, Key, Position, Result, Service,
-    TokenSerial, WriteClass,
+    Attributes, Client, Command, Condition, Content, Etag, Grantee, Key, Lock, Position, Result,
+    Service, TokenSerial, WriteClass,
 };
 
 use super::summary::window_of;
@@ -15,6 +15,7 @@ pub struct Merged {
     pub input: TokenSerial,
     pub key: Key,
     pub headers: Vec<u8>,
+    pub lock: Option<Lock>,
     pub text: Vec<u8>,
     /// The version that it was made from.
     pub replaces: Position,
@@ -27,11 +28,11 @@ impl Merged {
         client: Client,
         class: Option<WriteClass>,
     ) -> Result<(Position, Etag)> {
-        let Merged { input, key, headers, text, replaces } = self;
+        let Merged { input, key, headers, lock, text, replaces } = self;
         let mut md5 = Md5State::new();
         md5.update(&text);
         let etag = Etag::of(md5.finalize());
-        let attributes = Attributes { etag, headers };
+        let attributes = Attributes { etag, headers, lock };
         let put = Command::Put { key, attributes, condition: Condition::Unchanged(replaces) };
         let content = window_of(&text).map(Content::Playlist).unwrap_or_default();
         let mut upload = service.upload_as(client, Some(text.len() as u64), class).await?;

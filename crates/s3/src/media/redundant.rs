@@ -10,7 +10,7 @@ use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
 use hyper::{Method, StatusCode};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Command, Condition, Content, Error, Etag, Grantee, Key, Position, Refusal, Service,
+    Command, Condition, Content, Error, Etag, Grantee, Key, Lock, Position, Refusal, Service,
     TokenSerial, is_playlist,
 };
 
@@ -23,7 +23,7 @@ use super::summary::Summary;
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
-use crate::object::{DEFECT, conditions, is_redundant, stored};
+use crate::object::{DEFECT, conditions, is_redundant, lock, stored};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
@@ -40,6 +40,7 @@ pub struct Contender {
     /// A put's stored headers and its condition, which a merged playlist or a spare has too.
     headers: Vec<u8>,
     condition: Condition,
+    lock: Option<Lock>,
 }
 
 impl Contender {
@@ -52,6 +53,7 @@ impl Contender {
             is_put,
             headers: Vec::new(),
             condition: Condition::Always,
+            lock: None,
         })
     }
 
@@ -94,6 +96,7 @@ impl Contender {
             let headers = &request.head.headers;
             contender.headers = stored::encode(&with_defaults(&key.key, headers))?;
             contender.condition = conditions::of_write(headers)?;
+            contender.lock = lock::asked_by(service, headers)?;
             if is_playlist(&key.key)
                 && headers.get(CONTENT_ENCODING).is_some_and(|it| it != "identity")
             {
@@ -172,7 +175,11 @@ impl Contender {
         let spare = payload.summary.as_mut().and_then(|summary| summary.take_spare());
         if let (Some(Spare { bytes: text, memory }), Condition::Always) = (spare, &self.condition) {
             let (input, key, headers) = (self.input, self.key.clone(), self.headers.clone());
-            spares::keep(service.clone(), Merged { input, key, headers, text, replaces }, memory);
+            spares::keep(
+                service.clone(),
+                Merged { input, key, headers, lock: self.lock, text, replaces },
+                memory,
+            );
         }
     }
 
@@ -191,7 +198,14 @@ impl Contender {
         let Some(text) = merged(own, &held.text, service.time().latest_ms) else { return Ok(None) };
         let outcome = if text == own { Outcome::Won } else { Outcome::Merged };
         let (key, headers) = (self.key.clone(), self.headers.clone());
-        let merged = Merged { input: self.input, key, headers, text, replaces: held.info.position };
+        let merged = Merged {
+            input: self.input,
+            key,
+            headers,
+            lock: self.lock,
+            text,
+            replaces: held.info.position,
+        };
         let stored = merged.put(service, connection.client(), payload.class).await;
         let (position, etag) = stored.map_err(from_service)?;
         Ok(Some((outcome, reply::at(position, tagged(StatusCode::OK, etag)))))

@@ -11,7 +11,7 @@ use s3s::xml::{Deserialize, Deserializer};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{
     Attributes, Condition, Error, Etag, Grantee, Info, Key, Layout, Name, PartsRequest, Pending,
-    Position, Refusal, Service, Step, UploadId,
+    Position, Refusal, Service, Step, UploadId, VersionId,
 };
 
 use super::scheme::{Scheme, TYPE};
@@ -20,9 +20,9 @@ use crate::checksum::{Algorithm, Checksum};
 use crate::head::header;
 use crate::object::{conditions, stored};
 use crate::query::ESCAPED_IN_PATH;
+use crate::reply::Reply;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
-use crate::xml;
+use crate::{version, xml};
 
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_OBJECT_BYTES: u64 = 5 << 40;
@@ -55,16 +55,16 @@ pub async fn complete(
         let parts = choose(&wanted, &held)?;
         let layout = Layout::new(upload, wanted.keys().zip(&parts).map(|(&at, is)| (at, is.size)));
         check_size(&parts, request)?;
-        let UploadOptions { scheme, mut headers } = UploadOptions::of(&pending)?;
+        let UploadOptions { scheme, mut headers, lock } = UploadOptions::of(&pending)?;
         let sum = checksum(scheme, &parts, request)?;
         stored::add_checksums(&mut headers, sum.as_slice());
-        let attributes = Attributes { etag, headers };
+        let attributes = Attributes { etag, headers, lock };
         let replaced = pending.replaced;
         let condition = condition.clone();
         let step = Step::Complete { layout, replaced, attributes, condition };
         match perform(service, by.clone(), &key, step).await {
             Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
-            position => return Ok(answer(&key, position?, etag, sum)),
+            position => return Ok(answer(service, &key, position?, etag, sum)),
         }
     }
     Err(from_service(Refusal::PartsChanged.into()))
@@ -79,24 +79,35 @@ async fn repeat(
     etag: Etag,
 ) -> S3Result<Reply> {
     let layout = Layout::new(upload, []);
-    let attributes = Attributes { etag, headers: Vec::new() };
+    let attributes = Attributes { etag, headers: Vec::new(), lock: None };
     let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
     let position = perform(service, by, key, step).await?;
     // Only the object knows its checksum, and it may have been replaced since.
-    let sum = match service.head(&Name::Key(key.clone())).await {
+    let sum = match service.head(&Name::of(key.clone(), Some(VersionId::Value(position)))).await {
         Ok(info) if info.position == position => stored::checksums(&info.attributes.headers)?.pop(),
         Ok(_) | Err(Error::Refused(_)) => None,
         Err(error) => return Err(from_service(error)),
     };
-    Ok(answer(key, position, etag, sum))
+    Ok(answer(service, key, position, etag, sum))
 }
 
-fn answer(key: &Key, position: Position, etag: Etag, sum: Option<Checksum>) -> Reply {
+fn answer(
+    service: &dyn Service,
+    key: &Key,
+    position: Position,
+    etag: Etag,
+    sum: Option<Checksum>,
+) -> Reply {
     let location = format!("/{}/{}", key.bucket, utf8_percent_encode(&key.key, ESCAPED_IN_PATH));
     let document = document_for(key).text("Location", location).text("ETag", format!("\"{etag}\""));
     let document =
         document.checksums(sum.as_slice()).text_if("ChecksumType", sum.map(|sum| sum.kind()));
-    reply::at(position, document.reply("CompleteMultipartUploadResult"))
+    version::written(
+        service,
+        &key.bucket,
+        position,
+        document.reply("CompleteMultipartUploadResult"),
+    )
 }
 
 /// A client that has sent a part twice may list it twice. As with the part, the later one counts.
@@ -244,6 +255,7 @@ mod tests {
             modified_ms: 0,
             shares_second: false,
             attributes: Attributes::default(),
+            version: None,
         };
         let (large, last) = (sized(5 << 30), sized(1));
         let mut parts = vec![&large; 1024];

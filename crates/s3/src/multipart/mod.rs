@@ -25,7 +25,7 @@ use self::upload::{UploadOptions, document_for, part_number, perform, upload_id}
 use crate::body::payload::Payload;
 use crate::checksum::{Algorithm, Verified};
 use crate::encoder::with_defaults;
-use crate::object::stored;
+use crate::object::{lock, stored};
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
@@ -70,7 +70,11 @@ async fn begin(
     let options = UploadOptions {
         scheme: Scheme::asked_by(request)?,
         headers: stored::encode(&with_defaults(&key.key, request))?,
+        lock: lock::asked_by(service, request)?,
     };
+    if options.lock.is_some() {
+        lock::check_bucket(service, &key.bucket).await?;
+    }
     let Position(upload) =
         perform(service, by, &key, Step::Begin { headers: options.encode() }).await?;
     let mut reply = document_for(&key)

@@ -9,12 +9,12 @@ use shardwright_api::{Client, Key, Name, ObjectParts, ObjectPartsRequest, Servic
 use super::scheme::TYPE;
 use super::upload::part_number;
 use crate::checksum::{self, Algorithm};
-use crate::object;
 use crate::object::conditions::Read;
 use crate::object::stored;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::{object, version};
 
 const ATTEMPTS: usize = 4;
 
@@ -25,21 +25,22 @@ pub async fn read(
     request: &Parts,
     query: &Query<'_>,
 ) -> S3Result<Reply> {
-    let number = part_number(query)?;
+    let (number, version) = (part_number(query)?, version::asked_by(query)?);
     if request.headers.contains_key(RANGE) {
         return Err(s3_error!(InvalidRequest, "a read takes either a Range or a partNumber"));
     }
     // The part's range comes from one version of the object. Try again if the bytes come from
     // another.
     for _ in 0..ATTEMPTS {
-        let wanted = ObjectPartsRequest { key: key.clone(), after: number - 1, limit: 1 };
+        let wanted = ObjectPartsRequest { key: key.clone(), version, after: number - 1, limit: 1 };
         let found = service.object_parts(wanted).await.map_err(from_service)?;
         // As with a range, a condition takes precedence over a part that does not exist.
         if Read::of(&request.headers)?.is_cached(&found.info)? {
             return object::answer(object::without_bytes(found.info), request, query);
         }
         let narrowed = narrow(request, number, &found)?;
-        let download = object::fetch(service, client, &Name::Key(key.clone()), &narrowed).await?;
+        let download =
+            object::fetch(service, client, &Name::of(key.clone(), version), &narrowed).await?;
         if download.info.position == found.info.position {
             let mut reply = object::answer(download, &narrowed, query)?;
             describe(&found, request, &mut reply)?;

@@ -4,7 +4,8 @@
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Grantee, Key, Pending, Position, Refusal, Service, Step, UploadId, parse_upload_id,
+    Command, Grantee, Key, Lock, Pending, Position, Refusal, Service, Step, UploadId,
+    parse_upload_id,
 };
 
 use super::scheme::Scheme;
@@ -21,17 +22,30 @@ const VERSION: u8 = 1;
 pub struct UploadOptions {
     pub scheme: Option<Scheme>,
     pub headers: Vec<u8>,
+    /// If there is one, it follows the rest.
+    #[serde(skip)]
+    pub lock: Option<Lock>,
 }
 
 impl UploadOptions {
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a vector has room")
+        match self.lock {
+            Some(lock) => postcard::to_extend(&(self, lock), vec![VERSION]),
+            None => postcard::to_extend(self, vec![VERSION]),
+        }
+        .expect("a vector has room")
     }
 
     pub fn of(pending: &Pending) -> S3Result<UploadOptions> {
         let options = pending.headers.strip_prefix(&[VERSION]);
+        let decode = |bytes| match postcard::take_from_bytes(bytes).ok()? {
+            (options, []) => Some(options),
+            (options, lock) => {
+                Some(UploadOptions { lock: Some(postcard::from_bytes(lock).ok()?), ..options })
+            }
+        };
         options
-            .and_then(|options| postcard::from_bytes(options).ok())
+            .and_then(decode)
             .ok_or_else(|| s3_error!(InternalError, "this version cannot read the upload"))
     }
 }
@@ -68,6 +82,9 @@ mod tests {
     #[test]
     fn the_format_is_pinned() {
         let scheme = Some(Scheme { algorithm: Algorithm::CRC32C, is_composite: true });
-        assert_eq!(UploadOptions { scheme, headers: vec![9] }.encode(), [1, 1, 1, 1, 1, 9]);
+        assert_eq!(
+            UploadOptions { scheme, headers: vec![9], lock: None }.encode(),
+            [1, 1, 1, 1, 1, 9]
+        );
     }
 }

@@ -8,12 +8,19 @@ use shardwright_api::{Key, ObjectParts, ObjectPartsRequest, Service};
 use crate::document::Document;
 use crate::head::header;
 use crate::object::stored;
+use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::version;
 
 const MAX_PARTS: u16 = 1000;
 
-pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Result<Reply> {
+pub async fn get(
+    service: &dyn Service,
+    key: Key,
+    request: &HeaderMap,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
     let wanted = header(request, "x-amz-object-attributes")?.unwrap_or_default();
     let mut wanted: Vec<_> = wanted.split(',').map(str::trim).collect();
     wanted.sort_unstable();
@@ -22,7 +29,7 @@ pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Resu
     let most = number(request, "x-amz-max-parts")?.unwrap_or(MAX_PARTS).min(MAX_PARTS);
     let limit = if wanted.contains(&"ObjectParts") { most.into() } else { 0 };
     let object = service
-        .object_parts(ObjectPartsRequest { key, after, limit })
+        .object_parts(ObjectPartsRequest { key, version: version::asked_by(query)?, after, limit })
         .await
         .map_err(from_service)?;
 
@@ -45,6 +52,7 @@ pub async fn get(service: &dyn Service, key: Key, request: &HeaderMap) -> S3Resu
     }
     let mut reply = reply::at(info.position, document.reply("GetObjectAttributesResponse"));
     reply.headers_mut().insert(LAST_MODIFIED, reply::date(info.modified_ms));
+    version::announce(info, version::ID, reply.headers_mut());
     Ok(reply)
 }
 

@@ -3,6 +3,8 @@
 pub mod attributes;
 mod caching;
 pub mod conditions;
+pub mod deletion;
+pub mod lock;
 pub mod provisional;
 pub mod stored;
 
@@ -13,16 +15,19 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Client, Command, Download, Error, Info, Key, Name, Refusal, Service, Standing,
+    Attributes, Client, Command, Download, Error, Info, Key, Name, Refusal, Service, Standing,
 };
 
 use self::conditions::Read;
+use self::deletion::Deletion;
+use crate::auth::caller::Caller;
 use crate::body::payload::Payload;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::request::Request;
 use crate::virtual_hosts;
-use crate::{checksum, encoder};
+use crate::{checksum, encoder, version};
 
 /// By this header an encoder says that its segment is flawed.
 pub const DEFECT: &str = "x-shardwright-defect";
@@ -35,16 +40,17 @@ pub async fn put(
 ) -> S3Result<Reply> {
     let condition = conditions::of_write(request)?;
     let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
+    let (lock, bucket) = (lock::asked_by(service, request)?, key.bucket.clone());
     // Nobody should follow such a segment, and a sound rival must not wait for it.
     if !request.contains_key(DEFECT) {
         provisional::offer(service, &key, &headers, &condition, payload);
     }
     let (upload, verified) = payload.upload(service).await?;
-    let attributes = stored::attributes(headers, &verified);
+    let attributes = Attributes { lock, ..stored::attributes(headers, &verified) };
     let put = Command::Put { key, attributes, condition };
-    let position = upload.finish(payload.attribute(put)).await;
+    let position = upload.finish(payload.attribute(put)).await.map_err(from_service)?;
 
-    let mut reply = reply::at(position.map_err(from_service)?, reply::empty(StatusCode::OK));
+    let mut reply = version::written(service, &bucket, position, reply::empty(StatusCode::OK));
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
     checksum::announce(&verified.checksums, reply.headers_mut());
     Ok(reply)
@@ -53,17 +59,23 @@ pub async fn put(
 pub async fn delete(
     service: &dyn Service,
     key: Key,
-    request: &HeaderMap,
+    Request { head, bucket, query, .. }: &Request<'_>,
+    caller: &Caller,
     payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
-    let condition = conditions::of_delete(request)?;
-    let allows_missing_key = conditions::allows_missing_key(&condition);
-    let done = reply::empty(StatusCode::NO_CONTENT);
-    match service.execute(payload.attribute(Command::Delete { key, condition })).await {
-        Ok(position) => Ok(reply::at(position, done)),
-        Err(Error::Refused(Refusal::NoSuchKey)) if allows_missing_key => Ok(done),
-        Err(error) => Err(from_service(error)),
+    let (id, condition) = (version::asked_by(query)?, conditions::of_delete(&head.headers)?);
+    let may_bypass = id.is_some() && lock::may_bypass(caller, bucket, &head.headers);
+    let (deletion, command) = Deletion::prepare(service, (key, id), condition, may_bypass).await;
+    let position = match service.execute(payload.attribute(command)).await {
+        Err(Error::Refused(refusal)) if deletion.forgives(refusal) => None,
+        position => Some(position.map_err(from_service)?),
+    };
+    let mut done = reply::empty(StatusCode::NO_CONTENT);
+    done.headers_mut().extend(id.map(|id| (version::ID, reply::text(id.to_string()))));
+    if let Some(marker) = deletion.marker(version::of_bucket(service, bucket), position) {
+        version::announce_marker(marker, done.headers_mut());
     }
+    Ok(position.into_iter().fold(done, |done, position| reply::at(position, done)))
 }
 
 /// Answers a GET or a HEAD, of an object or of a position in the log.
@@ -93,6 +105,9 @@ pub async fn fetch(
         Method::HEAD => service.head(name).await.map(without_bytes),
         _ => service.get_selected(client, name, &|info| read.select(info)).await,
     };
+    if let (Err(Error::Refused(Refusal::NoSuchKey)), Name::Key(key)) = (&download, name) {
+        return Err(Box::pin(version::missing(service, key)).await);
+    }
     download.map_err(from_service)
 }
 
@@ -163,6 +178,8 @@ fn authenticate(
     let headers = reply.headers_mut();
     headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
     headers.insert(header::ETAG, reply::quoted(info.attributes.etag));
+    version::announce(info, version::ID, headers);
+    lock::announce(info.attributes.lock, headers);
     add_stored(&info.attributes.headers, request, query, headers)?;
     Ok(reply)
 }

@@ -35,7 +35,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
     let mut error = match refusal {
         Refusal::NoSuchBucket => standard(S3ErrorCode::NoSuchBucket),
         Refusal::NoSuchKey => standard(S3ErrorCode::NoSuchKey),
-        Refusal::BucketExists | Refusal::BucketHasOtherAcl => {
+        Refusal::BucketExists | Refusal::BucketHasOtherAcl | Refusal::BucketHasNoLock => {
             standard(S3ErrorCode::BucketAlreadyOwnedByYou)
         }
         Refusal::BucketNotEmpty => standard(S3ErrorCode::BucketNotEmpty),
@@ -66,6 +66,11 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         | Refusal::Overtaken
         | Refusal::Duplicate { .. }
         | Refusal::GoesBack { .. } => standard(S3ErrorCode::OperationAborted),
+        Refusal::NoSuchVersion => standard(S3ErrorCode::NoSuchVersion),
+        Refusal::DeleteMarker { .. } => standard(S3ErrorCode::MethodNotAllowed),
+        Refusal::Locked | Refusal::MayOnlyAdd => standard(S3ErrorCode::AccessDenied),
+        Refusal::NoObjectLock => standard(S3ErrorCode::InvalidRequest),
+        Refusal::VersioningStays => standard(S3ErrorCode::InvalidBucketState),
         Refusal::NoSuchSnapshot => custom(StatusCode::NOT_FOUND, "NoSuchSnapshot"),
         Refusal::Restoring | Refusal::TooLate | Refusal::InDoubt => {
             standard(S3ErrorCode::ServiceUnavailable)

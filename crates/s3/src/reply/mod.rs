@@ -114,6 +114,12 @@ pub fn date(since_1970_ms: u64) -> HeaderValue {
     text(date::format(time(since_1970_ms)))
 }
 
+/// A listing's times have milliseconds. In whole seconds an object could seem older than the file
+/// that it was just made from, and `aws s3 sync` would send it again.
+pub fn exact_time(since_1970_ms: u64) -> SystemTime {
+    time(since_1970_ms) + Duration::from_millis(since_1970_ms % 1000)
+}
+
 /// A stored time, in the whole seconds of HTTP and within the years that it can print.
 pub fn time(since_1970_ms: u64) -> SystemTime {
     const END_OF_9999_S: u64 = 253_402_300_799;

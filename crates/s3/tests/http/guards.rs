@@ -219,12 +219,12 @@ fn what_is_unsupported_is_never_ignored() {
     let server = Server::start();
     for line in [
         "DELETE /pail/a?tagging",
-        "PUT /pail/a?retention",
+        "PUT /pail/a?encryption",
         "PUT /pail/a?partNumber=1",
         "POST /pail/a?restore",
         "DELETE /pail?website",
         "DELETE /pail?inventedNextYear",
-        "PUT /tub?versioning",
+        "PUT /tub?replication",
         "GET /pail?versions&list-type=2",
         "GET /shardwright/log?op=put",
     ] {
@@ -234,7 +234,7 @@ fn what_is_unsupported_is_never_ignored() {
         ("x-amz-copy-source-range", "bytes=0-1"),
         ("x-amz-server-side-encryption", "AES256"),
         ("x-amz-tagging", "a=b"),
-        ("x-amz-object-lock-mode", "COMPLIANCE"),
+        ("x-amz-object-lock-next-year", "ON"),
         ("x-amz-acl", "public-read"),
         ("x-amz-storage-class", "GLACIER"),
         ("x-amz-write-offset-bytes", "9"),

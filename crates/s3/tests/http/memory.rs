@@ -73,11 +73,21 @@ impl State {
         let size = value.len() as u64;
         let stored = |attributes| {
             (
-                Info { position, size, modified_ms: NOW_MS, shares_second: false, attributes },
+                Info {
+                    position,
+                    size,
+                    modified_ms: NOW_MS,
+                    shares_second: false,
+                    attributes,
+                    version: None,
+                },
                 value.clone(),
             )
         };
         let op = match command {
+            Command::Version { .. } | Command::CreateLockedBucket { .. } => {
+                return Err(Refusal::NoObjectLock);
+            }
             Command::Limited { command, .. } => return self.apply(*command, value),
             Command::Once { .. } => unreachable!("no test here sends a write's id"),
             Command::Disown { .. } => unreachable!("no test here has redundant encoders"),
@@ -156,7 +166,9 @@ impl State {
                 Err(Refusal::NoSuchPosition)?
             }
             Name::Position(at) => *at,
-            Name::Part { .. } | Name::Version { .. } => return Err(Refusal::Gone),
+            Name::Part { .. } | Name::Version { .. } | Name::Versioned { .. } => {
+                return Err(Refusal::Gone);
+            }
         };
         self.values.get(&position).cloned().ok_or(Refusal::Gone)
     }
@@ -278,7 +290,11 @@ impl Service for Memory {
         self.with(|state| state.list(request))
     }
 
-    // Multipart uploads are tested against real servers. Here there never are any.
+    // Versions and multipart uploads are tested against real servers. Here there never are any.
+    async fn versions(&self, _: VersionsRequest) -> Result<VersionListing> {
+        self.with(|_| Ok(VersionListing::default()))
+    }
+
     async fn uploads(&self, _: UploadsRequest) -> Result<UploadListing> {
         self.with(|_| Ok(UploadListing::default()))
     }

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use shardwright_api::{Command, Condition, Key, Op, Position};
+use shardwright_api::{Command, Condition, Key, Op, Position, VersionChange};
 use shardwright_erasure::Shape;
 
 use super::Oracle;
@@ -109,4 +109,15 @@ pub fn requests(oracle: &Oracle, history: &[Operation]) -> Vec<Operation> {
         Some(Operation { request, called, answer: Answer::Unknown, returned: u64::MAX })
     };
     oracle.order.iter().zip(Position::FIRST.onwards()).filter_map(request).collect()
+}
+
+/// The same for noncurrent versions. Such a request overrides no lock, so it explains no locked one's loss.
+pub fn of_versions(oracle: &Oracle) -> impl Iterator<Item = Operation> {
+    oracle.order.iter().filter_map(|op| {
+        let Op::DeleteVersion { key, id, was_latest: false, .. } = op.clone() else { return None };
+        count("check: noncurrent versions removed");
+        let change = VersionChange::Delete { condition: Condition::Always, may_bypass: false };
+        let request = Request::Write(Command::Version { key, id: Some(id), change });
+        Some(Operation { request, called: 0, answer: Answer::Unknown, returned: u64::MAX })
+    })
 }

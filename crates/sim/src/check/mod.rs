@@ -1,5 +1,6 @@
 //! What a run must satisfy. A check that fails panics, with the name of its kind before a colon.
 
+mod archive;
 mod durability;
 mod expiries;
 mod liveness;
@@ -11,6 +12,7 @@ mod registers;
 mod settled;
 mod waiters;
 
+pub use self::archive::{ARCHIVE, lock_of};
 pub use self::durability::{Auditor, Holdings, open_shares};
 pub use self::liveness::{put, put_of, recovers, refuses, serves, serves_without};
 use self::model::Model;
@@ -23,7 +25,7 @@ use crate::cluster::Cluster;
 pub fn linearizable(cluster: &Cluster) {
     let (oracle, mut history) = (cluster.oracle.lock(), cluster.history.lock());
     let expiries = expiries::requests(&oracle, &history);
-    history.extend(expiries);
+    history.extend(expiries.into_iter().chain(expiries::of_versions(&oracle)));
     let model = Model::replay(&oracle.order, oracle.forgotten_before);
     let verdict =
         positions::check(&model, &history).and_then(|effects| registers::check(&history, &effects));

@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardwright_api::{
     BucketUsage, Command, Condition, Etag, Key, Line, ListRequest, LogRequest, Name, Op, Position,
-    Refusal,
+    Refusal, VersionId,
 };
 
+use super::archive::Archive;
 use crate::history::{Answer, Request, Value, Version};
 
 /// The result that a write would have.
@@ -26,6 +27,7 @@ pub enum Verdict {
 pub struct Contents {
     buckets: BTreeSet<String>,
     objects: BTreeMap<Key, Version>,
+    pub archive: Archive,
     /// The appended values that have not been trimmed.
     appends: BTreeMap<Position, Value>,
     pub trimmed_before: Position,
@@ -46,13 +48,31 @@ impl Contents {
                 self.appends = self.appends.split_off(before);
             }
             Op::Recover { .. } | Op::RecoverInDoubt { .. } => {}
+            Op::DeleteVersion { .. } | Op::ChangeVersion { .. } => {}
         }
+        match self.archive.apply(position, op) {
+            Some((key, Some(current))) => drop(self.objects.insert(key.clone(), current)),
+            Some((key, None)) => drop(self.objects.remove(key)),
+            None => {}
+        }
+    }
+
+    /// The noncurrent values, and the markers.
+    fn old_versions(&self) -> impl Iterator<Item = (&Key, VersionId, Option<Version>)> {
+        self.archive
+            .all()
+            .filter(|&(key, _, held)| held.is_none() || held.as_ref() != self.objects.get(key))
     }
 
     /// Every live value, and a name to read it by.
     pub fn live(&self) -> impl Iterator<Item = (Name, Version)> {
         let objects = self.objects.iter().map(|(key, &version)| (Name::Key(key.clone()), version));
-        objects.chain(self.appends.iter().map(|(&at, &value)| (Name::Position(at), (at, value))))
+        let old = self
+            .old_versions()
+            .filter_map(|(key, id, held)| Some((Name::of(key.clone(), Some(id)), held?)));
+        objects
+            .chain(old)
+            .chain(self.appends.iter().map(|(&at, &value)| (Name::Position(at), (at, value))))
     }
 
     /// What each bucket holds, found by adding up its objects.
@@ -60,10 +80,15 @@ impl Contents {
         let of_bucket = |name: &String| {
             let objects = self.objects.iter().filter(|(key, _)| key.bucket == *name);
             let sizes: Vec<u64> = objects.map(|(_, (_, value))| value.size).collect();
+            let old = self.old_versions().filter(|(key, ..)| key.bucket == *name);
+            let old: Vec<u64> =
+                old.map(|(.., held)| held.map_or(0, |(_, value)| value.size)).collect();
             BucketUsage {
                 name: name.clone(),
                 objects: sizes.len() as u64,
                 bytes: sizes.iter().sum(),
+                versions: old.len() as u64,
+                version_bytes: old.iter().sum(),
             }
         };
         self.buckets.iter().map(of_bucket).collect()
@@ -174,6 +199,12 @@ impl<'a> Model<'a> {
                 });
                 first.map_or(Verdict::Takes(op), Verdict::Repeats)
             }
+            Command::CreateLockedBucket { bucket, is_public } => {
+                self.decide(at, &Command::CreateBucket { bucket, is_public })
+            }
+            Command::Version { key, id, change } => {
+                contents.archive.decide(key, id.expect("clients name their versions"), &change)
+            }
             Command::Trim { before } => Verdict::Takes(Op::Trim { before }),
             Command::Multipart { .. } => unreachable!("an upload is recorded as its put"),
             Command::Limited { .. } => unreachable!("every simulated client may write all buckets"),
@@ -229,13 +260,19 @@ impl<'a> Model<'a> {
         let position = match name {
             Name::Key(key) => return contents.object(key),
             Name::Position(position) => *position,
+            Name::Versioned { key, id } => {
+                return contents.archive.read(key, id.expect("clients name their versions"));
+            }
             Name::Part { .. } | Name::Version { .. } => unreachable!("clients cannot name these"),
         };
         match self.op(position).filter(|_| position <= at) {
             Some(_) if position < contents.trimmed_before => Err(Refusal::Gone),
             Some(Op::Append { etag, .. }) => Ok((position, Value::of(*etag))),
             Some(Op::Put { key, .. }) => {
-                contents.object(key).ok().filter(|held| held.0 == position).ok_or(Refusal::Gone)
+                let current = contents.object(key).ok().filter(|held| held.0 == position);
+                current
+                    .or(contents.archive.read(key, VersionId::Value(position)).ok())
+                    .ok_or(Refusal::Gone)
             }
             _ => Err(Refusal::NoSuchPosition),
         }

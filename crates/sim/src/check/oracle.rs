@@ -36,6 +36,8 @@ pub struct Oracle {
     layouts: BTreeMap<UploadId, (Position, Layout)>,
     /// A bucket and a prefix that a lifecycle rule may cover.
     pub expiring: Option<Key>,
+    /// Whether clients also use the [archive](super::archive), whose old versions may expire.
+    pub has_archive: bool,
     /// The true times by which that rule's deletes are judged.
     pub ages: Ages,
     /// The run has gone beyond the fault bound on purpose, so servers may disagree from now on.
@@ -120,7 +122,7 @@ impl Oracle {
     /// The keys are described in [`rows`].
     fn learn(&mut self, key: &[u8], row: Option<&[u8]>) {
         match (key, row) {
-            ([b'a' | b'o', ..], Some(row)) => {
+            ([b'a' | b'o' | b'O', ..], Some(row)) => {
                 let value: rows::Value = rows::decode(row).expect("a value's row");
                 if let Some(layout) = value.layout {
                     let upload = layout.upload;
@@ -211,9 +213,20 @@ impl Oracle {
     fn check_usage(&self, index: &Rows, position: Position) {
         let mut contents = Contents::default();
         (1..=position.0).map(Position).zip(&self.order).for_each(|(at, op)| contents.apply(at, op));
-        let held = contents.usage().into_iter().filter(|bucket| bucket.objects > 0);
+        let held =
+            contents.usage().into_iter().filter(|bucket| bucket.objects + bucket.versions > 0);
         let expected: Vec<_> = held
-            .map(|it| (rows::usage(&it.name), Usage { objects: it.objects, bytes: it.bytes }))
+            .map(|it| {
+                (
+                    rows::usage(&it.name),
+                    Usage {
+                        objects: it.objects,
+                        bytes: it.bytes,
+                        versions: it.versions,
+                        version_bytes: it.version_bytes,
+                    },
+                )
+            })
             .collect();
         let counted = index.0.iter().filter(|(key, _)| key.starts_with(b"c"));
         let counted: Vec<_> = counted
@@ -266,6 +279,7 @@ mod tests {
             modified_ms: 0,
             shares_second: false,
             attributes: Attributes::default(),
+            version: None,
         };
         let row = rows::encode(&rows::Value {
             info,

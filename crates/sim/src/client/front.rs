@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use shardwright_api::{Command, Error, Info, Position, Result, Service, WriteClass};
+use shardwright_api::{Attributes, Command, Error, Info, Position, Result, Service, WriteClass};
 
 use crate::history::{Answer, Request, Value, Version};
 use crate::rng::SimRng;
@@ -105,7 +105,10 @@ pub(super) async fn upload(
 
 fn version(info: &Info) -> Version {
     let value = Value::of(info.attributes.etag);
-    let intact = info.size == value.size && info.attributes == value.attributes();
+    // Clients change the locks of versions, so the model judges those.
+    let lock = info.version.as_ref().and(info.attributes.lock);
+    let intact =
+        info.size == value.size && info.attributes == Attributes { lock, ..value.attributes() };
     assert!(intact, "altered: {info:?} is not as written");
     (info.position, value)
 }

@@ -1,5 +1,6 @@
 //! Clients: they make requests of any server, compare every byte they get, and keep the history.
 
+mod archive;
 mod front;
 mod parts;
 mod streams;

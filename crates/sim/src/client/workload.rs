@@ -84,7 +84,8 @@ impl Client {
             if self.rng.chance(workload.delete_many_chance) {
                 self.delete_many(&workload).await;
             }
-            let request = match self.invent(&workload) {
+            let request = self.invent(&workload);
+            let request = match self.divert(request) {
                 Request::Write(Command::Put { key, attributes, condition })
                     if Value::of(attributes.etag).seed.is_multiple_of(IN_PARTS) =>
                 {
@@ -123,7 +124,8 @@ impl Client {
                 }
             };
             let mut client = Client::new(&self.cluster);
-            async move { client.ask(server, Request::Write(command), BURST_TIMEOUT).await }
+            let request = self.divert(Request::Write(command));
+            async move { client.ask(server, request, BURST_TIMEOUT).await }
         });
         join_all(writes).await;
     }

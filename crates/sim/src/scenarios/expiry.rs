@@ -30,7 +30,6 @@ async fn make_rule(cluster: Arc<Cluster>) {
     make_rule_for(cluster, LIFETIME).await;
 }
 
-/// Keeps asking server 0 for the rule, until it is known to stand.
 async fn make_rule_for(cluster: Arc<Cluster>, lifetime: Duration) {
     {
         let mut oracle = cluster.oracle.lock();
@@ -40,8 +39,13 @@ async fn make_rule_for(cluster: Arc<Cluster>, lifetime: Duration) {
     let objects = Some(Lifetime::Seconds(lifetime.as_secs() as u32));
     let rule =
         LifecycleRule { prefix: PREFIX.into(), is_enabled: true, objects, ..Default::default() };
+    insist_on_rule(cluster, PERMANENT_BUCKET, rule).await;
+}
+
+/// Keeps asking server 0 for a rule, until it is known to stand.
+pub(super) async fn insist_on_rule(cluster: Arc<Cluster>, bucket: &str, rule: LifecycleRule) {
     let setting = BucketSetting::Lifecycle(vec![rule]);
-    let change = Change::Configure { bucket: PERMANENT_BUCKET.into(), setting };
+    let change = Change::Configure { bucket: bucket.into(), setting };
     loop {
         if let Some((pid, node)) = cluster.process(0) {
             let change = change.clone();

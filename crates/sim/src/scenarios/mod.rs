@@ -52,6 +52,7 @@ mod streams;
 mod unequal_disks;
 mod unreadable_voters;
 mod uploads;
+mod versions;
 mod volumes;
 mod waiting;
 

@@ -43,6 +43,7 @@ fn row(first_key: &[u8], number: u64) -> Row {
         modified_ms: 1_790_000_000_000 + number * 2000,
         shares_second: false,
         attributes: attributes(noise, false),
+        version: None,
     };
     let value = Value { info, extents, layout: None, gateway: ServerId(gateway), contest: None };
     (key.into(), rows::encode(&value).into())

@@ -33,6 +33,7 @@ use crate::model::record::Record;
 use crate::model::replays::Replay;
 use crate::model::rows::{Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::stored::{Format, Stored};
+use crate::model::versions::Anchors;
 
 macro_rules! stored {
     ($($row:ty $(: since $since:ident $(from $previous:ty)?)?;)*) => {$(
@@ -57,6 +58,8 @@ stored! {
     Fallback: since V11 from v10::Fallback;
     IdPage: since V11 from (WriteId, u64);
     PageHead: since V11 from (WriteId, u64);
+    Usage: since V11 from v10::Usage;
+    Anchors: since V11;
     Point: since V11;
     Snapshot: since V11;
     Name: since V11;
@@ -66,7 +69,6 @@ stored! {
     (Pack, Unlisted);
     Pack;
     Vec<Op>;
-    Usage;
     Pending;
     PartGc;
     TokenRecord;
@@ -80,6 +82,7 @@ stored! {
 
     v10::Value;
     v10::Info;
+    v10::Usage;
     v10::Fallback;
     (WriteId, u64);
 }

@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{
-    self as api, Attributes, Author, Change, Command, Credential, Key, Layout, Name, Phase,
-    Position, RevokedTokens, Secret, UploadId,
+    self as api, Author, Condition, Credential, Key, Layout, Name, Phase, Position, RevokedTokens,
+    Secret, UploadId,
 };
 use shardwright_erasure::Shape;
 
@@ -41,8 +41,12 @@ frozen! {
         position: Position,
         size: u64,
         modified_ms: u64,
-        attributes: Attributes,
-    } with { shares_second: false };
+        [old] attributes: Attributes,
+    } with { shares_second: false, version: None };
+
+    struct Attributes => api::Attributes { etag: api::Etag, headers: Vec<u8> } with { lock: None };
+
+    struct Usage => rows::Usage { objects: u64, bytes: u64 } with { versions: 0, version_bytes: 0 };
 
     struct Extent => rows::Extent {
         set: SetId,
@@ -101,13 +105,61 @@ frozen! {
     struct Write => record::Write { [old] action: Action, [old] slices: Vec<Slice> };
 
     enum Action => record::Action {
-        Client(command: Command),
+        Client([old] command: Command),
         Move { name: Name, pack: PackId, offset: u32 },
-        Change(author: Author, change: Change),
-        Administer(author: Author, command: Box<Command>),
+        Change(author: Author, [old] change: Change),
+        Administer(author: Author, [old] command: Box<Command>),
         NoRoom,
         Pin { reader: u64, from: u64, to: u64 },
     };
+
+    enum Command => api::Command {
+        CreateBucket { bucket: String, is_public: bool },
+        DeleteBucket { bucket: String },
+        Put { key: Key, [old] attributes: Attributes, condition: Condition },
+        Delete { key: Key, condition: Condition },
+        Append { [old] attributes: Attributes, idempotency_key: Option<String> },
+        Trim { before: Position },
+        Multipart { key: Key, [old] step: Box<Step> },
+        Once { id: api::WriteId, [old] command: Box<Command> },
+    };
+
+    enum Step => api::Step {
+        Begin { headers: Vec<u8> },
+        Part { upload: UploadId, number: u16, [old] attributes: Attributes },
+        Complete { layout: Layout, replaced: u64, [old] attributes: Attributes, condition: Condition },
+        Abort { upload: UploadId },
+    };
+
+    enum Change => api::Change {
+        Drain { set: u16 },
+        Keep { set: u16 },
+        Issue(key: Arc<Credential>),
+        Revoke { id: String, founder: String },
+        Configure { bucket: String, [old] setting: BucketSetting },
+        IssueToken { token: Box<api::TokenRecord>, signing_key: Secret },
+        RevokeToken(serial: api::TokenSerial),
+        Reopen { set: u16 },
+        GiveUpLostWrites,
+        ReserveSet { set: u16 },
+    };
+
+    enum BucketSetting => api::BucketSetting {
+        Cors(rules: Vec<api::CorsRule>),
+        Lifecycle([old] rules: Vec<LifecycleRule>),
+        Policy(policy: Option<api::Policy>),
+        Public(is_public: bool),
+        Wait(wait_s: u32),
+    };
+
+    struct LifecycleRule => api::LifecycleRule {
+        id: String,
+        prefix: String,
+        has_bare_prefix: bool,
+        is_enabled: bool,
+        objects: Option<api::Lifetime>,
+        uploads: Option<api::Lifetime>,
+    } with { noncurrent: None, markers: None };
 
     struct Slice => record::Slice {
         number: u32,
@@ -188,11 +240,11 @@ frozen! {
 
     struct BucketConfig => api::BucketConfig {
         cors: Vec<api::CorsRule>,
-        lifecycle: Vec<api::LifecycleRule>,
+        [old] lifecycle: Vec<LifecycleRule>,
         policy: Option<api::Policy>,
         is_public: bool,
         wait_s: u32,
-    } with { varies_by_class: false, modes: api::Modes::default() };
+    } with { varies_by_class: false, modes: api::Modes::default(), versioning: api::Versioning::Off };
 
     struct Bucket => BucketEntry { created_ms: u64 } with { created_at: Position(0) };
 

@@ -42,7 +42,10 @@ impl Machine {
                 Verdict::Refused(Refusal::Revoked)
             }
             Command::CreateBucket { bucket, is_public } => {
-                self.create_bucket(bucket, is_public, incoming.time_ms, by)
+                self.create_bucket(bucket, (is_public, false), incoming.time_ms, by)
+            }
+            Command::CreateLockedBucket { bucket, is_public } => {
+                self.create_bucket(bucket, (is_public, true), incoming.time_ms, by)
             }
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket, by)?,
             command => self.apply_command(command, incoming)?,

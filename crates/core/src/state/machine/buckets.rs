@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Position, Refusal};
+use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Position, Refusal, Versioning};
 
 use super::Machine;
 use super::writes::Verdict;
@@ -15,22 +15,27 @@ use crate::model::stored::Format;
 const MOST_BUCKETS: usize = 10_000;
 
 /// What an entry adds to a bucket's [`Usage`].
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(super) struct UsageChange {
-    objects: i64,
-    bytes: i64,
+    pub(super) objects: i64,
+    pub(super) bytes: i64,
+    pub(super) versions: i64,
+    pub(super) version_bytes: i64,
 }
 
 impl Machine {
     pub(super) fn create_bucket(
         &mut self,
         bucket: String,
-        is_public: bool,
+        (is_public, has_locks): (bool, bool),
         time_ms: u64,
         by: Option<&str>,
     ) -> Verdict {
         let Catalog { buckets, configs, .. } = &*self.meta.catalog;
         if buckets.contains_key(&bucket) {
+            if has_locks && !self.meta.catalog.versioning(&bucket).has_locks() {
+                return Verdict::Refused(Refusal::BucketHasNoLock);
+            }
             let has_that_acl =
                 configs.get(&bucket).is_some_and(|config| config.is_public) == is_public;
             let refusal =
@@ -45,11 +50,13 @@ impl Machine {
         self.catalog()
             .buckets
             .insert(bucket.clone(), BucketEntry { created_at, created_ms: time_ms });
-        if is_public
-            && let Err(refusal) = self.configure(bucket.clone(), BucketSetting::Public(true), None)
-        {
-            self.catalog().buckets.remove(&bucket);
-            return Verdict::Refused(refusal);
+        let locks = has_locks.then_some(BucketSetting::Versioning(Versioning::Locked(None)));
+        for setting in is_public.then_some(BucketSetting::Public(true)).into_iter().chain(locks) {
+            if let Err(refusal) = self.configure(bucket.clone(), setting, None) {
+                self.catalog().buckets.remove(&bucket);
+                self.catalog().configs.remove(&bucket);
+                return Verdict::Refused(refusal);
+            }
         }
         if has_identity && self.meta.catalog.keyring.has_key_for(&bucket) {
             self.keyring().begin_bucket(&bucket, by);
@@ -84,13 +91,16 @@ impl Machine {
 
     /// Notes that a bucket has gained an object of this size.
     pub(super) fn count_added(&mut self, bucket: &str, bytes: u64) {
-        self.change_usage(bucket, UsageChange { objects: 1, bytes: bytes.cast_signed() });
+        self.change_usage(
+            bucket,
+            UsageChange { objects: 1, bytes: bytes.cast_signed(), ..Default::default() },
+        );
     }
 
     /// Notes that a bucket has lost an object of this size.
     pub(super) fn count_removed(&mut self, bucket: &str, bytes: u64) {
         let bytes = bytes.cast_signed().wrapping_neg();
-        self.change_usage(bucket, UsageChange { objects: -1, bytes });
+        self.change_usage(bucket, UsageChange { objects: -1, bytes, ..Default::default() });
     }
 
     pub(super) fn change_usage(&mut self, bucket: &str, change: UsageChange) {
@@ -98,6 +108,8 @@ impl Machine {
             Some(sum) => {
                 sum.objects += change.objects;
                 sum.bytes = sum.bytes.wrapping_add(change.bytes);
+                sum.versions += change.versions;
+                sum.version_bytes = sum.version_bytes.wrapping_add(change.version_bytes);
             }
             None => _ = self.usage_changes.insert(bucket.into(), change),
         }
@@ -106,17 +118,19 @@ impl Machine {
     /// Writes each bucket's row once for a whole entry, however many of its keys that changed.
     pub(super) fn save_usage(&mut self) -> Result<()> {
         while let Some((bucket, change)) = self.usage_changes.pop_first() {
-            if change.objects == 0 && change.bytes == 0 {
+            if change == UsageChange::default() {
                 continue;
             }
             let row = rows::usage(&bucket);
             let old: Usage = self.buffer.get(&row)?.unwrap_or_default();
             let objects = old.objects.wrapping_add_signed(change.objects);
             let bytes = old.bytes.wrapping_add_signed(change.bytes);
+            let versions = old.versions.wrapping_add_signed(change.versions);
+            let version_bytes = old.version_bytes.wrapping_add_signed(change.version_bytes);
             // An old directory may lack counts. Even then, changes must add up alike in any grouping.
-            match objects {
-                0 if bytes == 0 || self.meta.format < Format::V11 => self.buffer.remove(row),
-                _ => self.buffer.put(row, &Usage { objects, bytes }),
+            match (objects, versions) {
+                (0, 0) if bytes == 0 || self.meta.format < Format::V11 => self.buffer.remove(row),
+                _ => self.buffer.put(row, &Usage { objects, bytes, versions, version_bytes }),
             }
         }
         Ok(())

@@ -13,6 +13,7 @@ use crate::model::index::{Index, Result, View};
 use crate::model::row_map::{self, RowMap};
 use crate::model::rows;
 use crate::model::stored::{self, Stored};
+use crate::model::versions::Rows;
 
 pub(super) struct WriteBuffer {
     view: Arc<dyn View>,
@@ -107,5 +108,11 @@ impl WriteBuffer {
         // replaced.
         self.view = index.view();
         self.view.clone()
+    }
+}
+
+impl Rows for WriteBuffer {
+    fn row<T: Stored>(&self, key: &[u8]) -> Result<Option<T>> {
+        self.get(key)
     }
 }

@@ -18,7 +18,9 @@ impl Machine {
             Grantee::Encoder(serial, content) => (*serial, **content),
         };
         let Key { bucket, key } = command.key()?;
-        let content = (!matches!(command.plain(), Command::Delete { .. })).then_some(content);
+        let content =
+            (!matches!(command.plain(), Command::Delete { .. } | Command::Version { .. }))
+                .then_some(content);
         let is_redundant = self.meta.catalog.configs.get(bucket)?.modes.is_redundant(key);
         is_redundant.then_some(Bid { input, content })
     }

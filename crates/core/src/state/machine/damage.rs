@@ -5,7 +5,8 @@ use shardwright_api::Name;
 use super::Machine;
 use crate::model::damage::MAX_DAMAGED_EXTENTS;
 use crate::model::index::Result;
-use crate::model::rows::{self, Extent, Value};
+use crate::model::rows::Extent;
+use crate::model::versions;
 
 impl Machine {
     /// Lists an extent, if it still belongs to its value.
@@ -13,7 +14,7 @@ impl Machine {
         let damage = &self.meta.catalog.damage;
         if !damage.includes(&extent)
             && damage.0.len() < MAX_DAMAGED_EXTENTS
-            && let Some(value) = self.buffer.get::<Value>(&rows::value(name))?
+            && let Some((_, value)) = versions::locate(&self.buffer, name)?
             && value.extents.contains(&extent)
         {
             self.catalog().damage.0.insert(extent.address(), (extent, value.info.position));

@@ -1,13 +1,15 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use shardwright_api::{Condition, Key, Name, Op, Pending, Position};
+use shardwright_api::{Condition, Key, Name, Op, Pending, Position, Versioning};
 
 use super::Machine;
+use super::writes::Incoming;
 use crate::model::index::Result;
 use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
 use crate::model::schedule::{ExpiryRule, ExpiryTarget, JOINED_RUNS, Run, Schedule};
 use crate::model::stored::Format;
+use crate::model::versions;
 
 /// The most runs that one record removes from the schedule of a rule that is no longer in force.
 const UNSCHEDULED_RUNS: usize = 1024;
@@ -56,7 +58,10 @@ impl Machine {
                 let Some(Value { info, .. }) = self.buffer.get(&row)? else { return Ok(()) };
                 let is_replaced = info.position != Position(number)
                     || replays.iter().any(|it| it.changes_object());
-                if !is_replaced && is_over(info.modified_ms) {
+                if is_replaced || !is_over(info.modified_ms) {
+                    return Ok(());
+                }
+                if config.versioning == Versioning::Off {
                     self.free_object(bucket, &row, &Condition::Always)?
                         .expect("there is no condition");
                     // A rule with a date can delete an object whose own second has not passed.
@@ -64,9 +69,21 @@ impl Machine {
                         self.leave_tombstone(&row, info.modified_ms)?;
                     }
                     self.buffer.remove(row);
-                    self.meta.position += 1;
-                    self.note_expiry(&key, time_ms);
-                    ops.push(Op::Delete { key });
+                } else {
+                    let incoming = &mut Incoming::without_value(time_ms);
+                    self.replace(key.clone(), &Condition::Always, None, incoming)?;
+                }
+                self.add_expiry(Op::Delete { key }, time_ms, ops);
+            }
+            ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_) => {
+                let row = versions::noncurrent_row(&key, Position(number));
+                if let Some(version) = self.buffer.get(&row)?
+                    && target.start_ms(&key, &version).is_some_and(is_over)
+                    && !target.spares(&self.buffer, &key, &version, time_ms)?
+                    && !replays.iter().any(|it| it.changes_object())
+                {
+                    let op = self.remove_version(&key, &version)?;
+                    self.add_expiry(op, time_ms, ops);
                 }
             }
             ExpiryTarget::Upload => {
@@ -79,6 +96,13 @@ impl Machine {
             }
         }
         Ok(())
+    }
+
+    /// Gives the next position to a delete that expiry has made.
+    fn add_expiry(&mut self, op: Op, time_ms: u64, ops: &mut Vec<Op>) {
+        self.meta.position += 1;
+        self.note_expiry(&op, time_ms);
+        ops.push(op);
     }
 
     /// Replaces the runs in a scanned range with one run. If the range ends inside a run, the rest

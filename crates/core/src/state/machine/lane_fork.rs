@@ -16,7 +16,7 @@ use crate::model::row_map::RowMap;
 use crate::model::rows::Extent;
 
 /// The [tables](crate::model::rows) in which each row belongs to one lane.
-const DIVIDED: &[u8] = b"odglph";
+const DIVIDED: &[u8] = b"odglphNO";
 /// Those that no run changes before its lanes have ended.
 const CONSTANT: &[u8] = b"ktuqr";
 

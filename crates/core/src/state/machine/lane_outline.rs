@@ -67,14 +67,16 @@ fn steps(record: &Record) -> Option<Vec<Step>> {
 fn step(action: &Action) -> Option<Step> {
     match action {
         Action::Client(command) => step_of_command(command),
-        Action::Move { name: Name::Key(key), .. } => Some(Step::new(&rows::object(key), false)),
+        Action::Move { name: Name::Key(key) | Name::Versioned { key, .. }, .. } => {
+            Some(Step::new(&rows::object(key), false))
+        }
         _ => None,
     }
 }
 
 fn step_of_command(command: &Command) -> Option<Step> {
     match command {
-        Command::Put { key, .. } | Command::Delete { key, .. } => {
+        Command::Put { key, .. } | Command::Delete { key, .. } | Command::Version { key, .. } => {
             Some(Step::new(&rows::object(key), true))
         }
         Command::Limited { command, .. } => step_of_command(command),

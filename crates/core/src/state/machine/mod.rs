@@ -41,6 +41,7 @@ mod tokens;
 mod trim;
 mod upgrade;
 mod uploads;
+mod versions;
 mod write_ids;
 mod writes;
 

@@ -4,7 +4,7 @@
 //! Every replay is older than every write since the recovery. So a write whose result depends on one is
 //! refused for now, and a write that replaces its value cancels it.
 
-use shardwright_api::{Command, Condition, Name, Op, Pending, Position, Refusal, Step};
+use shardwright_api::{Command, Condition, Name, Op, Pending, Position, Refusal, Step, Versioning};
 
 use super::Machine;
 use super::tail::Note;
@@ -81,8 +81,15 @@ impl Machine {
             let first = replays::row(&ByKey::Objects.start(bucket, ""));
             return Ok(self.view().scan(&first, &rows::after_all(&first)).next().is_some());
         }
-        let looks_at_object =
-            !matches!(command.condition(), None | Some(Condition::Always | Condition::Leased(_)));
+        // No write replaces a version, and each must know which one it follows.
+        let has_versions =
+            command.bucket().is_some_and(|it| self.meta.catalog.versioning(it) != Versioning::Off);
+        let looks_at_object = has_versions && command.condition().is_some()
+            || matches!(command.plain(), Command::Version { .. })
+            || !matches!(
+                command.condition(),
+                None | Some(Condition::Always | Condition::Leased(_))
+            );
         let depends_on = |replay: &Replay| {
             let is_copy_or_older = match (command.id(), replay.command.id()) {
                 (Some(id), Some(theirs)) => {
@@ -127,9 +134,9 @@ impl Machine {
         self.buffer.remove(replay.held_row());
         let mut incoming = Incoming {
             extents: held.map(|value| value.extents).unwrap_or_default(),
-            time_ms: replay.time_ms.max(self.meta.passed_ms),
             gateway: replay.gateway,
-            bid: None,
+            replayed_under: Some(replay.versioning),
+            ..Incoming::without_value(replay.time_ms.max(self.meta.passed_ms))
         };
         match fate {
             Fate::Replayed => self.replay(&replay, &mut incoming)?,

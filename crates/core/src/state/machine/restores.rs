@@ -112,6 +112,7 @@ impl Machine {
                 modified_ms: incoming.time_ms,
                 shares_second: false,
                 attributes,
+                version: None,
             },
             _ => return Ok(Verdict::Refused(Refusal::ConditionFailed)),
         };

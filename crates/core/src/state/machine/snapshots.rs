@@ -9,7 +9,9 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Digest, Name, Point, Position, Refusal, Snapshot, SnapshotId};
+use shardwright_api::{
+    Digest, Key, Name, Point, Position, Refusal, Snapshot, SnapshotId, VersionId,
+};
 
 use super::{Machine, trim};
 use crate::flaws::Flaw;
@@ -157,8 +159,7 @@ impl Machine {
     /// Frees the object or the append that is being removed from `row`, unless a snapshot has it.
     pub(super) fn free_unless_held(&mut self, row: &[u8], value: &Value) -> Result<()> {
         let position = value.info.position;
-        let is_held = self.meta.backups.holds.iter().any(|hold| hold.positions.contains(&position));
-        if !is_held || Flaw::FreeHeldValues.is_planted() {
+        if !self.is_held(position) || Flaw::FreeHeldValues.is_planted() {
             return self.free_value(value);
         }
         let kept = rows::kept(row, position);
@@ -168,19 +169,36 @@ impl Machine {
         Ok(())
     }
 
+    fn is_held(&self, position: Position) -> bool {
+        self.meta.backups.holds.iter().any(|hold| hold.positions.contains(&position))
+    }
+
+    /// Queues the name of a version that changes tables, since a scan of a snapshot could miss it in both.
+    pub(super) fn note_move_if_held(&mut self, key: &Key, position: Position) {
+        if self.is_held(position) {
+            let name = Name::of(key.clone(), Some(VersionId::Value(position)));
+            self.buffer.put(Table::Queue.key(self.meta.retained.kept_to), &name);
+            self.meta.retained.kept_to += 1;
+        }
+    }
+
     /// Frees a bounded number of the kept values that no snapshot needs any more.
     pub(super) fn free_released(&mut self) -> Result<()> {
         let missing = || IndexError::Invalid("a kept value is missing".into());
         let mut seen = 0;
         while self.meta.retained.has_released() && seen < trim::EXTENTS {
             let queued = Table::Queue.key(self.meta.retained.kept_from);
-            let row = rows::value(&self.buffer.get::<Name>(&queued)?.ok_or_else(missing)?);
-            let value: Value = self.buffer.get(&row)?.ok_or_else(missing)?;
-            self.free_value(&value)?;
-            self.buffer.remove(row);
+            let mut extents = 0;
+            if let name @ Name::Version { .. } = self.buffer.get(&queued)?.ok_or_else(missing)? {
+                let row = rows::value(&name);
+                let value: Value = self.buffer.get(&row)?.ok_or_else(missing)?;
+                self.free_value(&value)?;
+                self.buffer.remove(row);
+                extents = value.extents.len();
+            }
             self.buffer.remove(queued);
             self.meta.retained.kept_from += 1;
-            seen += value.extents.len().max(1);
+            seen += extents.max(1);
         }
         Ok(())
     }

@@ -14,7 +14,8 @@
 use std::collections::BTreeSet;
 
 use shardwright_api::{
-    Change, Command, Condition, Key, Name, Op, Position, Refusal, Step, UploadId,
+    Change, Command, Condition, Name, Op, Position, Refusal, Step, UploadId, VersionChange,
+    VersionId, Versioning,
 };
 
 use super::Machine;
@@ -77,22 +78,26 @@ impl Machine {
         }
     }
 
-    /// Notes the delete by which a key has just expired.
-    pub(super) fn note_expiry(&mut self, key: &Key, time_ms: u64) {
-        let position = self.meta.position;
-        self.note(|| {
-            let command = Command::Delete { key: key.clone(), condition: Condition::Always };
-            let positions = vec![position];
-            let replay = Replay {
-                number: 0,
-                positions,
-                command,
-                author: None,
-                time_ms,
-                gateway: ServerId(0),
-            };
-            Note::Write(Box::new((replay, None)))
-        });
+    /// Notes the delete by which a key or a version has just expired.
+    pub(super) fn note_expiry(&mut self, op: &Op, time_ms: u64) {
+        let condition = Condition::Always;
+        let command = match op {
+            _ if self.tail.is_none() => return,
+            Op::Delete { key } => Command::Delete { key: key.clone(), condition },
+            Op::DeleteVersion { key, id, .. } => {
+                let change = VersionChange::Delete { condition, may_bypass: false };
+                Command::Version { key: key.clone(), id: Some(*id), change }
+            }
+            _ => return,
+        };
+        let replay = self.replay_of(command, Some(self.meta.position), time_ms);
+        self.note(|| Note::Write(Box::new((replay, None))));
+    }
+
+    fn replay_of(&self, command: Command, position: Option<Position>, time_ms: u64) -> Replay {
+        let versioning = self.meta.catalog.versioning(command.bucket().unwrap_or_default());
+        let (positions, gateway) = (Vec::from_iter(position), ServerId(0));
+        Replay { number: 0, positions, command, author: None, time_ms, gateway, versioning }
     }
 
     pub(super) fn rehearse(
@@ -116,11 +121,11 @@ impl Machine {
                 _ => {
                     let value = self.stored_by(&command)?;
                     unused.retain(|_| value.is_none());
-                    let positions = Vec::from_iter(position);
-                    let command = unconditional(command);
+                    let command = unconditional(command, ops.last());
                     let author =
                         if let Action::Administer(by, _) = action { Some(by) } else { None };
-                    let replay = Replay { number: 0, positions, command, author, time_ms, gateway };
+                    let replay =
+                        Replay { author, gateway, ..self.replay_of(command, position, time_ms) };
                     self.note(|| Note::Write(Box::new((replay, value))));
                 }
             },
@@ -204,7 +209,7 @@ impl Machine {
         replay.number = self.losses().replays_made;
         // The writes whose values this one has removed, with their bucket or their lines.
         let earlier = match replay.command.plain() {
-            Command::CreateBucket { .. } => Vec::new(),
+            Command::CreateBucket { .. } | Command::CreateLockedBucket { .. } => Vec::new(),
             Command::DeleteBucket { bucket } => {
                 self.replays_under(&ByKey::Objects.start(bucket, ""))?
             }
@@ -222,8 +227,14 @@ impl Machine {
             }
         };
         for it in earlier {
-            let is_delete = matches!(it.command.plain(), Command::Delete { .. });
-            let fate = if is_delete { Fate::Replayed } else { Fate::Superseded };
+            let is_delete =
+                matches!(it.command.plain(), Command::Delete { .. } | Command::Version { .. });
+            // With versions, the deletes that follow a put count on what it has replaced.
+            let fate = if is_delete || it.versioning != Versioning::Off && it.changes_object() {
+                Fate::Replayed
+            } else {
+                Fate::Superseded
+            };
             self.decide(&it.name(), it.number, fate)?;
         }
         // A trim beyond the end of the log must not reach the new positions.
@@ -234,9 +245,7 @@ impl Machine {
     }
 
     fn apply_without_value(&mut self, action: Action) -> Result<()> {
-        let time_ms = self.meta.passed_ms;
-        let mut incoming =
-            Incoming { extents: Vec::new(), time_ms, gateway: ServerId(0), bid: None };
+        let mut incoming = Incoming::without_value(self.meta.passed_ms);
         self.apply_action(action, &mut incoming, &mut Vec::new()).map(drop)
     }
 
@@ -262,8 +271,18 @@ impl Note {
     }
 }
 
-fn unconditional(mut command: Command) -> Command {
+/// A command that has taken effect, and whose line is `op` if it has one, in the form in which it is replayed.
+fn unconditional(mut command: Command, op: Option<&Op>) -> Command {
     match command.plain_mut() {
+        Command::Version { id, change, .. } => {
+            // If the latest version is dropped, its lock must not pass to the one before it.
+            if let Some(&Op::ChangeVersion { written_at, .. }) = op {
+                *id = Some(VersionId::Value(written_at));
+            }
+            if let VersionChange::Delete { condition, .. } = change {
+                *condition = Condition::Always;
+            }
+        }
         Command::Put { condition, .. } | Command::Delete { condition, .. } => {
             *condition = Condition::Always
         }

@@ -10,6 +10,7 @@ use shardwright_api::{
 };
 
 use super::dates::Date;
+use super::versions::Opening;
 use super::writes::{Incoming, Verdict};
 use super::{Machine, trim};
 use crate::flaws;
@@ -85,7 +86,7 @@ impl Machine {
         &mut self,
         key: Key,
         (layout, replaced): (Layout, u64),
-        attributes: Attributes,
+        mut attributes: Attributes,
         condition: &Condition,
         incoming: &Incoming,
     ) -> Result<Verdict> {
@@ -106,18 +107,26 @@ impl Machine {
             Ok(contest) => contest,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
-        let Date { ms: modified_ms, shares_second } =
-            match self.free_object(&key.bucket, &row, condition)? {
-                Ok(replaced_ms) => self.date_object(&row, incoming.time_ms, replaced_ms)?,
+        let Opening { replaced_ms, version } =
+            match self.make_way((&key, &row), condition, Some(&mut attributes), incoming)? {
+                Ok(opening) => opening,
                 Err(refusal) => return Ok(Verdict::Refused(refusal)),
             };
+        let Date { ms: modified_ms, shares_second } =
+            self.date_object(&row, incoming.time_ms, replaced_ms)?;
         self.count_added(&key.bucket, size);
         if parts != pending.parts {
             self.queue_part_gc(layout.clone());
         }
         self.absorb(&attributes.headers);
-        let info =
-            Info { position: self.meta.position + 1, size, modified_ms, shares_second, attributes };
+        let info = Info {
+            position: self.meta.position + 1,
+            size,
+            modified_ms,
+            shares_second,
+            attributes,
+            version,
+        };
         self.buffer.put(
             row,
             &Value {

@@ -2,8 +2,8 @@
 //! pack's live bytes.
 
 use shardwright_api::{
-    Attributes, Command, Condition, Etag, Info, Key, LEASE_KEY, Name, Op, Pending, Position,
-    Refusal,
+    Attributes, Command, Condition, Etag, Grantee, Info, Key, LEASE_KEY, Name, Op, Pending,
+    Position, Refusal, Right, VersionState, Versioning,
 };
 
 use super::Machine;
@@ -16,6 +16,7 @@ use crate::model::index::{IndexError, Result};
 use crate::model::record::{Action, Batch, Slice};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::model::set::Set;
+use crate::model::versions;
 use crate::state::read::Answer;
 
 /// The result of one write.
@@ -38,6 +39,10 @@ pub(super) struct Incoming {
     pub(super) gateway: ServerId,
     /// What it competes with, if it is a redundant encoder's.
     pub(super) bid: Option<Bid>,
+    /// Whether its sender may free no value.
+    pub(super) may_only_add: bool,
+    /// If a recovery is replaying it: its bucket's versioning when it was first made.
+    pub(super) replayed_under: Option<Versioning>,
 }
 
 impl Incoming {
@@ -48,7 +53,18 @@ impl Incoming {
         gateway: ServerId,
     ) -> Incoming {
         let extents = slices.iter().map(|slice| batch.extent(slice)).collect();
-        Incoming { extents, time_ms, gateway, bid: None }
+        Incoming { extents, gateway, ..Incoming::without_value(time_ms) }
+    }
+
+    pub(super) fn without_value(time_ms: u64) -> Incoming {
+        Incoming {
+            extents: Vec::new(),
+            time_ms,
+            gateway: ServerId(0),
+            bid: None,
+            may_only_add: false,
+            replayed_under: None,
+        }
     }
 }
 
@@ -148,8 +164,12 @@ impl Machine {
     ) -> Result<Verdict> {
         match command {
             Command::CreateBucket { bucket, is_public } => {
-                Ok(self.create_bucket(bucket, is_public, incoming.time_ms, None))
+                Ok(self.create_bucket(bucket, (is_public, false), incoming.time_ms, None))
             }
+            Command::CreateLockedBucket { bucket, is_public } => {
+                Ok(self.create_bucket(bucket, (is_public, true), incoming.time_ms, None))
+            }
+            Command::Version { key, id, change } => self.change_version(key, id, change, incoming),
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket, None),
             Command::Put { key, attributes, condition } => {
                 self.replace(key, &condition, Some(attributes), incoming)
@@ -168,6 +188,10 @@ impl Machine {
             Command::Limited { by, command } => {
                 incoming.bid = self.bid_of(&by, &command);
                 let keyring = &self.meta.catalog.keyring;
+                if let Grantee::Key(author) = &by {
+                    let key = keyring.credentials.get(author.id());
+                    incoming.may_only_add = key.is_some_and(|key| key.grant.right == Right::Put);
+                }
                 match command.bucket().is_some_and(|bucket| keyring.still_grants(&by, bucket)) {
                     true => self.apply_command(*command, incoming),
                     false => Ok(Verdict::Refused(Refusal::Revoked)),
@@ -180,11 +204,11 @@ impl Machine {
     }
 
     /// Gives a key a new value, or none.
-    fn replace(
+    pub(super) fn replace(
         &mut self,
         key: Key,
         condition: &Condition,
-        new: Option<Attributes>,
+        mut new: Option<Attributes>,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         if !self.meta.catalog.buckets.contains_key(&key.bucket) {
@@ -195,19 +219,24 @@ impl Machine {
             Ok(contest) => contest,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
-        let replaced_ms = match self.free_object(&key.bucket, &row, condition)? {
-            Ok(replaced_ms) => replaced_ms,
+        let opening = match self.make_way((&key, &row), condition, new.as_mut(), incoming)? {
+            Ok(opening) => opening,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
         Ok(Verdict::New(match new {
             Some(attributes) => {
-                let date = self.date_object(&row, incoming.time_ms, replaced_ms)?;
-                let (size, etag) = self.store_dated(row, attributes, date, contest, incoming);
+                let date = self.date_object(&row, incoming.time_ms, opening.replaced_ms)?;
+                let (size, etag) =
+                    self.store_dated(row, attributes, date, (contest, opening.version), incoming);
                 self.count_added(&key.bucket, size);
                 Op::Put { key, size, etag }
             }
+            None if opening.version.is_some() => {
+                self.add_marker(&key, opening, incoming)?;
+                Op::Delete { key }
+            }
             None => {
-                if let Some(date_ms) = replaced_ms {
+                if let Some(date_ms) = opening.replaced_ms {
                     self.leave_tombstone(&row, date_ms)?;
                     self.buffer.remove(row);
                 }
@@ -224,20 +253,30 @@ impl Machine {
         row: &[u8],
         condition: &Condition,
     ) -> Answer<Option<u64>> {
-        if let Condition::Leased(upload) = *condition {
-            let lease = Key { bucket: bucket.into(), key: LEASE_KEY.into() };
-            if self.buffer.get::<Pending>(&rows::upload(&lease, upload))?.is_none() {
-                return Ok(Err(Refusal::ConditionFailed));
-            }
-        }
         let old: Option<Value> = self.buffer.get(row)?;
-        if let Some(refusal) = condition.refusal(old.as_ref().map(|old| &old.info)) {
+        if let Some(refusal) = self.refusal(bucket, condition, old.as_ref().map(|old| &old.info))? {
             return Ok(Err(refusal));
         }
         let Some(old) = old else { return Ok(Ok(None)) };
         self.count_removed(bucket, old.info.size);
         self.free_unless_held(row, &old)?;
         Ok(Ok(Some(old.info.modified_ms)))
+    }
+
+    /// Why a condition, which may be a lease, does not hold of this value.
+    pub(super) fn refusal(
+        &self,
+        bucket: &str,
+        condition: &Condition,
+        held: Option<&Info>,
+    ) -> Result<Option<Refusal>> {
+        if let Condition::Leased(upload) = *condition {
+            let lease = Key { bucket: bucket.into(), key: LEASE_KEY.into() };
+            if self.buffer.get::<Pending>(&rows::upload(&lease, upload))?.is_none() {
+                return Ok(Some(Refusal::ConditionFailed));
+            }
+        }
+        Ok(condition.refusal(held))
     }
 
     /// Frees a value that is being deleted or replaced, with its parts.
@@ -291,15 +330,14 @@ impl Machine {
         from: (PackId, u32),
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
-        let row = rows::value(name);
         let is_original = |old: &Extent, copy: &Extent| {
             (old.pack, old.offset) == from
                 && (old.len, old.checksum) == (copy.len, copy.checksum)
                 && old.hash.is_none_or(|hash| copy.hash == Some(hash))
                 || Flaw::MoveBlindly.is_planted()
         };
-        if let (Some(mut value), [copy]) =
-            (self.buffer.get::<Value>(&row)?, &mut incoming.extents[..])
+        if let (Some((row, mut value)), [copy]) =
+            (versions::locate(&self.buffer, name)?, &mut incoming.extents[..])
             && let Some(old) = value.extents.iter_mut().find(|old| is_original(old, copy))
         {
             std::mem::swap(old, copy);
@@ -316,7 +354,7 @@ impl Machine {
         attributes: Attributes,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
-        self.store_dated(row, attributes, Date::first(incoming.time_ms), None, incoming)
+        self.store_dated(row, attributes, Date::first(incoming.time_ms), (None, None), incoming)
     }
 
     fn store_dated(
@@ -324,14 +362,14 @@ impl Machine {
         row: Vec<u8>,
         attributes: Attributes,
         Date { ms: modified_ms, shares_second }: Date,
-        contest: Option<Box<Contest>>,
+        (contest, version): (Option<Box<Contest>>, Option<Box<VersionState>>),
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
         let extents = std::mem::take(&mut incoming.extents);
         let (size, etag) =
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.meta.position + 1;
-        let info = Info { position, size, modified_ms, shares_second, attributes };
+        let info = Info { position, size, modified_ms, shares_second, attributes, version };
         let value = Value { info, extents, layout: None, gateway: incoming.gateway, contest };
         self.absorb_value(&value);
         self.buffer.put(row, &value);
@@ -362,7 +400,7 @@ impl Machine {
             assert!(live_bytes == 0 || pack.is_valid(shape), "only a valid pack enters the table");
             set.size.live_bytes += u64::from(live_bytes);
             set.size.packs += u64::from(live_bytes > 0);
-            let unlisted = Unlisted::of(&pack, &batch.writes, first_position);
+            let unlisted = Unlisted::of(&pack, &batch.writes, first_position, &self.meta.catalog);
             self.put_pack(batch.set, PackId { batch: batch.id, number }, (pack, unlisted));
         }
     }

@@ -90,7 +90,8 @@ impl StaleRows {
 #[derive(Debug, Serialize, Deserialize)]
 pub enum RelayReply {
     Probe(RelayStatus),
-    Propose(Effect),
+    /// With the Raft index of the catalog's last change.
+    Propose(Effect, u64),
     /// The answers to the first queries. The rest did not fit, and must be asked again.
     Ask(Vec<Bytes>),
     Follow(RelayStatus, FollowReply),

@@ -1,0 +1,204 @@
+//! Versions and Object Lock, in plain S3. Ids are text, since every store has its own.
+
+use hyper::Method;
+use serde::Deserialize;
+use shardwright_api::{DefaultRetention, Lock, Period, Retention, RetentionMode, Versioning};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
+
+use crate::answer::Answer;
+use crate::objects::{describe, into_object, reading};
+use crate::request::{Effect, Request, Route};
+use crate::{Client, Download, Error, Info, Object, Position, Result, Span};
+
+const BYPASS: &str = "x-amz-bypass-governance-retention";
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct ConfigurationXml {
+    status: String,
+    rule: RuleXml,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct RuleXml {
+    default_retention: DefaultXml,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct DefaultXml {
+    mode: String,
+    days: Option<u16>,
+    years: Option<u16>,
+}
+
+impl<R: Route> Client<R> {
+    /// Whether a bucket keeps old versions, and can lock them.
+    pub async fn versioning(&self, bucket: &str) -> Result<Versioning> {
+        let about = |name| Ok::<_, Error>(Request::bucket(Method::GET, bucket)?.param(name, ""));
+        let xml: ConfigurationXml = self.route.exchange(&about("versioning")?).await?.xml()?;
+        Ok(match &*xml.status {
+            "Enabled" if let Some(locks) = self.find(&about("object-lock")?).await? => {
+                let DefaultXml { mode, days, years } =
+                    locks.xml::<ConfigurationXml>()?.rule.default_retention;
+                let period = days.map(Period::Days).or(years.map(Period::Years));
+                let default = RetentionMode::named(&mode).zip(period);
+                Versioning::Locked(default.map(|(mode, period)| DefaultRetention { mode, period }))
+            }
+            "Enabled" => Versioning::Enabled,
+            "Suspended" => Versioning::Suspended,
+            _ => Versioning::Off,
+        })
+    }
+
+    /// Enables or suspends a bucket's versioning, or gives it Object Lock, which is for good.
+    pub async fn set_versioning(&self, bucket: &str, versioning: Versioning) -> Result<()> {
+        if versioning == Versioning::Off {
+            return Err(Error::Invalid("versioning can be suspended, but not turned off".into()));
+        }
+        let about = |name| Ok::<_, Error>(Request::bucket(Method::PUT, bucket)?.param(name, ""));
+        let status =
+            element("Status", if versioning.is_enabled() { "Enabled" } else { "Suspended" });
+        self.put_document(about("versioning")?, element("VersioningConfiguration", status)).await?;
+        let Versioning::Locked(default) = versioning else { return Ok(()) };
+        let rule = default.map(|DefaultRetention { mode, period }| {
+            let period = match period {
+                Period::Days(days) => element("Days", days),
+                Period::Years(years) => element("Years", years),
+            };
+            element("Rule", element("DefaultRetention", element("Mode", mode.name()) + &period))
+        });
+        let content = element("ObjectLockEnabled", "Enabled") + &rule.unwrap_or_default();
+        self.put_document(about("object-lock")?, element("ObjectLockConfiguration", content)).await
+    }
+
+    /// Describes a version. `None` means that the key has no such version. A marker is refused with 405.
+    pub async fn describe_version(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: &str,
+    ) -> Result<Option<Info>> {
+        let answer = self.find(&version(Method::HEAD, bucket, key, id)?).await?;
+        answer.as_ref().map(describe).transpose()
+    }
+
+    /// Reads a version into memory.
+    pub async fn get_version(&self, bucket: &str, key: &str, id: &str) -> Result<Option<Object>> {
+        self.find(&version(Method::GET, bucket, key, id)?).await?.map(into_object).transpose()
+    }
+
+    /// Begins to read a version of any size from one server.
+    pub async fn download_version(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: &str,
+        span: Option<Span>,
+    ) -> Result<Option<Download>> {
+        let request = reading(bucket, key, span)?.param("versionId", id).streamed();
+        self.find(&request).await?.map(Download::new).transpose()
+    }
+
+    /// Copies a version onto its key, as the new current value. Returns the copy's position, unless it
+    /// took so long that the answer began before that was known.
+    pub async fn restore_version(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: &str,
+    ) -> Result<Option<Position>> {
+        let source = version(Method::GET, bucket, key, id)?.uri();
+        let request = Request::object(Method::PUT, bucket, key)?.effect(Effect::Overwrite);
+        let answer =
+            self.route.exchange(&request.header_if("x-amz-copy-source", Some(source))).await?;
+        match String::from_utf8_lossy(&answer.bytes) {
+            body if body.contains("<CopyObjectResult") => Ok(answer.position()),
+            body => Err(Error::malformed(format!("the copy failed: {}", body.trim()))),
+        }
+    }
+
+    /// Removes a version or a marker for good. It succeeds even if there is none. With `bypass`, an
+    /// administrator overrides a retention in governance mode.
+    pub async fn delete_version(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: &str,
+        bypass: bool,
+    ) -> Result<Option<Position>> {
+        let effect = if id == "null" { Effect::Overwrite } else { Effect::Idempotent };
+        let request = version(Method::DELETE, bucket, key, id)?.effect(effect);
+        Ok(self
+            .route
+            .exchange(&request.header_if(BYPASS, bypass.then_some(true)))
+            .await?
+            .position())
+    }
+
+    /// Replaces or removes a version's retention. `bypass` is as in [`Client::delete_version`].
+    pub async fn set_retention(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: &str,
+        retention: Option<Retention>,
+        bypass: bool,
+    ) -> Result<()> {
+        let mut content = String::new();
+        if let Some(Retention { mode, until_ms }) = retention {
+            let until = OffsetDateTime::from_unix_timestamp_nanos(i128::from(until_ms) * 1_000_000);
+            let until = until.ok().and_then(|until| until.format(&Rfc3339).ok());
+            let until =
+                until.ok_or_else(|| Error::Invalid("the retention ends too late".into()))?;
+            content = element("Mode", mode.name()) + &element("RetainUntilDate", until);
+        }
+        let request = version(Method::PUT, bucket, key, id)?.param("retention", "");
+        let request = request.header_if(BYPASS, bypass.then_some(true));
+        self.put_document(request, element("Retention", content)).await
+    }
+
+    /// Places or lifts a version's legal hold.
+    pub async fn set_legal_hold(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: &str,
+        is_on: bool,
+    ) -> Result<()> {
+        let request = version(Method::PUT, bucket, key, id)?.param("legal-hold", "");
+        let status = element("Status", if is_on { "ON" } else { "OFF" });
+        self.put_document(request, element("LegalHold", status)).await
+    }
+
+    async fn put_document(&self, request: Request, document: String) -> Result<()> {
+        self.route
+            .exchange(&request.payload(document.into()).effect(Effect::Overwrite))
+            .await
+            .map(drop)
+    }
+}
+
+fn version(method: Method, bucket: &str, key: &str, id: &str) -> Result<Request> {
+    Ok(Request::object(method, bucket, key)?.param("versionId", id))
+}
+
+fn element(name: &str, content: impl std::fmt::Display) -> String {
+    format!("<{name}>{content}</{name}>")
+}
+
+/// The lock that the answer to a read shows.
+pub(crate) fn lock_in(answer: &Answer) -> Lock {
+    let header = |name| answer.header::<String>(name);
+    let retention = || {
+        let mode = RetentionMode::named(&header("x-amz-object-lock-mode")?)?;
+        let until =
+            OffsetDateTime::parse(&header("x-amz-object-lock-retain-until-date")?, &Rfc3339);
+        let until_ms = (until.ok()?.unix_timestamp_nanos() / 1_000_000).try_into().ok()?;
+        Some(Retention { mode, until_ms })
+    };
+    let legal_hold = header("x-amz-object-lock-legal-hold").map(|status| status == "ON");
+    Lock { retention: retention(), legal_hold }
+}

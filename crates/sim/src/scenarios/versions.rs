@@ -1,0 +1,34 @@
+//! Ordinary random runs, whose clients also use a bucket with versions, locks and a rule for old versions.
+//! The audits of durability and of space count each version as live.
+
+use shardwright_api::{LifecycleRule, Lifetime, NoncurrentRule};
+
+use super::expiry::insist_on_rule;
+use crate::check::ARCHIVE;
+use crate::{Options, simulate};
+
+#[test]
+fn no_version_is_lost_and_no_lock_is_broken_whatever_fails() {
+    let mut removed = 0;
+    for seed in 0..60 {
+        let report = simulate(seed, Options::default(), async move |plan, cluster| {
+            cluster.oracle.lock().has_archive = true;
+            let noncurrent = Some(NoncurrentRule { lifetime: Lifetime::Seconds(2), newer: 0 });
+            let rule = LifecycleRule { is_enabled: seed % 2 == 0, noncurrent, ..<_>::default() };
+            let _rule = cluster.world.launch(insist_on_rule(cluster.clone(), ARCHIVE, rule));
+            plan.play(cluster).await;
+        });
+        assert_eq!(report.failure, None, "seed {seed}");
+        removed += report.counts.get("check: noncurrent versions removed").copied().unwrap_or(0);
+    }
+    assert!(removed > 100, "only {removed} versions were removed");
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn losing_a_locked_version_is_caught() {
+    for flaw in [crate::Flaw::UnlockWhenOverwritten, crate::Flaw::ExpireLockedVersions] {
+        let scenario = no_version_is_lost_and_no_lock_is_broken_whatever_fails;
+        super::fails_with(flaw, "not linearizable", scenario);
+    }
+}
