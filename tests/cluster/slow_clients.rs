@@ -126,7 +126,7 @@ async fn the_memory_of_a_stalled_download_does_not_grow_with_its_object() {
     let first_bytes = before.saturating_sub(idle);
     assert!(first_bytes <= 5 * MIB + 200 * 32 * KIB, "the first ones take {first_bytes} bytes");
     let each_bytes = stall(DOWNLOADS).await.saturating_sub(before) / DOWNLOADS;
-    println!("each download takes {each_bytes} bytes");
+    println!("the first ones take {first_bytes} bytes, and each further one {each_bytes}");
     // A server takes 16,384 connections, and its buffers for values add up to 512 MiB by default.
     let total_mib = each_bytes * 16_384 / MIB + 512;
     assert!(total_mib <= 1024, "at its limit of connections a server takes {total_mib} MiB");

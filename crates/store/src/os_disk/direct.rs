@@ -38,9 +38,16 @@ impl Buffer {
 }
 
 fn map_huge_page() -> io::Result<MmapMut> {
-    let map = MmapMut::map_anon(2 * BUFFER_BYTES)?;
+    let mut map = MmapMut::map_anon(2 * BUFFER_BYTES)?;
+    // The allocator has turned huge pages off for the whole process.
     #[cfg(target_os = "linux")]
-    let _ = map.advise(memmap2::Advice::HugePage);
+    if let Ok(were_off) = rustix::thread::transparent_huge_pages_are_disabled() {
+        let _ = rustix::thread::disable_transparent_huge_pages(false);
+        let _ = map.advise(memmap2::Advice::HugePage);
+        let start = map.as_ptr().align_offset(BUFFER_BYTES);
+        map[start] = 1;
+        let _ = rustix::thread::disable_transparent_huge_pages(were_off);
+    }
     Ok(map)
 }
 

@@ -4,7 +4,6 @@
 use std::num::NonZero;
 use std::{fs, thread};
 
-use shardwright_core::model::ids::ServerId;
 use shardwright_node::Settings;
 
 use crate::server::config::Config;
@@ -17,14 +16,6 @@ const SERVERS_PER_DISK: u64 = 100;
 /// The most sockets that all the servers together keep for reading from other sets.
 const MAX_OTHER_SET_CONNECTIONS: u64 = 256_000;
 const MIN_SEGMENT_BYTES: u64 = 8 * MIB;
-/// Huge pages make a busy server faster, but more than double the memory of one that has little to
-/// do. So only this many servers get them, and the voters are among those.
-const SERVERS_WITH_HUGE_PAGES: u16 = 50;
-
-/// The variables to set for a server's process. Its allocator reads them before any configuration.
-pub fn environment(id: ServerId) -> Option<(&'static str, &'static str)> {
-    (id.0 >= SERVERS_WITH_HUGE_PAGES).then_some(("MIMALLOC_ALLOW_THP", "0"))
-}
 
 /// What a machine has.
 pub struct Machine {

@@ -18,7 +18,6 @@ use tokio::process::Command;
 use tokio::time::{Instant, sleep};
 
 use super::directory::Directory;
-use super::fit;
 use super::terminal::{say, server_bar};
 use crate::process::PARENT_VARIABLE;
 use crate::server::config::Config;
@@ -54,7 +53,6 @@ impl Servers {
             .args(["node", "--config"])
             .arg(dir.config_path(id))
             .env(PARENT_VARIABLE, std::process::id().to_string())
-            .envs(fit::environment(id))
             .stdin(Stdio::null())
             .stdout(output.try_clone()?)
             .stderr(output)
