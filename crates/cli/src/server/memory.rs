@@ -1,7 +1,8 @@
 //! Keeping a server within `memory_bytes`.
 //!
 //! The budgets are in proportion to that setting. They are seldom all full, and the allocator takes
-//! more than they count, so the cache of values has only as much as the process can spare.
+//! more than they count, so the cache of values has only as much as the process can spare. Near
+//! the limit, the allocator gives back at once the freed memory that it would otherwise keep.
 
 use std::fs;
 use std::sync::Arc;
@@ -63,6 +64,9 @@ fn scaled(usual_bytes: u64, total_bytes: u64) -> u64 {
 pub async fn watch(node: Arc<Node>, memory_bytes: u64) {
     let mut worst_bytes = memory_bytes;
     loop {
+        if resident_bytes().is_some_and(|bytes| bytes > memory_bytes / 8 * 7) {
+            _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
+        }
         let resident_bytes = resident_bytes().unwrap_or(0);
         node.fit_memory(resident_bytes);
         if resident_bytes > worst_bytes {
