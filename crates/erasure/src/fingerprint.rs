@@ -14,7 +14,7 @@ use std::ops::BitXor;
 
 use serde::{Deserialize, Serialize};
 
-use crate::reed_solomon::{self, Piece};
+use crate::reed_solomon::{self, Piece, ReedSolomon};
 use crate::{Code, CodeRow};
 
 const DEGREE: usize = 63;
@@ -138,7 +138,8 @@ impl Code {
         let mut stand_ins = vec![Fingerprint::default(); layers.len()];
         for (layer, (given, span)) in layers.iter().zip(self.spans(pack_len)).enumerate() {
             let threshold = self.shape().threshold() - layer;
-            let Some(rows) = codeword(given, threshold, self.stand_in_row(layers.len())) else {
+            let Some(rows) = codeword(given, &self.checks[layer], self.stand_in_row(layers.len()))
+            else {
                 return Consistency::Layers(layer);
             };
             let codes_its_stand_in = || {
@@ -162,14 +163,24 @@ impl Code {
 /// The first `rows` of the codeword that the first few `given` rows imply, if there are enough.
 fn codeword(
     given: &[(CodeRow, Fingerprint)],
-    threshold: usize,
+    code: &ReedSolomon,
     rows: usize,
 ) -> Option<Vec<Fingerprint>> {
     let mut known: Vec<Piece> = given.iter().map(|(row, print)| (row.0, print.bytes())).collect();
     known.sort_by_key(|piece| piece.0);
     known.dedup_by_key(|piece| piece.0);
+    let threshold = code.threshold();
     Some(match known.get(..threshold)? {
         [(_, only)] => vec![Fingerprint::new(only); rows],
+        plain @ [.., (last, _)] if last + 1 == threshold => {
+            let plain = Vec::from_iter(plain.iter().map(|piece| piece.1));
+            let mut word = Vec::with_capacity(rows);
+            word.extend(plain.iter().map(|it| Fingerprint::new(it)));
+            word.resize(rows, Fingerprint::default());
+            let parity = word[threshold..].iter_mut().map(|it| it.0.as_flattened_mut());
+            code.parity(&plain, threshold..rows, &mut Vec::from_iter(parity));
+            word
+        }
         known => {
             let implied = reed_solomon::implied(known, &Vec::from_iter(0..rows));
             implied.iter().map(|it| Fingerprint::new(it)).collect()

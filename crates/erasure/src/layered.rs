@@ -37,6 +37,8 @@ pub struct Code {
     shape: Shape,
     /// By layer, with thresholds from K down to 1.
     layers: Vec<ReedSolomon>,
+    /// The same codes with tables of their own, so that a fault in the coder's cannot pass a check.
+    pub(crate) checks: Vec<ReedSolomon>,
 }
 
 /// Some rows of a coded pack, with what they were coded from.
@@ -51,8 +53,8 @@ impl Code {
     /// The code for sets of this shape.
     pub fn new(shape: Shape) -> Code {
         let rows = shape.servers() + usize::from(shape.faults());
-        let thresholds = (1..=shape.threshold()).rev();
-        Code { shape, layers: thresholds.map(|k| ReedSolomon::new(k, rows)).collect() }
+        let codes = || (1..=shape.threshold()).rev().map(|k| ReedSolomon::new(k, rows)).collect();
+        Code { shape, layers: codes(), checks: codes() }
     }
 
     /// The shape that this code was made for.

@@ -57,11 +57,11 @@ impl ReedSolomon {
     /// Writes the parity pieces with these indexes.
     pub(crate) fn parity(
         &self,
-        plain: &[Bytes],
+        plain: &[impl AsRef<[u8]>],
         indexes: impl Iterator<Item = usize>,
         outputs: &mut [&mut [u8]],
     ) {
-        let inputs: Vec<_> = plain.iter().map(Bytes::as_ref).collect();
+        let inputs: Vec<_> = plain.iter().map(AsRef::as_ref).collect();
         self.parity_weights().apply(indexes.map(|index| index - self.threshold), &inputs, outputs);
     }
 
