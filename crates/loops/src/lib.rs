@@ -130,11 +130,11 @@ pub fn hosted<F: Future<Output: Send> + Send + 'static>(future: F) -> Hosted<F::
 }
 
 /// The same, for the server's own work, and on given loops.
-pub fn hosted_on<F>(loops: Option<&Loops>, future: F) -> Hosted<F::Output>
+pub fn hosted_on<F>(loops: Option<&Loops>, is_urgent: bool, future: F) -> Hosted<F::Output>
 where
     F: Future<Output: Send> + Send + 'static,
 {
-    host(loops, Urgency::Usual, future)
+    host(loops, if is_urgent { Urgency::Urgent } else { Urgency::Usual }, future)
 }
 
 fn host<F>(loops: Option<&Loops>, urgency: Urgency, future: F) -> Hosted<F::Output>

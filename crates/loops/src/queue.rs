@@ -3,16 +3,19 @@
 //! While the queue is short, that is the order of their arrival, which makes for the largest batches.
 //! But a request passes through the queues of servers a dozen times, and its client's connection
 //! only twice. So when the queue is long, the connections do most of the waiting.
+//!
+//! Pings and Raft's messages wait least, since a server whose pings are late is taken for down, and
+//! that makes more work.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// Beyond this wait, the server's own jobs begin to pass those of clients.
+/// Beyond this wait, a job begins to pass those that are less urgent.
 const FAIR_WAIT: Duration = Duration::from_micros(500);
-/// A client's job then waits at most this many times as long.
-const CLIENTS_FACTOR: u32 = 8;
+/// Those then wait at most this many times as long.
+const WAIT_FACTOR: u32 = 8;
 /// An urgent task waits for at most this many of the server's others. It waits at all so that it finds a batch.
-const URGENT_PLACE: usize = 32;
+const URGENT_PLACE: u64 = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Urgency {
@@ -23,36 +26,52 @@ pub(crate) enum Urgency {
 
 /// Jobs, each with the time at which it was queued.
 pub(crate) struct Queue<J> {
+    /// Each also has the count of `turns` at that time.
+    urgent: VecDeque<(Instant, (u64, J))>,
     own: VecDeque<(Instant, J)>,
     clients: VecDeque<(Instant, J)>,
+    /// How many jobs that were not urgent have been taken.
+    turns: u64,
 }
 
 impl<J> Queue<J> {
     pub fn new() -> Queue<J> {
-        Queue { own: VecDeque::new(), clients: VecDeque::new() }
+        Queue { urgent: VecDeque::new(), own: VecDeque::new(), clients: VecDeque::new(), turns: 0 }
     }
 
     pub fn is_empty(&self) -> bool {
-        self.own.is_empty() && self.clients.is_empty()
+        self.urgent.is_empty() && self.own.is_empty() && self.clients.is_empty()
     }
 
     pub fn push(&mut self, now: Instant, urgency: Urgency, job: J) {
         match urgency {
             Urgency::Client => self.clients.push_back((now, job)),
             Urgency::Usual => self.own.push_back((now, job)),
-            Urgency::Urgent => self.own.insert(URGENT_PLACE.min(self.own.len()), (now, job)),
+            Urgency::Urgent => self.urgent.push_back((now, (self.turns, job))),
         }
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<(Instant, J)> {
-        let wait = |jobs: &VecDeque<(Instant, J)>| jobs.front().map(|&(at, _)| now - at);
-        match (wait(&self.own), wait(&self.clients)) {
-            (Some(own), Some(client)) if own < client.min(FAIR_WAIT + client / CLIENTS_FACTOR) => {
-                self.clients.pop_front()
-            }
-            _ => self.own.pop_front().or_else(|| self.clients.pop_front()),
+        let is_own = goes_first(wait(&self.own, now), wait(&self.clients, now));
+        let others = if is_own { &mut self.own } else { &mut self.clients };
+        let is_due = |(_, (turns, _)): &(_, (u64, J))| self.turns >= turns + URGENT_PLACE;
+        if self.urgent.front().is_some_and(is_due)
+            || goes_first(wait(&self.urgent, now), wait(others, now))
+        {
+            return self.urgent.pop_front().map(|(queued_at, (_, job))| (queued_at, job));
         }
+        self.turns += 1;
+        others.pop_front()
     }
+}
+
+fn wait<J>(jobs: &VecDeque<(Instant, J)>, now: Instant) -> Option<Duration> {
+    jobs.front().map(|&(queued_at, _)| now - queued_at)
+}
+
+/// Whether a job that has waited this long runs before a less urgent one.
+fn goes_first(wait: Option<Duration>, other: Option<Duration>) -> bool {
+    wait.is_some() && wait >= other.map(|other| other.min(FAIR_WAIT + other / WAIT_FACTOR))
 }
 
 #[cfg(test)]
@@ -69,5 +88,30 @@ mod tests {
         };
         assert_eq!([first_of(200, 100), first_of(100, 200)], ["client", "own"]);
         assert_eq!([first_of(20_000, 5000), first_of(50_000, 5000)], ["own", "client"]);
+    }
+
+    #[test]
+    fn an_urgent_job_waits_for_a_batch_of_short_jobs_but_not_of_long_ones() {
+        let passed_by = |job_us: u64| {
+            let (mut queue, began) = (Queue::new(), Instant::now());
+            (0..1000).for_each(|_| queue.push(began, Urgency::Usual, false));
+            queue.push(began + Duration::from_micros(1), Urgency::Urgent, true);
+            (0..)
+                .find(|turn| queue.pop(began + Duration::from_micros(1 + turn * job_us)).unwrap().1)
+        };
+        assert_eq!([1, 100, 10_000].map(passed_by), [Some(32), Some(6), Some(1)]);
+    }
+
+    #[test]
+    fn urgent_jobs_that_never_end_do_not_starve_the_others() {
+        let (mut queue, mut now) = (Queue::new(), Instant::now());
+        (0..4).for_each(|_| queue.push(now, Urgency::Urgent, true));
+        queue.push(now, Urgency::Client, false);
+        let mut turns = 0;
+        while queue.pop(now).unwrap().1 && turns < 1000 {
+            (now, turns) = (now + Duration::from_millis(1), turns + 1);
+            queue.push(now, Urgency::Urgent, true);
+        }
+        assert_eq!(turns, 21);
     }
 }

@@ -85,7 +85,7 @@ pub(crate) async fn launch(
         order,
     });
     context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);
-    context.env.spawn(heartbeat::run(server.clone()));
+    context.env.spawn_urgent(Box::pin(heartbeat::run(server.clone())));
     context.env.spawn(isolation::watch(context.clone(), server.order.clone()));
     match context.settings.link_mbit {
         0 if context.network.is_loopback() => {}
