@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use shardwright_api::NodeState;
 use shardwright_consensus::order::Order;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::watermarks::Watermarks;
-use shardwright_core::policy::health::Work;
 use shardwright_core::prune::planner::PrunePlanner;
 use shardwright_runtime::stop::Stop;
 
@@ -48,12 +48,17 @@ impl Holder {
     }
 
     /// Whether writes should do without this server, which has been out of contact. One that counted on
-    /// it now would have to be ordered a second time, after the retraction.
+    /// it now would have to be ordered a second time, after the retraction. But if many have been out of
+    /// contact together, their refusals would only have every pack sent again and again.
     pub(super) fn is_best_left_out(&self) -> bool {
         let (identity, peers) = (self.context.identity, &self.context.peers);
-        let others = identity.peers().filter(|&peer| peers.can_do(peer, Work::Necessary));
-        peers.doubts() > self.retracted_doubts.load(Ordering::Relaxed)
-            && others.count() >= identity.shape.threshold()
+        if peers.doubts() <= self.retracted_doubts.load(Ordering::Relaxed) {
+            return false;
+        }
+        let others = peers.of_serving_peers(|report| report.status.state);
+        let recovering = others.iter().filter(|&&state| state != NodeState::Up).count();
+        others.len() >= identity.shape.threshold()
+            && recovering <= usize::from(identity.shape.faults() / 3).max(1)
     }
 
     /// The Raft index of this incarnation's last retraction, unless it has been superseded.
