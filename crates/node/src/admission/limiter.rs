@@ -6,8 +6,8 @@
 //! The target is in addition to the network's round trips, which no limit could shorten.
 //!
 //! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
-//! only adds delay, so others wait a tenth as long until the shedding stops (as in CoDel). If only
-//! one principal's requests are being shed, only that principal's timeout is cut.
+//! only adds delay, so others wait a tenth as long until the shedding stops or little is in flight (as
+//! in CoDel). If only one principal's requests are being shed, only that principal's timeout is cut.
 //!
 //! One principal alone is held to the limit. Others may go beyond it, by half at most between them, so a
 //! principal that fills the limit with requests that stall delays nobody else. That holds however far
@@ -76,11 +76,27 @@ impl Limiter {
             return Ok(permit);
         }
         let timeout = self.state.lock().queue_timeout(client, self.context.env.now());
-        if self.within(timeout, client, permit.place.grow(weight(bytes))).await.is_none() {
-            self.state.lock().note_shed(client, self.context.env.now());
-            return Err(Error::Overloaded);
-        }
+        self.unless_shed(timeout, client, pin!(permit.place.grow(weight(bytes)))).await?;
         Ok(permit)
+    }
+
+    /// How long a request may queue whose body has begun to arrive. That is long enough for stalled
+    /// clients to lose their permits, unless it is the cluster that has proved to be slow.
+    pub(super) fn body_timeout(&self, client: Client) -> Duration {
+        2 * self.state.lock().queue_timeout_if_slow(client, self.context.env.now())
+    }
+
+    /// Awaits a client's admission, or sheds it after `timeout`.
+    pub(super) async fn unless_shed<T>(
+        &self,
+        timeout: Duration,
+        client: Client,
+        admission: impl Future<Output = T> + Unpin,
+    ) -> Result<T> {
+        self.within(timeout, client, admission).await.ok_or_else(|| {
+            self.state.lock().note_shed(client, self.context.env.now());
+            Error::Overloaded
+        })
     }
 
     /// Awaits a client's admission for `timeout`. If one other principal is to blame for that wait,
@@ -89,11 +105,10 @@ impl Limiter {
         &self,
         timeout: Duration,
         client: Client,
-        admission: impl Future<Output = T>,
+        mut admission: impl Future<Output = T> + Unpin,
     ) -> Option<T> {
         let Context { env, settings, .. } = &*self.context;
-        let mut admission = pin!(admission);
-        match env.timeout(timeout, admission.as_mut()).await {
+        match env.timeout(timeout, &mut admission).await {
             None if self.in_flight.is_crowded_out(client) => {
                 env.timeout(settings.request_timeout().saturating_sub(timeout), admission).await
             }
@@ -184,8 +199,10 @@ impl Drop for Permit {
         let context = &self.limiter.context;
         let latency = context.env.since(started_at);
         let round_trip = context.peers.least_round_trip();
+        let left_bytes = self.limiter.in_flight.used_bytes() - self.place.bytes();
         self.limiter.update(|state| {
-            state.adjust(self.place.bytes(), latency, round_trip, delivered_before)
+            state.adjust(self.place.bytes(), latency, round_trip, delivered_before);
+            state.note_in_flight(left_bytes);
         });
     }
 }
@@ -223,6 +240,23 @@ impl State {
         };
         let is_overloaded = shed_at.is_some_and(|at| now < at + self.target);
         if is_overloaded { self.target / 10 } else { self.target }
+    }
+
+    /// The same, but shedding counts only if late requests have lowered the limit.
+    fn queue_timeout_if_slow(&self, client: Client, now: Moment) -> Duration {
+        if self.limit_bytes < self.max_bytes {
+            self.queue_timeout(client, now)
+        } else {
+            self.target
+        }
+    }
+
+    /// Ends the shedding once the gateway has nearly run out of work. Otherwise each short wait
+    /// would shed a part of the next burst, and so renew itself.
+    fn note_in_flight(&mut self, bytes: u64) {
+        if bytes < self.limit_bytes / 4 {
+            (self.last_shed, self.other_shed_at) = (None, None);
+        }
     }
 
     /// Adjusts the limit by the latency of a request that has ended.

@@ -16,7 +16,7 @@ mod backoff;
 mod buffer;
 mod limiter;
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -138,7 +138,7 @@ impl WriteAdmission {
             }
             self.live.limiter.admit(client, 0).await.map(drop)
         };
-        self.count_wait(WriteClass::Live, 0, begin).await
+        self.count_wait(WriteClass::Live, 0, pin!(begin)).await
     }
 
     /// A place for a bulk write, unless its principal's queued ones have their share of the memory already.
@@ -181,16 +181,19 @@ impl WriteAdmission {
             }
             permit
         };
+        let admit = pin!(admit);
+        let admit = pin!(self.count_wait(class, bytes, admit));
+        let limiter = &self.queue(class).limiter;
         let timeout = match class {
-            // Wait long enough for stalled clients to lose their permits.
-            WriteClass::Live if is_first_pack => 2 * self.context.settings.queue_delay(),
+            WriteClass::Live if is_first_pack => {
+                return limiter.unless_shed(limiter.body_timeout(client), client, admit).await;
+            }
             // A later pack may be waiting for the value's own earlier packs, which a refusal would
             // waste.
             WriteClass::Live => self.context.settings.request_timeout(),
             WriteClass::Bulk => BULK_TIMEOUT,
         };
-        let admit = self.count_wait(class, bytes, admit);
-        self.queue(class).limiter.within(timeout, client, admit).await.ok_or(Error::Overloaded)
+        limiter.within(timeout, client, admit).await.ok_or(Error::Overloaded)
     }
 
     /// Starts the clock for `bytes` that have been admitted, whose permit may have been given back since.
@@ -212,9 +215,8 @@ impl WriteAdmission {
         &self,
         class: WriteClass,
         bytes: usize,
-        step: impl Future<Output = T>,
+        mut step: Pin<&mut impl Future<Output = T>>,
     ) -> T {
-        let mut step = pin!(step);
         if let Some(outcome) = step.as_mut().now_or_never() {
             return outcome;
         }

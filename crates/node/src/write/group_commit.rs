@@ -20,6 +20,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::Gateway;
 use super::pack::{MAX_WRITES, Packed, PendingWrite};
+use crate::admission::Permit;
 
 /// How often values are copied into a pack, if that keeps changing in memory.
 const PACKINGS: usize = 3;
@@ -49,6 +50,8 @@ struct QueuedWrite {
     pending: PendingWrite,
     client: oneshot::Sender<Result<Committed>>,
     _memory: Reservation,
+    /// A batch goes on after its clients have left, and so must keep their places in the limiter.
+    _permit: Option<Permit>,
 }
 
 impl Queue {
@@ -89,9 +92,10 @@ impl GroupCommit {
         &self,
         pending: PendingWrite,
         memory: Reservation,
+        permit: Option<Permit>,
     ) -> Result<Committed> {
         let (client, committed) = oneshot::channel();
-        self.waiting.lock().push(QueuedWrite { pending, client, _memory: memory });
+        self.waiting.lock().push(QueuedWrite { pending, client, _memory: memory, _permit: permit });
         self.arrived.notify_one();
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))
     }

@@ -47,7 +47,7 @@ impl Gateway {
         memory: Reservation,
     ) -> Result<Position> {
         let pending = PendingWrite::valueless(Action::Client(command));
-        Ok(self.valueless.submit(pending, memory).await?.result?)
+        Ok(self.valueless.submit(pending, memory, None).await?.result?)
     }
 
     /// Performs writes without values as one batch.

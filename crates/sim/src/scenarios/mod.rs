@@ -44,6 +44,7 @@ mod restarts;
 mod resumed;
 mod set_sizes;
 mod sets;
+mod shedding;
 mod slow_failovers;
 mod slow_servers;
 mod slow_sources;

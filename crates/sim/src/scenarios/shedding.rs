@@ -1,0 +1,78 @@
+//! Scenarios in which a gateway could make an overload worse, or keep it going.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join_all, select};
+use shardwright_node::Settings;
+
+use super::admission::put;
+use super::lasting::{end_disk_stalls, run_on_sizes};
+use super::quorums::set_frozen;
+use crate::check;
+use crate::cluster::Cluster;
+use crate::history::Value;
+
+async fn slow_disks(cluster: &Arc<Cluster>, delay_ms: u64) {
+    end_disk_stalls(cluster);
+    check::recovers(cluster).await;
+    let delay = Duration::from_millis(delay_ms);
+    cluster.ids().for_each(|id| cluster.server(id).timing.lock().disk_delay = delay);
+}
+
+/// Sends 2,000 writes a second, each of which counts as 16 KiB. Returns how long each refusal took.
+async fn flood(cluster: &Cluster, numbers: Range<u64>) -> Vec<Option<Duration>> {
+    let refusal = async |seed: u64| {
+        cluster.sleep(Duration::from_micros(500 * (seed - numbers.start))).await;
+        let began = cluster.world.now();
+        let outcome = put(cluster, 0, Value { seed, size: 100 }, false).await;
+        outcome.is_err().then(|| cluster.world.now() - began)
+    };
+    join_all(numbers.clone().map(refusal)).await
+}
+
+#[test]
+fn once_a_gateway_is_overloaded_it_refuses_quickly_and_afterwards_not_at_all() {
+    run_on_sizes(&[(3, 2)], Settings::default(), |cluster| async move {
+        slow_disks(&cluster, 150).await;
+        let waits = Vec::from_iter(flood(&cluster, 0..8000).await.drain(4000..).flatten());
+        let slow = waits.iter().filter(|wait| wait.as_millis() > 100).count();
+        assert!((500..3700).contains(&waits.len()), "{} of 4000 are refused", waits.len());
+        assert!(slow * 20 < waits.len(), "{slow} of {} refusals are slow", waits.len());
+        assert!(flood(&cluster, 8000..8200).await.iter().all(Option::is_none), "it still refuses");
+    });
+}
+
+/// Otherwise clients that time out and come back would have the gateway take on more and more.
+#[test]
+fn a_write_counts_as_load_after_its_client_has_left() {
+    let settings = Settings { write_memory_bytes: 8 << 20, ..Settings::default() };
+    run_on_sizes(&[(3, 2)], settings, |cluster| async move {
+        slow_disks(&cluster, 2000).await;
+        let write = |seed| put(&cluster, 0, Value { seed, size: 100 }, false);
+        let patience = Box::pin(cluster.sleep(Duration::from_millis(200)));
+        drop(select(join_all((0..300).map(write)), patience).await);
+        let refused =
+            flood(&cluster, 300..400).await.iter().flatten().filter(|it| it.as_secs() < 1).count();
+        assert_eq!(refused, 100);
+    });
+}
+
+/// Each has been out of contact, and would rather be left out of writes until it has retracted.
+#[test]
+fn servers_that_wake_together_do_not_have_every_pack_sent_again_and_again() {
+    const VALUE: Value = Value { seed: 1, size: 1 << 20 };
+    run_on_sizes(&[(5, 2), (9, 2)], Settings::default(), |cluster| async move {
+        slow_disks(&cluster, 50).await;
+        let all = Vec::from_iter(cluster.ids());
+        set_frozen(&cluster, &all, true);
+        cluster.sleep(Duration::from_millis(2500)).await;
+        set_frozen(&cluster, &all, false);
+        cluster.sleep(Duration::from_millis(100)).await;
+        let before = cluster.network.sent_bytes();
+        put(&cluster, 0, VALUE, false).await.unwrap();
+        let times = (cluster.network.sent_bytes() - before) as u64 / VALUE.size;
+        assert!(times < 6, "the value crosses the network {times} times");
+    });
+}
