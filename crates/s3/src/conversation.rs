@@ -15,13 +15,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, ok};
 use hyper::Version;
-use hyper::body::{Body, Frame, SizeHint};
+use hyper::body::{Body, Frame, Incoming, SizeHint};
 use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::arrivals::Arrivals;
 use crate::connections::{CloseSignal, Connection};
@@ -32,7 +32,7 @@ use crate::router::{Answered, Router};
 use crate::silence::{Silence, Silenced};
 use crate::socket::Latest;
 use crate::soup_sink::{self, Challenged};
-use crate::suspension::{Pause, Suspension};
+use crate::suspension::{Pause, Suspension, WaitingRead, stand_in_of};
 
 /// The largest single read, which also bounds a request's headers. A connection keeps about twice
 /// this while a request arrives.
@@ -107,10 +107,13 @@ impl Host for Router {
             };
             async move {
                 let reply = match ordinary {
-                    Some(request) => match router.answer(connection, request).await {
-                        Answered::Now(reply) => reply,
-                        Answered::Later(read) => suspension.hand_over(read).await,
-                    },
+                    Some(request) => {
+                        let brake = brake(router, &request);
+                        match brake(router.answer(connection, request).await) {
+                            Answered::Now(reply) => reply,
+                            Answered::Later(read) => suspension.hand_over(read).await,
+                        }
+                    }
                     None => {
                         let reply = detached.drive().await;
                         *latest.lock() = Latest::Answered;
@@ -213,6 +216,28 @@ impl Host for Router {
         };
         detached.finish().await;
         outcome
+    }
+}
+
+/// What the [brake](crate::budget::brake) makes of a request's answer. A refusal that is held waits as
+/// a read does, without the connection's buffers.
+fn brake<'a>(
+    router: &'a Router,
+    request: &hyper::Request<Incoming>,
+) -> impl FnOnce(Answered<'a>) -> Answered<'a> + use<'a> {
+    let brake = &router.budgets.brake;
+    let attempt = brake.begin(request.uri(), request.body().size_hint().lower()).map(|attempt| {
+        Box::new((attempt, stand_in_of(request.method(), request.version(), request.headers())))
+    });
+    move |answered| match (answered, attempt.map(|attempt| *attempt)) {
+        (Answered::Now(reply), Some((attempt, stand_in))) => match brake.end(attempt, &reply) {
+            Some(due) => {
+                let reply = Box::pin(sleep_until(due).map(|()| reply));
+                Answered::Later(WaitingRead { stand_in, reply })
+            }
+            None => Answered::Now(reply),
+        },
+        (answered, _) => answered,
     }
 }
 

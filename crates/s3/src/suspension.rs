@@ -14,6 +14,7 @@ use std::task::Poll;
 use futures::future::BoxFuture;
 use hyper::header::{CONNECTION, HeaderValue};
 use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method, Version};
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
 
@@ -42,8 +43,12 @@ pub struct WaitingRead<'a> {
 /// A minimal request with the same method, HTTP version and `Connection` header as `head`. Those
 /// decide how the answer is framed, and whether the connection then stays open.
 pub fn stand_in(head: &Parts) -> Vec<u8> {
-    let mut text = format!("{} / {:?}\r\n", head.method, head.version).into_bytes();
-    for value in head.headers.get_all(CONNECTION) {
+    stand_in_of(&head.method, head.version, &head.headers)
+}
+
+pub fn stand_in_of(method: &Method, version: Version, headers: &HeaderMap) -> Vec<u8> {
+    let mut text = format!("{method} / {version:?}\r\n").into_bytes();
+    for value in headers.get_all(CONNECTION) {
         text.extend([b"connection:", value.as_bytes(), b"\r\n"].concat());
     }
     text.extend(b"\r\n");

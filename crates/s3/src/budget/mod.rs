@@ -5,6 +5,7 @@
 //! [`shardwright_api::fair`] defines a client and the turns, [`crate::eviction`] chooses whom to
 //! evict, and `pool` combines the two. A plain GET or PUT waits for no pool.
 
+mod brake;
 pub mod documents;
 pub mod pool;
 pub mod slow_uploads;
@@ -12,6 +13,7 @@ mod stalls;
 
 use std::sync::Arc;
 
+use self::brake::Brake;
 use self::pool::Pool;
 use self::stalls::Stalls;
 use crate::limits::Limits;
@@ -37,6 +39,7 @@ pub struct Budgets {
     /// waits for it.
     pub slow_uploads: Arc<Pool>,
     pub stalls: Stalls,
+    pub brake: Brake,
 }
 
 impl Budgets {
@@ -49,6 +52,7 @@ impl Budgets {
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: Pool::new(limits.write_memory_bytes),
             stalls: Stalls::new(limits),
+            brake: Brake::default(),
         }
     }
 }
