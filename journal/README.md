@@ -175,6 +175,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)
 - [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)
+- [Servers that woke together refused each other's shares](bug-woken-servers-refuse-shares.md)
 - [If every disk was slow, nobody was elected](bug-slow-disks-elect-nobody.md)
 - [A relay that was refusing one lane passed its probes](bug-half-reachable-relay-kept.md)
 - [A leader counted on a dead incarnation, and stood again and again](bug-dead-incarnation-widens-quorum.md)

@@ -1,6 +1,6 @@
 # Cold memory, and writing past the page cache
 
-**What holds now.** The allocator keeps freed memory for 30 s. While shares arrive at over 8 MiB/s, a server on ext4 or XFS writes them with `O_DIRECT`,
+**What holds now.** The allocator uses no huge pages, and keeps freed memory for 30 s. While shares arrive at over 8 MiB/s, a server on ext4 or XFS writes them with `O_DIRECT`,
 and keeps in its own memory the fragments that readers are asking for. Both spare it new pages, which can make it fall seconds behind while the disk is well.
 
 ## The problem
@@ -45,8 +45,25 @@ We had [seen this with 250 servers](ten-sets.md#huge-pages), and taken it for th
 | no huge pages, purged after 30 s | 20.9, 56 | 17.3, 54 |
 | **huge pages, purged after 30 s** | 20.0, 47 | 16.6, 51 |
 
-That is the third of three runs. In the other two the host stole much CPU time, and every setting collapsed. Small pages cost 3 to 8% and prevented nothing there, so huge pages stay, and only the delay has changed.
-A server still touches its heap once, in its first seconds of load. Where cores are scarce and the host is slow, `MIMALLOC_ALLOW_THP=0` avoids that stall.
+That is the third of three runs. In the other two the host stole much CPU time, and every setting collapsed. Small pages cost 3 to 8% and prevented nothing there, so for a while huge pages stayed, and only the delay changed.
+
+## Huge pages are off
+
+That choice was wrong. A server touches its heap anew after each restart and in each backlog, and [killing one every 10 s](main-job.md#a-server-killed-every-10-s) made requests fail. These are 25 fresh servers on eight cores of a crowded machine, on tmpfs, one run each:
+
+| | offered | stored | put p99, ms | taken for down | largest RSS, MiB |
+|---|---|---|---|---|---|
+| `ddca9a68` | `live`, 100 MB/s | 99 | 1,286 | 20 times | 229 |
+| the same without huge pages | `live`, 250 MB/s | all | 1,540 | never | 247 |
+| `16c6663` | `mix`, 1,500/s | 677, and 13,494 requests failed | 3,441 | not counted | 263 |
+| `ddca9a68` without huge pages | the same | 1,487 | 276 | not counted | 135 |
+
+With huge pages, 60 faults a second cost two cores: some 30 ms each, during which a loop does nothing else. Small pages can be cold too, but half as many bytes are touched, and the kernel first hands out the fragments that it never returned.
+When those ran out and the host was at its slowest, a small page took 0.3 ms, and the cluster stalled all the same.
+
+- **A pool of buffers was not built.** We had guessed that buffers were freed and faulted in again. But the faults, about 5 MB/s for each server, match the growth of its resident size, and purging at once made that only a fifth smaller. A pool would have to touch the same pages.
+- The buffer for direct writes is still one huge page. The allocator turns those off for the whole process, so they are allowed again for that one fault.
+- The CPU that small pages cost, 3 to 8%, is the price. On a machine that owns its memory, `MIMALLOC_ALLOW_THP=2` gets it back.
 
 ## Ways to append
 

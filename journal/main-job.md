@@ -36,7 +36,7 @@ A profile at 450 MB/s, beside other work, had 45% in the kernel, of which about 
 
 ## A server killed every 10 s
 
-**This is open, and looks worse than in `16c6663`.** `benchmarks/failures churn --churn-rate 350` ran on 32 otherwise idle cores. No answer was wrong.
+`benchmarks/failures churn --churn-rate 350` ran on 32 otherwise idle cores. No answer was wrong.
 
 | build | seconds | requests that failed | worst p99, ms |
 |---|---|---|---|
@@ -45,4 +45,4 @@ A profile at 450 MB/s, beside other work, had 45% in the kernel, of which about 
 | `336eed51` with eight threads for two | 24 | 2,557 | 14,942 |
 | `336eed51` with `MIMALLOC_ALLOW_THP=0` | 24 | 0 | 66 |
 
-So huge pages are the suspect: this machine is [slow to supply new ones](cold-memory.md). That rests on one short run. The choice to keep them, above, was made without any restarts.
+The choice to keep huge pages, above, was made without any restarts. Further runs confirmed that they were the cause, and [they are now off](cold-memory.md#huge-pages-are-off).

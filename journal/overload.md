@@ -1,7 +1,7 @@
 # Shedding load
 
-**What holds now.** The mechanism that this entry builds is gone, including the delay of `SlowDown` answers that it calls the
-*brake*. [Admission control](admission.md) replaced it with one limit on a gateway's bytes in flight. What remains is its target
+**What holds now.** The mechanism that this entry builds is gone, though the delay of `SlowDown` answers that it calls the
+*brake* [has come back](#quick-refusals-and-the-brake-again). [Admission control](admission.md) replaced it with one limit on a gateway's bytes in flight. What remains is its target
 of 250 ms, and the lesson that all waits together must stay below a client's timeout.
 
 ## The problem
@@ -149,3 +149,24 @@ about a tenth to the bytes read. The generator took 2 to 5 cores of the 32.
 [Old against new](earlier-figures.md#overload): small writes from clients that give up are cured. The other
 cases are better, but meet the disk's cliff, and miss. For a second or two after it, goodput is still far below what the
 slow disk could do, since what was admitted at the old rate takes longer than clients wait. We have not fixed that.
+
+## Quick refusals, and the brake again
+
+Nine servers on eight cores were offered `live` at 500 MB/s and stored 285, but the p99 of their refusals was 778 ms. So [the quicker second gate](request-path.md#overload) is back, with both of its faults mended.
+
+- Shedding ends once less than a quarter of the limit is in flight, so it cannot renew itself from burst to burst.
+- A write whose body has begun is refused quickly only if late requests have lowered the limit. Stalled uploads cannot do that, since a request is timed only once its body has arrived.
+
+Neither refuses anything until some request has waited the whole time, so a starved server under a light load is as patient as before.
+
+Quick refusals alone would make another failure worse. On 25 separate machines, 20,000 writes a second of 64 KiB were nearly all stored if clients gave up at `SlowDown`. If they sent again at once, only 8,000 were, for good:
+one slow second left ten refusals for each stored write, and their bodies filled the links. The brake had been [removed](admission.md#what-we-measured) on the evidence of one machine, where links are free.
+
+| when to hold a refusal | verdict |
+|---|---|
+| Always | Clients that give up, or try another store, would wait for nothing. |
+| Beyond a ratio of refused to stored bytes | To be prompt at twice the capacity it must allow 1.25. By arithmetic, that many resent bodies still take a quarter of an inbound link, so the backlog would never drain. |
+| Let the write queue that long instead | One that is then admitted ends after its client's timeout. |
+| **Beyond a ratio of 2, with a path that is refused again counted 32 times** | Chosen. |
+
+A held refusal waits as a waiting read does, without its connection's buffers. An encoder's is never held, since its next write may be behind it.

@@ -1,7 +1,7 @@
 # A request's own path
 
 **What holds now.** A new value of up to 4 MiB is read from its gateway where links are fast, and with no message or copy on that gateway itself. A connection has one timer and a body one more.
-`hyper` is still built for each request, and there is no separate path for plain requests. Quicker refusals were built and taken out. One setting sizes a server's memory.
+`hyper` is still built for each request, and there is no separate path for plain requests. Quicker refusals were built, taken out, and [put back](overload.md#quick-refusals-and-the-brake-again). One setting sizes a server's memory.
 
 ## The problem
 
@@ -57,7 +57,7 @@ With five at 100 MB/s, in turn, they took 10.3 and 11.1. In the profiles, copyin
 ## Overload
 
 A write passes two gates: one before its body, and one once a sixteenth has arrived. Only the first shortened its queue while the gateway was shedding. Writes passed it in crowds, and waited 500 ms at the second.
-The later packs of admitted values waited behind them, once for each pack. In [a patch](quick-refusals.patch), both gates count as shedding, and the second then allows 50 ms.
+The later packs of admitted values waited behind them, once for each pack. In a patch, both gates count as shedding, and the second then allows 50 ms.
 
 The later packs of a segment that was being read could be shed too, and each then slept for 100 ms and queued again. They now keep their place.
 
