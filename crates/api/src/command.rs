@@ -347,4 +347,6 @@ pub enum Change {
     /// Raises the cluster's level. The gateway first makes sure that every server knows the new one,
     /// or with `ignores_down` every server that runs.
     Raise { level: u8, ignores_down: bool },
+    /// Has the voters hand their role to a set, once it has copied the index. Naming their own calls that off.
+    MoveVoters { set: u16 },
 }

@@ -28,11 +28,11 @@ pub enum Error {
     /// Too many voters are down to their disk reserve, so no key can be added, whatever space the
     /// other sets have. Nothing happened; delete something.
     #[error(
-        "the voters have no room for more keys on their disks: delete objects or add space to set 0"
+        "the voters have no room for more keys on their disks: delete objects or add space there"
     )]
     IndexFull,
     /// Too many voters have no room even to record a delete. Nothing happened; reads go on.
-    #[error("the voters have no room even to record a delete on their disks: add space to set 0")]
+    #[error("the voters have no room even to record a delete on their disks: add space there")]
     LogFull,
     /// No answer could be had, for the reason given. A write may have happened, at most once.
     #[error("{0}")]
@@ -156,4 +156,8 @@ pub enum Refusal {
         "this key may put but not delete, and the bucket would not keep the value that is there"
     )]
     MayOnlyAdd,
+    #[error(
+        "the voters can move only to a set that was added after theirs, and is not being drained"
+    )]
+    CannotVote,
 }

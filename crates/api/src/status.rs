@@ -11,6 +11,12 @@ use crate::{Location, Tolerance, Traffic};
 pub struct Status {
     /// The Raft leader, if this server knows one.
     pub leader: Option<u16>,
+    /// The set whose servers vote.
+    #[serde(default)]
+    pub voting_set: u16,
+    /// The set that is preparing to take that role over, if any.
+    #[serde(default)]
+    pub next_voting_set: Option<u16>,
     /// The last position that this server has applied.
     pub position: u64,
     /// The bytes of all objects and appended values.

@@ -37,6 +37,12 @@ impl<R: Route> Client<R> {
         self.route.exchange(&request.effect(Effect::Idempotent)).await.map(drop)
     }
 
+    /// Has the voters hand their role to a later set, once it is ready. Naming their own calls that off.
+    pub async fn move_voters(&self, set: u16) -> Result<()> {
+        let request = Request::new(Method::PUT, &format!("/shardwright/sets/{set}/voters"));
+        self.route.exchange(&request.effect(Effect::Overwrite)).await.map(drop)
+    }
+
     /// Calls off a drain, unless the set has already been removed.
     pub async fn keep_set(&self, set: u16) -> Result<()> {
         self.change_drain(Method::DELETE, set).await

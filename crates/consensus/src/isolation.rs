@@ -12,11 +12,11 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
-use crate::order::Order;
+use crate::order::{Order, Role};
 
 /// Time is counted in steps, of which this many make one interval between pings: 50 ms by default.
 const STEPS_PER_PING: u32 = 5;
@@ -34,7 +34,7 @@ const WIDENING: usize = 5;
 
 /// Keeps `context.isolation` up to date.
 pub async fn watch(context: Arc<Context>, order: Order) {
-    let Context { env, peers, isolation, settings, identity, .. } = &*context;
+    let Context { env, peers, isolation, settings, .. } = &*context;
     let interval = settings.ping_interval();
     let step = settings.ping_interval() / STEPS_PER_PING;
     let mut grace_ends = env.now() + step * GRACE_STEPS;
@@ -56,7 +56,7 @@ pub async fn watch(context: Arc<Context>, order: Order) {
             asking = None;
             env.sleep(suspect_at - now).await;
             suspect_at - now
-        } else if identity.is_voter() || isolation.has_slow_requests() || is_cut_off {
+        } else if peers.is_voter() || isolation.has_slow_requests() || is_cut_off {
             let (since, steps) = asking.get_or_insert((now, 0));
             // Nobody else is asked while the first answers may well be on their way.
             if *steps == 0 || now >= *since + round_trip(&context, &order) {
@@ -79,9 +79,9 @@ pub async fn watch(context: Arc<Context>, order: Order) {
 
 /// How long the voters usually take to answer. It grows with distance, and with load.
 fn round_trip(context: &Context, order: &Order) -> Duration {
-    match order {
-        Order::Voter(_) => context.peers.round_trip(),
-        Order::Subscriber(subscriber) => context.peers.round_trip().max(subscriber.usual_wait()),
+    match order.role() {
+        Role::Voter(_) => context.peers.round_trip(),
+        Role::Subscriber(subscriber) => context.peers.round_trip().max(subscriber.usual_wait()),
     }
 }
 
@@ -90,11 +90,12 @@ fn round_trip(context: &Context, order: &Order) -> Duration {
 /// pings.
 fn voters_to_ask(context: &Context, order: &Order, steps: u32) -> impl Iterator<Item = ServerId> {
     let identity = context.identity;
-    let span = context.peers.span(SetId::FIRST);
+    let span = context.peers.voters();
     let mut voters: Vec<_> = span.servers().filter(|&id| id != identity.me).collect();
-    let count = match (order, steps) {
-        (Order::Subscriber(subscriber), 0..STEPS_PER_PING) => {
-            voters.rotate_left(span.place(subscriber.relay()).index());
+    let count = match (order.role(), steps) {
+        (Role::Subscriber(subscriber), 0..STEPS_PER_PING) => {
+            let relay = voters.iter().position(|&voter| voter == subscriber.relay());
+            voters.rotate_left(relay.unwrap_or(0));
             if steps.is_multiple_of(2) { WIDENING.pow(steps / 2) } else { 0 }
         }
         _ if steps.is_multiple_of(STEPS_PER_PING) => voters.len(),

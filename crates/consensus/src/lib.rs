@@ -1,6 +1,6 @@
 //! The one order of all writes, and the replicated state that comes of it.
 //!
-//! A server of the first set is a [`voter`]: it runs Raft and applies the log to the index. As a
+//! A server of one set, at first set 0, is a [`voter`]: it runs Raft and applies the log to the index. As a
 //! [`relay`] it also acts for the servers of the other sets, each of which is a [`subscriber`].
 //! Either way, the rest of a server sees an [`order::Order`].
 //!

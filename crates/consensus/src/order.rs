@@ -1,8 +1,8 @@
 //! The order of writes and the replicated state, as the rest of a server sees them.
 //!
-//! A server of the first set is a [`Voter`], and has the whole state. Any other server is a
+//! A server of the set that votes is a [`Voter`], and has the whole state. Any other server is a
 //! [`Subscriber`], and goes through a voter. The code that writes, reads and keeps shares need not
-//! know which.
+//! know which. If the role changes, whatever is under way is repeated in the new one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,6 +18,7 @@ use shardwright_core::policy::slowness;
 use shardwright_core::state::query::Query;
 use shardwright_core::voting::disk_budget::RecordLimit;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::watch::Watch;
 
 use crate::subscriber::Subscriber;
 use crate::voter::Voter;
@@ -28,105 +29,166 @@ const BULK_BYTES: usize = 128 << 10;
 
 /// This server's access to the replicated state.
 #[derive(Clone)]
-pub enum Order {
+pub struct Order(Arc<Watch<Role>>);
+
+/// How it has that access at present.
+#[derive(Clone)]
+pub enum Role {
     /// The server runs Raft.
     Voter(Arc<Voter>),
     /// The server relies on a voter.
     Subscriber(Arc<Subscriber>),
 }
 
+impl Role {
+    fn is(&self, other: &Role) -> bool {
+        match (self, other) {
+            (Role::Voter(one), Role::Voter(other)) => Arc::ptr_eq(one, other),
+            (Role::Subscriber(one), Role::Subscriber(other)) => Arc::ptr_eq(one, other),
+            _ => false,
+        }
+    }
+}
+
 impl Order {
+    /// The access of a server that starts in this role.
+    pub fn new(role: Role) -> Order {
+        Order(Arc::new(Watch::new(role)))
+    }
+
+    /// The present role.
+    pub fn role(&self) -> Role {
+        self.0.get()
+    }
+
+    /// Changes to a role whose state is no older.
+    pub fn assume(&self, role: Role) {
+        self.0.set(role);
+    }
+
+    /// Returns once this is not the server's role any more.
+    pub async fn left(&self, role: Role) {
+        self.0.wait(|now| (!now.is(&role)).then_some(())).await;
+    }
+
+    /// Does `work`, and begins it again if the role changes first.
+    async fn in_role<F: Future>(&self, work: impl Fn(Role) -> F) -> F::Output {
+        loop {
+            let role = self.role();
+            tokio::select! {
+                biased;
+                outcome = work(role.clone()) => return outcome,
+                () = self.left(role) => {}
+            }
+        }
+    }
+
     /// What this server knows of its own set. It may be stale; see [`Order::current`].
     pub fn set_view(&self) -> SetView {
-        match self {
-            Order::Voter(voter) => voter.state().meta.voters_set_view(),
-            Order::Subscriber(subscriber) => subscriber.set_view(),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.set_view_of(&voter.state().meta),
+            Role::Subscriber(subscriber) => subscriber.set_view(),
+        })
     }
 
     /// A bucket's configuration, as far as this server knows. Every request calls this, so it does
     /// not copy the catalog.
     pub fn config_of(&self, bucket: &str) -> Option<Arc<BucketConfig>> {
         let find = |catalog: &Catalog| catalog.configs.get(bucket).cloned();
-        match self {
-            Order::Voter(voter) => voter.peek_catalog(find),
-            Order::Subscriber(subscriber) => subscriber.peek_catalog(find),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.peek_catalog(find),
+            Role::Subscriber(subscriber) => subscriber.peek_catalog(find),
+        })
     }
 
     /// Whether a set has been drained and removed, as far as this server knows.
     pub fn has_left(&self, set: SetId) -> bool {
         let find = |catalog: &Catalog| catalog.is(set, Phase::Removed);
-        match self {
-            Order::Voter(voter) => voter.peek_catalog(find),
-            Order::Subscriber(subscriber) => subscriber.peek_catalog(find),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.peek_catalog(find),
+            Role::Subscriber(subscriber) => subscriber.peek_catalog(find),
+        })
     }
 
     /// A set view that includes every write acknowledged, by any server, before this call.
     pub async fn current(&self) -> SetView {
-        match self {
-            Order::Voter(voter) => voter.current().await.meta.voters_set_view(),
-            Order::Subscriber(subscriber) => subscriber.current().await,
-        }
+        self.in_role(|role| async move {
+            match role {
+                Role::Voter(voter) => voter.set_view_of(&voter.current().await.meta),
+                Role::Subscriber(subscriber) => subscriber.current().await,
+            }
+        })
+        .await
     }
 
     /// Waits until this server's set view passes a test.
     pub async fn wait(&self, passes: impl Fn(&SetView) -> bool) {
-        match self {
-            Order::Voter(voter) => {
-                voter.wait(|meta| passes(&meta.voters_set_view()).then_some(())).await
+        let passes = &passes;
+        self.in_role(|role| async move {
+            match role {
+                Role::Voter(voter) => {
+                    voter.wait(|meta| passes(&voter.set_view_of(meta)).then_some(())).await
+                }
+                Role::Subscriber(subscriber) => subscriber.wait(passes).await,
             }
-            Order::Subscriber(subscriber) => subscriber.wait(passes).await,
-        }
+        })
+        .await
     }
 
     /// Answers a query linearizably.
     pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
-        match self {
-            Order::Voter(voter) => voter.ask(query).await,
-            Order::Subscriber(subscriber) => subscriber.ask(query).await,
-        }
+        let query = &query;
+        self.in_role(|role| async move {
+            match role {
+                Role::Voter(voter) => voter.ask(query.clone()).await,
+                Role::Subscriber(subscriber) => subscriber.ask(query.clone()).await,
+            }
+        })
+        .await
     }
 
     /// Proposes a record until it has been applied, and returns its effect.
     pub async fn propose(&self, record: Record) -> Effect {
-        match self {
-            Order::Voter(voter) => voter.decide(record).await,
-            Order::Subscriber(subscriber) => subscriber.propose(record).await,
-        }
+        let record = &Arc::new(record);
+        self.in_role(|role| async move {
+            match role {
+                Role::Voter(voter) => voter.decide(record.clone()).await,
+                Role::Subscriber(subscriber) => subscriber.propose(record).await,
+            }
+        })
+        .await
     }
 
     /// Proposes a record once. The caller must notice by itself if the record is lost.
     pub fn propose_once(&self, record: Record) {
-        match self {
-            Order::Voter(voter) => voter.propose_once(record),
-            Order::Subscriber(subscriber) => subscriber.propose_once(record),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.propose_once(record),
+            Role::Subscriber(subscriber) => subscriber.propose_once(record),
+        })
     }
 
     /// The leader, if this server knows of one.
     pub fn leader(&self) -> Option<ServerId> {
-        match self {
-            Order::Voter(voter) => voter.leader(),
-            Order::Subscriber(subscriber) => subscriber.leader(),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.leader(),
+            Role::Subscriber(subscriber) => subscriber.leader(),
+        })
     }
 
     /// The free space that a majority of the voters has for the Raft log and the index.
     pub fn room(&self) -> Room {
-        match self {
-            Order::Voter(voter) => voter.disk_budget().room(),
-            Order::Subscriber(subscriber) => subscriber.room(),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.disk_budget().room(),
+            Role::Subscriber(subscriber) => subscriber.room(),
+        })
     }
 
     /// How large a record a majority of the voters has room for.
     pub fn record_limit(&self) -> RecordLimit {
-        match self {
-            Order::Voter(voter) => voter.disk_budget().record_limit(),
-            Order::Subscriber(subscriber) => subscriber.record_limit(),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.disk_budget().record_limit(),
+            Role::Subscriber(subscriber) => subscriber.record_limit(),
+        })
     }
 
     /// Whether fetching this many bytes from a server would delay the leader of a large set. Every
@@ -138,33 +200,34 @@ impl Order {
 
     /// How much each set holds, as far as this server knows.
     pub fn sizes(&self) -> BTreeMap<SetId, Size> {
-        match self {
-            Order::Voter(voter) => voter.state().meta.sizes(),
-            Order::Subscriber(subscriber) => subscriber.sizes(),
-        }
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => voter.state().meta.sizes(),
+            Role::Subscriber(subscriber) => subscriber.sizes(),
+        })
     }
 
     /// The voter that this server relies on, which is `me` if it votes, and a future that completes
     /// when it switches to another.
     pub fn nearest_voter(&self, me: ServerId) -> (ServerId, impl Future<Output = ()>) {
-        let voter = match self {
-            Order::Voter(_) => me,
-            Order::Subscriber(subscriber) => subscriber.relay(),
-        };
+        let role = self.role();
+        let subscriber = if let Role::Subscriber(it) = &role { Some(it.clone()) } else { None };
+        let voter = subscriber.as_ref().map_or(me, |subscriber| subscriber.relay());
         let replaced = async move {
-            match self {
-                Order::Voter(_) => std::future::pending().await,
-                Order::Subscriber(subscriber) => subscriber.left(voter).await,
+            let Some(subscriber) = subscriber else { return self.left(role).await };
+            tokio::select! {
+                biased;
+                () = subscriber.left(voter) => {}
+                () = self.left(role) => {}
             }
         };
         (voter, replaced)
     }
 
-    /// This server's voter, if it is in the first set.
-    pub fn voter(&self) -> Option<&Arc<Voter>> {
-        match self {
-            Order::Voter(voter) => Some(voter),
-            Order::Subscriber(_) => None,
-        }
+    /// This server's voter, while it has one.
+    pub fn voter(&self) -> Option<Arc<Voter>> {
+        self.0.peek(|role| match role {
+            Role::Voter(voter) => Some(voter.clone()),
+            Role::Subscriber(_) => None,
+        })
     }
 }

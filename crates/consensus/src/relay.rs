@@ -1,4 +1,4 @@
-//! A voter's work for the servers outside the first set.
+//! A voter's work for the servers of the other sets.
 //!
 //! A relay keeps no state about its subscribers. Every request carries all that is needed to serve
 //! it, and may be repeated, so a subscriber can switch to another voter at any moment. The one
@@ -129,7 +129,7 @@ impl Relay {
             RelayRequest::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
                 let _memory = self.records.try_reserve(bytes as u64)?;
-                let effect = self.voter.decide(record).await;
+                let effect = self.voter.decide(Arc::new(record)).await;
                 RelayReply::Propose(effect, self.voter.peek_catalog(|catalog| catalog.changed_at))
             }
             RelayRequest::Ask(queries, followed) => {

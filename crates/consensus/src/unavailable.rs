@@ -9,7 +9,7 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence;
 use shardwright_runtime::set_report;
 
-use crate::order::Order;
+use crate::order::{Order, Role};
 
 const CUT_OFF: &str = "no majority: this server has lost contact with most of the voters";
 const LAGGING: &str = "this server is catching up with the others";
@@ -56,29 +56,29 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
         .is_some_and(|voter| voter.disk_budget().own_room() == Room::None);
     let wait =
         context.room_waits.most_urgent().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
-    match order {
+    match order.map(Order::role) {
         _ if let Some(problem) = divergence::problem(context) => Some(problem),
         _ if let Some(what) = wait => Some(context.room_waits.explain(what)),
         // A learner believes that whoever offered it a snapshot leads, even after that server has
         // been deposed. So too many lost disks are reported although it knows a leader.
-        Some(Order::Voter(_))
+        Some(Role::Voter(_))
             if set_report::gather(context).diskless > context.identity.shape.faults().into() =>
         {
             of_set()
         }
         // One peer is enough for a voter to reach the leader, but not to store a value.
-        Some(Order::Voter(voter)) if voter.leader().is_some() && !is_cut_off => of_set(),
-        Some(order) if order.leader().is_some() && !is_cut_off => None,
-        Some(Order::Voter(voter)) => {
+        Some(Role::Voter(voter)) if voter.leader().is_some() && !is_cut_off => of_set(),
+        Some(_) if order.and_then(Order::leader).is_some() && !is_cut_off => None,
+        Some(Role::Voter(voter)) => {
             let problem = of_set().unwrap_or_else(|| "no leader has been elected".into());
             let waits = explain_wait(&voter.awaited()).into_iter().chain(voter.endless_wait());
             Some([problem].into_iter().chain(waits).join("; "))
         }
-        Some(Order::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
+        Some(Role::Subscriber(_)) => Some("no voter that knows of a leader can be reached".into()),
         None => Some(match (of_set(), context.startup_status.obstacle()) {
             (Some(of_set), Some(own)) => format!("{of_set}; here, {own}"),
             (Some(problem), None) | (None, Some(problem)) => problem,
-            (None, None) if context.identity.is_voter() => "this server is starting".into(),
+            (None, None) if context.peers.is_voter() => "this server is starting".into(),
             (None, None) => {
                 "this server is starting, and needs a voter that knows of a leader to finish".into()
             }

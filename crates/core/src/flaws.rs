@@ -56,6 +56,8 @@ pub enum Flaw {
     StampBeforeRaise,
     /// A drained set is removed while its servers still have requests.
     RemoveUnclosed,
+    /// The old voters apply the hand-over, and go on answering until they hear of the new ones.
+    AnswerAfterHandOver,
     /// A relay answers subscribers' queries from whatever it has applied, without a read index.
     RelayStale,
     /// A relay sends the changes that it remembers, though it has forgotten some that are needed.
@@ -230,7 +232,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 74] = [
+    pub const ALL: [Flaw; 75] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -252,6 +254,7 @@ impl Flaw {
         Flaw::SpillIntoSmallerSet,
         Flaw::StampBeforeRaise,
         Flaw::RemoveUnclosed,
+        Flaw::AnswerAfterHandOver,
         Flaw::RelayStale,
         Flaw::FeedWithGaps,
         Flaw::FollowPartOfTable,

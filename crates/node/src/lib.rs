@@ -9,6 +9,7 @@
 //! | a repair | `repair/mod.rs` |
 //! | a start | `startup/mod.rs` |
 //! | a rejoin | `startup/rejoin.rs` |
+//! | a move of the voters | `succession/mod.rs` |
 //!
 //! `service.rs` hands each client's request to one of these parts, and `server.rs` each peer's.
 //!
@@ -37,6 +38,7 @@ mod shutdown;
 mod startup;
 mod stream;
 mod stubs;
+mod succession;
 mod telemetry;
 mod write;
 

@@ -128,7 +128,7 @@ pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
     let foreign: BTreeSet<_> = check.servers.iter().filter(is_foreign).collect();
     let mut tried = Vec::new();
     for set in foreign.iter().map(|&&server| peers.set_of(server)).dedup() {
-        let is_whole = check.links == Links::All || set == SetId::FIRST;
+        let is_whole = check.links == Links::All || set == context.peers.voters().set;
         let span = peers.span(set);
         let mut members: Vec<_> = span.servers().collect();
         members.rotate_left(span.place(span.counterpart(identity.me)).index());
@@ -142,7 +142,7 @@ pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
 
 /// A subscriber uses the lane on which only it dials a voter, since a firewall may stop one end alone.
 async fn answers(context: &Context, server: ServerId) -> bool {
-    let is_voter = context.peers.set_of(server) == SetId::FIRST;
+    let is_voter = context.peers.voters().contains(server);
     answers_on(context, server, if is_voter { Lane::Order } else { Lane::Read }).await
 }
 
@@ -175,6 +175,6 @@ pub(crate) async fn lost_sets(context: Arc<Context>, order: Order) -> BTreeSet<S
     let catalog = order.set_view().catalog;
     let sets = [Phase::Active, Phase::Draining].into_iter().flat_map(|phase| catalog.sets(phase));
     // A server that has lost the voters knows that already.
-    let others = sets.filter(|&set| set != identity.set() && set != SetId::FIRST);
+    let others = sets.filter(|&set| set != identity.set() && set != catalog.voting.set);
     join_all(others.map(is_lost)).await.into_iter().flatten().collect()
 }

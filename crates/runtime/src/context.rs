@@ -5,8 +5,11 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shardwright_api::fair::Sharing;
 use shardwright_api::{Location, Meter, NodeStatus};
+use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::numbering::Numbering;
+use shardwright_core::model::seat::Seat;
 use shardwright_env::{CpuPressure, Disk, Env, Network};
 use shardwright_erasure::Code;
 
@@ -15,6 +18,7 @@ use crate::disk_watch::DiskWatch;
 use crate::hedges::HedgeBudget;
 use crate::identity::Identity;
 use crate::isolation::Isolation;
+use crate::rpc::message::Signpost;
 use crate::rpc::peers::Peers;
 use crate::settings::Settings;
 use crate::space::RoomWaits;
@@ -95,11 +99,14 @@ impl Context {
             generation,
             numbering,
             highest_level,
+            voting_set,
         } = surroundings;
+        let seat = Seat::of(generation, voting_set);
         let peers = Arc::new(Peers::new(
             identity,
             numbering,
             highest_level,
+            seat,
             &settings,
             env.clone(),
             network.clone(),
@@ -154,6 +161,18 @@ impl Context {
             ..NodeStatus::default()
         }
         .at(self.configured_location(self.identity.me))
+    }
+
+    /// Takes note of which set votes. In a copy of a cluster the catalog has the original's addresses at
+    /// first, so they count only if it has this server's own right.
+    pub fn note_seat(&self, seat: Seat, numbering: &Numbering, catalog: &Catalog) {
+        let is_ours =
+            catalog.addresses.get(&self.identity.me).is_some_and(|own| own.at == self.address);
+        let known = catalog.addresses.iter().filter(|&(&server, address)| {
+            is_ours && address.standing.is_confirmed() && seat.lets_vote(numbering.set_of(server))
+        });
+        let addresses = known.map(|(&server, address)| (server, address.at.clone())).collect();
+        self.peers.follow_signpost(Signpost { seat, numbering: numbering.clone(), addresses });
     }
 
     /// Spawns a task whose failure stops the server.

@@ -64,8 +64,8 @@ impl Identity {
         self.span().servers()
     }
 
-    /// Whether this server is in the first set, and so runs Raft.
-    pub fn is_voter(&self) -> bool {
+    /// Whether this server is in the first set, which votes unless that role has moved.
+    pub fn is_founder(&self) -> bool {
         self.set() == SetId::FIRST
     }
 

@@ -8,6 +8,7 @@
 pub mod budget;
 pub mod context;
 pub mod counters;
+pub mod crew;
 pub mod disk_watch;
 pub mod divergence;
 pub mod errors;

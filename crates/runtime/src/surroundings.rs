@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use shardwright_api::Location;
-use shardwright_core::model::ids::{Generation, Owner};
+use shardwright_core::model::ids::{Generation, Owner, SetId};
 use shardwright_core::model::index::{self, Index};
 use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::stored::Format;
@@ -37,6 +37,8 @@ pub struct Surroundings {
     pub numbering: Numbering,
     /// [`Format::CURRENT`], unless a test has this server play a later release.
     pub highest_level: Format,
+    /// The set that votes, as the configuration has it. Here too, a later one may be known.
+    pub voting_set: SetId,
 }
 
 /// Where a server's drives are mounted. The list may change while the server runs.

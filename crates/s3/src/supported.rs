@@ -321,6 +321,11 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
     {
         return Ok((Operation::Change(Change::Reopen { set: set_id(set)? }), &[]));
     }
+    if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/voters"))
+        && method == "PUT"
+    {
+        return Ok((Operation::Change(Change::MoveVoters { set: set_id(set)? }), &[]));
+    }
     if let Some(set) = path.strip_prefix("sets/").and_then(|rest| rest.strip_suffix("/reserve"))
         && method == "POST"
     {

@@ -293,7 +293,7 @@ impl Cluster {
 
     /// A server that believes that it leads.
     pub fn leader(&self) -> Option<usize> {
-        self.members(0).find(|&id| self.leads(id))
+        self.members(self.voting_set()).find(|&id| self.leads(id))
     }
 
     pub fn leads(&self, id: usize) -> bool {
@@ -335,6 +335,7 @@ impl Cluster {
             locations: Vec::new(),
             highest_level: server.highest_level,
             generation: Generation(0),
+            voting_set: SetId::FIRST,
             numbering: self.sizes.through(self.identity(id).set()),
         };
         let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);
@@ -399,6 +400,9 @@ impl Cluster {
             Stop::Restart(ref why) if why.contains("shares/ has been mounted") => {
                 (self.server(id).missed_shares, "stop: for a late mount", 20)
             }
+            Stop::Restart(ref why) if why.contains("has begun to vote without it") => {
+                (self.set_of(id) > 0, "stop: late for a hand-over", 20)
+            }
             Stop::Restart(_) | Stop::Superseded => {
                 (self.is_harmed(id) || may_rejoin, "stop: to rejoin", 20)
             }
@@ -420,7 +424,7 @@ impl Cluster {
         let set = self.set_of(id);
         let stage = std::mem::replace(&mut self.stages.lock()[set], Stage::Removed);
         assert!(
-            set > 0 && stage != Stage::Kept,
+            stage != Stage::Kept || set == 0 && !self.settings.first_set_holds_values,
             "stopped: server {id} left, but its set was not to be drained"
         );
         count("stop: removed");

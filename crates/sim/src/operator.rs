@@ -67,6 +67,11 @@ pub fn author() -> Author {
 /// Asks a server for a change, once. Returns whether it is known to have been made.
 pub async fn change(cluster: &Cluster, server: usize, change: Change) -> bool {
     let Some((pid, node)) = cluster.process(server) else { return false };
+
+    if let Change::MoveVoters { .. } = change {
+        let answer = cluster.world.call(pid, async move { node.change(author(), change).await });
+        return matches!(answer.await, Some(Ok(())));
+    }
     let (Change::Drain { set } | Change::Shrink { set } | Change::Keep { set }) = change else {
         unreachable!("not of a set")
     };

@@ -32,7 +32,7 @@ pub struct RunPlan {
     pub sets: usize,
     pub settings: Settings,
     operator: Operator,
-    workload: Workload,
+    pub workload: Workload,
     /// What happens before the random faults begin.
     schedule: Option<Schedule>,
     fault_mix: FaultMix,
@@ -267,7 +267,7 @@ fn settings(rng: &mut SimRng) -> Settings {
 }
 
 /// Audits now and then, and at once when a server that was harmed claims to have recovered.
-async fn keep_auditing(cluster: &Cluster) {
+pub async fn keep_auditing(cluster: &Cluster) {
     if cluster.network.is_garbling() {
         // The auditor trusts the servers' states, so with garbled frames it would only end the run
         // early.

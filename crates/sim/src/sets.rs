@@ -58,9 +58,14 @@ impl Cluster {
         self.stages.lock()[set] == Stage::Removed
     }
 
+    /// The last set in which any running server is a voter.
+    pub fn voting_set(&self) -> usize {
+        self.meta().map_or(0, |meta| meta.catalog.voting.set.0.into())
+    }
+
     /// The latest cluster metadata that any running voter has.
     pub fn meta(&self) -> Option<Arc<ClusterMeta>> {
-        let metas = self.members(0).filter_map(|id| self.process(id)?.1.applied_meta());
+        let metas = self.ids().filter_map(|id| self.process(id)?.1.applied_meta());
         metas.max_by_key(|meta| meta.applied)
     }
 }

@@ -6,6 +6,7 @@
 mod closing;
 mod connections;
 mod disks;
+mod growth;
 mod namespace;
 mod orphans;
 mod outages;

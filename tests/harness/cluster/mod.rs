@@ -55,7 +55,17 @@ impl Cluster {
 
     /// The same with several sets, of `set_size` servers each.
     pub async fn formatted_sets(sets: usize, set_size: usize) -> Cluster {
-        let site = Site::new(sets * set_size).await;
+        Cluster::formatted_on(Site::new(sets * set_size).await, sets, set_size).await
+    }
+
+    /// Starts a cluster that will grow to so many servers in all.
+    pub async fn with_room_for(servers: usize, later: usize) -> Cluster {
+        let mut cluster = Cluster::formatted_on(Site::new(later).await, 1, servers).await;
+        cluster.open().await;
+        cluster
+    }
+
+    async fn formatted_on(site: Site, sets: usize, set_size: usize) -> Cluster {
         let (hosts, port) = (vec!["127.0.0.1"; sets * set_size].join(","), site.port());
         let init = format!("cluster init --hosts {hosts} --nodes {set_size} --port {port}");
         succeeds(shardwright(&init).arg("--dir").arg(site.dir())).await;

@@ -247,7 +247,8 @@ impl Overview<'_> {
         let up = nodes().filter(|node| node.state == NodeState::Up).count();
         let full = running().filter(|node| node.full).count();
         let notes = join([
-            (set.id == 0, "votes".to_owned()),
+            (set.id == self.status.voting_set, "votes".to_owned()),
+            (Some(set.id) == self.status.next_voting_set, "preparing to vote".to_owned()),
             (set.phase == Phase::Draining, "draining".to_owned()),
             (set.phase == Phase::Voting, "holds no values".to_owned()),
             (full > 0, format!("{full} full")),

@@ -51,6 +51,8 @@ pub struct Config {
     /// Where to reach each server of the first set, if this server is not in it.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub voters: Vec<String>,
+    /// The set that those are in. `cluster move-voters` changes both.
+    pub voting_set: Option<SetId>,
     pub access_key: String,
     pub secret_key: String,
     #[serde(default = "default_region")]
@@ -189,20 +191,17 @@ impl Config {
             .context("cluster: must be the hexadecimal id that `cluster init` made")?;
         let shape = Shape::new(self.peers.len()).context("peers")?;
         let (me, numbering) = (self.id, self.numbering());
-        let last = shape.servers() - 1;
+        let voters = self.voters_span();
+        let (first, last) = (voters.first, usize::from(voters.first.0) + shape.servers() - 1);
         if self.voters.is_empty() {
-            ensure!(
-                numbering.set_of(me) == SetId::FIRST,
-                "id: is {me}, but peers lists servers 0 to {last}"
-            );
+            ensure!(voters.contains(me), "id: is {me}, but peers lists servers {first} to {last}");
         } else {
-            let voters = numbering.span(SetId::FIRST);
             let count = voters.shape.servers();
             ensure!(
                 self.voters.len() == count,
                 "voters: must list as many as their set has, {count}"
             );
-            ensure!(!voters.contains(me), "voters: is only for servers outside the first set");
+            ensure!(!voters.contains(me), "voters: is only for servers outside the set that votes");
             ensure!(numbering.has_ids_for(numbering.set_of(me)), "id: is too large");
         }
         let identity = Identity::new(cluster, me, &numbering);
@@ -215,9 +214,28 @@ impl Config {
 
     /// The sizes of the sets up to its own. The configuration must have been checked.
     pub fn numbering(&self) -> Numbering {
-        let uniform = || Numbering::uniform(Shape::new(self.peers.len()).expect("it was checked"));
-        let sizes = self.set_sizes.clone().unwrap_or_else(uniform);
+        let sizes = self.all_sizes();
         sizes.through(sizes.set_of(self.id))
+    }
+
+    /// The same, up to the voters' set if that is a later one.
+    pub fn all_sizes(&self) -> Numbering {
+        let uniform = || Numbering::uniform(Shape::new(self.peers.len()).expect("it was checked"));
+        self.set_sizes.clone().unwrap_or_else(uniform)
+    }
+
+    /// The servers that vote, as far as this file knows.
+    pub fn voters_span(&self) -> Span {
+        self.all_sizes().span(self.voting_set.unwrap_or_default())
+    }
+
+    /// Makes the set of this other server the one that votes.
+    pub fn turn_to(&mut self, voter: &Config) {
+        if voter.set() > self.set() {
+            self.set_sizes = voter.set_sizes.clone();
+        }
+        self.voting_set = Some(voter.set()).filter(|&set| set != SetId::FIRST);
+        self.voters = if voter.set() == self.set() { Vec::new() } else { voter.peers.clone() };
     }
 
     pub fn span(&self) -> Span {

@@ -12,7 +12,7 @@ const BTRFS_MAGIC: u32 = 0x9123_683e;
 
 /// What is wrong with the file system of a server's data directory, which need not exist yet.
 pub(super) fn objection(config: &Config) -> Option<&'static str> {
-    let is_voter = config.identity().is_ok_and(|identity| identity.is_voter());
+    let is_voter = config.voters.is_empty();
     (is_voter && is_btrfs(&config.data_dir)).then_some(
         "a voter's data directory must not be on btrfs, where a full disk stops elections, and so \
          reads; use ext4 or XFS",

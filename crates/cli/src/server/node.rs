@@ -11,7 +11,6 @@ use std::{env, io, thread};
 use anyhow::{Context, Result, bail};
 use futures::FutureExt;
 use shardwright_api::Service;
-use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::stored::Format;
 use shardwright_env::{Env, TokioRuntime};
 use shardwright_loops::{Loops, hosted};
@@ -141,7 +140,8 @@ async fn serve(
     let (mut s3_options, mut limits) = (config.s3_options()?, config.s3_limits()?);
     fit_open_file_limit(config, &mut limits, &mut mesh_options.limits);
     let mesh = with_retries(async || Mesh::bind(mesh_options.clone()).await).await?;
-    (0..).zip(&config.voters).for_each(|(id, address)| mesh.introduce(ServerId(id), address));
+    let voters = config.voters_span();
+    voters.servers().zip(&config.voters).for_each(|(id, address)| mesh.introduce(id, address));
     let DataDir { disk, index } = with_retries(async || DataDir::lock(config)).await?;
     disks.add(&disk);
     revocations::check_kept_history(config, &*disk)?;
@@ -160,8 +160,10 @@ async fn serve(
         endpoint: config.endpoint()?,
         locations: config.locations()?,
         generation: config.generation,
-        numbering: config.numbering(),
+
         highest_level: env::var_os(REHEARSAL).map_or(Format::CURRENT, |_| Format::REHEARSAL),
+        numbering: config.all_sizes().through(voters.set.max(config.set())),
+        voting_set: voters.set,
     };
     let node = Node::start(config.identity()?, config.settings()?, surroundings);
     mesh.start(node.clone());

@@ -25,7 +25,10 @@ const ADVICE: &str = "Mount this server's disk, or start it on the empty directo
 /// Fails if the server's ticket has been used, or has lapsed and is not `late` on purpose. Only voters
 /// need one.
 pub(super) fn check(file: &Path, config: &Config, late: bool) -> Result<()> {
-    if !config.identity()?.is_voter() {
+    if let Some(voters) = config.voting_set.filter(|&set| set == config.set()) {
+        bail!("this server has run before, since the voters have moved to set {voters}. {ADVICE}");
+    }
+    if !config.identity()?.is_founder() {
         return Ok(());
     }
     if let Some(stub) = stubs(file, config).find(|stub| stub.exists()) {
@@ -50,7 +53,7 @@ pub(super) fn check(file: &Path, config: &Config, late: bool) -> Result<()> {
 /// Leaves a voter's stubs wherever they can be written, and returns whether it now needs none.
 pub(super) fn spend(file: &Path, config: &Config) -> Result<bool> {
     let leave = |stub: &PathBuf| stub.exists() || write_private(stub, "").is_ok();
-    Ok(!config.identity()?.is_voter() || stubs(file, config).filter(leave).count() > 0)
+    Ok(!config.identity()?.is_founder() || stubs(file, config).filter(leave).count() > 0)
 }
 
 fn stubs<'a>(file: &'a Path, config: &'a Config) -> impl Iterator<Item = PathBuf> {

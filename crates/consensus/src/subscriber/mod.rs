@@ -1,4 +1,4 @@
-//! Access to the replicated state, for a server outside the first set.
+//! Access to the replicated state, for a server that does not vote.
 //!
 //! Such a server has no Raft log and no index. It proposes records and asks queries through one
 //! voter, its *relay*, and follows its own set's part of the state through the same voter. So the
@@ -26,6 +26,7 @@ use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_core::voting::disk_budget::RecordLimit;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::crew::Crew;
 use shardwright_runtime::errors::{invalid_peer_reply, stopping};
 use shardwright_runtime::rpc::message::{RelayReply, RelayRequest};
 use shardwright_runtime::stop::Stop;
@@ -47,6 +48,7 @@ const PAGES_IN_FLIGHT: u64 = 64;
 /// [`Order`](crate::order::Order).
 pub struct Subscriber {
     context: Arc<Context>,
+    crew: Crew,
     uplink: Arc<Uplink>,
     set_view: Watch<SetView>,
     sizes: Mutex<BTreeMap<SetId, Size>>,
@@ -65,11 +67,13 @@ impl Subscriber {
         context: &Arc<Context>,
         observer: Arc<dyn PackTableObserver>,
     ) -> Result<(Arc<Subscriber>, Feed), Stop> {
-        let uplink = Uplink::start(context);
+        let crew = Crew::new(context);
+        let uplink = Uplink::start(context, &crew);
         let mut feed = Feed::new(context.clone(), uplink.clone(), observer);
         let set_view = feed.first_set_view().await?;
         let subscriber = Subscriber {
             context: context.clone(),
+            crew,
             uplink,
             set_view: Watch::new(set_view),
             sizes: Mutex::new(feed.sizes.clone()),
@@ -84,8 +88,13 @@ impl Subscriber {
 
     /// Starts the tasks that follow the state and send lookups.
     pub fn start(self: &Arc<Self>, incarnation: Incarnation, feed: Feed) {
-        self.context.spawn_vital(feed::run(self.clone(), incarnation, feed));
-        self.context.env.spawn(lookups::run(self.clone()));
+        self.crew.spawn_vital(feed::run(self.clone(), incarnation, feed));
+        self.crew.spawn(lookups::run(self.clone()));
+    }
+
+    /// Ends its tasks, because the server has become a voter.
+    pub fn retire(&self) {
+        self.crew.dismiss();
     }
 
     pub(crate) fn room(&self) -> Room {
@@ -151,11 +160,12 @@ impl Subscriber {
         }
     }
 
-    pub(crate) async fn propose(&self, record: Record) -> Effect {
+    pub(crate) async fn propose(&self, record: &Record) -> Effect {
         // The relay repeats the proposal by itself, so this timeout only has to make up for a lost
         // message.
         let timeout = self.uplink.timeout() * 2;
-        match self.uplink.send(Lane::Order, RelayRequest::Propose(record), timeout).await {
+        match self.uplink.send(Lane::Order, || RelayRequest::Propose(record.clone()), timeout).await
+        {
             RelayReply::Propose(effect, changed_at) => {
                 // The answer to a write depends on its bucket's versioning.
                 if matches!(effect, Effect::Decided(_))

@@ -12,13 +12,14 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::record::Record;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::disk_budget::RecordLimit;
 use shardwright_env::{Lane, Moment, MovingAverage};
 use shardwright_runtime::context::Context;
+use shardwright_runtime::crew::Crew;
 use shardwright_runtime::rpc::message::{
     Notice, RelayReply, RelayRequest, RelayStatus, Reply, Request, StaleRows,
 };
@@ -74,7 +75,7 @@ struct Observed {
 }
 
 impl Uplink {
-    pub(super) fn start(context: &Arc<Context>) -> Arc<Uplink> {
+    pub(super) fn start(context: &Arc<Context>, crew: &Crew) -> Arc<Uplink> {
         let uplink = Arc::new(Uplink {
             context: context.clone(),
             relay: Watch::new(usual_relay(context)),
@@ -82,7 +83,7 @@ impl Uplink {
             usual_wait: MovingAverage::default(),
             suspicion: Notify::new(),
         });
-        context.env.spawn(uplink.clone().supervise());
+        crew.spawn(uplink.clone().follow_voters());
         uplink
     }
 
@@ -100,11 +101,11 @@ impl Uplink {
     pub(super) async fn send(
         &self,
         lane: Lane,
-        request: RelayRequest,
+        request: impl Fn() -> RelayRequest,
         mut timeout: Duration,
     ) -> RelayReply {
         loop {
-            if let Some(reply) = self.try_once(lane, request.clone(), &mut timeout).await {
+            if let Some(reply) = self.try_once(lane, request(), &mut timeout).await {
                 return reply;
             }
         }
@@ -224,9 +225,28 @@ impl Uplink {
         self.suspicion.notify_one();
     }
 
+    /// Begins afresh whenever another set takes over the voters' role.
+    async fn follow_voters(self: Arc<Self>) {
+        let peers = &self.context.peers;
+        loop {
+            let seat = peers.seat();
+            if !peers.voters().contains(self.relay.get()) {
+                self.observed.lock().waiting_since = None;
+                self.relay.set(usual_relay(&self.context));
+                // It may be down, and the requests' timeouts have grown during the pause.
+                self.suspect(self.relay.get());
+            }
+            tokio::select! {
+                biased;
+                () = peers.await_seat(|now| now != seat) => {}
+                () = self.supervise() => {}
+            }
+        }
+    }
+
     /// Replaces the relay when it is suspected, and returns to the usual one when that has
     /// recovered.
-    async fn supervise(self: Arc<Self>) {
+    async fn supervise(&self) {
         let env = &self.context.env;
         let usual = usual_relay(&self.context);
         // The number of searches in a row that have found nothing.
@@ -304,13 +324,8 @@ impl Uplink {
     fn others(&self, relay: ServerId, shunned: Option<ServerId>, misses: u32) -> Vec<ServerId> {
         let identity = self.context.identity;
         let leader = self.leader();
-        let mut voters: Vec<_> = self
-            .context
-            .peers
-            .span(SetId::FIRST)
-            .servers()
-            .filter(|&voter| voter != relay)
-            .collect();
+        let mut voters: Vec<_> =
+            self.context.peers.voters().servers().filter(|&voter| voter != relay).collect();
         let start =
             identity.place().index() + (usize::from(identity.set().0) + misses as usize) * PROBES;
         let start = start % voters.len().max(1);
@@ -354,5 +369,5 @@ impl Uplink {
 }
 
 fn usual_relay(context: &Context) -> ServerId {
-    context.peers.span(SetId::FIRST).counterpart(context.identity.me)
+    context.peers.voters().counterpart(context.identity.me)
 }

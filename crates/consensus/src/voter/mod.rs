@@ -1,4 +1,4 @@
-//! A server of the first set: it runs Raft, and applies the log to its index.
+//! A server of the set that votes: it runs Raft, and applies the log to its index.
 //!
 //! A record passes through three tasks:
 //!
@@ -10,14 +10,18 @@
 //! Beside them, [`reads`] gets read indexes, [`watches`] reports puts to waiting
 //! reads, [`snapshot`] copies the index for a voter that is too far behind, and [`disk_budget`]
 //! measures the room for it all. The tasks see each other only through [`shared`].
+//!
+//! When the role is to move, a voter keeps an [`estate`] of entries, which each [`heir`] follows.
 
 mod apply;
 mod change_log;
 mod copied;
 mod disk_budget;
 mod driver;
+mod estate;
 mod event;
 mod handover;
+mod heir;
 mod library;
 mod log;
 mod proposers;
@@ -47,6 +51,7 @@ use shardwright_core::model::membership::{RaftId, raft_id};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Value;
+use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::{Stage, restart};
 use shardwright_core::state::abandon::Interest;
@@ -55,8 +60,9 @@ use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::may_use_last_room;
 use shardwright_core::voting::poll::Standing;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::crew::Crew;
 use shardwright_runtime::rpc::message::{
-    Commit, Notice, RaftMessage, SnapshotRequest, WatchRequest,
+    Commit, Notice, RaftMessage, Reply, SnapshotRequest, WatchRequest,
 };
 use shardwright_runtime::rpc::peers::Responder;
 
@@ -64,10 +70,12 @@ use self::apply::lookahead::Lookahead;
 use self::change_log::ChangeLog;
 pub use self::disk_budget::DiskBudget;
 use self::driver::Driver;
+pub use self::estate::Estate;
 use self::event::{Event, Proposal};
+pub use self::heir::Heir;
 use self::proposers::Proposers;
 use self::reads::Reads;
-pub use self::replaced::Replaced;
+pub use self::replaced::{NOTE as REPLACED, Replaced};
 use self::shared::Shared;
 use self::snapshot::source::SnapshotSource;
 pub use self::storage::{VoterStorage, check_fit};
@@ -95,7 +103,7 @@ pub struct Voter {
 }
 
 impl Voter {
-    /// Starts the voter's tasks. The `observer` is told of every change to the first set's pack
+    /// Starts the voter's tasks. The `observer` is told of every change to its set's pack
     /// table.
     pub fn start(
         context: &Arc<Context>,
@@ -114,17 +122,38 @@ impl Voter {
         let applies = apply::start(&shared, incarnation, machine, observer, &watches, &lookahead);
         let id = raft_id(context.identity.me, incarnation);
         let driver = Driver::new(&shared, id, recovered, archived, writes, applies, &lookahead);
-        context.env.spawn_urgent(Box::pin(context.vital(driver.run(inbox))));
-        context.spawn_vital(snapshot::run(shared.clone(), reads.clone()));
-        context.spawn_vital(copied::run(shared.clone()));
-        context.spawn_vital(snapshot_source.clone().run());
-        context.env.spawn(shared.disk_budget.clone().run());
-        context.env.spawn(lookahead.run());
-        context.env.spawn(proposers.clone().run());
-        context.env.spawn(reads.clone().run());
-        context.env.spawn(watches.clone().run());
+        let crew = &shared.crew;
+        context.env.spawn_urgent(Box::pin(crew.enlist(context.vital(driver.run(inbox)))));
+        crew.spawn_vital(snapshot::run(shared.clone(), reads.clone()));
+        crew.spawn_vital(copied::run(shared.clone()));
+        crew.spawn_vital(snapshot_source.clone().run());
+        crew.spawn(shared.disk_budget.clone().run());
+        crew.spawn(lookahead.run());
+        crew.spawn(proposers.clone().run());
+        crew.spawn(reads.clone().run());
+        crew.spawn(watches.clone().run());
         let threads = QueryThreads::new(&context.env);
         Arc::new(Voter { shared, proposers, reads, watches, snapshot_source, threads })
+    }
+
+    /// The tasks that last for as long as this server votes.
+    pub fn crew(&self) -> &Crew {
+        &self.shared.crew
+    }
+
+    /// Ends them, because another set votes now.
+    pub fn retire(&self) {
+        self.shared.crew.dismiss();
+        self.shared.leadership.set(Default::default());
+    }
+
+    /// What it keeps for the servers of that set.
+    pub fn estate(&self) -> Arc<Estate> {
+        self.shared.estate.clone()
+    }
+
+    pub(crate) fn set_view_of(&self, meta: &ClusterMeta) -> SetView {
+        meta.own_set_view(self.shared.context.identity.span())
     }
 
     /// What this server has applied. It may be stale; see [`Voter::current`].
@@ -240,8 +269,7 @@ impl Voter {
     }
 
     /// The same for a record that has an [`Effect`]. It stays cheap however many are in flight.
-    pub async fn decide(&self, record: Record) -> Effect {
-        let record = Arc::new(record);
+    pub async fn decide(&self, record: Arc<Record>) -> Effect {
         tokio::select! {
             biased;
             effect = self.proposers.effect_of(&record) => effect,
@@ -373,9 +401,15 @@ impl Voter {
         self.shared.learn_commit(commit);
     }
 
-    /// Answers a voter that is copying a snapshot from this one.
+    /// Answers a voter or an heir that is copying a snapshot from this one.
     pub fn serve_snapshot(&self, pass: u64, request: SnapshotRequest, responder: Responder) {
-        self.snapshot_source.serve(pass, request, responder);
+        let Context { identity, peers, .. } = &*self.shared.context;
+        let set = peers.set_of(responder.asker);
+        match set == identity.set() || self.peek_catalog(|catalog| catalog.voting.heir == Some(set))
+        {
+            true => self.snapshot_source.serve(pass, request, responder),
+            false => responder.reply(Reply::Refused),
+        }
     }
 
     /// Answers a server whose reads wait for keys to be put.
@@ -385,8 +419,9 @@ impl Voter {
 
     /// Puts a record in the log, if this server leads.
     pub fn take_proposal(&self, proposer: ServerId, record: Record) {
-        if self.disk_budget().room() == Room::None
-            && !may_use_last_room(&record, &self.state().meta)
+        if self.shared.estate.has_handed_over()
+            || self.disk_budget().room() == Room::None
+                && !may_use_last_room(&record, &self.state().meta)
         {
             return;
         }

@@ -15,7 +15,8 @@ use shardwright_runtime::notes;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::watch::Watch;
 
-const NOTE: &str = "raft-replaced";
+/// The note that holds them.
+pub const NOTE: &str = "raft-replaced";
 
 /// The batches that Raft has removed, and that were not known to be committed.
 pub struct Replaced {

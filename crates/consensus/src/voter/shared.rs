@@ -12,12 +12,14 @@ use shardwright_core::model::index::Index;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::state::read::State;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::crew::Crew;
 use shardwright_runtime::rpc::message::Commit;
 use shardwright_runtime::watch::Watch;
 use tokio::sync::mpsc;
 
 use super::change_log::ChangeLog;
 use super::disk_budget::DiskBudget;
+use super::estate::Estate;
 use super::event::Event;
 use super::replaced::Replaced;
 use super::storage::VoterStorage;
@@ -35,6 +37,7 @@ pub(super) struct Leadership {
 
 pub(super) struct Shared {
     pub(super) context: Arc<Context>,
+    pub(super) crew: Crew,
     pub(super) index: Arc<dyn Index>,
     pub(super) disk_budget: Arc<DiskBudget>,
     /// The driver's queue, to which every task adds.
@@ -46,6 +49,8 @@ pub(super) struct Shared {
     pub(super) checkpoint: Watch<Arc<ClusterMeta>>,
     /// From the applier: the latest changes to the other sets' pack tables.
     pub(super) change_log: Mutex<ChangeLog>,
+    /// From the applier: the entries that the next voters need.
+    pub(super) estate: Arc<Estate>,
     /// From the applier or the driver: a later incarnation has taken over this server's id.
     pub(super) is_superseded: AtomicBool,
     /// The Raft log was restored by copying files. The driver clears this once the log has caught
@@ -87,7 +92,8 @@ impl Shared {
         context: &Arc<Context>,
         storage: &VoterStorage,
     ) -> (Arc<Shared>, mpsc::Receiver<Event>) {
-        let VoterStorage { log, archived, index, state, limits, .. } = storage;
+        let VoterStorage { log, archived, index, state, limits, recovered, .. } = storage;
+        let estate = Arc::new(Estate::new(context, &state.meta, &recovered.entries));
         let (events, inbox) = mpsc::channel(EVENT_QUEUE);
         let change_log =
             ChangeLog::new(state.meta.applied, context.settings.change_log_rows as usize);
@@ -97,6 +103,8 @@ impl Shared {
         disk_budget.set_archive_bytes(archived.iter().map(|file| file.bytes).sum());
         let shared = Shared {
             context: context.clone(),
+            crew: Crew::new(context),
+            estate,
             index: index.clone(),
             disk_budget: Arc::new(disk_budget),
             events,

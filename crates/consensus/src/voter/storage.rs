@@ -4,7 +4,7 @@
 use std::sync::Arc;
 
 use shardwright_core::model::ids::{Generation, Incarnation};
-use shardwright_core::model::index::Index;
+use shardwright_core::model::index::{self, Index};
 use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
 use shardwright_core::state::read::State;
@@ -36,12 +36,20 @@ pub struct VoterStorage {
 impl VoterStorage {
     /// Opens the Raft log, the archive and the index. It blocks on the disk.
     pub fn load(context: &Context) -> Result<VoterStorage, Stop> {
+        VoterStorage::load_with(context, || context.index_dir.open())
+    }
+
+    /// The same, with another way to get at the index.
+    pub fn load_with(
+        context: &Context,
+        open: impl FnOnce() -> index::Result<Arc<dyn Index>>,
+    ) -> Result<VoterStorage, Stop> {
         let (mut log, mut recovered) =
             RaftLog::open(context.disk.clone(), context.identity.owner())?;
         let is_copy = births::is_copy(&*context.disk, context.identity.owner(), &log)?;
         let limits = limits_for(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.segment_bytes(false));
-        let index = context.index_dir.open()?;
+        let index = open()?;
         let mut machine = Machine::open(index.clone(), context.identity.shape)?;
         let (state, _) = machine.publish();
         context.peers.learn_sizes(&state.meta.numbering);
@@ -80,6 +88,11 @@ impl VoterStorage {
             limits,
             is_copy,
         })
+    }
+
+    /// The last entry that the index has.
+    pub fn applied(&self) -> u64 {
+        self.state.meta.applied
     }
 
     /// The incarnation whose votes and entries are in the Raft log.

@@ -46,9 +46,9 @@ pub(super) fn start(
     let (jobs, queue) = mpsc::unbounded_channel();
     let log = Arc::new(Mutex::new(log));
     let (removals, dead) = mpsc::channel(QUEUED_REMOVALS);
-    shared.context.spawn_vital(write(shared.clone(), log.clone(), owed, queue, removals));
-    shared.context.env.spawn(remove(shared.clone(), dead));
-    shared.context.spawn_vital(scrub(shared.clone(), log));
+    shared.crew.spawn_vital(write(shared.clone(), log.clone(), owed, queue, removals));
+    shared.crew.spawn(remove(shared.clone(), dead));
+    shared.crew.spawn_vital(scrub(shared.clone(), log));
     jobs
 }
 

@@ -11,6 +11,7 @@ use shardwright_api::{
 
 use crate::model::damage::Damage;
 use crate::model::ids::{Generation, ServerId, SetId};
+use crate::model::seat::Voting;
 use crate::model::stored;
 
 // Configuration is limited, because every server is sent the whole catalog whenever it changes.
@@ -39,6 +40,8 @@ pub struct Catalog {
     pub recoveries: Vec<Recovery>,
     /// The extents that cannot be read, although their shares are there.
     pub damage: Damage,
+    /// Which set votes.
+    pub voting: Voting,
 }
 
 /// A bucket that exists.
@@ -209,10 +212,9 @@ impl Catalog {
         self.phases.iter().filter(move |&(_, &is)| is == phase).map(|(&set, _)| set)
     }
 
-    /// Whether a set is to be removed once it is empty. The first set never is, since its servers
-    /// vote.
+    /// Whether a set is to be removed once it is empty. That of the voters is not.
     pub fn is_leaving(&self, set: SetId) -> bool {
-        set != SetId::FIRST && self.is(set, Phase::Draining)
+        !self.voting.needs(set) && self.is(set, Phase::Draining)
     }
 
     /// Whether a set is in a phase.

@@ -170,9 +170,23 @@ impl ClusterMeta {
         })
     }
 
-    /// The view of the first set, which is never removed.
+    /// The view of the set that votes.
     pub fn voters_set_view(&self) -> SetView {
-        self.set_view(SetId::FIRST).expect("the first set stays")
+        self.set_view(self.catalog.voting.set).expect("the voters' set stays")
+    }
+
+    /// The view of a voter's own set. An index that is still empty may not know that set.
+    pub fn own_set_view(&self, span: Span) -> SetView {
+        self.set_view(span.set).unwrap_or_else(|| SetView {
+            span,
+            set: Arc::new(Set::founded(span.shape)),
+            ..self.voters_set_view()
+        })
+    }
+
+    /// The servers that vote.
+    pub fn voters(&self) -> Span {
+        self.numbering.span(self.catalog.voting.set)
     }
 
     /// The generation that this state belongs to.
@@ -184,7 +198,8 @@ impl ClusterMeta {
     /// entry.
     pub fn is_start_of(&self, generation: Generation) -> bool {
         let founded_now = |member: &Member| member.since == self.applied;
-        self.generation() == generation && self.sets[&SetId::FIRST].members.iter().all(founded_now)
+        self.generation() == generation
+            && self.sets[&self.catalog.voting.set].members.iter().all(founded_now)
     }
 
     /// A server's current incarnation and watermarks, if its set exists.
@@ -193,13 +208,10 @@ impl ClusterMeta {
         self.sets.get(&span.set)?.members.get(span.place(server).index())
     }
 
-    /// The Raft id of the newest incarnation of each server of the first set.
+    /// The Raft id of the newest incarnation of each server that votes.
     pub fn newest_voters(&self) -> Vec<RaftId> {
-        let incarnations = self
-            .numbering
-            .span(SetId::FIRST)
-            .servers()
-            .zip(self.sets[&SetId::FIRST].members.iter());
+        let incarnations =
+            self.voters().servers().zip(self.sets[&self.catalog.voting.set].members.iter());
         incarnations.map(|(server, member)| raft_id(server, member.incarnation)).collect()
     }
 

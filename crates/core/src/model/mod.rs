@@ -40,6 +40,7 @@ pub mod row_map;
 pub mod rows;
 pub mod schedule;
 pub mod seal;
+pub mod seat;
 pub mod session;
 pub mod set;
 pub mod stored;

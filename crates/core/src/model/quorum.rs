@@ -28,9 +28,11 @@ pub enum Quorum {
     Named(Names),
 }
 
-/// Some servers of the first set.
+/// Some servers of one set. Their ids are consecutive, so no two of them share a bit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Names([u64; Shape::MAX_SERVERS.div_ceil(64)]);
+pub struct Names([u64; WORDS]);
+
+const WORDS: usize = Shape::MAX_SERVERS.div_ceil(64);
 
 impl Quorum {
     /// The quorum of the voters that pass a test.
@@ -38,7 +40,7 @@ impl Quorum {
         let mut names = Names::default();
         for &id in membership.voters.iter().chain(&membership.outgoing).filter(|&&id| passes(id)) {
             let ServerId(server) = server_of(id);
-            names.0[usize::from(server / 64)] |= 1 << (server % 64);
+            names.0[usize::from(server / 64) % WORDS] |= 1 << (server % 64);
         }
         Quorum::Named(names)
     }
@@ -46,7 +48,7 @@ impl Quorum {
     /// Whether this names a server.
     pub fn names(self, ServerId(server): ServerId) -> bool {
         let Quorum::Named(Names(words)) = self else { return false };
-        words.get(usize::from(server / 64)).is_some_and(|word| word >> (server % 64) & 1 == 1)
+        words[usize::from(server / 64) % WORDS] >> (server % 64) & 1 == 1
     }
 
     /// Whether this names other servers, and not this one.

@@ -110,6 +110,8 @@ pub enum Record {
         /// Whether to drain the first set, if this is the second and no smaller.
         drains_first: bool,
     },
+    /// Passes [the voters' role](crate::model::seat) to the heir that was named at this Raft index.
+    HandOver(u64),
 }
 
 /// The writes that reached one gateway together.
@@ -352,14 +354,20 @@ impl Record {
         postcard::to_extend(&time, bytes).expect("a time serializes")
     }
 
-    /// The nonce in a Raft entry, if it holds a [`Record::Lead`]. Entries too long for that are not
-    /// decoded.
+    /// The nonce in a Raft entry, if it holds a [`Record::Lead`].
     pub fn leader_nonce(bytes: &[u8]) -> Option<u64> {
+        if let Record::Lead(nonce) = Record::decode_short(bytes)? { Some(nonce) } else { None }
+    }
+
+    /// The index in a Raft entry, if it holds a [`Record::HandOver`].
+    pub fn hand_over(bytes: &[u8]) -> Option<u64> {
+        if let Record::HandOver(at) = Record::decode_short(bytes)? { Some(at) } else { None }
+    }
+
+    /// Entries that are too long to hold just one number are not decoded.
+    fn decode_short(bytes: &[u8]) -> Option<Record> {
         const LONGEST_BYTES: usize = 13;
-        match (bytes.len() <= LONGEST_BYTES).then(|| Record::decode(bytes))?? {
-            Record::Lead(nonce) => Some(nonce),
-            _ => None,
-        }
+        (bytes.len() <= LONGEST_BYTES).then(|| Record::decode(bytes))?
     }
 
     /// The record in a Raft entry, unless it is malformed or of a later format.

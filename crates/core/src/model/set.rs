@@ -14,17 +14,16 @@ use shardwright_erasure::{Level, Shape};
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
 use crate::model::ids::{
-    BatchId, COUNTER_LIMIT, Incarnation, PackId, Place, Serial, ServerId, SessionId, SetId,
+    BatchId, COUNTER_LIMIT, Incarnation, PackId, Place, Serial, ServerId, SessionId,
 };
-use crate::model::numbering::{Numbering, Span};
-use crate::model::retained::Retained;
-use crate::model::stored::Format;
-
 use crate::model::labels::Labels;
 use crate::model::lineage::{Epoch, Lineage};
 use crate::model::losses::Losses;
+use crate::model::numbering::{Numbering, Span};
 use crate::model::record::Cover;
+use crate::model::retained::Retained;
 use crate::model::session::Session;
+use crate::model::stored::Format;
 use crate::model::watermarks::{Floors, Watermarks};
 
 /// One set of servers.
@@ -55,10 +54,10 @@ pub struct Size {
 }
 
 impl Size {
-    /// The phase that `status` shows, given the catalog's. A first set that is fully drained shows
+    /// The phase that `status` shows, given the catalog's. A set that `votes` and is fully drained shows
     /// as `Voting`.
-    pub fn shown_phase(&self, set: SetId, phase: Phase) -> Phase {
-        let is_drained = set == SetId::FIRST && phase == Phase::Draining && self.packs == 0;
+    pub fn shown_phase(&self, votes: bool, phase: Phase) -> Phase {
+        let is_drained = votes && phase == Phase::Draining && self.packs == 0;
         if is_drained { Phase::Voting } else { phase }
     }
 }

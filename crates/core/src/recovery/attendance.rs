@@ -16,7 +16,6 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_erasure::Shape;
 
 use super::Run;
 use super::timers::{LEASE, NOTICE};
@@ -83,12 +82,12 @@ struct Peer {
 
 impl Attendance {
     /// The record of a run that has heard nobody yet.
-    pub fn new(shape: Shape, me: ServerId, silence_limit: Duration) -> Attendance {
-        let peers = Span::first(shape).servers().filter(|&peer| peer != me);
+    pub fn new(span: Span, me: ServerId, silence_limit: Duration) -> Attendance {
+        let peers = span.servers().filter(|&peer| peer != me);
         let unheard = Peer { due_at: silence_limit, ..Peer::default() };
         Attendance {
             me,
-            faults: shape.faults().into(),
+            faults: span.shape.faults().into(),
             silence_limit,
             started_in: None,
             left_out_in: 0,

@@ -135,6 +135,11 @@ impl Continuity {
         Continuity { shape, run, silence, number: 0, contacts: BTreeMap::new() }
     }
 
+    /// Changes how long a silence is a break, since voters ping more often than others.
+    pub fn set_silence(&mut self, silence: Duration) {
+        self.silence = silence;
+    }
+
     /// What a frame that is sent now must say.
     pub fn origin(&self) -> Origin {
         Origin { run: self.run, pings: self.number }

@@ -1,4 +1,4 @@
-//! Disaster recovery: `cluster recover` restarts the first set after more than F of its disks are
+//! Disaster recovery: `cluster recover` restarts the voters' set after more than F of its disks are
 //! lost.
 //!
 //! Every voter has the whole index, so one surviving disk is enough to go on from. Each stopped
@@ -66,6 +66,9 @@ pub struct DiskReport {
     pub history: Option<History>,
     /// Whether `shares/` holds any segments.
     pub has_shares: bool,
+    /// The set that it knows to have taken over the voters' role, if any has.
+    #[serde(default)]
+    pub successor: Option<SetId>,
 }
 
 impl DiskReport {
@@ -79,6 +82,7 @@ impl DiskReport {
             has_diverged: false,
             history: None,
             has_shares: false,
+            successor: None,
         }
     }
 }
@@ -114,7 +118,9 @@ pub struct History {
 impl History {
     /// Describes the history that has led to a state.
     pub fn of(meta: &ClusterMeta, committed: Position, written_ms: Option<u64>) -> History {
-        let incarnations = meta.sets[&SetId::FIRST].members.iter().map(|member| member.incarnation);
+        let sets = meta.sets.iter().filter(|&(&id, _)| meta.catalog.voting.needs(id));
+        let incarnations =
+            sets.flat_map(|(_, set)| set.members.iter()).map(|member| member.incarnation);
         History {
             generation: meta.generation(),
             term: meta.term,
@@ -303,6 +309,7 @@ mod tests {
             has_diverged: false,
             history: Some(History::of(&meta, meta.position, None)),
             has_shares: true,
+            successor: None,
         }
     }
 

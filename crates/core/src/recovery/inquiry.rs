@@ -32,8 +32,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use shardwright_erasure::Shape;
-
 use super::Run;
 use super::attendance::Silence;
 use super::tail::LogEnd;
@@ -157,8 +155,8 @@ impl Inquiry {
     }
 
     /// The voters that must still be asked.
-    pub fn awaited(&self, shape: Shape, held: LogEnd) -> impl Iterator<Item = ServerId> {
-        let voters = Span::first(shape).servers();
+    pub fn awaited(&self, span: Span, held: LogEnd) -> impl Iterator<Item = ServerId> {
+        let voters = span.servers();
         voters.filter(move |voter| self.must_ask(*voter, held))
     }
 }

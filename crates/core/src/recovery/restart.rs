@@ -32,7 +32,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_erasure::Shape;
 
 use super::attendance::Silence;
 use super::canvass::{Bid, Canvass};
@@ -187,7 +186,7 @@ pub enum Action {
 /// One run of one voter: its own recovery, and its part in that of the others.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Recovery {
-    shape: Shape,
+    span: Span,
     me: ServerId,
     run: Run,
     /// How long an inquiry waits for a voter that cannot be heard.
@@ -234,9 +233,9 @@ struct Offer {
 
 impl Recovery {
     /// The state of a voter that has just loaded its disk.
-    pub fn new(shape: Shape, me: ServerId, run: Run, deadline: Duration) -> Recovery {
+    pub fn new(span: Span, me: ServerId, run: Run, deadline: Duration) -> Recovery {
         Recovery {
-            shape,
+            span,
             me,
             run,
             deadline,
@@ -254,7 +253,7 @@ impl Recovery {
     /// Begins again under a new run, because this voter may have gone back in time without a
     /// restart. Raft must become a follower with no leader.
     pub fn doubt(&mut self, run: Run) {
-        let mut afresh = Recovery::new(self.shape, self.me, run, self.deadline);
+        let mut afresh = Recovery::new(self.span, self.me, run, self.deadline);
         let cause = self.told.as_ref().map_or(Cause::Doubt, |told| told.cause);
         afresh.told.iter_mut().for_each(|told| told.cause = cause);
         *self = Recovery { needs_everyone: self.needs_everyone, ..afresh };
@@ -499,7 +498,7 @@ impl Recovery {
         // The oldest is the first to end, and may well be enough for an election.
         let oldest = inquiries.max_by_key(|inquiry| inquiry.waited());
         match (oldest, &self.told) {
-            (Some(inquiry), _) => inquiry.awaited(self.shape, self.held(raft)).collect(),
+            (Some(inquiry), _) => inquiry.awaited(self.span, self.held(raft)).collect(),
             (None, Some(told)) => {
                 self.voters().filter(|voter| !told.by_inquiries.contains_key(voter)).collect()
             }
@@ -511,7 +510,7 @@ impl Recovery {
     /// over their tails.
     fn unanswered(&self, raft: RaftState) -> Vec<ServerId> {
         match self.own_inquiry() {
-            Some(inquiry) => inquiry.awaited(self.shape, self.held(raft)).collect(),
+            Some(inquiry) => inquiry.awaited(self.span, self.held(raft)).collect(),
             None => self.voters().collect(),
         }
     }
@@ -527,7 +526,7 @@ impl Recovery {
     }
 
     fn voters(&self) -> impl Iterator<Item = ServerId> + use<> {
-        Span::first(self.shape).servers()
+        self.span.servers()
     }
 
     /// The end of the fullest log that this voter has, or has the tail of.
@@ -547,7 +546,7 @@ impl Recovery {
             // It may have voted in the leader's term, so it must not vote for another in that term.
             Some((leader, findings)) if is_held(&findings) => (findings.term, Some(leader)),
             _ if self.needs_everyone && !self.unanswered(raft).is_empty() => return None,
-            _ if usable().count() >= self.shape.threshold() || is_alone => {
+            _ if usable().count() >= self.span.shape.threshold() || is_alone => {
                 (usable().map(|findings| findings.term).max()?, None)
             }
             _ => return None,
@@ -671,7 +670,7 @@ impl Recovery {
         // failovers.
         let has_no_leader =
             |&voter: &ServerId| matches!(stage_of(voter), Some(Stage::Restarted | Stage::Electing));
-        if self.voters().filter(has_no_leader).count() < self.shape.threshold() {
+        if self.voters().filter(has_no_leader).count() < self.span.shape.threshold() {
             return self.inquiries.values_mut().for_each(|inquiry| inquiry.wait_afresh(elapsed));
         }
         let abstains = self.abstains();
@@ -703,7 +702,7 @@ impl Recovery {
     ) {
         let end = self.held(raft);
         for (&asker, inquiry) in self.inquiries.iter_mut().filter(|(_, it)| !it.has_findings) {
-            if inquiry.awaited(self.shape, end).all(|voter| is_late(voter, inquiry)) {
+            if inquiry.awaited(self.span, end).all(|voter| is_late(voter, inquiry)) {
                 inquiry.has_findings = true;
                 let findings = Findings { term: inquiry.term(), end };
                 actions.push(Action::Send(asker, Message::FromInquiry(inquiry.run, findings)));

@@ -11,12 +11,12 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Phase;
-use shardwright_erasure::Shape;
 
-use crate::model::ids::{COUNTER_LIMIT, SetId};
+use crate::model::ids::COUNTER_LIMIT;
 use crate::model::index::TableInfo;
 use crate::model::membership::{Membership, RaftId};
 use crate::model::meta::ClusterMeta;
+use crate::model::numbering::Span;
 use crate::model::seal::checksum;
 use crate::model::{rows, stored, validate};
 
@@ -117,9 +117,9 @@ pub fn is_valid_row(key: &[u8], row: Option<&[u8]>) -> bool {
 }
 
 /// Decodes the cluster metadata of a snapshot that claims to be of the state after entry `applied`.
-pub fn check_meta(shape: Shape, applied: u64, row: Option<&[u8]>) -> Result<ClusterMeta, Refusal> {
+pub fn check_meta(own: Span, applied: u64, row: Option<&[u8]>) -> Result<ClusterMeta, Refusal> {
     let meta = row.and_then(|row| ClusterMeta::decode(row).ok());
-    meta.filter(|meta| meta.applied == applied && is_possible(meta, shape)).ok_or(Refusal::BadMeta)
+    meta.filter(|meta| meta.applied == applied && is_possible(meta, own)).ok_or(Refusal::BadMeta)
 }
 
 /// A leader's notice that its log no longer reaches back to a voter, which therefore needs a
@@ -176,15 +176,16 @@ pub fn source_timeout(held_bytes: u64, bytes_per_s: u64) -> Duration {
 }
 
 /// Whether cluster metadata satisfies the invariants that Raft and the server rely on.
-fn is_possible(meta: &ClusterMeta, shape: Shape) -> bool {
+fn is_possible(meta: &ClusterMeta, own: Span) -> bool {
     let counters = 1..COUNTER_LIMIT;
     let phases = &meta.catalog.phases;
     let present = phases.iter().filter(|&(_, &phase)| phase != Phase::Removed);
     counters.contains(&meta.applied)
         && counters.contains(&meta.term)
         && meta.lineage.last_index() == meta.applied
-        && meta.numbering.shape(SetId::FIRST) == shape
-        && meta.sets.contains_key(&SetId::FIRST)
+        && meta.numbering.span(own.set) == own
+        && meta.sets.contains_key(&meta.catalog.voting.set)
+        && meta.catalog.voting.heir.is_none_or(|heir| meta.sets.contains_key(&heir))
         && meta.sets.keys().eq(present.map(|(set, _)| set))
         && meta.catalog.sets(Phase::Active).next().is_some()
         && meta.catalog.sets(Phase::Voting).next().is_none()
@@ -210,6 +211,7 @@ fn is_configuration(Membership { voters, outgoing, learners }: &Membership) -> b
 #[cfg(test)]
 mod tests {
     use shardwright_api::Position;
+    use shardwright_erasure::Shape;
 
     use super::*;
     use crate::model::rows::ByPosition;

@@ -14,7 +14,7 @@ use shardwright_api::Phase;
 
 use super::Stage;
 use crate::flaws::Flaw;
-use crate::model::ids::{ServerId, SetId};
+use crate::model::ids::ServerId;
 use crate::model::set::SetView;
 
 /// What a sponsor does about a request to rejoin.
@@ -36,7 +36,7 @@ pub fn decide(current: &SetView, asker: ServerId, stage: Option<Stage>) -> Decis
     let set = current.numbering.set_of(asker);
     // The request may be seconds old, so a voter that has fallen silent may have found its disk
     // since. Servers of other sets send the voters no pings, and have no vote to lose.
-    let may_have_disk = stage.map_or(set == SetId::FIRST, Stage::has_disk);
+    let may_have_disk = stage.map_or(set == current.catalog.voting.set, Stage::has_disk);
     if may_have_disk && !Flaw::DeposeFoundDisk.is_planted() {
         return Decision::Refuse;
     }
@@ -59,6 +59,7 @@ mod tests {
     use super::*;
     use crate::model::catalog::Recovery;
     use crate::model::ids::Generation;
+    use crate::model::ids::SetId;
     use crate::model::meta::ClusterMeta;
 
     fn three_servers() -> SetView {

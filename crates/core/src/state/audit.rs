@@ -52,6 +52,7 @@ pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> Strin
         }
         Change::Raise { level, .. } => format!("upgrade the cluster to level {level}"),
         Change::Shrink { set } => format!("drain set {set}, even into smaller sets"),
+        Change::MoveVoters { set } => format!("have set {set} vote"),
         Change::Reopen { set } => format!("reopen set {set}"),
         Change::GiveUpLostWrites => "give up the writes that a recovery lost".into(),
         Change::GiveUpAppend(was) => format!("give up the undecided append at position {was}"),

@@ -11,6 +11,7 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::numbering::Span;
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::attendance::{Attendance, Silence, Warning};
@@ -95,7 +96,7 @@ impl Set {
 
 fn start(servers: usize, me: usize, term: u64) -> (Run, Attendance) {
     let shape = Shape::new(servers).unwrap();
-    let mut attendance = Attendance::new(shape, ServerId(me as u16), SILENCE_LIMIT);
+    let mut attendance = Attendance::new(Span::first(shape), ServerId(me as u16), SILENCE_LIMIT);
     attendance.start_in(term);
     (Run(term), attendance)
 }
@@ -176,7 +177,8 @@ fn a_refusal_holds_until_the_next_ping() {
 fn a_voter_that_pings_is_deaf_once_it_has_not_read_its_disk_for_the_silence_limit() {
     let mut set = Set::new(3);
     set.name();
-    set.voters[1] = (Run(9), Attendance::new(Shape::new(3).unwrap(), ServerId(1), SILENCE_LIMIT));
+    set.voters[1] =
+        (Run(9), Attendance::new(Span::first(Shape::new(3).unwrap()), ServerId(1), SILENCE_LIMIT));
     set.run(SILENCE_LIMIT);
     assert_eq!(set.silence(2, 1, TERM), Silence::Suspect);
     set.run(SECOND);

@@ -42,6 +42,7 @@ mod scenarios;
 mod search;
 mod server;
 mod sick_leaders;
+mod succession;
 mod timed;
 mod unnoticed;
 mod world;

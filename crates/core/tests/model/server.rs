@@ -9,6 +9,7 @@ use std::time::Duration;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::{self, Membership, RaftId, raft_id, server_of};
+use shardwright_core::model::numbering::Span;
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::attendance::Silence;
 use shardwright_core::recovery::canvass::Bid;
@@ -133,8 +134,12 @@ pub struct Server {
 impl Server {
     /// A server that has just loaded this disk.
     pub fn start(servers: usize, run: Run, disk: Disk) -> Server {
-        let recovery =
-            Recovery::new(Shape::new(servers).unwrap(), server_of(disk.id), run, DEADLINE);
+        let recovery = Recovery::new(
+            Span::first(Shape::new(servers).unwrap()),
+            server_of(disk.id),
+            run,
+            DEADLINE,
+        );
         let role = Role::Follower(None);
         Server {
             servers,

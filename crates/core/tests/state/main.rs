@@ -23,6 +23,7 @@ mod replays;
 mod schedule;
 mod sets;
 mod story;
+mod succession;
 mod tokens;
 mod uploads;
 mod versions;

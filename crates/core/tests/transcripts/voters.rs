@@ -10,6 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use itertools::Itertools;
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::numbering::Span;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::attendance::Silence;
 use shardwright_core::recovery::restart::{Action, Findings, Message, RaftState, Recovery};
@@ -193,7 +194,8 @@ impl goldenscript::Runner for Voters {
                 self.runs += 1;
                 let id = ServerId(voter);
                 let vote = vote.map(ServerId);
-                let recovery = Recovery::new(Shape::new(3)?, id, Run(self.runs), DEADLINE);
+                let recovery =
+                    Recovery::new(Span::first(Shape::new(3)?), id, Run(self.runs), DEADLINE);
                 let log = log.bytes().map(|digit| u64::from(digit - b'0')).collect();
                 self.running
                     .insert(id, Voter { me: voter, recovery, term, vote, log, leader: None });

@@ -3,6 +3,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::membership::raft_id;
+use shardwright_core::model::numbering::Span;
 use shardwright_core::recovery::Run;
 use shardwright_core::recovery::restart::{Findings, Message, Recovery};
 use shardwright_core::recovery::tail::{Entry, LogEnd, Tail};
@@ -19,7 +20,7 @@ fn follower() -> PlainRaft {
 }
 
 fn restarted() -> Recovery {
-    Recovery::new(Shape::new(3).unwrap(), ServerId(0), Run(1), Duration::from_secs(5))
+    Recovery::new(Span::first(Shape::new(3).unwrap()), ServerId(0), Run(1), Duration::from_secs(5))
 }
 
 /// Server 0, once the leader has told it that it has forgotten nothing.

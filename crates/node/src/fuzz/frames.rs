@@ -83,6 +83,7 @@ pub(super) fn start(
         identity,
         settings,
         Surroundings {
+            voting_set: SetId::FIRST,
             numbering: sizes(),
             highest_level: Format::CURRENT,
             drives: None,

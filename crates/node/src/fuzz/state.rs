@@ -349,8 +349,7 @@ fn is_accepted(state: &State, table: &[shardwright_core::model::index::Row]) -> 
     let meta = table.iter().find(|(key, _)| key == rows::META).map(|(_, row)| &row[..]);
     table.is_sorted_by(|a, b| a.0 < b.0)
         && table.iter().all(|(key, row)| snapshot::is_valid_row(key, Some(row)))
-        && snapshot::check_meta(state.meta.numbering.shape(SetId::FIRST), state.meta.applied, meta)
-            .is_ok()
+        && snapshot::check_meta(state.meta.voters(), state.meta.applied, meta).is_ok()
 }
 
 /// A snapshot is checked only for its form, so its rows may still contradict each other.

@@ -40,7 +40,7 @@ impl Holder {
     /// self may have acknowledged shares. Returns the number of doubts so far.
     pub(super) fn pass_on_doubts(&self, planner: &mut PrunePlanner<Stores>) -> u64 {
         let doubts = self.context.peers.doubts();
-        let is_excused = !self.context.identity.is_voter() && Flaw::TrustOldShares.is_planted();
+        let is_excused = !self.context.peers.is_voter() && Flaw::TrustOldShares.is_planted();
         if self.doubts.swap(doubts, Ordering::Relaxed) != doubts && !is_excused {
             planner.doubt_acknowledgements();
         }

@@ -117,6 +117,11 @@ impl Label {
         self.is_unchecked.load(Ordering::Acquire)
     }
 
+    /// Distrusts the label until [`Label::check`].
+    pub(super) fn await_check(&self) {
+        self.is_unchecked.store(true, Ordering::Release);
+    }
+
     /// Compares the label with the number in a current state. This comes before it is renewed.
     pub(super) fn check(&self, recorded: u64) {
         if recorded > self.first_number {
@@ -203,7 +208,7 @@ pub(crate) fn examine(context: &Context) -> Result<Label, Stop> {
         is_there: is_there.into(),
         missed_at: Mutex::default(),
         looked_at: Mutex::default(),
-        is_unchecked: context.identity.is_voter().into(),
+        is_unchecked: false.into(),
         is_unrecorded: true.into(),
     })
 }

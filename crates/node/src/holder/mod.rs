@@ -133,7 +133,7 @@ impl Holder {
         let step_packs = context.settings.upkeep_packs as usize;
         let mut planner = PrunePlanner::new(shares.clone(), context.identity.shape, step_packs);
         shares.flash.packs_set_aside().into_iter().for_each(|pack| planner.review(pack));
-        if context.identity.is_voter() || !Flaw::TrustOldShares.is_planted() {
+        if context.peers.is_voter() || !Flaw::TrustOldShares.is_planted() {
             planner.doubt_acknowledgements();
         }
         Arc::new(Holder {
@@ -163,6 +163,11 @@ impl Holder {
             damaged_shares: AtomicU64::new(0),
             listing: Default::default(),
         })
+    }
+
+    /// Call this before [`Holder::start`], if the state that it is given may be an old one.
+    pub(crate) fn doubt_label(&self) {
+        self.label.await_check();
     }
 
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {

@@ -90,11 +90,7 @@ impl Holder {
 /// The pruning task. It follows this server's own pack table, and a peer's while a voter cannot
 /// catch up.
 pub(super) async fn run(holder: Arc<Holder>, order: Order) {
-    let ahead = async {
-        if order.voter().is_some() {
-            prune_ahead::run(&holder, &order).await;
-        }
-    };
+    let ahead = prune_ahead::run(&holder, &order);
     futures::future::join(prune_by_own_table(&holder), ahead).await;
 }
 

@@ -35,6 +35,7 @@ pub(super) async fn run(holder: &Arc<Holder>, order: &Order) {
         env.sleep(INTERVAL).await;
         let mut from = PackId::FIRST;
         while from < PackId::END
+            && context.peers.is_voter()
             && context.room_waits.most_urgent().is_some()
             && context.peers.is_self_lagging()
         {

@@ -21,6 +21,7 @@ use shardwright_core::model::catalog::{Address, Catalog, Standing};
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::record::Record;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::identity::Identity;
 use shardwright_runtime::notes;
 pub(crate) use shardwright_runtime::rpc::message::Moves;
 use shardwright_runtime::stop::Stop;
@@ -87,9 +88,7 @@ fn adopt(context: &Context, catalog: &Catalog, is_ours: bool) {
         // one the server announces.
         if address.standing.has_moved() {
             context.peers.note_move(peer, &address, true);
-        } else if address.standing.is_confirmed()
-            && !context.peers.is_configured_at(context.identity.me, peer)
-        {
+        } else if address.standing.is_confirmed() && !context.peers.is_configured(peer) {
             context.network.locate(peer, &address.at);
         }
     }
@@ -126,11 +125,18 @@ fn may_be_lost(context: &Context, catalog: &Catalog, has_moved: bool) -> Vec<Ser
         alive && report.status.state == NodeState::Up
     };
     let mut servers: Vec<_> = identity.peers().filter(|&peer| !is_up(peer)).collect();
-    if has_moved && identity.is_voter() {
-        let is_counterpart = |server: &ServerId| {
-            identity.is_foreign(*server) && identity.span().counterpart(*server) == identity.me
-        };
-        servers.extend(catalog.addresses.keys().copied().filter(is_counterpart));
+    if has_moved && context.peers.is_voter() {
+        servers.extend(counterparts(identity, catalog));
     }
     servers
+}
+
+/// The servers of other sets that turn to this one first.
+pub(crate) fn counterparts(
+    identity: Identity,
+    catalog: &Catalog,
+) -> impl Iterator<Item = ServerId> {
+    catalog.addresses.keys().copied().filter(move |&server| {
+        identity.is_foreign(server) && identity.span().counterpart(server) == identity.me
+    })
 }

@@ -14,6 +14,7 @@ use shardwright_consensus::voter::VoterStorage;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Generation, Incarnation, ServerId};
 use shardwright_core::model::index::IndexError;
+use shardwright_core::model::seat::Seat;
 use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
@@ -24,10 +25,11 @@ use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
-use shardwright_store::{Base, RaftLog, ShareStore, StoreError, archive, note};
+use shardwright_store::{RaftLog, ShareStore, StoreError, note};
 
 use super::{generation, newcomer};
 use crate::holder::label::Unlabelled;
+use crate::succession::files::{self, create_log};
 
 pub(super) const IDENTITY: &str = "identity";
 /// A directory of this version or a later one is read too, and is stamped with [`Format::BASE`] at its
@@ -82,7 +84,7 @@ pub fn format(
     disk: &Arc<dyn Disk>,
     index: &dyn IndexDir,
 ) -> Result<(), Stop> {
-    if identity.is_voter() && generation > Generation(0) {
+    if identity.is_founder() && generation > Generation(0) {
         let advice = "start the server on the empty directory, and it rejoins";
         return Err(Stop::Fatal(format!("the first set has been founded already; {advice}")));
     }
@@ -91,10 +93,11 @@ pub fn format(
         return Err(Stop::Fatal(format!("the data directory already holds `{name}`; {advice}")));
     }
     Unlabelled::Founded.save(&**disk, identity.owner())?;
-    if !identity.is_voter() {
+    if !identity.is_founder() {
         newcomer::mark(identity, &**disk)?;
     }
-    create(identity, generation, Incarnation::FIRST, disk, index)
+    let seat = identity.is_founder().then(|| Seat::of(generation, identity.set()));
+    create(identity, generation, Incarnation::FIRST, seat, disk, index)
 }
 
 /// Gives a voter whose history has diverged an empty Raft log and index, and leaves it its vote. It
@@ -121,10 +124,12 @@ pub fn abandon_history(
 pub(super) fn recreate(context: &Context, incarnation: Incarnation) -> Result<(), Stop> {
     check_origin(context)?;
     let generation = context.peers.generation();
-    create(context.identity, generation, incarnation, &context.disk, &*context.index_dir)
+    let seat = Some(context.peers.seat()).filter(|it| it.in_charge() == context.identity.set());
+    create(context.identity, generation, incarnation, seat, &context.disk, &*context.index_dir)
 }
 
-/// Replaces the identity and the Raft log. A crash leaves the old directory whole, or no identity.
+/// Replaces the identity, and the Raft log of a server that has a `seat` among the voters.
+/// A crash leaves the old directory whole, or no identity.
 ///
 /// It keeps the shares, and the index if that is sound. An index holds only what is committed, so it is
 /// as good as a snapshot, and copying a large one takes hours. It fails if the new files cannot be read,
@@ -133,10 +138,11 @@ pub(super) fn create(
     identity: Identity,
     generation: Generation,
     incarnation: Incarnation,
+    seat: Option<Seat>,
     disk: &Arc<dyn Disk>,
     index: &dyn IndexDir,
 ) -> Result<(), Stop> {
-    if identity.is_voter()
+    if (seat.is_some() || disk.list("raft").is_ok_and(|files| !files.is_empty()))
         && generation > Generation(0)
         && let Some(earlier) = generation_of_voter(identity, generation, &**disk, index)?
         && earlier < generation
@@ -144,7 +150,7 @@ pub(super) fn create(
         generation::retire_voter(&**disk, earlier)?;
     }
     remove(&**disk, IDENTITY)?;
-    if identity.is_voter() {
+    if seat.is_some() {
         match index.open().and_then(|index| index.scrub(u64::MAX)) {
             Ok(()) => tracing::info!("the index is sound, and is kept"),
             Err(IndexError::Damaged(_) | IndexError::Unreadable(_)) => {
@@ -155,6 +161,7 @@ pub(super) fn create(
         create_log(identity, incarnation, disk)?;
         RaftLog::read(&**disk, identity.owner()).map_err(StoreError::insisting)?;
     }
+    files::mark(identity, &**disk, seat)?;
     seal(identity, generation, incarnation, &**disk)
 }
 
@@ -197,16 +204,6 @@ pub(super) fn seal(
         incarnation,
     };
     Ok(note::save(disk, identity.owner(), IDENTITY, &stored)?)
-}
-
-fn create_log(
-    identity: Identity,
-    incarnation: Incarnation,
-    disk: &Arc<dyn Disk>,
-) -> Result<(), Stop> {
-    archive::clear(&**disk, identity.owner())?;
-    RaftLog::create(disk.clone(), identity.owner(), incarnation, Base::default())?;
-    Ok(())
 }
 
 /// Refuses a directory that another version or another server wrote, and brings the directory and
@@ -285,7 +282,7 @@ pub(super) fn check_format(
 /// Refuses an index of another server or version. A rejoin could not replace it, so the server must
 /// not ask for one.
 pub(super) fn refuse_foreign_index(context: &Context) -> Result<(), Stop> {
-    match context.identity.is_voter().then(|| context.index_dir.open()) {
+    match context.peers.is_voter().then(|| context.index_dir.open()) {
         Some(Err(error @ (IndexError::Foreign(_) | IndexError::Unsupported(_)))) => {
             Err(error.into())
         }
@@ -297,13 +294,14 @@ pub(super) fn refuse_foreign_index(context: &Context) -> Result<(), Stop> {
 pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     check_origin(context)?;
     let (identity, disk) = (context.identity, &*context.disk);
+    files::recall(context)?;
     let stored = read_identity(identity, disk)?;
     if stored.generation < context.peers.generation() {
         return Err(Stop::Restart("this disk is from before the cluster was recovered".into()));
     }
     let mut incarnation = stored.incarnation;
     let mut durable = None;
-    if identity.is_voter() {
+    if context.peers.is_voter() {
         VoterStorage::offer_commit(context, |of_log| stored.incarnation_with(of_log).is_ok());
         let loaded = VoterStorage::load(context)?;
         if exists(disk, SUSPECT)? {
@@ -312,6 +310,8 @@ pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
         incarnation = stored.incarnation_with(loaded.incarnation()).map_err(Stop::Restart)?;
         loaded.offer_tail(context);
         durable = Some(loaded);
+    } else if exists(disk, SUSPECT)? {
+        files::check_copy(context)?;
     }
     let options = context.settings.share_options(disk.space()?.total_bytes);
     let shares =

@@ -23,6 +23,9 @@ pub(super) fn recall(context: &Context) -> Result<Lineage, Stop> {
 }
 
 pub(super) async fn keep(context: Arc<Context>) -> Result<(), Stop> {
+    if context.peers.is_voter() {
+        context.peers.await_seat(|seat| !seat.lets_vote(context.identity.set())).await;
+    }
     let mut saved = Lineage::default();
     loop {
         context.env.tick(INTERVAL).await;

@@ -3,10 +3,11 @@
 use std::sync::{Arc, Weak};
 
 use shardwright_consensus::isolation;
-use shardwright_consensus::order::Order;
-use shardwright_consensus::relay::Relay;
+use shardwright_consensus::order::{Order, Role};
+use shardwright_consensus::pack_table::Tap;
 use shardwright_consensus::subscriber::Subscriber;
-use shardwright_consensus::voter::Voter;
+use shardwright_consensus::voter::{Heir, Voter, VoterStorage};
+use shardwright_core::model::ids::Incarnation;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::link_rate;
 use shardwright_runtime::rpc::peers::Handler;
@@ -18,12 +19,12 @@ use super::{level, newcomer};
 use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::maintenance::addresses::{self, Moves};
-use crate::maintenance::rescue::Rescue;
-use crate::maintenance::{compactor, cross_check, expiry, miscoded, overruled, replays, tasks};
+use crate::maintenance::{compactor, cross_check, miscoded, tasks};
 use crate::read::{Reader, Waiting};
 use crate::repair::Repairer;
 use crate::server::Server;
 use crate::stream::Streaming;
+use crate::succession::{self, news, roles};
 use crate::telemetry::heartbeat;
 use crate::write::Gateway;
 
@@ -45,34 +46,17 @@ pub(crate) async fn launch(
     let holder = Holder::new(context, incarnation, shares, label);
     holder.recall_accusations().await?;
     holder.open_drives().await;
-    let order = match durable {
-        Some(durable) => {
-            let voter = Voter::start(context, incarnation, durable, holder.clone());
-            context.env.spawn(tasks::trim(context.clone(), voter.clone()));
-            context.env.spawn(tasks::hold_history(context.clone(), voter.clone()));
-            context.env.spawn(expiry::run(context.clone(), voter.clone()));
-            Order::Voter(voter)
-        }
-        None => {
-            let (subscriber, feed) = Subscriber::connect(context, holder.clone()).await?;
-            let order = Order::Subscriber(subscriber.clone());
-            if is_newcomer {
-                // Once it has started, it might find itself superseded, and rejoin in the other's place.
-                newcomer::check(context, &order.set_view().catalog).await?;
-            }
-            subscriber.start(incarnation, feed);
-            if is_newcomer {
-                newcomer::admit(context, &order, incarnation).await?;
-            }
-            order
-        }
-    };
+    let heir = Heir::new(context);
+    let (order, tap) =
+        take_role(context, &holder, &heir, incarnation, durable, is_newcomer).await?;
     holder.start(&order);
     let reader = Arc::new(Reader::new(context.clone(), order.clone()));
     let server = Arc::new(Server {
         context: context.clone(),
         incarnation,
-        relay: order.voter().map(|voter| Relay::new(context, voter)),
+        relay: Watch::new(None),
+        estate: Watch::new(None),
+        heir,
         repairer: Repairer::start(context, &order, &holder, &reader),
         holder,
         gateway: Gateway::start(context, &order, &reader),
@@ -84,6 +68,7 @@ pub(crate) async fn launch(
         unapplied_writes: Watch::new(0),
         order,
     });
+    server.order.voter().iter().for_each(|voter| roles::serve_as_voter(&server, voter));
     context.peers.serve(Arc::downgrade(&server) as Weak<dyn Handler>);
     context.env.spawn_urgent(Box::pin(heartbeat::run(server.clone())));
     context.env.spawn(isolation::watch(context.clone(), server.order.clone()));
@@ -99,19 +84,8 @@ pub(crate) async fn launch(
         server.reader.clone(),
         server.gateway.clone(),
     ));
-    if let Some(voter) = server.order.voter() {
-        context.spawn_vital(overruled::run(server.clone(), voter.clone()));
-        let rescue = Rescue {
-            search: server.loss_search(),
-            voter: voter.clone(),
-            reader: server.reader.clone(),
-            gateway: server.gateway.clone(),
-            progress: server.rescue.clone(),
-        };
-        context.env.spawn(async move {
-            futures::future::join(replays::run(&rescue), rescue.run()).await;
-        });
-    }
+    context.spawn_vital(succession::run(server.clone(), tap));
+    context.spawn_vital(news::keep(context.clone(), server.order.clone()));
     context.env.spawn(server.reader.clone().renew_leases());
     context.env.spawn(miscoded::run(server.clone()));
     context.env.spawn(cross_check::run(server.clone()));
@@ -125,4 +99,48 @@ pub(crate) async fn launch(
     ));
     context.env.spawn(addresses::announce(context.clone(), server.order.clone(), incarnation));
     Ok(server)
+}
+
+/// Starts a voter if the directory is one's, or can be made one's, and otherwise a subscriber.
+async fn take_role(
+    context: &Arc<Context>,
+    holder: &Arc<Holder>,
+    heir: &Heir,
+    incarnation: Incarnation,
+    mut durable: Option<VoterStorage>,
+    is_newcomer: bool,
+) -> Result<(Order, Arc<Tap>), Stop> {
+    let own = context.identity.set();
+    loop {
+        let tap = Tap::new(holder.clone());
+        if let Some(storage) = durable {
+            holder.doubt_label();
+            let voter = Voter::start(context, incarnation, storage, tap.clone());
+            return Ok((Order::new(Role::Voter(voter)), tap));
+        }
+        // After a hand-over nobody answers a subscriber, and its set may need its vote.
+        let connected = tokio::select! {
+            biased;
+            () = context.peers.await_seat(|seat| seat.lets_vote(own)) => None,
+            connected = Subscriber::connect(context, tap.clone()) => Some(connected?),
+        };
+        if let Some((subscriber, feed)) = connected {
+            let order = Order::new(Role::Subscriber(subscriber.clone()));
+            if is_newcomer {
+                // Once it has started, it might find itself superseded, and rejoin in the other's place.
+                newcomer::check(context, &order.set_view().catalog).await?;
+            }
+            subscriber.start(incarnation, feed);
+            if is_newcomer {
+                newcomer::admit(context, &order, incarnation).await?;
+            }
+            return Ok((order, tap));
+        }
+        if is_newcomer {
+            newcomer::check_among_voters(context).await?;
+        }
+        let is_wanted = || context.peers.seat().lets_vote(own);
+        durable = succession::inherit(context, heir, incarnation, &is_wanted).await?;
+        succession::check_is_ahead(context, durable.as_ref(), tap).await?;
+    }
 }

@@ -36,6 +36,7 @@ pub(crate) use self::level::stop_when_outdated;
 pub use self::moving::hand_over;
 pub use self::refounding::{inspect, refound};
 use crate::maintenance::addresses;
+use crate::succession::{files, news};
 
 const PING_INTERVAL: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_secs(5);
@@ -46,7 +47,7 @@ pub(crate) async fn load(context: &Arc<Context>) -> Result<Loaded, Stop> {
     tokio::select! {
         biased;
         loaded = start(context) => loaded,
-        () = rejoin::await_removal(context), if !context.identity.is_voter() => Err(Stop::Removed),
+        () = rejoin::await_removal(context) => Err(Stop::Removed),
     }
 }
 
@@ -70,6 +71,8 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     // Load these before listening, so that a machine which has been replaced is refused.
     let recall = |context: &Context| newcomer::recall(context).and(addresses::recall(context));
     let moves = on_disk(context, recall).await?;
+    on_disk(context, files::recall).await?;
+    context.env.spawn(news::tell_peers(context.clone()));
     context.spawn_vital(divergence::publish(context.clone()));
     recall_notes(context).await?;
 
@@ -96,7 +99,7 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
             Action::Serve => {
                 let contents = contents.expect("a server starts only after loading its directory");
                 tracing::info!(incarnation = %contents.incarnation, "loaded the data directory");
-                peers.set_stage(if identity.is_voter() {
+                peers.set_stage(if contents.durable.is_some() {
                     Stage::Restarted
                 } else {
                     Stage::Running
@@ -149,9 +152,7 @@ async fn try_load(context: &Arc<Context>) -> Result<Option<Contents>, Stop> {
 fn adopt(context: &Arc<Context>, contents: &Contents) {
     context.startup_status.incarnation.set(contents.incarnation);
     context.startup_status.obstacle.set(None);
-    if !context.identity.is_voter() {
-        context.spawn_vital(followed::keep(context.clone()));
-    }
+    context.spawn_vital(followed::keep(context.clone()));
     context.env.spawn(probe_disk(context.clone()));
     if context.settings.scrub_bytes_per_s > 0 {
         context.spawn_vital(scrub_identity(context.clone()));

@@ -9,6 +9,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_store::{RaftLog, births};
 
 use super::directory::{IDENTITY, check_format, load_identity, remove};
+use crate::succession::files;
 
 /// Disables the `original`, and then vouches for a `copy` that has been made since it last ran. So no
 /// server can go on from the original and make the copy an old one: without its identity, it can only
@@ -22,7 +23,7 @@ pub fn hand_over(
     check_format(identity, &**copy, Format::CURRENT)?;
     load_identity(identity, &**copy)?;
     let mut progress = None;
-    if identity.is_voter() {
+    if files::votes(identity, &**original) {
         let (log, _) = RaftLog::open(original.clone(), owner)?;
         progress = (!births::is_copy(&**original, owner, &log)?).then(|| log.progress());
     }

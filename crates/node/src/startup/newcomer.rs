@@ -74,6 +74,17 @@ pub(super) async fn check(context: &Arc<Context>, catalog: &Catalog) -> Result<(
     }
 }
 
+/// The same for one whose set votes, which gets no catalog until it has become a voter.
+pub(super) async fn check_among_voters(context: &Arc<Context>) -> Result<(), Stop> {
+    match context.peers.signpost().addresses.get(&context.identity.me) {
+        Some(known) if *known != context.address => {
+            notes::save_note(context, NOTE, Rival::Some(known.clone())).await?;
+            Err(refusal(context, known))
+        }
+        _ => on_disk(context, |context| remove(&*context.disk, NOTE)).await,
+    }
+}
+
 fn refusal(context: &Context, rival: &str) -> Stop {
     Stop::Fatal(format!(
         "the cluster already has a server {}, at {rival}, and this one has stored nothing. Empty its \

@@ -7,6 +7,7 @@ use shardwright_consensus::voter::{check_fit, record_bytes};
 use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::{Index, IndexError};
 use shardwright_core::model::record::Record;
+use shardwright_core::model::seat::Seat;
 use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::disaster::{DiskReport, History, LAST_GENERATION, Plan};
 use shardwright_core::state::machine::{Machine, Payload};
@@ -21,6 +22,7 @@ use super::directory::{self, exists, read_identity, remove};
 use super::generation;
 use crate::holder::label::Unlabelled;
 use crate::maintenance::addresses::MOVES;
+use crate::succession::files;
 
 /// An index with the Raft log applied to it, in memory only.
 struct Replayed {
@@ -68,6 +70,9 @@ pub fn inspect(
         server: identity.me,
         generation,
         vote,
+        successor: files::known_seat(disk, identity.owner())
+            .map(Seat::in_charge)
+            .filter(|&set| set > identity.set()),
         has_diverged: exists(disk, DIVERGED)?,
         history: history.ok().filter(|history| history.index > 0),
         has_shares: ShareStore::has_segments(disk, identity.owner())?,
@@ -85,7 +90,7 @@ pub fn refound(
     let refuse = |why: &str| Err(Stop::Fatal(why.into()));
     let is_possible = plan.generation <= LAST_GENERATION
         && (Incarnation::FIRST.0 + 1..u32::MAX / 4).contains(&plan.incarnation.0);
-    if plan.cluster != identity.cluster || !identity.is_voter() || !is_possible {
+    if plan.cluster != identity.cluster || identity.is_foreign(plan.source) || !is_possible {
         return refuse("the plan is not for this server's cluster and set");
     }
     directory::check_format(identity, &**disk, Format::CURRENT)?;
@@ -108,7 +113,8 @@ pub fn refound(
         generation::enter(&**disk, identity.owner(), plan.generation)?;
         remove(&**disk, MOVES)?;
         Unlabelled::Founded.save(&**disk, identity.owner())?;
-        directory::create(identity, plan.generation, plan.incarnation, disk, index)?;
+        let seat = Some(Seat::of(plan.generation, identity.set()));
+        directory::create(identity, plan.generation, plan.incarnation, seat, disk, index)?;
     }
     Ok(true)
 }
@@ -146,6 +152,7 @@ fn continue_history(
     log.commit(&[LogWrite::HardState(HardState { term: base.term, vote: 0, commit: base.index })])?;
     remove(&**disk, MOVES)?;
     Unlabelled::Founded.save(&**disk, identity.owner())?;
+    files::mark(identity, &**disk, Some(Seat::of(plan.generation, identity.set())))?;
     directory::seal(identity, plan.generation, plan.incarnation, &**disk)
 }
 
@@ -172,6 +179,12 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
             &payload
         {
             written_ms = Some(batch.ordered.map_or(batch.time_ms, |time| time.latest_ms));
+        }
+        // These voters never applied a hand-over, or anything after it.
+        if Record::hand_over(&entry.data)
+            .is_some_and(|at| continues && machine.meta().may_hand_over(at))
+        {
+            break;
         }
         if entry.index > log.hard_state.commit {
             machine.doubt_further_entries();

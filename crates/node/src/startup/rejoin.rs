@@ -22,7 +22,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::effect::Effect;
-use shardwright_core::model::ids::{Incarnation, Place, ServerId, SetId};
+use shardwright_core::model::ids::{Incarnation, Place, ServerId};
 use shardwright_core::model::record::Rejoin;
 use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::Stage;
@@ -38,7 +38,7 @@ use super::directory::{self, retry_while_full};
 const ANNOUNCE_WAIT: Duration = Duration::from_millis(100);
 /// How long a voter has to report the record's result.
 const REJOIN_WAIT: Duration = Duration::from_secs(1);
-/// How often a starting server outside the first set asks whether its set still exists.
+/// How often a starting server that does not vote asks whether its set still exists.
 const REMOVAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Asks one voter to propose a rejoin record. Returns its result, if the voter answers in time.
@@ -46,7 +46,7 @@ pub(super) async fn ask(context: &Context, rejoin: Rejoin) -> Option<Effect> {
     let (env, peers) = (&context.env, &context.peers);
     peers.set_stage(Stage::Diskless);
     env.sleep(ANNOUNCE_WAIT).await;
-    let voter = match context.identity.is_voter() {
+    let voter = match peers.seat().in_charge() == context.identity.set() {
         true => peers.any(Work::Necessary)?,
         false => any_voter(context),
     };
@@ -71,6 +71,7 @@ pub(super) async fn create_directory(
 /// to tell it so, and would otherwise try to start for ever.
 pub(super) async fn await_removal(context: &Context) {
     loop {
+        context.peers.await_seat(|seat| !seat.lets_vote(context.identity.set())).await;
         context.env.sleep(REMOVAL_INTERVAL).await;
         let reply = context.peers.call(
             any_voter(context),
@@ -86,6 +87,6 @@ pub(super) async fn await_removal(context: &Context) {
 }
 
 fn any_voter(context: &Context) -> ServerId {
-    let span = context.peers.span(SetId::FIRST);
+    let span = context.peers.span(context.peers.seat().in_charge());
     span.server(Place((context.env.random() % span.shape.servers() as u64) as u8))
 }

@@ -9,9 +9,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::checksum;
-use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Env, Lane, Moment};
-use shardwright_runtime::identity::Identity;
 use shardwright_runtime::rpc::message::{Flow, Reply, STREAM_HOLD, StreamId, StreamKey};
 use shardwright_runtime::rpc::peers::{Peers, Responder};
 use tokio::sync::Notify;
@@ -25,7 +24,7 @@ const MAX_UPLOADS_OF_KEY: usize = 8;
 
 /// The voters that are told of a key's uploads, in the order in which to ask them.
 pub(super) fn keepers(peers: &Peers, key: &StreamKey) -> Vec<ServerId> {
-    let mut voters = Vec::from_iter(peers.span(SetId::FIRST).servers());
+    let mut voters = Vec::from_iter(peers.voters().servers());
     let count = voters.len();
     voters.rotate_left(checksum(key.key.key.as_bytes()) as usize % count);
     voters.truncate(count / 2 + 1);
@@ -33,8 +32,8 @@ pub(super) fn keepers(peers: &Peers, key: &StreamKey) -> Vec<ServerId> {
 }
 
 /// The lane to a voter on which a small message waits least.
-pub(super) fn lane(identity: Identity) -> Lane {
-    if identity.is_voter() { Lane::Order } else { Lane::Read }
+pub(super) fn lane(peers: &Peers) -> Lane {
+    if peers.is_voter() { Lane::Order } else { Lane::Read }
 }
 
 pub(crate) struct Directory {

@@ -137,10 +137,10 @@ impl Streaming {
     }
 
     fn announce(&self, key: &StreamKey, tape: &Tape, flow: Flow) {
-        let Context { peers, identity, .. } = &*self.context;
+        let Context { peers, .. } = &*self.context;
         for voter in directory::keepers(peers, key) {
             let notice = Notice::Stream { key: key.clone(), random: tape.id.random, flow };
-            peers.notify_on(directory::lane(*identity), voter, notice);
+            peers.notify_on(directory::lane(peers), voter, notice);
         }
     }
 }

@@ -76,7 +76,7 @@ impl Drop for Search {
 }
 
 async fn poll(context: Arc<Context>, key: StreamKey, found: Arc<Found>) {
-    let Context { env, peers, identity, .. } = &*context;
+    let Context { env, peers, .. } = &*context;
     let mut known = None;
     loop {
         let mut voters = directory::keepers(peers, &key);
@@ -85,7 +85,7 @@ async fn poll(context: Arc<Context>, key: StreamKey, found: Arc<Found>) {
         let hedge = hold + HEDGE + 2 * peers.round_trip();
         let request = || Request::FindStreams { key: key.clone(), known: known.clone() };
         let take = |reply| if let Reply::FindStreams(ids) = reply { Some(ids) } else { None };
-        known = peers.ask_any(voters, (directory::lane(*identity), request), hedge, take).await;
+        known = peers.ask_any(voters, (directory::lane(peers), request), hedge, take).await;
         found.update(|found| *found = Some(known.clone().unwrap_or_default()));
         if known.is_none() {
             env.sleep(RETRY_DELAY).await;

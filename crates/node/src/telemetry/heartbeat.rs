@@ -38,6 +38,7 @@ pub(crate) async fn run(server: Arc<Server>) {
             (report.status.state, report.settled_at) = (NodeState::Recovering, None);
         }
         report.leader = server.order.leader();
+        report.status.snapshot = server.heir.snapshot_progress();
         if let Some(voter) = server.order.voter() {
             report.status.disk_bytes += voter.disk_bytes();
             report.index = voter.disk_budget().index_room();

@@ -5,7 +5,7 @@ use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{GaugeVec, IntCounter};
 use shardwright_api::{DriveState, DriveStatus, NodeState, Phase};
-use shardwright_consensus::order::Order;
+use shardwright_consensus::order::Role;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::counters::{VALID, named};
 use shardwright_runtime::divergence;
@@ -185,20 +185,24 @@ impl Snapshot {
             ["writes"],
             [(["puts"], is_refused(true)), (["deletes"], is_refused(false))],
         );
-        match &server.order {
-            Order::Voter(voter) => {
+        match server.order.role() {
+            Role::Voter(voter) => {
                 self.gauge("term", "This voter's Raft term.", voter.term());
                 let help = "The Raft log that it keeps on disk for voters that lack it.";
                 self.gauge("log_archive_bytes", help, voter.disk_budget().archive_bytes());
             }
-            Order::Subscriber(subscriber) => self.gauge(
+            Role::Subscriber(subscriber) => self.gauge(
                 "relay",
                 "The id of this subscriber's relay.",
                 subscriber.relay().0.into(),
             ),
         }
         let sizes = server.order.sizes();
-        let shown = |(&set, &phase)| sizes.get(&set).map_or(phase, |it| it.shown_phase(set, phase));
+        let shown = |(&set, &phase)| {
+            sizes
+                .get(&set)
+                .map_or(phase, |it| it.shown_phase(set == set_view.catalog.voting.set, phase))
+        };
         let phases: Vec<Phase> = set_view.catalog.phases.iter().map(shown).collect();
         let count = |phase| phases.iter().filter(|&&is| is == phase).count() as f64;
         let sets =

@@ -12,9 +12,12 @@ use crate::server::Server;
 pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     let (set_report, order) = (set_report::gather(context), server.map(|server| &server.order));
     let mut status = Status { problem: problem(context, order), ..Status::default() };
+    status.voting_set = context.peers.seat().in_charge().0;
     if let Some(order) = order {
         let set_view = order.set_view();
         status.leader = order.leader().map(|leader| leader.0);
+        status.next_voting_set =
+            set_view.catalog.voting.heir.map(|set| set.0).filter(|&set| set != status.voting_set);
         status.refusing = order.room().check_write(true).err().map(|error| error.to_string());
         status.keeps_lost_writes = set_view.losses.recovered_at > 0;
         let suspended = &set_view.catalog.keyring.suspended;

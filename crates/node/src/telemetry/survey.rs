@@ -114,7 +114,7 @@ async fn gather(server: &Server) -> Status {
     for ((&set, &phase), set_report) in set_view.catalog.phases.iter().zip(set_reports) {
         let shape = set_view.numbering.shape(set);
         let size = sizes.get(&set).copied().unwrap_or_default();
-        let phase = size.shown_phase(set, phase);
+        let phase = size.shown_phase(set == set_view.catalog.voting.set, phase);
         let problem = set_report.as_ref().and_then(|set_report| all_problems(set_report, shape));
         status.sets.push(SetStatus {
             id: set.0,

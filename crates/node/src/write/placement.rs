@@ -178,11 +178,12 @@ pub(super) async fn run(gateway: Arc<Gateway>) {
                 }
             }
         }
-        // A drained first set is the last resort. It moves such packs out again as soon as it can.
+        // A drained set of voters is the last resort. It moves such packs out again as soon as it can.
         let is_stuck = gateway.fitness() == Fitness::Unable
             && found.is_none_or(|(fitness, _)| fitness == Fitness::Unable);
-        if is_stuck && is_safe(&SetId::FIRST) && catalog.is(SetId::FIRST, Phase::Draining) {
-            found = gateway.fittest(vec![SetId::FIRST]).await;
+        let voters = catalog.voting.set;
+        if is_stuck && is_safe(&voters) && catalog.is(voters, Phase::Draining) {
+            found = gateway.fittest(vec![voters]).await;
         }
         placement.found.set((searches + 1, found));
         for _ in 0..PAUSES_WHILE_WRITABLE {

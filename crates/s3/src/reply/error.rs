@@ -50,6 +50,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::SetExists => custom(StatusCode::CONFLICT, "SetExists"),
         Refusal::LargestSet => custom(StatusCode::CONFLICT, "LargestSet"),
         Refusal::NotUpgraded => custom(StatusCode::CONFLICT, "NotUpgraded"),
+        Refusal::CannotVote => custom(StatusCode::CONFLICT, "CannotVote"),
         Refusal::LastSet => custom(StatusCode::CONFLICT, "LastSet"),
         Refusal::NoSuchCredential => custom(StatusCode::NOT_FOUND, "NoSuchCredential"),
         Refusal::CredentialExists => custom(StatusCode::CONFLICT, "CredentialExists"),

@@ -19,7 +19,7 @@ pub async fn check(cluster: &Cluster) -> Result<(), String> {
     sets_are_in_order(cluster)?;
     machines_are_known(cluster)?;
     survey_says_so(cluster).await?;
-    cluster.members(0).try_for_each(|id| index_is_sound(cluster, id))?;
+    cluster.members(cluster.voting_set()).try_for_each(|id| index_is_sound(cluster, id))?;
     cluster.sets().into_iter().try_for_each(|set| is_at_floor(cluster, set))
 }
 
@@ -138,7 +138,7 @@ fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
     }
     for id in cluster.members(set) {
         let disk = cluster.disk(id).copy();
-        if set == 0 {
+        if set == cluster.voting_set() {
             RaftLog::open(disk.shared(), owner(id))
                 .map_err(|error| format!("server {id}: {error}"))?;
         }

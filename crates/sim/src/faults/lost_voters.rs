@@ -28,8 +28,9 @@ use crate::trace::{count, say};
 pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
     count("fault: most voters lost");
     let mut rng = cluster.world.with_rng(SimRng::fork);
-    let faults = usize::from(cluster.shape.faults());
-    let voters = rng.sample(cluster.members(0).collect(), usize::MAX);
+    let voting_set = cluster.voting_set();
+    let faults = cluster.members(voting_set).len() / 2;
+    let voters = rng.sample(cluster.members(voting_set).collect(), usize::MAX);
     let (survivor, others) = (voters[0], &voters[1..]);
     let (late, lost) = others.split_at(rng.below(faults + 1));
     say(format_args!("s{survivor} survives, {lost:?} are lost, and {late:?} turn up late"));
@@ -86,7 +87,8 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
     // The lost history may have moved or deleted a value, and freed the shares that the survivor knew of.
     let is_untouched = |position| after.get(position).map(|it| &it.2) == Some(&before[position].2);
     for (position, (name, version, extents)) in &before {
-        let has_shares = keeps_shares || extents.iter().all(|extent| extent.set.0 > 0);
+        let has_shares =
+            keeps_shares || extents.iter().all(|extent| usize::from(extent.set.0) != voting_set);
         if has_shares && is_untouched(position) {
             count("check: values read after a recovery");
             expected.push((name.clone(), *version));

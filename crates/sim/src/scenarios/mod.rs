@@ -50,6 +50,7 @@ mod slow_servers;
 mod slow_sources;
 mod snapshots;
 mod streams;
+mod succession;
 mod unequal_disks;
 mod unreadable_voters;
 mod uploads;

@@ -24,7 +24,7 @@ use super::overrides::Overrides;
 use super::roster::{Roster, RosterLock};
 use super::servers::{Starting, log_tail};
 use super::terminal::say;
-use super::{configs, init};
+use super::{configs, init, move_voters};
 use crate::client::fetch_status::fetch_status;
 use crate::server::config::Config;
 
@@ -88,6 +88,8 @@ pub async fn run(args: Args) -> Result<()> {
     let status = look().await?;
 
     let roster_lock = RosterLock::take(dir.path())?;
+    move_voters::record(&dir, SetId(status.voting_set))?;
+    let voter = dir.read_config(ServerId(0))?;
     let sizes = with_unused_set(&dir, &voter, shape, &status, SetId::FIRST)?;
     let authority = dir.read_authority()?;
     let mut addition = Addition { args: &args, dir: &dir, roster_lock, voter, sizes };
@@ -190,6 +192,8 @@ impl Addition<'_> {
         let data_base = self.args.on_host.data_dir.as_deref().or(self.voter.data_dir.parent());
         let data_base = data_base.unwrap_or(Path::new(""));
         let mut configs = configs::for_set(&self.voter, &self.sizes, placements, data_base);
+        let voter = self.dir.read_config(self.voter.voters_span().first)?;
+        configs.iter_mut().for_each(|config| config.turn_to(&voter));
         configs.iter_mut().try_for_each(|config| self.args.overrides.apply(config))?;
         Ok(configs)
     }

@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use shardwright_api::Location;
 use shardwright_client::ClusterFile;
-use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_store::OsDisk;
 
 use super::directory::Directory;
@@ -46,13 +46,15 @@ pub struct Args {
 
 pub fn run(args: Args) -> Result<()> {
     let source = Directory::open(&args.dir)?;
-    let shape = source.read_config(ServerId(0))?.identity()?.shape;
+
     let originals = source.read_members()?;
     for set in originals.chunk_by(|a, b| a.set() == b.set()) {
         ensure!(set.len() == set[0].peers.len(), "some files of set {} are missing", set[0].set());
     }
     let placements = place(&args, &source, &originals)?;
-    let voters = configs::addresses(&placements[..shape.servers()]);
+    let votes = |(config, _): &(&Config, _)| config.voters.is_empty();
+    let voters = originals.iter().zip(&placements).filter(votes);
+    let voters = Vec::from_iter(voters.map(|(_, placement)| placement.peer_address()));
     let mut clones = originals.clone();
     let mut unused = &placements[..];
     for set in clones.chunk_by_mut(|a, b| a.set() == b.set()) {
@@ -73,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     let is_inside = |dir: &PathBuf| target.path().starts_with(source.path().join(dir));
     ensure!(!originals.iter().flat_map(disks).any(is_inside), "--to is inside a data directory");
     let written = copy_local_disks(&source, &target, &originals, &clones).and_then(|left| {
-        write_files(&source, &target, &originals, &clones, &placements).map(|()| left)
+        write_files(&source, &target, &originals, &clones, &placements, args.port).map(|()| left)
     });
     if written.is_err() {
         // Half a data directory must never be started.
@@ -90,7 +92,8 @@ fn place(args: &Args, source: &Directory, originals: &[Config]) -> Result<Vec<Pl
             hosts.is_empty(),
             "a cluster of `cluster up` has no hosts; give its clone a --port"
         );
-        let layout = Loopback { port: args.port, ..Loopback::of(&originals[0])? };
+        let layout =
+            Loopback { port: args.port, ..Loopback::of(&source.read_config(ServerId(0))?)? };
         let sets = originals.chunk_by(|a, b| a.set() == b.set());
         let placed = sets.map(|set| layout.place(set[0].span())).collect::<Result<Vec<_>>>()?;
         return Ok(placed.into_iter().flatten().collect());
@@ -198,6 +201,7 @@ fn write_files(
     originals: &[Config],
     clones: &[Config],
     placements: &[Placement],
+    port: NonZero<u16>,
 ) -> Result<()> {
     let authority = target.create_authority()?;
     for (original, clone) in originals.iter().zip(clones) {
@@ -206,6 +210,9 @@ fn write_files(
     }
     target.renew(&authority, clones)?;
     target.save_all(clones)?;
+    if clones[0].set() != SetId::FIRST {
+        target.save_all(&models(source, &clones[0], port)?)?;
+    }
     if source.path().join(roster::NAME).exists() {
         files::copy_tree(&source.path().join(roster::NAME), &target.path().join(roster::NAME))?;
     }
@@ -219,6 +226,18 @@ fn write_files(
         files::write_private(&target.created_marker_path(), "")?;
     }
     Ok(())
+}
+
+/// The files of a first set that has been removed, which stay the models for new sets.
+fn models(source: &Directory, clone: &Config, port: NonZero<u16>) -> Result<Vec<Config>> {
+    let span = clone.numbering().span(SetId::FIRST);
+    let mut models = source.read_set(span)?;
+    if source.created_marker_path().exists() {
+        let layout = Loopback { port, ..Loopback::of(&models[0])? };
+        let (own, voters) = (layout.place(span)?, layout.place(clone.voters_span())?);
+        models.iter_mut().for_each(|it| configs::locate(it, &own, &configs::addresses(&voters)));
+    }
+    Ok(models)
 }
 
 fn print_instructions(target: &Directory, servers: usize, to_copy: &[String]) {

@@ -33,6 +33,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         peers: addresses(&placements[..shape.servers()]),
         peer_labels: Vec::new(),
         voters: Vec::new(),
+        voting_set: None,
         access_key,
         secret_key,
         region: default_region(),
@@ -99,7 +100,8 @@ pub fn locate(config: &mut Config, own_set: &[Placement], voters: &[String]) {
     let placement = &own_set[config.span().place(config.id).index()];
     config.s3_listen = placement.s3_listen();
     config.peer_listen = placement.peer_listen();
-    config.voters = if config.set() == SetId::FIRST { Vec::new() } else { voters.to_vec() };
+    config.voters =
+        if config.voters_span().contains(config.id) { Vec::new() } else { voters.to_vec() };
 }
 
 pub fn addresses(placements: &[Placement]) -> Vec<String> {

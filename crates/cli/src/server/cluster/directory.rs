@@ -210,6 +210,12 @@ impl Directory {
         Ok(last.as_ref().unwrap_or(any).numbering())
     }
 
+    /// The configurations of all sets, also of those that have been removed.
+    pub fn read_configs(&self) -> Result<Vec<Config>> {
+        let ids = (0..=self.last_server()?.unwrap_or_default().0).map(ServerId);
+        ids.filter(|&id| self.config_path(id).exists()).map(|id| self.read_config(id)).collect()
+    }
+
     pub fn read_set(&self, span: Span) -> Result<Vec<Config>> {
         span.servers().map(|id| self.read_config(id)).collect()
     }

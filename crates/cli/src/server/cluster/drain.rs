@@ -1,5 +1,4 @@
-//! `shardwright cluster drain`: empty a set and remove it. The first set is only emptied, since it
-//! votes.
+//! `shardwright cluster drain`: empty a set and remove it. A set that votes is only emptied.
 //!
 //! The cluster does the work, and goes on with it if this command is stopped. The command only
 //! starts the drain, shows its progress, and finally removes the set from the directory.
@@ -19,16 +18,16 @@ use crate::client::connect::{Connect, write_failed};
 use crate::client::fetch_status::fetch_status;
 use crate::progress::bar;
 
-const POLL_PAUSE: Duration = Duration::from_millis(250);
+pub const POLL_PAUSE: Duration = Duration::from_millis(250);
 /// A server may not have heard of the drain yet. So the drain counts as cancelled only once the set
 /// has been reported as active for this long.
-const CANCEL_CONFIRMATION: Duration = Duration::from_secs(5);
+pub const CANCEL_CONFIRMATION: Duration = Duration::from_secs(5);
 /// How long the cluster may be out of reach.
-const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
+pub const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The set to empty and remove. Set 0 is only emptied: its servers stay, as voters.
+    /// The set to empty and remove. One that votes is only emptied, and its servers stay.
     set: u16,
     /// Stop draining it, and let it take values again.
     #[arg(long)]
@@ -66,8 +65,7 @@ pub async fn run(Args { set, cancel, no_wait, shrink, connect }: Args) -> Result
         say!("Set {set} is draining. Without --no-wait, this command follows it.");
         return Ok(());
     }
-    follow(set, look).await?;
-    if SetId(set) == SetId::FIRST {
+    if follow(set, look).await? == Phase::Voting {
         say!(
             "Set {set} holds no values. Its servers keep the Raft log and the index, and must stay."
         );
@@ -82,7 +80,7 @@ pub async fn run(Args { set, cancel, no_wait, shrink, connect }: Args) -> Result
 }
 
 /// Returns when the set is empty, and has been removed unless it votes.
-async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<()> {
+async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<Phase> {
     let bar = bar("{decimal_bytes} of {decimal_total_bytes} {msg}", 0);
     bar.set_prefix(format!("Draining set {set}"));
     let mut heard_at = Instant::now();
@@ -92,7 +90,7 @@ async fn follow(set: u16, look: impl AsyncFn() -> Option<SetStatus>) -> Result<(
         if let Some(SetStatus { phase, live_bytes, problem, .. }) = look().await {
             heard_at = Instant::now();
             match phase {
-                Phase::Removed | Phase::Voting => return Ok(()),
+                Phase::Removed | Phase::Voting => return Ok(phase),
                 Phase::Draining => active_since = None,
                 Phase::Active
                     if active_since.get_or_insert(heard_at).elapsed() < CANCEL_CONFIRMATION => {}

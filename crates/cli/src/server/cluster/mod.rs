@@ -17,6 +17,7 @@ mod layout;
 mod listing;
 mod loopback;
 mod losses;
+mod move_voters;
 mod overrides;
 mod recover;
 mod replace;
@@ -46,13 +47,15 @@ pub enum Command {
     Hosts(host_list::Args),
     /// Add a set of servers to a running cluster. No data moves.
     AddSet(add_set::Args),
+    /// Hand the voters' role to a later set, with no outage.
+    MoveVoters(move_voters::Args),
     /// Move a set's values to the other sets, and remove it.
     Drain(drain::Args),
     /// Turn on a new release's formats, once every server runs it. Until then any server may go back.
     Upgrade(upgrade::Args),
     /// Replace a server's dead machine with another, at a new address.
     Replace(replace::Args),
-    /// Rebuild the first set from a surviving voter, after most of its disks are lost.
+    /// Rebuild the voters' set from a surviving voter, after most of its disks are lost.
     Recover(recover::Args),
     /// Free the shares that the servers have kept since `recover`, of the writes that it lost.
     GiveUp(losses::GiveUpArgs),
@@ -75,6 +78,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Balancer(args) => block_on(balancer::run(args)),
         Command::Hosts(args) => host_list::run(args),
         Command::AddSet(args) => block_on(add_set::run(args)),
+        Command::MoveVoters(args) => block_on(move_voters::run(args)),
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Replace(args) => block_on(replace::run(args)),

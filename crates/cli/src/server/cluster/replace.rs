@@ -88,7 +88,8 @@ pub async fn run(args: Args) -> Result<()> {
         }
         let list = match config.set() == span.set {
             true => config.peers.get_mut(place),
-            false => config.voters.get_mut(usize::from(id.0)),
+            false if config.voters_span() == span => config.voters.get_mut(place),
+            false => None,
         };
         list.into_iter().for_each(|address| *address = placement.peer_address());
     }

@@ -24,7 +24,7 @@ const MAX_DEATHS_LISTED: usize = 12;
 pub struct Supervisor<'a> {
     dir: &'a Directory,
 
-    /// The configuration of server 0, which is never removed.
+    /// Any server's configuration, for what all have in common.
     voter: Config,
     /// The roster as it was when it was last acted on.
     roster: Roster,
@@ -119,7 +119,7 @@ impl<'a> Supervisor<'a> {
         let Some(set) = self.members.get(&death.id).map(|node| SetId(node.set)) else {
             return Ok(true);
         };
-        if death.status.success() && set != SetId::FIRST {
+        if death.status.success() {
             let endpoints: Vec<_> =
                 self.members.values().map(|node| node.endpoint.clone()).collect();
             let status = fetch_status(&endpoints, &self.dir.client_config(&self.voter))

@@ -164,7 +164,8 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
         sets.len()
     );
     let mut saved = Vec::new();
-    for &set in &sets {
+    // The files of set 0 stay the model for later sets, even once it has been removed.
+    for set in &sets | &[SetId::FIRST].into() {
         saved.extend(dir.read_set(numbering.span(set))?);
     }
     args.creation.check(&saved[0])?;
@@ -180,11 +181,12 @@ fn resume(dir: &Directory, roster: &Roster, args: &Args) -> Result<Vec<Config>> 
     configs.iter_mut().for_each(|config| label_zones(config, args.zones));
     configs.iter_mut().try_for_each(|config| args.overrides.apply(config))?;
     dir.unpublish(&configs[0])?;
-    ensure_ports_free(&configs)?;
+    let members = Vec::from_iter(configs.iter().filter(|it| sets.contains(&it.set())).cloned());
+    ensure_ports_free(&members)?;
     if configs != saved {
         dir.save_all(&configs)?;
     }
-    Ok(configs)
+    Ok(members)
 }
 
 fn label_zones(config: &mut Config, zones: Option<NonZero<usize>>) {
@@ -195,7 +197,7 @@ fn label_zones(config: &mut Config, zones: Option<NonZero<usize>>) {
 }
 
 fn relocate(configs: &mut [Config], layout: Loopback) -> Result<()> {
-    let voters = configs::addresses(&layout.place(configs[0].numbering().span(SetId::FIRST))?);
+    let voters = configs::addresses(&layout.place(configs[0].voters_span())?);
     for set in configs.chunk_by_mut(|a, b| a.set() == b.set()) {
         let placements = layout.place(set[0].span())?;
         set.iter_mut().for_each(|config| configs::locate(config, &placements, &voters));

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_api::RoomFor;
-use shardwright_core::model::ids::{Incarnation, SetId};
+use shardwright_core::model::ids::Incarnation;
 use shardwright_core::model::index::{IndexError, Staged};
 use shardwright_core::model::membership::raft_id;
 use shardwright_core::model::meta::ClusterMeta;
@@ -91,7 +91,11 @@ pub(super) fn start(
         shared: shared.clone(),
         incarnation,
         machine,
-        table_loader: PackTableLoader::new(observer, shared.context.settings.upkeep_packs as usize),
+        table_loader: PackTableLoader::new(
+            observer,
+            shared.context.identity.span(),
+            shared.context.settings.upkeep_packs as usize,
+        ),
         watches: watches.clone(),
         work: VecDeque::new(),
         dirty: None,
@@ -99,10 +103,10 @@ pub(super) fn start(
         sealed,
         checkpoints,
     };
-    shared.context.spawn_vital(run(Box::new(applier), queue));
-    shared.context.spawn_vital(flush(shared.clone(), metas, lookahead.clone()));
-    shared.context.spawn_vital(compact(shared.clone(), applies.clone()));
-    shared.context.spawn_vital(remove_replaced(shared.clone(), incarnation));
+    shared.crew.spawn_vital(run(Box::new(applier), queue));
+    shared.crew.spawn_vital(flush(shared.clone(), metas, lookahead.clone()));
+    shared.crew.spawn_vital(compact(shared.clone(), applies.clone()));
+    shared.crew.spawn_vital(remove_replaced(shared.clone(), incarnation));
     applies
 }
 
@@ -180,9 +184,9 @@ impl Applier {
         let mut ours = Vec::new();
         let mut change_log = self.shared.change_log.lock();
         for ((set, id), pack) in changes {
-            match set {
-                SetId::FIRST => ours.push((id, pack)),
-                _ => change_log.push(state.meta.applied, set, id, pack),
+            match set == self.shared.context.identity.set() {
+                true => ours.push((id, pack)),
+                false => change_log.push(state.meta.applied, set, id, pack),
             }
         }
         change_log.retain(|set| state.meta.sets.contains_key(&set));
@@ -199,16 +203,14 @@ impl Applier {
         for Committed { data, .. } in entries {
             self.dirty.get_or_insert((0, began)).0 += data.len() as u64;
         }
-        let applied =
-            self.machine.apply_round(entries, |writes| self.watches.collect(writes, puts));
+        let applied = self.shared.estate.apply(&mut self.machine, entries, |machine, entries| {
+            machine.apply_round(entries, |writes| self.watches.collect(writes, puts))
+        });
         self.replay_time += self.shared.context.env.since(began);
         for audit::Event { index, author, description } in self.machine.take_audit_events() {
             tracing::info!(target: "shardwright::audit", index, author = %author.id(), "{description}");
         }
-        applied.map_err(|error| match error {
-            RoundError::Index(error) => error.into(),
-            RoundError::Unknown(_) => Stop::Fatal(error.to_string()),
-        })
+        applied.map_err(stop_for)
     }
 
     fn round_bytes(&self) -> u64 {
@@ -232,14 +234,18 @@ impl Applier {
 
     fn publish(&self, state: State) -> Result<(), Stop> {
         let context = &self.shared.context;
-        let set_view = state.meta.voters_set_view();
+        let set_view = state.meta.own_set_view(context.identity.span());
         let cert_version = context.network.cert_version();
         if is_superseded(&set_view, context.identity.me, self.incarnation, cert_version)? {
             self.shared.is_superseded.store(true, Ordering::Relaxed);
         }
         let is_later = state.meta.applied >= self.shared.state.peek(|last| last.meta.applied);
         assert!(is_later, "the state that readers see never goes back");
+        let seat = state.meta.seat();
         self.shared.state.set(state);
+        if seat > context.peers.seat() {
+            context.note_seat(seat, &set_view.numbering, &set_view.catalog);
+        }
         Ok(())
     }
 
@@ -271,6 +277,13 @@ impl Applier {
             slot.send(meta);
             (self.dirty, self.replay_time) = (None, Duration::ZERO);
         }
+    }
+}
+
+pub(super) fn stop_for(error: RoundError) -> Stop {
+    match error {
+        RoundError::Index(error) => error.into(),
+        RoundError::Unknown(_) => Stop::Fatal(error.to_string()),
     }
 }
 

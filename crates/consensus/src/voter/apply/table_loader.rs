@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use shardwright_core::model::ids::{PackId, SetId};
+use shardwright_core::model::ids::PackId;
+use shardwright_core::model::numbering::Span;
 use shardwright_core::state::read::State;
 use shardwright_runtime::rpc::message::Changes;
 use shardwright_runtime::stop::Stop;
@@ -15,14 +16,19 @@ use crate::pack_table::PackTableObserver;
 
 pub(super) struct PackTableLoader {
     observer: Arc<dyn PackTableObserver>,
+    own: Span,
     page_rows: usize,
     /// The observer's rows from this id on may be out of date.
     stale_from: PackId,
 }
 
 impl PackTableLoader {
-    pub(super) fn new(observer: Arc<dyn PackTableObserver>, page_rows: usize) -> PackTableLoader {
-        PackTableLoader { observer, page_rows, stale_from: PackId::FIRST }
+    pub(super) fn new(
+        observer: Arc<dyn PackTableObserver>,
+        own: Span,
+        page_rows: usize,
+    ) -> PackTableLoader {
+        PackTableLoader { observer, own, page_rows, stale_from: PackId::FIRST }
     }
 
     /// Loads the whole table again, because a snapshot has brought changes that this voter did not
@@ -38,11 +44,11 @@ impl PackTableLoader {
 
     /// Passes on a round's changes, and the next page of the table if it is being loaded.
     pub(super) fn tell(&mut self, state: &State, mut changes: Changes) -> Result<(), Stop> {
-        let set_view = state.meta.voters_set_view();
+        let set_view = state.meta.own_set_view(self.own);
         if self.is_loading() {
             self.observer.absorb(&set_view, &std::mem::take(&mut changes))?;
             let page =
-                state.pack_page(SetId::FIRST, self.stale_from..PackId::END, self.page_rows)?;
+                state.pack_page(self.own.set, self.stale_from..PackId::END, self.page_rows)?;
             self.stale_from = self.observer.load(&set_view, &page, self.stale_from)?;
         }
         if self.is_loading() {

@@ -143,7 +143,7 @@ impl Driver {
             raft,
             election: Election::new(context.clone()),
             recovery: Recovery::new(
-                identity.shape,
+                identity.span(),
                 identity.me,
                 run,
                 context.settings.silence_limit(),
@@ -177,7 +177,7 @@ impl Driver {
     pub(super) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> Result<(), Stop> {
         let ticker = self.shared.clone();
         let is_tick_pending = self.is_tick_pending.clone();
-        self.shared.context.env.spawn(async move {
+        self.shared.crew.spawn(async move {
             let (env, mut pause) = (&ticker.context.env, TICK);
             loop {
                 let due = env.now() + pause;
@@ -424,7 +424,8 @@ impl Driver {
         }
         self.note_catching_up();
         let elapsed = TICK * RECOVERY_TICKS as u32;
-        let stage_of = |voter| peers.stage_of(voter);
+        let stage_of =
+            |voter| peers.stage_for_inquiry(voter, shared.context.settings.silence_limit());
         let silence_of = |voter| peers.silence_of(voter, state.committed.term);
         let actions = self.recovery.tick(state, elapsed, stage_of, silence_of);
         self.carry_out(actions);

@@ -13,7 +13,7 @@
 //! drops what it has copied, says how much room it lacks, and begins again with a newer checkpoint.
 //! It never gives up its own index to make room, since it would then count as a lost disk.
 
-mod pass;
+pub(super) mod pass;
 pub(super) mod source;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -137,7 +137,7 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         // A slow source is abandoned the first time. If the others do no better and it is chosen
         // again, it is kept.
         let abandons_slow_source = !failures.contains_key(&from.server);
-        let mut pass = Pass::new(shared, &staged, from.server, abandons_slow_source);
+        let mut pass = Pass::new(&**shared, &staged, from.server, abandons_slow_source);
         let began = env.now();
         let earlier = whole.take();
         let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
@@ -269,7 +269,7 @@ fn choose_source(
         let is_behind = !report.is_settled_voter
             || report.checkpointed < least && !failures.is_empty()
             || !report.progress.has_reached(least)
-            || is_slow(shared, peer)
+            || is_slow(&shared.context, peer)
             || report.status.snapshot.is_some()
             || report.status.waits_for_room.is_some();
         let failures = (failures.get(&peer).copied(), silent.contains(&peer));

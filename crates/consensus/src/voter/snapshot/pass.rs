@@ -15,8 +15,9 @@ use shardwright_core::model::index::{IndexError, Staged, TableInfo};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows;
 use shardwright_core::policy::health::Work;
-use shardwright_core::recovery::snapshot::{self, Listing};
+use shardwright_core::recovery::snapshot::{self, Listing, Offer};
 use shardwright_env::{Lane, Moment};
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request, SnapshotRequest};
 use shardwright_store::COPY_OVERHEAD_BYTES;
 
@@ -38,7 +39,7 @@ const SLOW_FACTOR: u32 = 10;
 
 /// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
 #[derive(Clone, Copy)]
-pub(super) enum Failure {
+pub(in crate::voter) enum Failure {
     /// The source is silent, or no longer has a table of the checkpoint.
     Source,
     /// The source is far slower than another voter.
@@ -62,14 +63,36 @@ pub(super) enum Failure {
 }
 
 /// A checkpoint that the last pass copied completely, and how many bytes that pass fetched.
-pub(super) struct Whole {
+pub(in crate::voter) struct Whole {
     pub(super) meta: ClusterMeta,
     pub(super) tables: BTreeSet<u64>,
     pub(super) fetched_bytes: u64,
 }
 
-pub(super) struct Pass<'a> {
-    shared: &'a Shared,
+/// The server that a pass copies for.
+pub(in crate::voter) trait Copier: Sync {
+    fn context(&self) -> &Context;
+    /// What the checkpoint must have, unless none is needed any more.
+    fn wanted(&self) -> Option<Offer>;
+    fn show(&self, progress: SnapshotProgress);
+}
+
+impl Copier for Shared {
+    fn context(&self) -> &Context {
+        &self.context
+    }
+
+    fn wanted(&self) -> Option<Offer> {
+        self.unmet_offer().map(|it| Offer { to: it.to, term: it.term, index: it.index })
+    }
+
+    fn show(&self, progress: SnapshotProgress) {
+        self.copying.set(Some(progress));
+    }
+}
+
+pub(in crate::voter) struct Pass<'a> {
+    copier: &'a dyn Copier,
     staged: &'a Arc<dyn Staged>,
     source: ServerId,
     /// Whether to give up if the source is much slower than another voter.
@@ -84,15 +107,15 @@ pub(super) struct Pass<'a> {
 }
 
 impl<'a> Pass<'a> {
-    pub(super) fn new(
-        shared: &'a Shared,
+    pub(in crate::voter) fn new(
+        copier: &'a dyn Copier,
         staged: &'a Arc<dyn Staged>,
         source: ServerId,
         abandons_slow_source: bool,
     ) -> Pass<'a> {
-        let id = shared.context.env.random();
+        let id = copier.context().env.random();
         Pass {
-            shared,
+            copier,
             staged,
             source,
             abandons_slow_source,
@@ -104,7 +127,7 @@ impl<'a> Pass<'a> {
     }
 
     /// Copies a checkpoint that has applied entry `least`, and returns its cluster metadata.
-    pub(super) async fn run(
+    pub(in crate::voter) async fn run(
         &mut self,
         least: u64,
         earlier: Option<&Whole>,
@@ -122,7 +145,7 @@ impl<'a> Pass<'a> {
         earlier: Option<&Whole>,
         mut on_table: impl FnMut(),
     ) -> Result<ClusterMeta, Failure> {
-        let (context, source) = (&self.shared.context, self.source);
+        let (context, source) = (self.copier.context(), self.source);
         let (applied, tables) = self.list().await?;
         if applied < least {
             return Err(Failure::Behind);
@@ -155,7 +178,7 @@ impl<'a> Pass<'a> {
         }
         let show = |copied_bytes| {
             let progress = SnapshotProgress { source: source.0, copied_bytes, total_bytes };
-            self.shared.copying.set(Some(progress));
+            self.copier.show(progress);
         };
         show(held_bytes);
 
@@ -176,7 +199,7 @@ impl<'a> Pass<'a> {
                     show(held_bytes + stored_bytes);
                     on_table();
                     // A later checkpoint will be needed, and may not have the tables that are left.
-                    if let Some(offer) = self.shared.unmet_offer().filter(|it| it.index > applied) {
+                    if let Some(offer) = self.copier.wanted().filter(|it| it.index > applied) {
                         failure.lock().get_or_insert(Failure::Outdated { least: offer.index });
                     }
                 }
@@ -190,7 +213,7 @@ impl<'a> Pass<'a> {
         let staged = self.staged.clone();
         let row = context.env.blocking(move || staged.view()?.get(rows::META)).await;
         let row = row.map_err(|error| self.judge(error, total_bytes))?;
-        snapshot::check_meta(context.identity.shape, applied, row.as_deref())
+        snapshot::check_meta(context.identity.span(), applied, row.as_deref())
             .map_err(|why| self.refuse(why))
     }
 
@@ -204,7 +227,7 @@ impl<'a> Pass<'a> {
             });
             let (member, summary, tables) = page.await?;
             // Raft installs no state from before this incarnation joined.
-            if self.shared.unmet_offer().is_some_and(|offer| member < offer.to) {
+            if self.copier.wanted().is_some_and(|offer| member < offer.to) {
                 return Err(Failure::Behind);
             }
             match listing.extend(summary, tables) {
@@ -218,7 +241,7 @@ impl<'a> Pass<'a> {
     }
 
     async fn copy_table(&self, table: TableInfo, total_bytes: u64) -> Result<(), Failure> {
-        let context = &self.shared.context;
+        let context = self.copier.context();
         let staged = self.staged.clone();
         let source = self.source;
         let judge = |error| self.judge(error, total_bytes);
@@ -240,8 +263,8 @@ impl<'a> Pass<'a> {
     }
 
     async fn fetch_chunk(&self, table: TableInfo, offset: u64) -> Result<Bytes, Failure> {
-        let context = &self.shared.context;
-        if self.shared.unmet_offer().is_none() {
+        let context = self.copier.context();
+        if self.copier.wanted().is_none() {
             return Err(Failure::Needless);
         }
         let len = context.settings.snapshot_page_bytes.min(table.bytes - offset);
@@ -260,7 +283,7 @@ impl<'a> Pass<'a> {
     /// Waits until this many more bytes are within the rate limit. Idle time does not allow a burst
     /// afterwards.
     async fn pace(&self, bytes: u64) {
-        let (env, settings) = (&self.shared.context.env, &self.shared.context.settings);
+        let (env, settings) = (&self.copier.context().env, &self.copier.context().settings);
         let wait = {
             let mut next = self.next_chunk_at.lock();
             let now = env.now();
@@ -280,13 +303,13 @@ impl<'a> Pass<'a> {
         request: SnapshotRequest,
         accept: impl Fn(Reply) -> Option<T>,
     ) -> Result<T, Failure> {
-        let context = &self.shared.context;
+        let context = self.copier.context();
         let is_opening = self.abandons_slow_source
             && request == (SnapshotRequest::Tables { from: 0 })
             && self.staged.held().is_none_or(|(source, _)| source != self.source);
         let attempts = if is_opening { OPENING_ATTEMPTS } else { ATTEMPTS };
         for attempt in 1..=attempts {
-            if self.abandons_slow_source && is_slow(self.shared, self.source) {
+            if self.abandons_slow_source && is_slow(context, self.source) {
                 return Err(Failure::Slow);
             }
             match context.env.timeout(FIRST_WAIT * attempt, self.call(request)).await {
@@ -295,6 +318,7 @@ impl<'a> Pass<'a> {
                     Some(found) => return Ok(found),
                     None => tracing::debug!("a garbled chunk of a snapshot is fetched again"),
                 },
+                None if context.identity.is_foreign(self.source) => {}
                 None if context.peers.can_do(self.source, Work::Necessary) => {}
                 None => break,
             }
@@ -304,7 +328,7 @@ impl<'a> Pass<'a> {
 
     fn call(&self, request: SnapshotRequest) -> impl Future<Output = Reply> + use<> {
         let request = Request::Snapshot { pass: self.id, request };
-        self.shared.context.peers.call(self.source, Lane::Background, request)
+        self.copier.context().peers.call(self.source, Lane::Background, request)
     }
 
     fn judge(&self, error: IndexError, needed_bytes: u64) -> Failure {
@@ -347,8 +371,8 @@ pub(super) async fn silent_sources(shared: &Shared) -> BTreeSet<ServerId> {
 
 /// Whether a voter's disk or links are far slower than another's. It would answer every request in
 /// the end, so without this test the copy would never switch to the faster voter.
-pub(super) fn is_slow(shared: &Shared, peer: ServerId) -> bool {
-    let peers = &shared.context.peers;
+pub(super) fn is_slow(context: &Context, peer: ServerId) -> bool {
+    let peers = &context.peers;
     let lag = Duration::from_micros(peers.report_of(peer).0.lag_us.into());
     let least_us = peers.of_serving_peers(|report| report.lag_us).into_iter().min();
     least_us.is_some_and(|us| lag > SLOW_LAG.max(Duration::from_micros(us.into()) * SLOW_FACTOR))

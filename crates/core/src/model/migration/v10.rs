@@ -236,6 +236,7 @@ frozen! {
         [old] recoveries: Vec<Recovery>,
     } with {
         damage: Default::default(),
+        voting: Default::default(),
     };
 
     struct BucketConfig => api::BucketConfig {

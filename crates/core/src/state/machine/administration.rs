@@ -94,6 +94,7 @@ impl Machine {
             Change::ReserveLastSet { sizes } => self.reserve_last_set(sizes)?,
             Change::Raise { level, .. } => Ok(self.raise(Format(level))?),
             Change::Shrink { set } => self.drain(set, true),
+            Change::MoveVoters { set } => self.name_heir(SetId(set)),
             Change::Reopen { set } => self.reopen(SetId(set)),
             Change::GiveUpLostWrites => Ok(self.give_up_lost_writes()),
             Change::GiveUpAppend(was) => self.give_up_append(was)?,

@@ -11,6 +11,7 @@ use crate::model::ids::SetId;
 use crate::model::index;
 use crate::model::membership::Membership;
 use crate::model::meta::ClusterMeta;
+use crate::model::seat::Voting;
 use crate::model::set::Member;
 use crate::model::stored::Format;
 use crate::model::watermarks::Watermarks;
@@ -33,6 +34,11 @@ impl Machine {
         meta.term = term + 1;
         meta.lineage.skip_to(meta.applied, meta.term, plan.generation.0.into());
 
+        // A move of the voters that was under way is over, in favour of the source's set.
+        let voting_set = meta.numbering.set_of(plan.source);
+        let voting = &mut Arc::make_mut(&mut meta.catalog).voting;
+        *voting = Voting { set: voting_set, named_at: voting.named_at, ..Voting::default() };
+
         for (&id, set) in &mut meta.sets {
             let set = Arc::make_mut(set);
             // In the lost history, the gateways may have used any sequence number and then dropped
@@ -42,7 +48,7 @@ impl Machine {
                 // A server may have lost what it announced. The floors are kept: they only fall, so
                 // the lost history allowed all the pruning that they do.
                 member.watermarks = Watermarks::default();
-                if id == SetId::FIRST {
+                if id == voting_set {
                     let incarnation = plan.incarnation;
                     let since = meta.applied;
                     *member = Member { incarnation, since, ..Member::default() };
@@ -50,13 +56,13 @@ impl Machine {
             }
         }
         // The operator has vouched for the disks that the voters have now.
-        meta.labels.remove(&SetId::FIRST);
+        meta.labels.remove(&voting_set);
         let voters = meta.newest_voters();
         meta.membership = Arc::new(Membership { voters, ..Membership::default() });
 
         Arc::make_mut(&mut meta.losses).recovered_at = meta.applied;
 
-        let voters = meta.numbering.span(SetId::FIRST);
+        let voters = meta.voters();
         let position = meta.position;
         let catalog = self.catalog();
         catalog.recoveries.push(Recovery { generation: plan.generation, lost_from, position });

@@ -35,6 +35,7 @@ mod round;
 mod sessions;
 mod sets;
 mod snapshots;
+mod succession;
 mod suspension;
 mod tail;
 mod tokens;
@@ -279,6 +280,7 @@ impl Machine {
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Abandon(id, renewed_at) => self.abandon_snapshot(id, renewed_at),
             Record::Lead(_) => {}
+            Record::HandOver(named_at) => self.hand_over(named_at),
             Record::Damaged(name, extent) => self.note_damage(&name, extent)?,
             Record::Mended(extent) => self.forget_damage(&extent),
             Record::Overrule(voters) => self.overrule(voters),

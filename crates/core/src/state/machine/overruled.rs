@@ -12,7 +12,7 @@ use crate::model::session::Session;
 
 impl Machine {
     pub(super) fn overrule(&mut self, voters: Vec<ServerId>) {
-        let (applied, span) = (self.meta.applied, self.meta.numbering.span(SetId::FIRST));
+        let (applied, span) = (self.meta.applied, self.meta.voters());
         for voter in voters.into_iter().filter(|&voter| span.contains(voter)) {
             self.losses().overruled.entry(voter).or_insert(applied);
         }

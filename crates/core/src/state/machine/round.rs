@@ -15,6 +15,7 @@
 //! applies each entry in its turn, while the lanes read ahead for it.
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use shardwright_api::Op;
 
 use super::lane_outline::Decoded;
@@ -28,6 +29,7 @@ use crate::state::lookahead::Needs;
 const JOBS_PER_LANE: usize = 4;
 
 /// A committed Raft entry.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Committed {
     /// Its index.
     pub index: u64,

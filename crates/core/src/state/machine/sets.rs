@@ -1,6 +1,6 @@
 //! The life cycle of a set: it is added, may be drained, and is removed once it is empty.
 //!
-//! The first set's servers vote, so it is never removed. It stays `Draining`, which keeps it empty.
+//! A set is not removed while its servers vote. It stays `Draining`, which keeps it empty.
 //! The last active set cannot be drained, so some set always takes values.
 
 use std::sync::Arc;
@@ -163,7 +163,7 @@ impl Machine {
         at: String,
         cert_version: u64,
     ) {
-        let (voters, applied) = (self.meta.numbering.span(SetId::FIRST), self.meta.applied);
+        let (voters, applied) = (self.meta.voters(), self.meta.applied);
         let is_voter = |server: ServerId| voters.contains(server);
         let before = self.meta.catalog.addresses.get(&server).cloned();
         self.set_address(server, incarnation, at.clone(), cert_version);

@@ -8,6 +8,7 @@ mod raft;
 mod relay;
 mod set_report;
 mod stream;
+mod succession;
 mod watch;
 
 use std::collections::BTreeMap;
@@ -50,6 +51,7 @@ pub use self::relay::{
 };
 pub use self::set_report::SetReport;
 pub use self::stream::{Flow, STREAM_HOLD, StreamEnd, StreamId, StreamKey, StreamPart};
+pub use self::succession::{Bequest, Signpost};
 pub use self::watch::{
     KeyHash, MAX_WATCHED_KEYS, POLL_HOLD, WatchAction, WatchReply, WatchRequest,
 };
@@ -129,6 +131,8 @@ pub enum Body {
     UnderWay(Vec<u64>),
     /// The sender no longer waits for these of the calls that it was told are under way.
     GivenUp(Vec<u64>),
+    /// Which set votes, after its checksum. The receiver takes this while it starts, too.
+    Signpost(u32, Box<Signpost>),
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.
@@ -347,6 +351,10 @@ pub enum Request {
     /// To a server of the gateway's set: send an upload's bytes from this offset on, once there are
     /// any. Without an offset, send only its outcome.
     Stream { key: StreamKey, id: StreamId, from: Option<u64> },
+    /// From an heir to a voter: send the committed entries that follow this history.
+    Inherit(Lineage),
+    /// From the leader to an heir: answer once this entry is applied.
+    IsHeirReady(u64),
 }
 
 /// What a server asks of a helper.
@@ -466,6 +474,9 @@ impl Request {
                 | Request::ConfirmDisks
                 | Request::KeptValues(_)
                 | Request::AreKeptSearched
+                | Request::Inherit(_)
+                | Request::IsHeirReady(_)
+                | Request::Snapshot { .. }
         )
     }
 }
@@ -562,6 +573,8 @@ pub enum Reply {
     Close(bool),
     FindStreams(Vec<StreamId>),
     Stream(StreamPart),
+    Inherit(Bequest),
+    IsHeirReady(Incarnation),
 }
 
 impl Envelope {

@@ -125,7 +125,7 @@ impl Peers {
     /// Whether a background call is unanswered, but has lately been said to be waiting for a link
     /// or being worked on.
     pub fn is_under_way(&self, id: CallId) -> bool {
-        self.calls.under_way_at(id).is_some_and(|at| self.env.since(at) < self.ping_timeout)
+        self.calls.under_way_at(id).is_some_and(|at| self.env.since(at) < self.ping_timeout())
     }
 
     /// Like [`Peers::call_ranked`], and names the call.

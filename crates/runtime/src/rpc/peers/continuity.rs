@@ -28,9 +28,8 @@ pub(super) struct Doubts {
 
 impl Doubts {
     pub(super) fn new(identity: Identity, run: Run, ping_timeout: Duration) -> Doubts {
-        let silence = MIN_SILENCE.max(2 * ping_timeout);
         Doubts {
-            continuity: Mutex::new(Continuity::new(identity.shape, run, silence)),
+            continuity: Mutex::new(Continuity::new(identity.shape, run, silence(ping_timeout))),
             count: AtomicU64::new(0),
             voting_run: AtomicU64::new(run.0),
             verdict: Watch::new(None),
@@ -38,7 +37,16 @@ impl Doubts {
     }
 }
 
+fn silence(ping_timeout: Duration) -> Duration {
+    MIN_SILENCE.max(2 * ping_timeout)
+}
+
 impl Peers {
+    /// Call this whenever the server may have become a voter, or ceased to be one.
+    pub(super) fn fit_continuity(&self) {
+        self.doubts.continuity.lock().set_silence(silence(self.ping_timeout()));
+    }
+
     /// How often this run has had reason to doubt its memory. Whenever that changes, each part of
     /// the server must recover as it does after a restart.
     pub fn doubts(&self) -> u64 {
@@ -87,7 +95,7 @@ impl Peers {
             self.doubts.verdict.set(Some((from, verdict)));
         }
         // A voter that must stop takes no further part in Raft meanwhile.
-        if reaction.doubts || reaction.verdict.is_some() && self.identity.is_voter() {
+        if reaction.doubts || reaction.verdict.is_some() && self.is_voter() {
             // A resumed machine may draw the same random numbers again, but the peer's clock has
             // moved on.
             self.doubts.voting_run.store(self.env.random() ^ clock.sent_us, Ordering::SeqCst);

@@ -31,8 +31,7 @@ impl Peers {
     /// the two leads. It is the one that has been heard for longest, so that the route rarely
     /// changes.
     pub(super) fn detour(&self, to: ServerId) -> Option<ServerId> {
-        if !self.identity.is_voter() || self.identity.is_foreign(to) || self.stage_of(to).is_some()
-        {
+        if !self.is_voter() || self.identity.is_foreign(to) || self.stage_of(to).is_some() {
             return None;
         }
         let may_lead = self.reaches_majority();

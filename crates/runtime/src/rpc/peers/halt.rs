@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_env::Lane;
@@ -75,7 +75,7 @@ impl Peers {
     }
 
     pub(super) fn heard_of_halt(&self, from: ServerId, histories: Vec<Lineage>) {
-        if self.set_of(from) != SetId::FIRST {
+        if !self.voters().contains(from) {
             return;
         }
         *self.halted_peer.lock() = Some((from, self.env.now()));

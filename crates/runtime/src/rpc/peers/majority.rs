@@ -50,7 +50,7 @@ impl Peers {
     }
 
     fn majority_heard_at(&self) -> Option<Moment> {
-        if !self.identity.is_voter() {
+        if !self.is_voter() {
             return None;
         }
         let heard_at = |peer: ServerId| {

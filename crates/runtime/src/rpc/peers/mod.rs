@@ -9,7 +9,7 @@
 //! - `time` tells the time of day by a majority of the set's clocks.
 //! - `contacts` chooses servers in other sets, and `detour` routes around a broken link to the
 //!   leader.
-//! - `sets` knows which servers those sets have.
+//! - `sets` knows which servers those sets have, and `seat` which of them votes.
 //! - `moves` has the servers that are not where the configuration says.
 //! - `continuity` holds back Raft's messages after a break in contact, and `attendance` tells how
 //!   long a silent voter must be waited for.
@@ -32,6 +32,7 @@ mod majority;
 mod moves;
 mod pings;
 mod restarts;
+mod seat;
 mod sets;
 mod time;
 
@@ -46,6 +47,7 @@ use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::numbering::Numbering;
+use shardwright_core::model::seat::Seat;
 use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::choice::Choice;
@@ -65,8 +67,11 @@ pub use self::link::SMALL_BYTES;
 use self::majority::MajorityContact;
 use self::pings::LastPing;
 pub use self::pings::Presence;
+use self::seat::Seating;
 use crate::identity::Identity;
-use crate::rpc::message::{Body, Envelope, LevelMark, Moves, Notice, Reply, Report, Request};
+use crate::rpc::message::{
+    Body, Envelope, LevelMark, Moves, Notice, Reply, Report, Request, Signpost,
+};
 use crate::settings::Settings;
 use crate::watch::Watch;
 
@@ -113,8 +118,8 @@ pub struct Peers {
     max_contacts: usize,
     /// A connection to another set is closed once it has been unused for this long.
     contact_idle: Duration,
-    /// A peer that has not pinged for this long counts as down.
-    ping_timeout: Duration,
+    ping_interval: Duration,
+    seating: Seating,
     calls: Calls,
     errands: Errands,
     handler: OnceLock<Weak<dyn Handler>>,
@@ -139,6 +144,7 @@ impl Peers {
         identity: Identity,
         numbering: Numbering,
         highest_level: Format,
+        seat: Seat,
         settings: &Settings,
         env: Env,
         network: Arc<dyn Network>,
@@ -147,7 +153,9 @@ impl Peers {
         env.spawn(outbound.clone().run());
         env.spawn(inbound.clone().run());
         let run = Run(env.random());
-        let ping_timeout = pings::ping_timeout(identity, settings);
+        let signpost = Signpost { seat, numbering: numbering.clone(), addresses: BTreeMap::new() };
+        let seating = Seating::new(identity.set(), signpost);
+        let ping_timeout = pings::ping_timeout(seating.is_voter(), settings.ping_interval());
         Peers {
             identity,
             numbering: RwLock::new(numbering),
@@ -159,7 +167,7 @@ impl Peers {
             run,
             doubts: Doubts::new(identity, run, ping_timeout),
             attendance: Mutex::new(Attendance::new(
-                identity.shape,
+                identity.span(),
                 identity.me,
                 settings.silence_limit(),
             )),
@@ -173,7 +181,8 @@ impl Peers {
             majority: MajorityContact::new(identity),
             contacts: Mutex::default(),
             moves: Mutex::default(),
-            ping_timeout,
+            ping_interval: settings.ping_interval(),
+            seating,
             max_contacts: settings.other_set_connections as usize,
             contact_idle: Duration::from_millis(settings.other_set_idle_ms),
             calls: Calls::new(env.random()),
@@ -238,6 +247,8 @@ impl Peers {
         match body {
             Body::Halted(histories) => return self.heard_of_halt(from, histories),
             Body::Moves(moves) => return self.told_of_moves(from, moves),
+            Body::Signpost(sum, signpost) => return self.shown_signpost(from, sum, *signpost),
+            _ if self.redirects(from, lane, &body) => return,
             _ if body.is_harmless() || !self.is_halted() => {}
             Body::Request(id, _) => return self.refuse_as_halted(from, lane, id),
             _ => return,
@@ -253,7 +264,7 @@ impl Peers {
             Body::Ping { stage, clock, report } => {
                 self.pinged(from, origin.run, stage, clock, *report)
             }
-            Body::Halted(_) | Body::Recovered(_) | Body::Moves(_) => {}
+            Body::Halted(_) | Body::Recovered(_) | Body::Moves(_) | Body::Signpost(..) => {}
             Body::UnderWay(ids) => self.told_of_errands(from, ids),
             Body::GivenUp(ids) => self.errands.give_up(from, &ids),
             Body::PassOn { to, frame } => self.pass_on(from, to, frame),

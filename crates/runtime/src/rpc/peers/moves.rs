@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use shardwright_core::model::catalog::Address;
-use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::ids::ServerId;
 use shardwright_env::Lane;
 
 use super::Peers;
@@ -45,16 +45,16 @@ impl Peers {
     pub fn tell_of_moves(&self, to: ServerId, own: Option<Address>) {
         let mut moves = self.moves();
         moves.extend(own.map(|own| (self.identity.me, own)));
-        moves.retain(|&server, it| it.standing.is_confirmed() && self.is_configured_at(to, server));
+        moves.retain(|&server, it| it.standing.is_confirmed() && self.is_needed_at(to, server));
         if !moves.is_empty() {
             self.send(to, Lane::Order, Body::Moves(moves));
         }
     }
 
     pub(super) fn told_of_moves(&self, from: ServerId, moves: Moves) {
-        let is_configured = |server| self.is_configured_at(self.identity.me, server);
+        let is_needed = |server| self.is_needed_at(self.identity.me, server);
         for (&server, address) in &moves {
-            if !is_configured(from) || !is_configured(server) {
+            if !is_needed(from) || !is_needed(server) {
                 continue;
             }
             if address.standing.has_moved() {
@@ -72,8 +72,13 @@ impl Peers {
             && self.network.fails_to_dial(peer)
     }
 
-    /// Whether the configuration of the server `at` names this `server`.
-    pub fn is_configured_at(&self, at: ServerId, server: ServerId) -> bool {
-        [SetId::FIRST, self.set_of(at)].contains(&self.set_of(server))
+    /// Whether the server `at` must be able to find this `server` without a catalog.
+    fn is_needed_at(&self, at: ServerId, server: ServerId) -> bool {
+        self.set_of(server) == self.set_of(at) || self.seat().lets_vote(self.set_of(server))
+    }
+
+    /// Whether this server's configuration names another.
+    pub fn is_configured(&self, server: ServerId) -> bool {
+        [self.seating.configured, self.identity.set()].contains(&self.set_of(server))
     }
 }

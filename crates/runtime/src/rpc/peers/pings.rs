@@ -17,9 +17,7 @@ use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Lane, Moment};
 
 use super::Peers;
-use crate::identity::Identity;
 use crate::rpc::message::{Body, Clock, Report, WriteClasses};
-use crate::settings::Settings;
 
 /// A server is taken to be down when its ping is overdue by this many intervals.
 const OVERDUE_INTERVALS: u32 = 3;
@@ -27,12 +25,12 @@ const OVERDUE_INTERVALS: u32 = 3;
 const SUBSCRIBER_INTERVALS: u32 = 4;
 
 /// A peer that has not pinged for this long counts as down.
-pub(super) fn ping_timeout(identity: Identity, settings: &Settings) -> Duration {
-    settings.ping_interval() * (intervals_between_pings(identity) + OVERDUE_INTERVALS)
+pub(super) fn ping_timeout(is_voter: bool, interval: Duration) -> Duration {
+    interval * (intervals_between_pings(is_voter) + OVERDUE_INTERVALS)
 }
 
-fn intervals_between_pings(identity: Identity) -> u32 {
-    if identity.is_voter() { 1 } else { SUBSCRIBER_INTERVALS }
+fn intervals_between_pings(is_voter: bool) -> u32 {
+    if is_voter { 1 } else { SUBSCRIBER_INTERVALS }
 }
 
 impl Report {
@@ -90,6 +88,10 @@ pub(super) struct LastPing {
 }
 
 impl Peers {
+    pub(super) fn ping_timeout(&self) -> Duration {
+        ping_timeout(self.is_voter(), self.ping_interval)
+    }
+
     /// Tells every peer how this server is doing.
     pub fn ping_all(&self, report: Report) {
         self.store_report(report);
@@ -106,7 +108,8 @@ impl Peers {
         if !round_trip.is_zero() {
             self.distance.lock().note(self.env.now(), round_trip);
         }
-        let turns = intervals_between_pings(self.identity) as usize;
+        // An heir's peers may be voters already, and expect as many pings.
+        let turns = intervals_between_pings(self.is_voter_or_heir()) as usize;
         for peer in self.identity.peers() {
             let is_due = self.identity.place_of(peer).index() % turns == interval % turns;
             if is_due || has_changed || !self.can_do(peer, Work::Necessary) {
@@ -342,7 +345,8 @@ impl Peers {
         let choice = self.choice.lock().map(Box::new);
         let report = Report { choice, ..self.own_report().clone() };
         let echo = |heard: &LastPing| {
-            let held = Some(self.env.since(heard.at?)).filter(|&held| held < self.ping_timeout)?;
+            let held =
+                Some(self.env.since(heard.at?)).filter(|&held| held < self.ping_timeout())?;
             Some((heard.phase.run, heard.sent_us.checked_add(held.as_micros() as u64)?))
         };
         let echo_us = self.heard.lock().get(&peer).and_then(echo);
@@ -364,7 +368,7 @@ impl Peers {
     }
 
     fn is_alive(&self, heard: &LastPing) -> bool {
-        heard.phase.hears_us && heard.at.is_some_and(|at| self.env.since(at) < self.ping_timeout)
+        heard.phase.hears_us && heard.at.is_some_and(|at| self.env.since(at) < self.ping_timeout())
     }
 
     pub(super) fn with_report<T>(

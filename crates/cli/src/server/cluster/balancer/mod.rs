@@ -66,8 +66,8 @@ pub async fn run(args: Args) -> Result<()> {
         args.cert.is_some() || !cluster.https,
         "the cluster serves only HTTPS, so its balancer should too: give it a certificate with --cert"
     );
-    if has_dedicated_voters(&cluster).await {
-        cluster.nodes.retain(|node| SetId(node.set) != SetId::FIRST);
+    if let Some(set) = dedicated_voters(&cluster).await {
+        cluster.nodes.retain(|node| node.set != set);
     }
     ensure!(!cluster.nodes.is_empty(), "cluster.json lists no server that holds values");
     let text = render(&args, &cluster)?;
@@ -78,21 +78,21 @@ pub async fn run(args: Args) -> Result<()> {
     Ok(io::stdout().write_all(streamed::repeat_for(&text, &paths).as_bytes())?)
 }
 
-/// Whether the first set takes no values. Only a running cluster knows whether it has been drained,
+/// The voters' set, if it takes no values. Only a running cluster knows whether it has been drained,
 /// so if the cluster does not answer, this goes by its configuration.
-async fn has_dedicated_voters(cluster: &ClusterFile) -> bool {
-    if cluster.nodes.iter().all(|node| SetId(node.set) == SetId::FIRST) {
-        return false;
+async fn dedicated_voters(cluster: &ClusterFile) -> Option<u16> {
+    if cluster.nodes.iter().all(|node| node.set == cluster.nodes[0].set) {
+        return None;
     }
     let status = fetch_status(&cluster.endpoints(), &cluster.into()).await;
     if let Some(status) = status.ok().filter(|status| status.leader.is_some())
-        && let Some(first) = status.sets.first()
+        && let Some(voters) = status.sets.iter().find(|set| set.id == status.voting_set)
     {
-        return first.phase != Phase::Active;
+        return (voters.phase != Phase::Active).then_some(voters.id);
     }
-    eprintln!("The cluster does not answer. If set 0 has been drained, run this again later.");
+    eprintln!("The cluster does not answer. If the voters are drained, run this again later.");
     let settings = Config::read(&cluster.nodes[0].config).and_then(|config| config.settings());
-    settings.is_ok_and(|settings| !settings.first_set_holds_values)
+    settings.is_ok_and(|settings| !settings.first_set_holds_values).then_some(SetId::FIRST.0)
 }
 
 fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {

@@ -9,7 +9,6 @@ use std::time::Duration;
 use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use shardwright_client::{Error, SingleClient};
-use shardwright_core::model::ids::SetId;
 use shardwright_core::recovery::disaster::{DiskReport, Plan};
 
 use super::Args;
@@ -43,15 +42,16 @@ pub fn check(
     plan: &Plan,
     args: &Args,
 ) -> Result<()> {
-    let voters: Vec<_> = configs.iter().filter(|it| it.set() == SetId::FIRST).collect();
+    let voters: Vec<_> = configs.iter().filter(|it| it.span().contains(plan.source)).collect();
     let probes =
         block_on(async { Ok(join_all(voters.iter().map(|it| probe(dir, it, plan))).await) })?;
+    let threshold = voters.len() / 2 + 1;
     let mut unaccounted = Vec::new();
     for (voter, probe) in voters.into_iter().zip(probes) {
         ensure!(
             probe != Probe::Served,
             "server {} is serving, so a majority of the old voters still runs and takes writes; stop \
-             every server of set 0, or keep that majority and recover nothing",
+             every voter, or keep that majority and recover nothing",
             voter.id
         );
         // The report of a new machine says nothing of the one that it replaces.
@@ -64,7 +64,7 @@ pub fn check(
         };
         unaccounted.extend((!has_stopped).then_some(voter.id));
     }
-    if args.fenced || unaccounted.len() < configs[0].identity()?.shape.threshold() {
+    if args.fenced || unaccounted.len() < threshold {
         return Ok(());
     }
     let danger = format!(

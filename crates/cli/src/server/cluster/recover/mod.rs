@@ -1,4 +1,4 @@
-//! `shardwright cluster recover`: rebuild the first set from the voter with the most complete
+//! `shardwright cluster recover`: rebuild the voters' set from the voter with the most complete
 //! history.
 //!
 //! There are three steps: each stopped voter's disk is described in a report, the reports are
@@ -18,8 +18,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 use shardwright_client::ClusterFile;
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
+use shardwright_core::model::numbering::Span;
 use shardwright_core::recovery::disaster::{Access, Admin, Admins, DiskReport, NoPlan, Plan};
-use shardwright_erasure::Shape;
 use shardwright_node::Stop;
 
 use super::directory::Directory;
@@ -37,7 +37,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 #[command(after_help = "\
-Stop every server of set 0 first. For a cluster on this machine:
+Stop every voter first. For a cluster on this machine:
 
   shardwright cluster recover --dir DIR          # shows what may be lost
   shardwright cluster recover --dir DIR --yes
@@ -54,6 +54,9 @@ pub struct Args {
     /// Compare these reports from the voters' hosts, and not data directories on this machine.
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "config")]
     reports: Vec<PathBuf>,
+    /// The set that votes, if `move-voters` did not get to note that in the directory.
+    #[arg(long, conflicts_with = "config")]
+    set: Option<u16>,
     /// Keep this voter's history, even if another is longer or a majority of the disks survives.
     #[arg(long, value_name = "ID", conflicts_with = "config")]
     from: Option<u16>,
@@ -79,7 +82,7 @@ pub fn run(args: Args) -> Result<()> {
     let Some(config) = &args.config else { return recover_cluster(&args) };
     let config = Config::load(config)?;
     ensure!(
-        config.set() == SetId::FIRST,
+        config.voters.is_empty() || config.data_dir.join("raft").exists(),
         "server {} is not a voter; the servers of other sets follow a recovery by themselves",
         config.id
     );
@@ -97,24 +100,34 @@ pub fn run(args: Args) -> Result<()> {
 fn recover_cluster(args: &Args) -> Result<()> {
     let dir = open_directory(args.dir.as_deref().unwrap_or(ClusterFile::DEFAULT_DIR.as_ref()))?;
     let _roster_lock = args.yes.then(|| RosterLock::take(dir.path())).transpose()?;
-    let configs = read_configs(&dir)?;
-    let shape = configs[0].identity()?.shape;
+    let configs = dir.read_configs()?;
+    let set = args.set.map_or(configs[0].voters_span().set, SetId);
+    let first = configs.iter().find(|config| config.set() == set).cloned();
+    let first = first.with_context(|| format!("the directory has no files of set {set}"))?;
+    let span = first.span();
     let known = configs.iter().map(|config| config.generation).max().unwrap_or_default();
     let is_local = args.reports.is_empty();
-    let voters = if is_local { lock_voters(&dir, &configs[0])? } else { Vec::new() };
+    let voters = if is_local { lock_voters(&dir, &first)? } else { Vec::new() };
     let reports = match is_local {
         true => voters.iter().map(Voter::inspect).collect::<Result<_>>()?,
-        false => read_reports(&args.reports, &configs[0])?,
+        false => read_reports(&args.reports, &first)?,
     };
 
-    preview::show_disks(shape, &reports);
+    preview::show_disks(span, &reports);
+    if let Some(later) = reports.iter().filter_map(|it| it.successor).max()
+        && args.from.is_none()
+    {
+        bail!(
+            "the voters have moved to set {later}, so these disks are out of date; add --set {later}"
+        );
+    }
     let wanted = args.from.map(ServerId);
     let access = |admins: &Admins| access::choose(&dir, &configs, admins, args.new_key);
     let Some(mut plan) = choose(&reports, known, wanted, access)? else { return Ok(()) };
     if !is_local {
         plan = earlier_plan(&dir, known, &reports, &plan).unwrap_or(plan);
     }
-    preview::show_losses(shape, &reports, &plan);
+    preview::show_losses(span, &reports, &plan);
     access::show(&plan.access);
     fencing::check(&dir, &configs, &reports, &plan, args)?;
     if !args.yes {
@@ -125,10 +138,14 @@ fn recover_cluster(args: &Args) -> Result<()> {
     // The configuration comes first, so that no old disk can start once any has been changed.
     let generation = plan.generation;
     access::save(&dir, &configs[0], &plan.access)?;
-    dir.save_all(&Vec::from_iter(configs.into_iter().map(|it| Config { generation, ..it })))?;
+    let mut configs = Vec::from_iter(configs.into_iter().map(|it| Config { generation, ..it }));
+    if set != configs[0].voters_span().set {
+        configs.iter_mut().for_each(|config| config.turn_to(&first));
+    }
+    dir.save_all(&configs)?;
     match is_local {
         true => apply_locally(&dir, voters, &plan),
-        false => publish_plan(&dir, shape, &plan),
+        false => publish_plan(&dir, span, &plan),
     }
 }
 
@@ -182,6 +199,7 @@ fn apply_locally(dir: &Directory, mut voters: Vec<Voter>, plan: &Plan) -> Result
     // No other survivor is touched until the source is durable. If this is interrupted, the next run
     // finds the source's history again, or a majority that the rest can rejoin.
     voters.sort_by_key(|voter| voter.config.id != plan.source);
+    let set = voters[0].config.set();
     for voter in voters {
         voter.refound(plan).context("the recovery is not finished; fix this, and run it again")?;
     }
@@ -189,10 +207,12 @@ fn apply_locally(dir: &Directory, mut voters: Vec<Voter>, plan: &Plan) -> Result
     let path = dir.path().display();
     let start = match dir.created_marker_path().exists() && !dir.is_locked() {
         true => format!("{program} cluster up --dir {path}"),
-        false => format!("{program} node --config {path}/node-ID.toml    # each server of set 0"),
+        false => {
+            format!("{program} node --config {path}/node-ID.toml    # each server of set {set}")
+        }
     };
     say!(
-        "Set 0 has been founded anew from server {}, as generation {}. Start it, and then list what is \
+        "Set {set} has been founded anew from server {}, as generation {}. Start it, and then list what is \
          suspended, and the keys whose bytes are gone:\n\n  {start}\n  \
          {program} key confirm --cluster {path}\n  {program} lost --cluster {path}",
         plan.source,
@@ -201,13 +221,13 @@ fn apply_locally(dir: &Directory, mut voters: Vec<Voter>, plan: &Plan) -> Result
     Ok(())
 }
 
-fn publish_plan(dir: &Directory, shape: Shape, plan: &Plan) -> Result<()> {
+fn publish_plan(dir: &Directory, Span { set, shape, .. }: Span, plan: &Plan) -> Result<()> {
     let path = dir.path().join(PLAN_FILE);
     write_private(&path, &serde_json::to_string(plan)?)?;
     say!(
         "Wrote the plan to {}, and generation {} into every node-ID.toml.
 
-Copy the plan and its node-ID.toml to each host of set 0, beginning with server {}. There, run:
+Copy the plan and its node-ID.toml to each host of set {set}, beginning with server {}. There, run:
 
   shardwright cluster recover --config node.toml --plan {PLAN_FILE} --yes
   shardwright node --config node.toml
@@ -262,12 +282,6 @@ fn open_directory(path: &Path) -> Result<Directory> {
     let is_cluster = dir.config_path(ServerId(0)).exists();
     ensure!(is_cluster, "there is no cluster in {}; name one with --dir", dir.path().display());
     Ok(dir)
-}
-
-/// The configurations of all sets, beginning with that of server 0.
-fn read_configs(dir: &Directory) -> Result<Vec<Config>> {
-    let ids = (0..=dir.last_server()?.unwrap_or_default().0).map(ServerId);
-    ids.filter(|&id| dir.config_path(id).exists()).map(|id| dir.read_config(id)).collect()
 }
 
 fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {
@@ -330,7 +344,8 @@ impl Voter {
             }
             ensure!(
                 started.elapsed() < LOCK_TIMEOUT,
-                "server {id} is running, and every server of set 0 must be stopped first"
+                "server {id} is running, and every server of set {} must be stopped first",
+                config.set()
             );
             thread::sleep(LOCK_TIMEOUT / 50);
         }

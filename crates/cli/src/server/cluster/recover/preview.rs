@@ -4,7 +4,6 @@ use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::numbering::Span;
 use shardwright_core::model::set::Size;
 use shardwright_core::recovery::disaster::{DiskReport, History, Plan};
-use shardwright_erasure::Shape;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
@@ -12,10 +11,10 @@ use crate::client::units;
 use crate::server::cluster::terminal::say;
 
 /// A line for each voter that has anything left, and then a list of the others.
-pub fn show_disks(shape: Shape, reports: &[DiskReport]) {
+pub fn show_disks(voters: Span, reports: &[DiskReport]) {
     let (mut empty, mut unreported) = (Vec::new(), Vec::new());
     say!("server  generation  term     Raft index       position  shares  can vote");
-    for id in Span::first(shape).servers() {
+    for id in voters.servers() {
         match reports.iter().find(|report| report.server == id) {
             None => unreported.push(id),
             Some(DiskReport { history: None, has_shares: false, vote: Err(_), .. }) => {
@@ -54,7 +53,7 @@ fn show_disk(DiskReport { server, vote, has_diverged, history, has_shares, .. }:
 }
 
 /// What the plan keeps, and what it may lose.
-pub fn show_losses(shape: Shape, reports: &[DiskReport], plan: &Plan) {
+pub fn show_losses(Span { set: own, shape, .. }: Span, reports: &[DiskReport], plan: &Plan) {
     let source = reports.iter().find(|report| report.server == plan.source);
     let history = source.and_then(|it| it.history.as_ref()).expect("the source has a history");
     let History { position, committed, written_ms, generation, sizes, .. } = history;
@@ -84,7 +83,7 @@ What may be lost:
         say!("- Anything written since an earlier recovery, of which this history knows nothing.");
     }
     let (first, others): (Vec<&(SetId, Size)>, Vec<_>) =
-        sizes.iter().partition(|(set, _)| *set == SetId::FIRST);
+        sizes.iter().partition(|(set, _)| *set == own);
     let [first_bytes, other_bytes] =
         [first, others].map(|sets| sets.iter().map(|(_, size)| size.live_bytes).sum::<u64>());
     let bytes = units::bytes(first_bytes);
@@ -92,11 +91,11 @@ What may be lost:
     match reports.iter().filter(|report| report.has_shares).count() {
         _ if first_bytes == 0 => {}
         holders if holders < needed => say!(
-            "- Most or all of the {bytes} of values in set 0. Shares survive on {holders} of its \
+            "- Most or all of the {bytes} of values in set {own}. Shares survive on {holders} of its \
              disks, and a value\n  needs {needed}, unless it was written while servers were away."
         ),
         holders => say!(
-            "- Any of the {bytes} of values in set 0 that have too few shares on its {holders} \
+            "- Any of the {bytes} of values in set {own} that have too few shares on its {holders} \
              disks with shares."
         ),
     }

@@ -1,0 +1,56 @@
+# Moving the voters to another set
+
+**What holds now.** `cluster move-voters` ends one Raft group at a *hand-over* entry, and a later set continues its history (`core/src/model/seat.rs`). No process restarts.
+
+## The problem
+
+The first set voted for ever. So a cluster that began on three machines survived one failure, however much it grew, and those three could never leave. About 90 lines assumed that set 0 votes.
+
+## The protocol
+
+| option | what is wrong with it |
+|---|---|
+| Joint consensus across the two sets | Inquiry, canvass, continuity and named quorums all count the servers of one set, and rest on its pings. Each would need a second form. |
+| A new generation, as in `cluster recover` | It closes all sessions, skips positions, suspends keys and restarts every server. |
+| Stop the old group, and then copy its last checkpoint | The pause grows with what compaction has just rewritten. If the source dies then, the whole index is copied again while nothing is served. |
+| **The heirs copy a checkpoint, and pull entries up to the hand-over** | It needs a second, small applier. |
+
+Only the last was built. Four choices made it smaller than planned.
+
+- **The old voters never apply the hand-over.** The plan was to apply it and then refuse requests, which needs a check on every path that reads. A voter that stays one entry short needs none:
+  every later read index is one that it never reaches. Nor can its checkpoints name foreign voters, or its lineage gain an entry that the new group lacks.
+- **The role moves only to a higher set id.** An empty index lists set 0 as the voters, and an old one some earlier set. With a way back, wiped servers could elect each other. Without one, "which set votes" is a number that only rises, and gossip takes the maximum.
+- **An heir starts as a restarted voter,** so a disk that is restored and founds a second time is an ordinary old disk. The cost is that an heir which dies during the hand-over is waited for, 5 s.
+- **An heir that misses the hand-over restarts,** if its copy is older than what it has already served from. Hiding that gap would have put a second state behind every request, for a server that was faulty anyway.
+
+## What the model checks
+
+`core/tests/model/succession.rs` searches every order of events for two sets of three, in each of which one server may go back to its first disk at any time. That is 117,954 states. It uses the real `Seat`. Raft and its recovery are single steps there, since the other scenarios check those.
+
+| rule left out | what the search finds |
+|---|---|
+| The old voters stop short of the hand-over. | Both sets answer. |
+| A former voter answers its old peers with the news. | Both sets answer: one voter has retired, one is on an old disk, and the third never had the entry. |
+| The old voters stay until the new group has committed. | Nobody is left to give the heirs the hand-over. |
+| An heir pulls entries until then, too. | No heir has the hand-over, so none can lead. |
+
+## Measured
+
+`cluster up` on a crowded machine, with `bench put --size 64K --rate 40` running and an index of under 1 MB. Each is one run, and no request failed or was retried. No large index has been moved.
+
+| move | the command | from the hand-over to a leader | slowest write |
+|---|---|---|---|
+| 3 to 5 voters | 1.9 s | 0.36 s | 0.25 s |
+| 5 to 9 | 1.6 s | 0.40 s | 0.34 s |
+
+## Wrong guesses
+
+- Heirs were sent changes of membership as empty entries, since the hand-over replaces the membership anyway. The simulator compares all checkpoints of one entry, and failed 18 of 60 seeds in which a voter was wiped during a move. Heirs now apply exactly what voters do.
+- The two groups' waits add up. After a power cut at the hand-over, with a wiped server in each set, the old voters waited 10 s for theirs and then the new ones 10 s more, which broke promise 4.
+  New voters now wait 5 s for a server that has already had its time to load. Subscribers also sat out a 4 s timeout on a new relay that was down, and now probe it at once.
+- A server founded its log only while its set was the newest to have the role. One that was down for all of that time would never have voted, although its set may need it to finish the next hand-over.
+
+## Costs
+
+A voter keeps up to four times its log's tail in memory while an heir is named. If a pass over the index takes longer than that lasts, the move waits until the load falls.
+After a move each server goes over its set's pack table once, as after a snapshot. There are two more notes in a data directory, and losing either does no harm.
