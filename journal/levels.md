@@ -38,6 +38,8 @@ Stopping at the raise is needed as well. A leader can send the entries after it 
 
 With the last, the old half is exactly what ships. The new half runs the code that a real one will: the check, the raise, the stamp and the frames. No real release will take 127 for its own.
 
+The scenario in `sim/src/scenarios/upgrades.rs` passed 80 seeds, at 1.6 s of processor time each; the suite runs 6. The test with real servers passed 16 runs of 16, eight at a time.
+
 ## What is left
 
 - Only review, and a run against the real previous binary, show that a later change waits for its level.

@@ -29,3 +29,5 @@ A set that could not take a pack left it to any other, and at last to the draine
 Now it goes only to a set that is at least as large, and otherwise the write is refused.
 
 A drain moves values by the same path. Forbidding that outright would make one mistaken `--nodes` permanent. So a drain that leaves only smaller sets needs `--shrink`, and its values go to the largest that are left.
+
+The three scenarios in `sim/src/scenarios/set_sizes.rs` passed 100 seeds each. The random runs of the simulator still have sets of one size.

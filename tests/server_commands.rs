@@ -297,6 +297,21 @@ async fn a_new_drive_must_be_separate_from_the_servers_other_disks() {
 }
 
 #[tokio::test]
+async fn up_resumes_sets_of_different_sizes() {
+    let shell = Shell::new().await;
+    let (mut up, _) = shell.up_with("--nodes 1 --port PORT").await;
+    shell.succeeds("cluster add-set --nodes 3 --dir c");
+    shell.succeeds("cluster add-set --nodes 1 --dir c");
+    assert!(up.stop(Signal::INT).await.success());
+
+    let (_up, resumed) = shell.up_with("--port PORT").await;
+    assert!(resumed.nodes.iter().map(|node| node.set).eq([0, 1, 1, 1, 2]));
+    shell.fails("cluster drain 1 --dir c", "give --shrink");
+    shell.succeeds("cluster drain 1 --shrink --dir c");
+    assert!(shell.cluster_file().nodes.iter().map(|node| node.id).eq([0, 4]));
+}
+
+#[tokio::test]
 async fn up_gains_and_loses_sets_and_remembers_which() {
     let shell = Shell::new().await;
     let (mut up, born) = shell.up_with("--nodes 3 --sets 2 --port PORT").await;

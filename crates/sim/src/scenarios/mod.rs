@@ -53,6 +53,7 @@ mod streams;
 mod succession;
 mod unequal_disks;
 mod unreadable_voters;
+mod upgrades;
 mod uploads;
 mod versions;
 mod volumes;
