@@ -492,6 +492,11 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Three checks misread a sign that something had ended](bug-test-misread-signs.md)
 - [A test stopped a voter that had applied writes, but not logged them](bug-test-survivor-had-not-logged.md)
 - [A test took a value for lost that one fragment held](bug-test-value-in-one-fragment.md)
+- [Tests that outlived what they assumed](bug-test-outdated-assumptions.md)
+
+## Runs
+
+- [The new data plane and order on separate machines](separate-machines.md)
 
 ## History
 

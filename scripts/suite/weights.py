@@ -25,6 +25,7 @@ HEADROOM = 2
 # These judge how soon the servers answer. They go last, when the busy tests have ended.
 PROMPT = (
     "examples::",
+    "faults::failover::",
     "recovery::faulty_minorities::",
     "recovery::stuck_leaders::",
     "slow_clients::stalled_",

@@ -52,7 +52,8 @@ async fn the_scrub_finds_a_single_flipped_bit() {
     let values = Values::write(&cluster.client(), [MIB]).await;
     cluster.settled().await;
     let segment = largest(&cluster.data_dir(0).join("shares"));
-    files::flip(&segment, [files::len(&segment) / 2]);
+    // This is in layer 0. If a server was slow, a dead layer follows, which is not scrubbed.
+    files::flip(&segment, [256 * KIB as u64]);
     cluster.until(0, "the scrub", |status| status.nodes[0].damaged_shares == 1).await;
     cluster.settled().await;
     cluster.depend_on(&[0]);

@@ -78,6 +78,10 @@ fn timers_fire_beside_a_task_that_is_always_ready() {
 #[test]
 fn an_urgent_task_passes_a_long_queue() {
     let (loops, done) = (start(1), Arc::new(AtomicUsize::new(0)));
+    // The thread that stands in for disk work starts awake, and would take tasks too.
+    while loops.0.crew.state.lock().sleepers.is_empty() {
+        thread::yield_now();
+    }
     let (seen, passed) = mpsc::channel();
     loops.clone().spawn(async move {
         for done in std::iter::repeat_n(done.clone(), 1000) {

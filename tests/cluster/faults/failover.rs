@@ -3,6 +3,9 @@
 //! To grow that tail, the Raft log's syncs hang on 13 servers: the 12 that will die, and one more.
 //! Heartbeats and shares flow as ever, so the leader stays and keeps appending, but it gets only 12
 //! acknowledgements. The other 12 survivors then hold the whole tail, and it is read from their disks.
+//!
+//! A leader limits its tail, and copies of writes that are proposed again count towards that. So on a
+//! slow machine not all of the writes get into the log before the leader resigns.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -19,6 +22,7 @@ use crate::harness::{Cluster, KIB, PATIENCE, RAFT_LOG, Shim, UNCACHED, eventuall
 use crate::history::{Answer, Mix, Name, Recorder, Traffic};
 
 const LIMIT: Duration = Duration::from_secs(2);
+const LEAST_TAIL: usize = 100;
 const TAIL_VALUE_BYTES: usize = 4 * KIB;
 const BACKGROUND: Mix = Mix {
     clients: 16,
@@ -57,13 +61,17 @@ async fn fail_over(writes: usize) -> Duration {
     let stalled = cluster.leader_and_others(FAULTS + 1).await;
     let (victims, unstalled) = (&stalled[..FAULTS], cluster.all_but(&stalled));
     let stall = shim.stall(&stalled, RAFT_LOG);
-    let tail: BTreeSet<String> = (0..writes).map(|number| format!("tail/{number}")).collect();
-    let mut waiting: JoinSet<_> = (tail.iter().zip((0..SERVERS).cycle()))
+    let keys: BTreeSet<String> = (0..writes).map(|number| format!("tail/{number}")).collect();
+    let mut waiting: JoinSet<_> = (keys.iter().zip((0..SERVERS).cycle()))
         .map(|(key, server)| insist(recorder.clone(), server, key.clone()))
         .collect();
-    let entries = await_tail(&cluster, &unstalled, &tail).await;
+    let tail = await_tail(&cluster, &unstalled, &keys).await;
     let applied = furthest_position(&cluster).await;
-    assert!(waiting.try_join_next().is_none(), "a write was answered without a majority");
+    while let Some(answer) = waiting.try_join_next() {
+        // A server that finds no leader gives up, and cannot tell what will become of its writes.
+        let has_given_up = matches!(answer, Ok(Answer::Unknown));
+        assert!(has_given_up, "a write was answered without a majority: {answer:?}");
+    }
 
     let killed = recorder.now();
     cluster.kill(victims);
@@ -79,47 +87,55 @@ async fn fail_over(writes: usize) -> Duration {
     let log = recorder.log(survivors[0]).await;
     let inherited =
         log.iter().filter(|line| line.key.as_ref().is_some_and(|key| tail.contains(key)));
-    assert_eq!(inherited.filter(|line| line.position > applied).count(), writes);
+    assert_eq!(inherited.filter(|line| line.position > applied).count(), tail.len());
     let read = recorder.read_everything(&survivors).await;
-    assert!(tail.into_iter().all(|key| read.binary_search(&Name::Key(key)).is_ok()));
+    assert!(tail.iter().all(|key| read.binary_search(&Name::Key(key.clone())).is_ok()));
     recorder.check(&survivors).await;
 
     cluster.start(victims);
     let tally = conclude(&mut cluster, &recorder).await;
-    println!(
-        "tail of {writes} writes in {entries} entries: a new write after {outage:.0?}; {tally}"
-    );
+    println!("tail of {} writes: a new write after {outage:.0?}; {tally}", tail.len());
     outage
 }
 
-/// Makes a write, and repeats it if the server refuses it before doing anything.
-async fn insist(recorder: Recorder, server: usize, key: String) {
-    while recorder.put(server, &key, TAIL_VALUE_BYTES, Condition::Always).await == Answer::Declined
-    {
+/// Makes a write, and repeats it elsewhere if the server refuses it before doing anything.
+async fn insist(recorder: Recorder, mut server: usize, key: String) -> Answer {
+    loop {
+        match recorder.put(server, &key, TAIL_VALUE_BYTES, Condition::Always).await {
+            Answer::Declined => server = (server + 1) % SERVERS,
+            answer => return answer,
+        }
         wait_ms(10..100).await;
     }
 }
 
-/// Waits until each of `survivors` has every write of the tail on disk, above its commit index.
-/// Returns the number of uncommitted batches that the last of them has.
-async fn await_tail(cluster: &Cluster, survivors: &[usize], tail: &BTreeSet<String>) -> usize {
-    let mut entries = 0;
+/// Waits until each of `survivors` has a write of every key on disk, above its commit index, or else
+/// until the leader has resigned. Returns the keys that any of them has there.
+async fn await_tail(
+    cluster: &Cluster,
+    survivors: &[usize],
+    keys: &BTreeSet<String>,
+) -> BTreeSet<String> {
+    let mut tail = BTreeSet::new();
     for &id in survivors {
-        entries = eventually("the tail to be logged", async || {
+        let found = eventually("the tail to be logged", async || {
+            let has_resigned = cluster.at(id).status().await?.leader.is_none();
             let mut logged = raft_log::read(cluster, id)?;
             logged.batches.retain(|&(index, _)| index > logged.commit);
             let writes = logged.batches.iter().flat_map(|(_, batch)| &batch.writes);
-            let keys = writes.filter_map(|write| match &write.action {
-                Action::Client(Command::Put { key, .. }) => tail.get(&key.key),
-                _ => None,
-            });
-            let found = keys.collect::<BTreeSet<_>>().len();
-            ensure!(found == tail.len(), "server {id} has {found} of its writes uncommitted");
-            Ok(logged.batches.len())
-        })
-        .await;
+            let found: BTreeSet<_> = writes
+                .filter_map(|write| match &write.action {
+                    Action::Client(Command::Put { key, .. }) => keys.get(&key.key).cloned(),
+                    _ => None,
+                })
+                .collect();
+            ensure!(found == *keys || has_resigned, "server {id} has {} uncommitted", found.len());
+            Ok(found)
+        });
+        tail.extend(found.await);
     }
-    entries
+    assert!(tail.len() >= keys.len().min(LEAST_TAIL), "only {} writes were logged", tail.len());
+    tail
 }
 
 async fn furthest_position(cluster: &Cluster) -> Position {

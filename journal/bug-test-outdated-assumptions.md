@@ -1,0 +1,13 @@
+# Tests that outlived what they assumed
+
+**How it showed.** The first two failed in one full run of `ddca9a68`. To find others, we ran all tests in real time again and again, in random order, beside builds that kept the load average between 100 and 190 on 32 cores.
+
+| test | what it assumed | now |
+|---|---|---|
+| `a_new_leader_inherits_a_long_uncommitted_tail` | 5,000 writes fit into a leader's uncommitted tail. That has since been [limited](bug-large-tail-slows-failover.md) to 512 KiB, of which they take 410 KB at best. Copies of writes that are proposed again filled the rest: one run stopped at 4,634. | The tail grows until it has all the writes, or its leader has gone. Every write in it must be inherited. It must have 100, and the test runs among the last. |
+| `an_urgent_task_passes_a_long_queue` | Loops of one thread have one thread awake. The spare one starts awake too. | It waits until that one sleeps. |
+| `the_scrub_finds_a_single_flipped_bit` | The middle of the file is live. After a slow server, it is the start of a dead layer. | It flips a bit of layer 0. |
+
+**Wrong guesses.** The tail's first fix waited for the leader's message that it resigns. But starved leaders also lose their followers, and say nothing. Gateways then give up on their writes, so the test no longer forbids every answer without a majority, only a definite one.
+
+**Cost.** The servers are unchanged. On a slow machine the tail is shorter: 547 and 1,219 writes, with three copies of the test on 16 of those busy cores. One of those three runs lost its leader before any write, and failed.

@@ -1,0 +1,34 @@
+# The new data plane and order on separate machines
+
+## The questions
+
+On one machine, 25 servers and their clients share 32 cores and have no links. So those runs cannot answer these:
+
+1. Does one set take 30,000 writes a second of 64 KB, or 80% of what its links and disks can carry? And what are the median GET and PUT of `live` there, beside those of `16c6663`?
+2. Do 25 real voters order 180,000 mutations a second with a p99 under 100 ms, and clear their backlog within 2 s of losing their leader?
+3. Do four sets and their voters hold 30,000 writes and 100,000 reads a second for a minute, while the leader and four servers of every set are killed and return?
+4. Does a set cost more among 12 than among 4?
+
+The first two need 25 machines for servers, and enough for clients.
+
+## One set, at `ddca9a68`
+
+There were 25 servers and 14 clients, each a virtual machine of 4 cores, 2 ms apart, behind network tunnels. Their hosts took 0.1 cores from the median server, and 0.9 to 1.7 from the worst.
+Servers that only streamed bytes to each other and synced them moved 199 to 348 MB/s each, and 6,700 in all. With the clients' bytes that allows 35,000 writes of 64 KB a second, or `live` at 465 MB/s in its bursts.
+
+These are single runs of 8 or 12 s, in turn, on fresh clusters. Times are the median and the p99, in ms. No answer was wrong, and **no run of either build met the limit of 250 ms.**
+
+| offered | `16c6663` | `ddca9a68` |
+|---|---|---|
+| `live`, 240 MB/s: put; get; a server's cores | 88, 303; 52, 291; 0.76 | 84, 553; 39, 389; 0.68 |
+| 380 | 126, 393; 55, 311; 0.96 | 120, 360; 49, 307; 0.79 |
+| 550 | 272, 831; 130, 623; 1.10 | 184, 598; 77, 557; 0.96 |
+| 12,000 writes of 64 KB | | all stored; 79, 283 |
+| 20,000, and a refused one is given up | 15,846 stored; 285, 659 | 19,762 stored; 144, 471 |
+| 28,000, likewise | | 21,982 stored; 264, 668 |
+| 20,000, and a refused one is repeated | about 8,000 stored | about 8,000 stored |
+| 100,000 empty puts and deletes, over S3 | 62, 2,671; 3,587 failed | 53, 963; none failed |
+| 180,000 | | fell seconds behind |
+
+**Refusals that are repeated keep a cluster overloaded.** The first second is slow, since every connection is new, and some writes get `SlowDown`. The clients send those again, with their bodies.
+By the third second there were about ten refusals for each stored write, whose bodies filled the links, and that never ended. Those figures are one client's, times 14.
