@@ -494,6 +494,10 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A test took a value for lost that one fragment held](bug-test-value-in-one-fragment.md)
 - [Tests that outlived what they assumed](bug-test-outdated-assumptions.md)
 
+## Deployment
+
+- [Starting in containers](containers.md)
+
 ## Runs
 
 - [The new data plane and order on separate machines](separate-machines.md)

@@ -416,6 +416,7 @@ async fn a_set_for_other_machines_never_gets_a_used_id() {
     };
     fs::write(shell.path("hosts"), "# three\nlocalhost\n\nlocalhost\nlocalhost # last\n").unwrap();
     shell.fails("cluster init --dir c --hosts a,b,c,d --nodes 3", "whole sets of 3");
+    shell.fails("cluster init --dir c --hosts a,b,c,d,e,f", "Try --nodes 3");
     shell.succeeds("cluster init --dir c --port PORT --hosts-file hosts");
     assert!(
         Command::new("cp")

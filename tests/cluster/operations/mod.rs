@@ -1,6 +1,7 @@
 //! What an operator does to a running cluster: stop, restart, replace and upgrade its servers.
 
 mod clones;
+mod containers;
 mod copies;
 mod counting;
 #[cfg(target_os = "linux")]

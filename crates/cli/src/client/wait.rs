@@ -1,6 +1,7 @@
 //! Waits until every server is up, as a rolling restart must before each step.
 
 use std::collections::BTreeSet;
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
@@ -31,9 +32,13 @@ pub enum Goal {
 }
 
 pub async fn until(goal: Goal, limit: Duration, connect: &Connect) -> Result<Status> {
-    let (_, config) = connect.resolve()?;
     let (bar, began) = (bar("{pos} of {len} up; {wide_msg}", 0), Instant::now());
     bar.set_prefix("Waiting");
+    while began.elapsed() < limit && connect.cluster_file_path().is_some_and(|it| is_coming(&it)) {
+        bar.set_message("`cluster up` has not started it yet");
+        sleep(POLL_PAUSE).await;
+    }
+    let (_, config) = connect.resolve()?;
     let mut healthy = BTreeSet::new();
     loop {
         let mut status = connect.status().await;
@@ -59,6 +64,11 @@ pub async fn until(goal: Goal, limit: Duration, connect: &Connect) -> Result<Sta
         bar.set_message(obstacle);
         sleep(POLL_PAUSE).await;
     }
+}
+
+/// Whether this is the file of a local cluster that does not run. `cluster up` writes it last.
+fn is_coming(cluster_file: &Path) -> bool {
+    !cluster_file.exists() && cluster_file.with_file_name("born").exists()
 }
 
 /// Asks each server for its health, unless it is among the `healthy` already. The status does

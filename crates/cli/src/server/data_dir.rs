@@ -37,6 +37,14 @@ pub struct Args {
     /// Go on even if `cluster init` was over a week ago. Only for a cluster that has never run.
     #[arg(long, conflicts_with = "abandon_history")]
     late: bool,
+    /// Do nothing if this voter has ever been formatted, even if its data is gone. For a container
+    /// that runs before each start. The configuration's directory must be writable, and be kept.
+    #[arg(long, conflicts_with_all = ["abandon_history", "late"])]
+    once: bool,
+    /// Do nothing unless this file exists, and the server has not been formatted. Like --once, for a
+    /// configuration that is read-only. Remove the file as soon as the cluster runs.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["abandon_history", "late", "once"])]
+    only_if: Option<PathBuf>,
     #[command(flatten)]
     mounts: MountCheck,
 }
@@ -45,6 +53,10 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let config = Config::load(&args.config)?;
     crate::process::keep_files_private();
+    if !is_wanted(&args, &config)? {
+        println!("Server {} is not new, so it was not formatted.", config.id);
+        return Ok(());
+    }
     if args.abandon_history {
         let DataDir { disk, index } = DataDir::lock(&config)?;
         shardwright_node::abandon_history(config.identity()?, &disk, &*index)
@@ -61,6 +73,21 @@ pub fn run(args: Args) -> Result<()> {
     println!("Formatted {} for server {}. Start it with:", config.data_dir.display(), config.id);
     println!("  shardwright node --config {}", args.config.display());
     Ok(())
+}
+
+fn is_wanted(args: &Args, config: &Config) -> Result<bool> {
+    let is_new = || !DataDir::is_formatted(config) && !ticket::is_spent(&args.config, config);
+    match &args.only_if {
+        Some(file) => Ok(file.exists() && is_new()),
+        None if args.once && !is_new() => Ok(false),
+        None => {
+            ensure!(
+                !args.once || ticket::would_leave_stub(&args.config, config)?,
+                "--once needs a voter whose configuration is in a writable directory; try --only-if"
+            );
+            Ok(true)
+        }
+    }
 }
 
 /// Makes a server a founding member of its cluster.

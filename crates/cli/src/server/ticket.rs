@@ -56,6 +56,16 @@ pub(super) fn spend(file: &Path, config: &Config) -> Result<bool> {
     Ok(!config.identity()?.is_founder() || stubs(file, config).filter(leave).count() > 0)
 }
 
+pub(super) fn is_spent(file: &Path, config: &Config) -> bool {
+    stubs(file, config).any(|stub| stub.exists())
+}
+
+/// Whether formatting would leave a stub beside the configuration, where it outlives the data.
+pub(super) fn would_leave_stub(file: &Path, config: &Config) -> Result<bool> {
+    let directory = std::path::absolute(file)?.with_file_name("");
+    Ok(config.identity()?.is_founder() && tempfile::tempfile_in(directory).is_ok())
+}
+
 fn stubs<'a>(file: &'a Path, config: &'a Config) -> impl Iterator<Item = PathBuf> {
     let name = format!(".formatted-{}-{}", config.cluster, config.id);
     // The parent of a directory with any other name is probably not the cluster's to write to.

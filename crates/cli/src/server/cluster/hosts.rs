@@ -37,7 +37,8 @@ impl Hosts {
         let Some(path) = &self.hosts_file else {
             return self.hosts.iter().map(|line| Host::parse(line).context("--hosts")).collect();
         };
-        let text = read_text(path)?;
+        let text = read_text(path)?.replace("\r\n", "\n").replace('\r', "\n");
+        let text = text.trim_start_matches('\u{feff}');
         let lines = text.lines().map(|line| line.split('#').next().unwrap_or_default().trim());
         let parse = |(line, number)| {
             Host::parse(line).with_context(|| format!("line {number} of {}", path.display()))

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use shardwright_client::ClusterNode;
+use shardwright_client::{ClusterFile, ClusterNode};
 use shardwright_erasure::Shape;
 
 use super::configs;
@@ -33,6 +33,9 @@ pub struct Args {
     /// Where to write the files.
     #[arg(long)]
     dir: PathBuf,
+    /// Do nothing if --dir has a cluster already. For a container that runs before each start.
+    #[arg(long)]
+    once: bool,
     #[command(flatten)]
     on_host: OnHost,
     /// Where each machine's drives for volumes are mounted. Server i uses MOUNT/node-i on each.
@@ -45,15 +48,20 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
+    if args.once && args.dir.join(ClusterFile::NAME).exists() {
+        say!("{} has a cluster already, and was left as it is.", args.dir.display());
+        return Ok(());
+    }
     let hosts = args.hosts.list()?;
     ensure!(!hosts.is_empty(), "name the machines with --hosts or --hosts-file");
     let usual = Shape::new(hosts.len()).map_or(DEFAULT_NODES, |shape| shape.servers());
     let shape = Shape::new(args.nodes.unwrap_or(usual)).context("--nodes")?;
     ensure!(
         hosts.len().is_multiple_of(shape.servers()),
-        "{} hosts do not make whole sets of {}; a set has an odd number of servers, up to 171",
+        "{} hosts do not make whole sets of {}; a set has an odd number of servers, up to 171. {}",
         hosts.len(),
-        shape.servers()
+        shape.servers(),
+        advice(hosts.len())
     );
     let hosts = args.layout.arrange(hosts, shape, &[], args.spread)?;
     let placements = hosts::place(&hosts, shape, args.on_host.port, &[]).context("--hosts")?;
@@ -78,6 +86,15 @@ pub fn run(args: Args) -> Result<()> {
     say!("Wrote the files of {} servers{cut} to {path}.\n", configs.len());
     print_instructions(&dir, &configs, &placements);
     Ok(())
+}
+
+/// How to make whole sets of this many hosts.
+fn advice(hosts: usize) -> String {
+    let fits = |&nodes: &usize| hosts.is_multiple_of(nodes) && Shape::new(nodes).is_ok();
+    match (3..=hosts).rfind(fits) {
+        Some(nodes) => format!("Try --nodes {nodes}"),
+        None => "Add a host, or leave one out".into(),
+    }
 }
 
 /// The entries in `cluster.json` of servers on other machines.
