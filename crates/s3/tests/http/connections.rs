@@ -3,7 +3,7 @@
 use std::io::{BufRead, ErrorKind, Write};
 use std::net::TcpStream;
 use std::thread::sleep;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use serde_json::json;
 use shardwright_api::Error;
@@ -350,6 +350,24 @@ fn a_client_that_sends_everything_before_reading_sees_its_refusal() {
         let answer = connection.answer(false).expect_error(503, "SlowDown");
         assert_eq!(answer.headers.contains_key("connection"), closes);
     }
+}
+
+#[test]
+fn a_client_that_sends_a_refused_body_again_and_again_is_held_and_keeps_its_connection() {
+    let server = Server::start();
+    server.memory.state.lock().failure = Some(Error::Overloaded);
+    let mut connection = server.connect();
+    let put = request("PUT /pail/a").body(vec![0; 1 << 20]).bytes();
+    let is_held = |_| {
+        let began = Instant::now();
+        connection.write(&put);
+        connection.answer(false).expect_error(503, "SlowDown");
+        began.elapsed() >= Duration::from_millis(750)
+    };
+    assert!((0..20).any(is_held));
+    server.memory.state.lock().failure = None;
+    connection.write(&put);
+    connection.answer(false).expect(200);
 }
 
 #[test]
