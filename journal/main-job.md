@@ -46,3 +46,6 @@ A profile at 450 MB/s, beside other work, had 45% in the kernel, of which about 
 | `336eed51` with `MIMALLOC_ALLOW_THP=0` | 24 | 0 | 66 |
 
 The choice to keep huge pages, above, was made without any restarts. Further runs confirmed that they were the cause, and [they are now off](cold-memory.md#huge-pages-are-off).
+
+On eight crowded cores, with `live` at 100 MB/s and a kill every 8 s, `ddca9a68` failed 11,277 requests, and the new build none. On 32 idle cores at 350 MB/s, three runs of 40 s failed none, with a worst p99 of 74 to 96 ms.
+`16c6663` failed none in turn with those either, at 102 to 129 ms.

@@ -170,3 +170,38 @@ one slow second left ten refusals for each stored write, and their bodies filled
 | **Beyond a ratio of 2, with a path that is refused again counted 32 times** | Chosen. |
 
 A held refusal waits as a waiting read does, without its connection's buffers. An encoder's is never held, since its next write may be behind it.
+
+### What the brake gains
+
+Three servers behind links of 300 Mbit/s took 600 writes a second of 64 KiB, which is 39 MB/s, and were all paused for 1.8 s. Clients sent again at once, and after a second of silence.
+These are the MB/s stored in the seconds after that, in one run each.
+
+| the clients' limit on requests in flight | 600 | 1,200 | 4,096 |
+|---|---|---|---|
+| `ddca9a68` | 0 | 0 | 0 |
+| quick refusals alone | 0 | 0 | 0 |
+| **and the brake** | 31 to 40 | 0 | 0 |
+| and [3 s for a repeat while next to nothing is stored](overload-long-hold.patch) | | 0 to 9 | |
+
+**So enough such clients still cause a collapse.** 1,200 bodies in 750 ms fill those links, and a longer hold only turns refusals into timeouts. With clients that waited 5 s, it stored 13 MB/s where the plain brake stored 16.
+What is left to try is to keep refused bodies off the link, by giving new connections a tiny TCP window until their upload is admitted.
+
+### What quick refusals gain
+
+25 servers on an idle machine of 32 cores were offered `live` at 1,750 MB/s, in three runs of each build in turn. The new one has many other changes too.
+
+| | stored, MB/s | `SlowDown` p99, ms | worst p99, s | well again after, s |
+|---|---|---|---|---|
+| `16c6663` | 625, 850, 960 | 627, 758, 750 | 3.5, 6.3, 7.8 | 1, 6, 7 |
+| new | 895, 1,100, 1,045 | 557, 496, 696 | 7.1, 8.4, 9.4 | 7, 11, 12 |
+
+**The aim of 3 s is missed, and by more than before.** We take the seconds to be the generator's own queue: once its 4,096 places are full it falls behind, and goes on flooding after its time.
+Shorter queues in the servers would free those places, so we tried [half the target while shedding](overload-half-target.patch). Five servers on six crowded cores were offered 700 MB/s, twice in turn:
+
+| | stored, MB/s | median read, s |
+|---|---|---|
+| as it is | 316, 292 | 3.8, 2.4 |
+| half the target | 303, 236 | 1.4, 2.4 |
+| and a limit that may fall to its floor | 298, 251 | 1.6, 2.3 |
+
+That costs 4 to 19% of what is stored, for a gain that showed in one run of two. It was not adopted, and deserves a quiet machine.

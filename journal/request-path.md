@@ -79,6 +79,22 @@ Those servers were at the limits of `live` at 100 MB/s.
 
 We kept the floor of 4 MiB in flight. Without it, disks that are slow at any load would get encoders refused, and those do not retry.
 
+## Paths that nobody has tuned
+
+Three servers of each build ran at the same time, both without huge pages, once. These are their milliseconds of CPU for each request. `front`, appends and followers of the log were not timed.
+
+| | `16c6663` | new |
+|---|---|---|
+| PUT of 1 KiB | 0.45 | 0.36 |
+| PUT of 1 MiB, signed | 13.2 | 12.0 |
+| the same unsigned, over HTTPS | 14.3 | 12.9 |
+| the same from boto3, with its default checksum | 10.2 | 8.8 |
+| GET of 1 MiB over HTTPS | 2.2 | 1.6 |
+| a listing of 1,000 keys | 2.6 | 2.1 |
+| one hot key of 64 KiB, 4,000 times a second | 0.145 | **0.176** |
+
+The last is a loss. We guess that it is the price of confirming reads in smaller batches. In a closed loop both builds served that key about 17,500 times a second, the new one with less CPU.
+
 ## Memory
 
 The budgets added up to 1.7 GiB, and had five settings. They now follow `memory_bytes`. They are seldom full together, so cutting each until the sum fits would only refuse bursts.
@@ -95,3 +111,6 @@ Three servers and the generator on five cores were offered `live` at 600 MB/s, w
 | 512 MiB | 467 | 517 |
 
 Those runs stored only 57 to 153 MB/s, and reads took seconds. Refused bodies are still sent and read, and there they took the cores from all else.
+
+Once the allocator kept freed memory for 30 s, a smaller cache no longer made a smaller process. So beyond 7/8 of the setting, freed memory is now returned at once.
+With that, and without huge pages, three servers on eight cores were offered 700 MB/s by clients that send again. They peaked at 803 MiB of 1 GiB, and at 508 of 512, and stored 282 and 286 MB/s.
