@@ -204,4 +204,5 @@ Shorter queues in the servers would free those places, so we tried [half the tar
 | half the target | 303, 236 | 1.4, 2.4 |
 | and a limit that may fall to its floor | 298, 251 | 1.6, 2.3 |
 
-That costs 4 to 19% of what is stored, for a gain that showed in one run of two. It was not adopted, and deserves a quiet machine.
+That costs 4 to 19% of what is stored, for a gain that showed in one run of two. On the machine of 32 cores, the whole target, a half and a third left the cluster unwell for 14, 13 and 13 s in the runs that the host did not disturb.
+So it was not adopted. The generator shares the saturated cores there, and recovery has yet to be timed with clients on other machines.
