@@ -470,13 +470,9 @@ Every write now takes one more round trip, in which the leader confirms its lead
 **Low latency and redundant encoders**
 
 - [A streamed upload through a balancer was lost if its server died](bug-streamed-put-has-one-attempt.md)
-- [A stub whose frames cannot be counted is never replaced](bug-opaque-stub-stays.md) (open)
-- [A cache can keep a stub that is then replaced](bug-cache-keeps-a-stub.md) (open)
 - [A stream got no end if one encoder died just before the other stopped](bug-stream-without-an-end.md)
-- [A streamed upload through a balancer is lost if its server dies](bug-streamed-put-has-one-attempt.md) (open)
 - [A stub whose frames could not be counted was never replaced](bug-opaque-stub-stays.md)
 - [A cache could keep a stub that was then replaced](bug-cache-keeps-a-stub.md)
-- [A stream gets no end if one encoder dies just before the other stops](bug-stream-without-an-end.md) (open)
 
 **Tests that failed by chance**
 
