@@ -87,6 +87,7 @@ In this order, they explain why the system is as it is.
 - [Keys and revocation](keys.md), [a token for each stream](tokens.md), and [administration in the replicated order](administration.md)
 - [Expiry, open buckets and encoders](lifecycle.md), and [reads that wait for a put](waiting-reads.md)
 - [Redundant encoders, and blocking reloads](redundant-ingest.md)
+- [A log that says when, who and why](log-stamps.md)
 - [Reading a segment while it is written](reading-while-writing.md)
 - [A proxy of our own for encoders](front.md), [load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)
 

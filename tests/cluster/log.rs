@@ -1,9 +1,9 @@
 //! The log's routes.
 
 use futures::future::join_all;
-use shardwright_client::{Error, LogLine, LogOp, LogQuery, Position, Result};
+use shardwright_client::{Error, LogLine, LogOp, LogQuery, LogScope, Position, Result};
 
-use crate::harness::{BUCKET, Cluster, colliding, refusal};
+use crate::harness::{BUCKET, Cluster, colliding, refusal, shardwright, succeeds};
 
 fn oldest(read: Result<Vec<LogLine>>) -> Option<Position> {
     let Err(Error::Refused(refusal)) = read else { return None };
@@ -128,4 +128,30 @@ async fn another_value_with_the_same_md5_is_no_repeat() {
     let first = append('A').await.unwrap();
     assert!(append('E').await.unwrap_err().has_code("IdempotencyMismatch"));
     assert_eq!(append('A').await.unwrap(), first);
+}
+
+#[tokio::test]
+async fn a_follower_of_a_prefix_learns_who_wrote_each_line_and_why() {
+    let cluster = Cluster::new(1).await;
+    let (client, admin) = (cluster.client(), cluster.credentials().access_key);
+    let scope = LogScope { bucket: Some(BUCKET.into()), prefix: Some("dvr/".into()) };
+    let mut tail = client.tail(1, false).within(scope);
+    client.put(BUCKET, "elsewhere", "value").await.unwrap();
+    client.put(BUCKET, "dvr/1", "value").await.unwrap();
+    let appended = client.append("value").await.unwrap();
+    let mut expire = shardwright(&format!("bucket expire {BUCKET} dvr/=1s"));
+    succeeds(expire.arg("--cluster").arg(cluster.site.dir())).await;
+
+    let put = tail.next().await.unwrap();
+    assert_eq!((put.key.as_deref(), put.cause.as_deref()), (Some("dvr/1"), Some("request")));
+    let mut expired = tail.next().await.unwrap();
+    while expired.op != LogOp::Delete {
+        expired = tail.next().await.unwrap();
+    }
+    assert_eq!((expired.author, expired.cause.as_deref()), (None, Some("expiry")));
+    assert!(put.time.unwrap() < expired.time.unwrap());
+    let appends =
+        client.read_log(LogQuery { appends_only: true, ..LogQuery::from(1) }).await.unwrap();
+    assert_eq!(appends[0], client.read_log(LogQuery::from(appended)).await.unwrap()[0]);
+    assert_eq!([&put.author, &appends[0].author], [&Some(admin); 2]);
 }

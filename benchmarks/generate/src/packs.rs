@@ -70,6 +70,7 @@ impl Packs {
                 extents: vec![self.pack(turn).extent(self.set, id(turn))],
                 layout: None,
                 contest: None,
+                appender: None,
                 gateway: Numbering::uniform(self.code.shape()).span(self.set).first,
             };
             let key = Key { bucket: BUCKET.into(), key: turn.to_string() };

@@ -108,7 +108,7 @@ impl Segments {
         };
         let gateway =
             Span::first(self.shape).server(Place((stream % self.shape.servers() as u64) as u8));
-        let value = Value { info, extents, layout: None, contest: None, gateway };
+        let value = Value { info, extents, layout: None, contest: None, appender: None, gateway };
         (
             rows::object(&Key { bucket: self.bucket.clone(), key }).into(),
             rows::encode(&value).into(),

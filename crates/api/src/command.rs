@@ -147,7 +147,7 @@ pub enum Command {
     /// A put, a delete or a part of which a load balancer may have sent several copies. The first
     /// to be ordered is carried out, and the others get its result.
     Once { id: WriteId, command: Box<Command> },
-    /// Carries out a write to a key, unless its sender has lost the right to that bucket meanwhile.
+    /// Carries out a write in its sender's name, unless that has lost the right to the bucket meanwhile.
     Limited { by: Grantee, command: Box<Command> },
     /// A restore's append at its old position, which must have been skipped or have the same value.
     Place { position: Position, attributes: Attributes },
@@ -210,7 +210,7 @@ impl Sent {
 }
 
 impl Command {
-    /// This write, in the name of one who is limited to some buckets, if its sender is.
+    /// This write, in the name of its sender, if that is known.
     pub fn by(self, grantee: Option<Grantee>) -> Command {
         match grantee {
             Some(by) => Command::Limited { by, command: Box::new(self) },

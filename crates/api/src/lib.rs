@@ -22,6 +22,7 @@ mod modes;
 mod multipart;
 mod position;
 mod read;
+mod stamp;
 mod status;
 mod streams;
 mod suspension;
@@ -73,6 +74,7 @@ pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogFilter, LogRequest, Name, Op, Select,
     Span, UNCOUNTED_PIECE_BYTES,
 };
+pub use stamp::{Stamp, Writer};
 pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,

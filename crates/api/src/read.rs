@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::content::IgnoredEnd;
 use crate::{
-    Attributes, Etag, Key, Position, Refusal, Result, Standing, UploadId, VersionId, VersionState,
+    Attributes, Etag, Key, Position, Refusal, Result, Stamp, Standing, UploadId, VersionId,
+    VersionState,
 };
 
 /// A way to name a value.
@@ -152,6 +153,22 @@ pub enum LogFilter {
 }
 
 impl Op {
+    /// The key that it has changed.
+    pub fn key(&self) -> Option<&Key> {
+        match self {
+            Op::Put { key, .. }
+            | Op::Delete { key }
+            | Op::DeleteVersion { key, .. }
+            | Op::ChangeVersion { key, .. } => Some(key),
+            Op::CreateBucket { .. }
+            | Op::DeleteBucket { .. }
+            | Op::Append { .. }
+            | Op::Trim { .. }
+            | Op::Recover { .. }
+            | Op::RecoverInDoubt { .. } => None,
+        }
+    }
+
     /// The bucket whose readers are shown this line. Appends count as the reserved bucket's.
     pub fn bucket(&self) -> Option<&str> {
         match self {
@@ -176,6 +193,8 @@ pub struct Line {
     pub op: Op,
     /// The position that it had before a recovery replayed it.
     pub was: Option<Position>,
+    /// Its time and its writer. Lines from before format 11 have none, nor have restored appends.
+    pub stamp: Option<Stamp>,
 }
 
 /// What a write did. History is made of these, so this is a stored format.

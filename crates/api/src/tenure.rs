@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Author, Content, Credential, Keyring, Position, TokenSerial};
 
-/// A key or a token that is limited to some buckets.
+/// The key or the token that sends a write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "said above")]
 pub enum Grantee {
@@ -21,6 +21,8 @@ pub enum Grantee {
     Token(TokenSerial),
     /// A token, and what its gateway has found in the value that it puts.
     Encoder(TokenSerial, Box<Content>),
+    /// The id of a key whose right does not end with any bucket. Only the log needs it.
+    Unlimited(String),
 }
 
 impl Keyring {
@@ -30,6 +32,7 @@ impl Keyring {
             Grantee::Token(serial) | Grantee::Encoder(serial, _) => {
                 !self.revoked_tokens.contains(*serial)
             }
+            Grantee::Unlimited(_) => true,
             Grantee::Key(author) => self.still_grants_key(author, bucket),
         }
     }

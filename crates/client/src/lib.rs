@@ -70,7 +70,7 @@ pub use forward::Forwarded;
 pub use leases::{Lease, Unfinished};
 pub use lifecycle::{Deadline, Expiry, KeyFilter, Lifecycle};
 pub use listing::{ListOptions, Listed, Listing};
-pub use log::{Lines, LogLine, LogOp, LogQuery};
+pub use log::{Lines, LogLine, LogOp, LogQuery, LogScope};
 pub use metadata::Metadata;
 pub use multipart::{Part, Upload};
 pub use objects::{Condition, Download, Info, Object, PutOptions, Written};

@@ -13,6 +13,7 @@ use crate::{
 };
 
 const LOG: &str = "/shardwright/log";
+const HEARTBEAT_S: u64 = 2;
 const PAGE_LINES: usize = 1000;
 
 /// One write that took effect.
@@ -51,6 +52,15 @@ pub struct LogLine {
     /// The position that the write had before a recovery replayed it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub was: Option<Position>,
+    /// When it was ordered, such as `2027-01-08T14:49:48.120Z`. Lines of earlier releases lack this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<String>,
+    /// The id of the key or the token that made it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub author: Option<String>,
+    /// Why it happened: `request`, `expiry`, or `replay` by a recovery.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cause: Option<String>,
 }
 
 /// The kinds of write.
@@ -95,6 +105,49 @@ impl LogQuery {
     }
 }
 
+/// The part of the log that concerns some keys. By default it is all of the log.
+#[derive(Clone, Debug, Default)]
+pub struct LogScope {
+    /// Only the lines of this bucket, and those of recoveries.
+    pub bucket: Option<String>,
+    /// Of that bucket's lines, only those of the keys that start with this.
+    pub prefix: Option<String>,
+}
+
+impl LogScope {
+    /// Heartbeats keep a long search from timing out, and show a quiet log from a frozen server.
+    fn request(&self, query: LogQuery, follows: bool) -> Request {
+        query
+            .request()
+            .param_if("bucket", self.bucket.as_ref())
+            .param_if("prefix", self.prefix.as_ref())
+            .param_if("follow", follows.then_some(true))
+            .param_if("heartbeat", (follows || self.bucket.is_some()).then_some(HEARTBEAT_S))
+    }
+}
+
+/// What a server sends to a reader.
+pub(crate) enum Sent {
+    Line(Box<LogLine>),
+    /// The reader has had all of its lines up to this position.
+    Heartbeat(Position),
+}
+
+impl Sent {
+    fn parse(text: &[u8]) -> Result<Sent> {
+        #[derive(Deserialize)]
+        #[serde(tag = "op", rename_all = "snake_case")]
+        enum Other {
+            Heartbeat { position: Position },
+        }
+        serde_json::from_slice(text).map(Sent::Line).or_else(|error| {
+            let Other::Heartbeat { position } =
+                serde_json::from_slice(text).map_err(|_| Error::malformed(error))?;
+            Ok(Sent::Heartbeat(position))
+        })
+    }
+}
+
 /// Lines of the log on their way from one server.
 pub struct Lines {
     answer: Answer,
@@ -102,14 +155,23 @@ pub struct Lines {
 }
 
 impl Lines {
-    /// The next line, or `None` if the server has ended the stream. Silence for longer than the
-    /// timeout is an error, even if the log is merely idle.
+    /// The next line, or `None` if the server has ended the stream. It fails if the server sends
+    /// not even a heartbeat within the timeout.
     pub async fn next(&mut self) -> Result<Option<LogLine>> {
+        while let Some(sent) = self.next_sent().await? {
+            if let Sent::Line(line) = sent {
+                return Ok(Some(*line));
+            }
+        }
+        Ok(None)
+    }
+
+    pub(crate) async fn next_sent(&mut self) -> Result<Option<Sent>> {
         loop {
             while let Some(end) = self.unparsed.iter().position(|&byte| byte == b'\n') {
                 let line = self.unparsed.split_to(end + 1);
                 if !line.trim_ascii().is_empty() {
-                    return serde_json::from_slice(&line).map(Some).map_err(Error::malformed);
+                    return Sent::parse(&line).map(Some);
                 }
             }
             match self.answer.chunk().await? {
@@ -160,14 +222,30 @@ impl<R: Route> Client<R> {
     /// One page of the log. Asking for trimmed lines is refused with 410 and
     /// [`Refusal::oldest`](crate::Refusal::oldest).
     pub async fn read_log(&self, query: LogQuery) -> Result<Vec<LogLine>> {
-        let answer = self.route.exchange(&query.request()).await?;
-        let lines = serde_json::Deserializer::from_slice(&answer.bytes).into_iter();
-        lines.collect::<Result<_, _>>().map_err(Error::malformed)
+        self.read_log_within(query, &LogScope::default()).await
+    }
+
+    /// The same, of a part of the log.
+    pub async fn read_log_within(&self, query: LogQuery, scope: &LogScope) -> Result<Vec<LogLine>> {
+        let answer = self.route.exchange(&scope.request(query, false)).await?;
+        let mut lines = Vec::new();
+        for text in
+            answer.bytes.split(|&byte| byte == b'\n').filter(|it| !it.trim_ascii().is_empty())
+        {
+            if let Sent::Line(line) = Sent::parse(text)? {
+                lines.push(*line);
+            }
+        }
+        Ok(lines)
     }
 
     /// Follows the log at one server. [`Client::tail`] also survives losing that server.
     pub async fn follow(&self, query: LogQuery) -> Result<Lines> {
-        let request = query.request().param("follow", true).streamed();
+        self.follow_within(query, &LogScope::default()).await
+    }
+
+    pub(crate) async fn follow_within(&self, query: LogQuery, scope: &LogScope) -> Result<Lines> {
+        let request = scope.request(query, true).streamed();
         Ok(Lines { answer: self.route.exchange(&request).await?, unparsed: BytesMut::new() })
     }
 

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 
-use crate::{Client, Download, Error, Info, Lines, LogLine, LogQuery, Position, Result, Span};
+use crate::log::Sent;
+use crate::{LogScope, Client, Download, Error, Info, Lines, LogLine, LogQuery, Position, Result, Span};
 
 /// How often a read resumes without gaining a byte before it gives up.
 const MAX_RESUMES_WITHOUT_PROGRESS: usize = 5;
@@ -25,6 +26,7 @@ pub struct Reader {
 pub struct Tail {
     client: Client,
     query: LogQuery,
+    scope: LogScope,
     lines: Option<Lines>,
 }
 
@@ -50,6 +52,7 @@ impl Client {
         Tail {
             client: self.clone(),
             query: LogQuery { from, limit: None, appends_only },
+scope: LogScope::default(),
             lines: None,
         }
     }
@@ -92,20 +95,35 @@ impl Reader {
 }
 
 impl Tail {
+    /// Follows only a part of the log from here on.
+    pub fn within(self, scope: LogScope) -> Tail {
+        Tail { scope, lines: None, ..self }
+    }
+
+    /// Where to resume without missing or repeating a line. It also advances while [`Tail::next`] waits.
+    pub fn resume_from(&self) -> Position {
+        self.query.from
+    }
+
     /// Waits for the next line. It fails if that has been trimmed, or if no server answers within
     /// [`Retries::give_up_after`](crate::Retries::give_up_after); it may then be called again.
     pub async fn next(&mut self) -> Result<LogLine> {
         loop {
             let lines = match &mut self.lines {
                 Some(lines) => lines,
-                None => self.lines.insert(self.client.follow(self.query).await?),
+                None => self.lines.insert(self.client.follow_within(self.query, &self.scope).await?),
             };
-            if let Ok(Some(line)) = lines.next().await {
-                self.query.from = line.position + 1;
-                return Ok(line);
+            match lines.next_sent().await {
+                Ok(Some(Sent::Line(line))) => {
+                    self.query.from = line.position + 1;
+                    return Ok(*line);
+                }
+                Ok(Some(Sent::Heartbeat(position))) => {
+                    self.query.from = position + 1;
+                    continue;
+                }
+                Ok(None) | Err(_) => {}
             }
-            // An idle log cannot be told from a paused server, so the client also moves on after a
-            // silence.
             self.lines = None;
             self.client.route.move_on();
             tokio::time::sleep(RESUME_PAUSE).await;

@@ -237,13 +237,13 @@ async fn transfer(
     let checksum_type = verified.checksums.first().filter(|_| is_object).map(|sum| sum.kind());
     let position = match target {
         Target::Part(slot) => {
-            upload.finish(slot.fill(&verified).by(caller.grantee())).await.map(|_| None)
+            upload.finish(slot.fill(&verified).by(caller.sender())).await.map(|_| None)
         }
         Target::Object { key, headers, condition, lock, .. } => {
             let is_guarded = matches!(condition, Condition::Unchanged(_));
             let attributes = Attributes { lock, ..stored::attributes(headers, &verified) };
             match upload
-                .finish(Command::Put { key, attributes, condition }.by(caller.grantee()))
+                .finish(Command::Put { key, attributes, condition }.by(caller.sender()))
                 .await
             {
                 Err(Error::Refused(_)) if is_guarded => return Err(source_changed()),

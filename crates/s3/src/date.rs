@@ -25,6 +25,15 @@ pub fn format(time: SystemTime) -> String {
     httpdate::fmt_http_date(time)
 }
 
+/// A time such as `2027-01-08T14:49:48.120Z`.
+pub fn rfc3339(time_ms: u64) -> String {
+    let format = time::macros::format_description!(
+        "[year]-[month]-[day]T[hour]:[minute]:[second].[subsecond digits:3]Z"
+    );
+    let time = time::OffsetDateTime::from_unix_timestamp_nanos(i128::from(time_ms) * 1_000_000);
+    time.ok().and_then(|time| time.format(format).ok()).unwrap_or_default()
+}
+
 /// Reads a date in any of the three forms. It must be in 1970 or later, and name the right weekday.
 pub fn parse(text: &str) -> Option<SystemTime> {
     // `time` allows a sign before the year, and HTTP does not.

@@ -159,15 +159,8 @@ impl Dispatcher {
                 Box::pin(multipart::read_part(service, client, key, head, query)).await
             }
             Operation::Multipart(verb, key) => {
-                Box::pin(multipart::answer(
-                    service,
-                    caller.grantee(),
-                    verb,
-                    key,
-                    request,
-                    &document,
-                ))
-                .await
+                Box::pin(multipart::answer(service, caller.sender(), verb, key, request, &document))
+                    .await
             }
             Operation::ListUploads(bucket) => {
                 Box::pin(multipart::list_uploads(service, bucket, query)).await
@@ -183,7 +176,9 @@ impl Dispatcher {
                 Box::pin(modes::put(service, caller.author()?, bucket, query)).await
             }
 
-            Operation::Append => Box::pin(log::append(service, &head.headers, payload)).await,
+            Operation::Append => {
+                Box::pin(log::append(service, &caller, &head.headers, payload)).await
+            }
             Operation::ReadLog => {
                 let is_closing = self.is_closing.clone();
                 let service = self.service.clone();

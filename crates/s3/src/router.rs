@@ -343,7 +343,7 @@ impl Router {
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
         payload.write_id = write_id::of(request, &caller, service)?;
-        payload.grantee = caller.grantee();
+        payload.grantee = if request.reads() { caller.grantee() } else { caller.sender() };
         let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());

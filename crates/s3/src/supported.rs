@@ -346,7 +346,10 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
     }
     Ok(match (method, path, path.strip_prefix("log/")) {
         ("POST", "log", _) => (Operation::Append, &[]),
-        ("GET", "log", _) => (Operation::ReadLog, &["from", "limit", "follow", "op"]),
+        ("GET", "log", _) => (
+            Operation::ReadLog,
+            &["from", "limit", "follow", "bucket", "prefix", "heartbeat", "op"],
+        ),
         ("DELETE", "log", _) => (Operation::Trim, &["before"]),
         ("GET", "history", _) => (Operation::History, &["from"]),
         ("POST", "history", _) => (Operation::PinHistory, &["from", "to"]),

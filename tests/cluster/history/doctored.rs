@@ -23,6 +23,9 @@ fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> Log
     let (key, etag) = (key.map(Into::into), value.map(Into::into));
     LogLine {
         was: None,
+        time: None,
+        author: None,
+        cause: None,
         position,
         op,
         bucket: None,

@@ -5,7 +5,9 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Payload, Position, Refusal};
+use shardwright_client::{
+    Client, Error, LogLine, LogOp, LogQuery, LogScope, Payload, Position, Refusal,
+};
 
 use super::connect::{Connected, write_failed};
 use super::{streams, units};
@@ -69,6 +71,15 @@ pub struct View {
     /// Only appends, not the history of objects.
     #[arg(long)]
     appends: bool,
+    /// Only the lines of this bucket.
+    #[arg(long, conflicts_with = "appends")]
+    bucket: Option<String>,
+    /// Only the lines of that bucket's keys that start with this.
+    #[arg(long, requires = "bucket")]
+    prefix: Option<String>,
+    /// Also show each line's time, and its author or its cause.
+    #[arg(long, short)]
+    long: bool,
     /// One JSON object a line.
     #[arg(long)]
     json: bool,
@@ -117,7 +128,7 @@ async fn read(
     while wanted > 0 {
         let page = wanted.min(PAGE_LINES);
         let query = LogQuery { from, limit: Some(page), appends_only: view.appends };
-        let lines = client.read_log(query).await?;
+        let lines = client.read_log_within(query, &view.scope()).await?;
         for line in &lines {
             view.print(client, line).await?;
             from = line.position + 1;
@@ -135,7 +146,7 @@ async fn tail(client: &Client, from: Option<Position>, view: &View) -> Result<()
             first_kept(client, recent, view).await?
         }
     };
-    let mut tail = client.tail(from, view.appends);
+    let mut tail = client.tail(from, view.appends).within(view.scope());
     loop {
         match tail.next().await {
             Ok(line) => view.print(client, &line).await?,
@@ -155,6 +166,10 @@ async fn first_kept(client: &Client, from: Position, view: &View) -> Result<Posi
 }
 
 impl View {
+    fn scope(&self) -> LogScope {
+        LogScope { bucket: self.bucket.clone(), prefix: self.prefix.clone() }
+    }
+
     async fn print(&self, client: &Client, line: &LogLine) -> Result<()> {
         if self.json {
             return Ok(writeln!(io::stdout(), "{}", printable(&serde_json::to_string(line)?))?);
@@ -175,8 +190,11 @@ impl View {
         let op = op.as_str().unwrap_or_default();
         let size = line.size.map(units::bytes);
         let was = line.was.map(|was| format!("  (was {was})")).unwrap_or_default();
+        let time = line.time.as_deref().unwrap_or_default();
+        let author = line.author.as_deref().or(line.cause.as_deref()).unwrap_or_default();
+        let stamp = if self.long { format!("{time:<24}  {author:<20}  ") } else { String::new() };
         let text = format!(
-            "{:>8}  {op:<13} {:>9}  {subject}{was}",
+            "{:>8}  {stamp}{op:<13} {:>9}  {subject}{was}",
             line.position,
             size.unwrap_or_default()
         );

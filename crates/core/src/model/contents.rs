@@ -220,8 +220,9 @@ impl Unlisted {
         first: Position,
         catalog: &Catalog,
     ) -> Unlisted {
-        let is_append =
-            |write: &Write| matches!(write.action, Action::Client(Command::Append { .. }));
+        let is_append = |write: &Write| {
+            matches!(write.action.command().map(Command::plain), Some(Command::Append { .. }))
+        };
         if writes.iter().any(is_append) {
             return Unlisted::Appends { first, count: writes.len() as u32 };
         }

@@ -43,6 +43,7 @@ pub mod seal;
 pub mod seat;
 pub mod session;
 pub mod set;
+pub mod stamps;
 pub mod stored;
 pub mod validate;
 pub mod versions;

@@ -78,6 +78,8 @@ pub struct Value {
     pub gateway: ServerId,
     /// An object has this once a token has written to it under a redundant prefix.
     pub contest: Option<Box<Contest>>,
+    /// The id of the key that appended it. An append outlasts its row of history.
+    pub appender: Option<Box<str>>,
 }
 
 /// What a bucket holds.

@@ -16,6 +16,7 @@ use crate::model::meta::ClusterMeta;
 use crate::model::replays::Replay;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
 use crate::model::schedule;
+use crate::model::stamps;
 use crate::model::stored::{self, Format, Stored};
 use crate::model::versions::Anchors;
 
@@ -46,7 +47,10 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'd' => exactly::<u64>(row),
         b'e' | b'f' if schedule::is_well_formed(key, row) => Some(row.into()),
         b'g' if name.len() > size_of::<u64>() => exactly::<()>(row),
-        b'h' if is_number => exactly::<Vec<Op>>(row),
+        b'h' if is_number => {
+            let (ops, rest) = stored::take::<Vec<Op>>(row).ok()?;
+            (rest.is_empty() || stamps::read(rest, ops.len()).is_some()).then_some(row.into())
+        }
         b'i' => exactly::<(Position, Etag)>(row),
         b'j' if is_number => exactly::<String>(row),
         b'k' if is_number => exactly::<Forgotten>(row),

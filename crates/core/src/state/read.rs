@@ -4,8 +4,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{
-    BucketUsage, History, Line, LogRequest, Mark, Name, Op, Position, Refusal, TOKENS_PER_PAGE,
-    TokenRecord, TokenSerial, VersionId,
+    BucketUsage, History, Line, LogRequest, Mark, Name, Op, Position, Refusal, Stamp,
+    TOKENS_PER_PAGE, TokenRecord, TokenSerial, VersionId, Writer,
 };
 
 use crate::model::ids::{PackId, SetId};
@@ -14,6 +14,7 @@ use crate::model::meta::ClusterMeta;
 use crate::model::replays::Replay;
 use crate::model::rows::{self, ByPosition, Pack, PackPage, Usage, Value};
 use crate::model::versions;
+use crate::model::{stamps, stored};
 
 /// An answer or a refusal, unless the index itself fails.
 pub type Answer<T> = Result<std::result::Result<T, Refusal>>;
@@ -106,21 +107,25 @@ impl State {
         while lines.len() < limit
             && let Some((key, row)) = scan.next().transpose()?
         {
-            let ops = if appends_only { vec![appended(&row)?] } else { rows::decode(&row)? };
+            let ops = if appends_only { vec![appended(&row)?] } else { written(&row)? };
             let end = Some(rows::position_in(&key)?).filter(|&last| last <= self.meta.position);
             let first =
                 end.and_then(|last| (last.0 + 1).checked_sub(ops.len() as u64).map(Position));
             let first =
                 first.ok_or_else(|| IndexError::Invalid("a line has no position".into()))?;
-            let row =
-                first.onwards().zip(ops).map(|(position, op)| Line { position, op, was: None });
+            let row = first.onwards().zip(ops).map(|(position, (op, stamp))| Line {
+                position,
+                op,
+                was: None,
+                stamp,
+            });
             lines.extend(row.filter(|line| line.position >= from));
         }
         if appends_only {
             for it in self.meta.catalog.recoveries.iter().filter(|it| it.position >= from) {
                 let at = lines.partition_point(|line| line.position < it.position);
                 let op = Op::Recover { lost_from: it.lost_from };
-                lines.insert(at, Line { position: it.position, op, was: None });
+                lines.insert(at, Line { position: it.position, op, was: None, stamp: None });
             }
         }
         lines.truncate(limit);
@@ -203,7 +208,16 @@ impl State {
     }
 }
 
-fn appended(row: &[u8]) -> Result<Op> {
-    let Value { info, .. } = rows::decode(row)?;
-    Ok(Op::Append { size: info.size, etag: info.attributes.etag })
+fn appended(row: &[u8]) -> Result<(Op, Option<Stamp>)> {
+    let Value { info, appender, .. } = rows::decode(row)?;
+    let stamp = appender.map(|id| Writer::Key(&*id).at(info.modified_ms));
+    Ok((Op::Append { size: info.size, etag: info.attributes.etag }, stamp))
+}
+
+/// The lines in a row of history.
+fn written(row: &[u8]) -> Result<Vec<(Op, Option<Stamp>)>> {
+    let (ops, rest) = stored::take::<Vec<Op>>(row)?;
+    let (time_ms, writers) = stamps::read(rest, ops.len()).unwrap_or_default();
+    let mut writers = writers.into_iter();
+    Ok(ops.into_iter().map(|op| (op, writers.next().map(|it| it.at(time_ms)))).collect())
 }

@@ -68,7 +68,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(348, 2186340365), (827, 1069092900)]
+        [(348, 2186340365), (837, 2744119793)]
     );
 }
 
@@ -85,7 +85,7 @@ fn dated_batches_and_what_they_store_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(143, 1216715162), (401, 3668534225)]
+        [(143, 1216715162), (407, 1312166158)]
     );
     let meta = &*story.state.meta;
     assert_eq!(ClusterMeta::decode(&meta.encode()).unwrap(), *meta);

@@ -22,6 +22,7 @@ mod repeats;
 mod replays;
 mod schedule;
 mod sets;
+mod stamps;
 mod story;
 mod succession;
 mod tokens;

@@ -60,6 +60,11 @@ impl Caller {
         }
     }
 
+    /// The caller, as its writes name it.
+    pub fn sender(&self) -> Option<Grantee> {
+        self.grantee().or_else(|| Some(Grantee::Unlimited(self.id()?.into())))
+    }
+
     /// The caller of a request that has been handed to `s3s`.
     pub fn of<T>(request: &S3Request<T>) -> &Caller {
         request.extensions.get().unwrap_or(&Caller::Anonymous)

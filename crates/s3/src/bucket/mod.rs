@@ -155,7 +155,7 @@ impl S3 for Buckets {
         Ok(
             match deletes::delete_objects(
                 &*self.service,
-                Caller::of(&request).grantee(),
+                Caller::of(&request).sender(),
                 lock::may_bypass(Caller::of(&request), &request.input.bucket, &request.headers),
                 request.input,
             )

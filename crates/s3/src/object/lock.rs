@@ -149,7 +149,7 @@ impl Subject<'_> {
 
     async fn change(self, caller: &Caller, change: VersionChange) -> S3Result<()> {
         let id = version::parse(self.version_id.as_deref())?;
-        let command = Command::Version { key: self.key, id, change }.by(caller.grantee());
+        let command = Command::Version { key: self.key, id, change }.by(caller.sender());
         self.service.execute(command).await.map(drop).map_err(from_service)
     }
 }

@@ -68,6 +68,43 @@ fn what_is_no_longer_there_is_gone() {
         let behind = server.send(request(&format!("GET /shardwright/log?{query}"))).expect(410);
         assert_eq!(behind.json()["oldest"], 3);
     }
+    assert_eq!(positions(&server, ""), [3, 4], "a reader that names no position gets the oldest");
+}
+
+#[test]
+fn a_filter_shows_only_its_lines_and_only_those_count_against_the_limit() {
+    let server = Server::start();
+    for line in ["PUT /pail/a/1", "PUT /pail/b", "PUT /tub", "PUT /tub/a/1", "DELETE /pail/a/1"] {
+        assert!(server.send(request(line)).status < 300);
+    }
+    append(&server, "x");
+    assert_eq!(positions(&server, "bucket=pail"), [1, 2, 3, 6]);
+    assert_eq!(positions(&server, "bucket=pail&prefix=a&limit=2"), [2, 6]);
+    assert_eq!(positions(&server, "bucket=pai"), [0; 0]);
+    for bad in ["prefix=a", "bucket=", "bucket=pail&op=append", "bucket=pail%2Fa", "heartbeat=-1"] {
+        server.refuses(request(&format!("GET /shardwright/log?{bad}")), 400, "InvalidArgument");
+    }
+}
+
+#[test]
+fn heartbeats_pass_over_hidden_lines_and_go_only_to_those_who_ask() {
+    let server = Server::start();
+    let [mut asking, mut plain] = ["bucket=tub&heartbeat=1", "op=append"].map(|query| {
+        let mut follower = server.connect();
+        follower
+            .write(&request(&format!("GET /shardwright/log?follow=true&limit=1&{query}")).bytes());
+        follower.answer(true).expect(200);
+        follower
+    });
+    server.send(request("PUT /pail/a")).expect(200);
+    let heartbeat = |at: u64| format!("{{\"position\":{at},\"op\":\"heartbeat\"}}\n").into_bytes();
+    let mut after =
+        |at| std::iter::repeat_with(|| asking.chunk()).find(|it| *it != heartbeat(at)).unwrap();
+    assert_eq!(after(1), heartbeat(2));
+    server.send(request("PUT /tub")).expect(200);
+    assert!(after(2).starts_with(br#"{"position":3,"op":"create_bucket""#));
+    append(&server, "x");
+    assert_eq!(position(&plain.chunk()), 4);
 }
 
 #[test]

@@ -141,7 +141,7 @@ impl State {
             }
             Command::Multipart { .. } => return Err(Refusal::NoSuchUpload),
         };
-        self.lines.push(Line { position, op, was: None });
+        self.lines.push(Line { position, op, was: None, stamp: None });
         Ok(position)
     }
 

@@ -288,7 +288,7 @@ impl<'a> Model<'a> {
             lines.filter(|(_, op)| !request.appends_only || matches!(op, Op::Append { .. }));
         Ok(lines
             .take(request.limit)
-            .map(|(position, op)| Line { position, op: op.clone(), was: None })
+            .map(|(position, op)| Line { position, op: op.clone(), was: None, stamp: None })
             .collect())
     }
 }

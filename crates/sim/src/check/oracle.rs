@@ -286,6 +286,7 @@ mod tests {
             extents: Vec::new(),
             layout: None,
             contest: None,
+            appender: None,
             gateway: Default::default(),
         });
         let mut meta = ClusterMeta::genesis(Shape::new(1).unwrap());

@@ -5,7 +5,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use shardwright_api::{Attributes, Command, Error, Info, Position, Result, Service, WriteClass};
+use shardwright_api::{
+    Attributes, Command, Error, Info, Line, Position, Result, Service, WriteClass,
+};
 
 use crate::history::{Answer, Request, Value, Version};
 use crate::rng::SimRng;
@@ -50,7 +52,11 @@ pub(super) async fn serve(
             let objects = listing.objects.iter().map(|(key, info)| (key.clone(), version(info)));
             Answer::Listed { objects: objects.collect(), more: listing.next.is_some() }
         }
-        Request::Log(request) => Answer::Lines(service.log(request).await?),
+        Request::Log(request) => {
+            // The model has no clock, and its clients no names.
+            let lines = service.log(request).await?.into_iter();
+            Answer::Lines(lines.map(|line| Line { stamp: None, ..line }).collect())
+        }
         Request::Buckets => Answer::Buckets(
             service.buckets().await?.into_iter().map(|bucket| bucket.name).collect(),
         ),

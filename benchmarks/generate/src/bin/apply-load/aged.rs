@@ -45,6 +45,13 @@ fn row(first_key: &[u8], number: u64) -> Row {
         attributes: attributes(noise, false),
         version: None,
     };
-    let value = Value { info, extents, layout: None, gateway: ServerId(gateway), contest: None };
+    let value = Value {
+        info,
+        extents,
+        layout: None,
+        gateway: ServerId(gateway),
+        contest: None,
+        appender: None,
+    };
     (key.into(), rows::encode(&value).into())
 }

@@ -35,7 +35,7 @@ frozen! {
         [old] extents: Vec<Extent>,
         layout: Option<Box<Layout>>,
         gateway: ServerId,
-    } with { contest: None };
+    } with { contest: None, appender: None };
 
     struct Info => api::Info {
         position: Position,

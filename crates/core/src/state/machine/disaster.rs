@@ -73,7 +73,7 @@ impl Machine {
                 *standing = Standing::of(false, standing.is_confirmed());
             }
         }
-        self.add_history(&vec![Op::Recover { lost_from }]);
+        self.add_history(&vec![Op::Recover { lost_from }], None);
         self.carry_over(tail, lost_from)?;
         self.meta.last_upload = skip_ahead(last_upload, generations);
         self.suspend_access(Some(&plan.access));

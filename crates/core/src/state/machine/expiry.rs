@@ -1,6 +1,6 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use shardwright_api::{Condition, Key, Name, Op, Pending, Position, Versioning};
+use shardwright_api::{Condition, Key, Name, Op, Pending, Position, Versioning, Writer};
 
 use super::Machine;
 use super::writes::Incoming;
@@ -8,6 +8,7 @@ use crate::model::index::Result;
 use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
 use crate::model::schedule::{ExpiryRule, ExpiryTarget, JOINED_RUNS, Run, Schedule};
+use crate::model::stamps::Stamps;
 use crate::model::stored::Format;
 use crate::model::versions;
 
@@ -19,7 +20,7 @@ impl Machine {
         self.reschedule_scanned(&expiry)?;
         let mut ops = Vec::new();
         expiry.keys.iter().try_for_each(|key| self.delete_expired(&expiry, key, &mut ops))?;
-        self.add_history(&ops);
+        self.add_history(&ops, Some(Stamps::of(Writer::Expiry, expiry.time_ms)));
         Ok(())
     }
 

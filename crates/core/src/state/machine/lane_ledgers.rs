@@ -4,7 +4,7 @@
 use std::mem;
 use std::sync::Arc;
 
-use shardwright_api::Op;
+use shardwright_api::{Op, Writer};
 
 use super::PackChanges;
 use super::lane_fork::{Base, spans_lanes};
@@ -17,6 +17,7 @@ use crate::model::record::{RECORD_EXTENTS, Record};
 use crate::model::row_map::RowMap;
 use crate::model::session::Outcome;
 use crate::model::set::{Set, Size};
+use crate::model::stamps::Stamps;
 
 /// One lane's part of that work.
 pub(super) enum Part<'a> {
@@ -62,13 +63,21 @@ fn write_history(base: &Base, entries: &[Admitted], decided: &Decided) -> Result
         if !decided.is_as_expected {
             ledger.outcomes.push(Outcome::Applied(done.clone().map(|it| it.result).collect()));
         }
-        for step in done {
+        let (mut stamps, writes) = match entry.record {
+            Record::Batch(batch) => (Stamps::at(entry.time_ms), &batch.writes[..]),
+            Record::Expire(expiry) => (Stamps::of(Writer::Expiry, expiry.time_ms), &[][..]),
+            _ => (Stamps::at(0), &[][..]),
+        };
+        for (at, step) in done.enumerate() {
+            if let Some(write) = writes.get(at) {
+                stamps.attribute_from(ops.len(), write.action.writer());
+            }
             ops.extend(step.op.clone());
             ledger.ids.extend(step.id);
             fork.absorbed.extend(&step.absorbed);
         }
         fork.meta.position = decided.positions[entry.numbers.end];
-        fork.add_history(&ops);
+        fork.add_history(&ops, Some(stamps));
         ledger.ops.append(&mut ops);
         ledger.absorbed.extend(fork.meta.backups.point.map(|_| mem::take(&mut fork.absorbed)));
     }

@@ -4,7 +4,9 @@
 //! Every replay is older than every write since the recovery. So a write whose result depends on one is
 //! refused for now, and a write that replaces its value cancels it.
 
-use shardwright_api::{Command, Condition, Name, Op, Pending, Position, Refusal, Step, Versioning};
+use shardwright_api::{
+    Command, Condition, Grantee, Name, Op, Pending, Position, Refusal, Step, Versioning, Writer,
+};
 
 use super::Machine;
 use super::tail::Note;
@@ -14,6 +16,7 @@ use crate::model::index::Result;
 use crate::model::record::Action;
 use crate::model::replays::{self, Decision, Replay};
 use crate::model::rows::{self, ByKey, Value};
+use crate::model::stamps::Stamps;
 use crate::state::read::Answer;
 use crate::state::undecided::replays_under;
 
@@ -166,10 +169,16 @@ impl Machine {
         }
         self.is_batch_timed = true;
         let mut ops = Vec::new();
+        let sender = replay.command.writer();
         let action = match replay.author.clone() {
             Some(author) => Action::Administer(author, Box::new(command)),
+            // Its sender is named, but not checked again.
+            None if let Writer::Key(id) = sender => {
+                Action::Client(command.by(Some(Grantee::Unlimited(id.into()))))
+            }
             None => Action::Client(command),
         };
+        let writer = replay.author.as_ref().map_or(sender, |author| Writer::Key(author.id()));
         let result = self.apply_action(action, incoming, &mut ops)?;
         self.remember(&replay.command, result)?;
         if let (Ok(new), Some(was)) = (result, replay.positions.first()) {
@@ -181,7 +190,7 @@ impl Machine {
                 self.note(|| Note::Replayed(replay.name(), replay.number, new));
             }
         }
-        self.add_history(&ops);
+        self.add_history(&ops, Some(Stamps::of(writer, incoming.time_ms)));
         self.last_writes.append(&mut ops);
         Ok(())
     }

@@ -117,7 +117,7 @@ impl Machine {
             _ => return Ok(Verdict::Refused(Refusal::ConditionFailed)),
         };
         let extents = std::mem::take(&mut incoming.extents);
-        let value = Value { info, extents, layout: None, gateway: incoming.gateway, contest: None };
+        let value = Value { info, extents, layout: None, gateway: incoming.gateway, contest: None, appender: None };
         self.absorb_value(&value);
         self.buffer.put(row, &value);
         Ok(Verdict::Done(position))

@@ -8,7 +8,7 @@ use super::Machine;
 use crate::model::index::{IndexError, Result};
 use crate::model::retained::Caps;
 use crate::model::rows::{self, ByPosition, Value};
-use crate::model::stored::Format;
+use crate::model::stored::{self, Format};
 
 /// The most rows that one record removes from each table. The leader proposes one such record at a
 /// time, some 25 a second under load, and 1,000 gateways add 50,000 rows of history in a second.
@@ -81,7 +81,8 @@ impl Machine {
                     _ => (last + 1 - retained.oldest()) as usize,
                 };
                 let first_kept = ops.len().checked_sub(kept).ok_or_else(miscounted)?;
-                let rest = rows::encode(&ops.split_off(first_kept));
+                let mut rest = rows::encode(&ops.split_off(first_kept));
+                rest.extend(stored::take::<Vec<Op>>(&row)?.1);
                 retained.history_from = retained.oldest();
                 retained.history_bytes -= (row.len() - rest.len()) as u64;
                 self.buffer.put_bytes(key, rest);

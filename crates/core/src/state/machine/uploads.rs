@@ -77,7 +77,7 @@ impl Machine {
             }
             None => pending.parts = pending.parts.saturating_add(1),
         }
-        self.store_value(row, attributes, incoming);
+        self.store_value(row, attributes, None, incoming);
         self.buffer.put(upload_row, &pending);
         Ok(Verdict::Done(self.meta.position))
     }
@@ -135,6 +135,7 @@ impl Machine {
                 layout: Some(Box::new(layout)),
                 gateway: incoming.gateway,
                 contest,
+                appender: None,
             },
         );
         self.buffer.remove(upload_row);

@@ -16,6 +16,8 @@ use crate::model::index::{IndexError, Result};
 use crate::model::record::{Action, Batch, Slice};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::model::set::Set;
+use crate::model::stamps::Stamps;
+use crate::model::stored::Format;
 use crate::model::versions;
 use crate::state::read::Answer;
 
@@ -84,8 +86,9 @@ impl Machine {
         self.add_packs(batch, batch.time_ms);
         self.note(|| Note::Packs(batch.clone()));
         let mut results = Vec::with_capacity(batch.writes.len());
-        let mut ops = Vec::new();
+        let (mut ops, mut stamps) = (Vec::new(), Stamps::at(batch.time_ms));
         for write in std::mem::take(&mut batch.writes) {
+            stamps.attribute_from(ops.len(), write.action.writer());
             let incoming = Incoming::new(batch, &write.slices, batch.time_ms, gateway);
             results.push(self.apply_write(write.action, incoming, &mut ops)?);
         }
@@ -95,7 +98,7 @@ impl Machine {
             ops.len() as u64,
             "each position that is given out has a line in history"
         );
-        self.add_history(&ops);
+        self.add_history(&ops, Some(stamps));
         self.last_writes = ops;
         Ok(results)
     }
@@ -146,10 +149,13 @@ impl Machine {
     }
 
     /// Adds to history the writes that took the last positions.
-    pub(super) fn add_history(&mut self, ops: &Vec<Op>) {
+    pub(super) fn add_history(&mut self, ops: &Vec<Op>, stamps: Option<Stamps>) {
         if !ops.is_empty() {
-            let row = rows::encode(ops);
+            let mut row = rows::encode(ops);
             self.absorb(&row);
+            if let Some(stamps) = stamps.filter(|_| self.meta.format >= Format::V11) {
+                row.extend(stamps.finish(ops.len()));
+            }
             self.meta.retained.history_bytes += row.len() as u64;
             self.buffer.put_bytes(ByPosition::History.key(self.meta.position), row);
         }
@@ -176,7 +182,7 @@ impl Machine {
             }
             Command::Delete { key, condition } => self.replace(key, &condition, None, incoming),
             Command::Append { attributes, idempotency_key } => {
-                self.append(attributes, idempotency_key, incoming)
+                self.append(attributes, idempotency_key, None, incoming)
             }
             Command::Trim { before } => {
                 let before = before.min(self.meta.position + 1);
@@ -185,6 +191,12 @@ impl Machine {
                 Ok(Verdict::New(Op::Trim { before }))
             }
             Command::Multipart { key, step } => self.step(key, *step, incoming),
+            Command::Limited { by: Grantee::Unlimited(id), command } => match *command {
+                Command::Append { attributes, idempotency_key } => {
+                    self.append(attributes, idempotency_key, Some(id.into()), incoming)
+                }
+                command => self.apply_command(command, incoming),
+            },
             Command::Limited { by, command } => {
                 incoming.bid = self.bid_of(&by, &command);
                 let keyring = &self.meta.catalog.keyring;
@@ -226,8 +238,14 @@ impl Machine {
         Ok(Verdict::New(match new {
             Some(attributes) => {
                 let date = self.date_object(&row, incoming.time_ms, opening.replaced_ms)?;
-                let (size, etag) =
-                    self.store_dated(row, attributes, date, (contest, opening.version), incoming);
+                let (size, etag) = self.store_dated(
+                    row,
+                    attributes,
+                    date,
+                    (contest, opening.version),
+                    None,
+                    incoming,
+                );
                 self.count_added(&key.bucket, size);
                 Op::Put { key, size, etag }
             }
@@ -290,6 +308,7 @@ impl Machine {
         &mut self,
         attributes: Attributes,
         idempotency_key: Option<String>,
+        appender: Option<Box<str>>,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         let position = self.meta.position + 1;
@@ -305,7 +324,7 @@ impl Machine {
             }
         }
         let (size, etag) =
-            self.store_value(ByPosition::Appends.key(position), attributes, incoming);
+            self.store_value(ByPosition::Appends.key(position), attributes, appender, incoming);
         Ok(Verdict::New(Op::Append { size, etag }))
     }
 
@@ -352,9 +371,17 @@ impl Machine {
         &mut self,
         row: Vec<u8>,
         attributes: Attributes,
+        appender: Option<Box<str>>,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
-        self.store_dated(row, attributes, Date::first(incoming.time_ms), (None, None), incoming)
+        self.store_dated(
+            row,
+            attributes,
+            Date::first(incoming.time_ms),
+            (None, None),
+            appender,
+            incoming,
+        )
     }
 
     fn store_dated(
@@ -363,6 +390,7 @@ impl Machine {
         attributes: Attributes,
         Date { ms: modified_ms, shares_second }: Date,
         (contest, version): (Option<Box<Contest>>, Option<Box<VersionState>>),
+        appender: Option<Box<str>>,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
         let extents = std::mem::take(&mut incoming.extents);
@@ -370,7 +398,8 @@ impl Machine {
             (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.meta.position + 1;
         let info = Info { position, size, modified_ms, shares_second, attributes, version };
-        let value = Value { info, extents, layout: None, gateway: incoming.gateway, contest };
+        let value =
+            Value { info, extents, layout: None, gateway: incoming.gateway, contest, appender };
         self.absorb_value(&value);
         self.buffer.put(row, &value);
         (size, etag)

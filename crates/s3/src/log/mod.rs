@@ -1,20 +1,25 @@
 //! The log's routes: append, read as JSON lines, follow, and trim.
 
+mod lines;
+mod scope;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use hyper::HeaderMap;
 use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
-use serde::Serialize;
 use serde_json::json;
 use shardwright_api::{
-    Author, Command, Error, Line, LogFilter, LogRequest, Op, Position, Refusal, Service, seal,
+    Author, Command, Error, Grantee, Line, LogFilter, LogRequest, Position, Refusal, Service, seal,
 };
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use self::lines::JsonLine;
+use self::scope::Scope;
 use crate::auth::caller::{Caller, RECHECK_PERIOD};
 use crate::auth::sigv4::UrlExpiry;
 use crate::auth::tenure;
@@ -30,6 +35,8 @@ use crate::reply::{self, Reply};
 use crate::request::Request;
 
 const DEFAULT_LIMIT: u64 = 1000;
+/// Only a follower of one bucket gets heartbeats unasked. Others may take any line for a write.
+const DEFAULT_HEARTBEAT_S: u16 = 5;
 const PAGE_LINES: u64 = 1000;
 /// A follower that has caught up asks for short pages, so that each reserves little memory.
 const SHORTEST_PAGE_LINES: u64 = 16;
@@ -38,6 +45,7 @@ const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 
 pub async fn append(
     service: &dyn Service,
+    caller: &Caller,
     request: &HeaderMap,
     payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
@@ -54,7 +62,8 @@ pub async fn append(
     let (upload, verified) = payload.upload(service).await?;
     let idempotency_key = idempotency_key.zip(payload.sha256).map(|(key, hash)| seal(&key, hash));
     let attributes = stored::attributes(headers, &verified);
-    let position = upload.finish(Command::Append { attributes, idempotency_key }).await;
+    let sender = caller.id().map(|id| Grantee::Unlimited(id.into()));
+    let position = upload.finish(Command::Append { attributes, idempotency_key }.by(sender)).await;
     let mut reply = written(position.map_err(from_service)?);
     reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));
     Ok(reply)
@@ -111,6 +120,12 @@ struct Reader {
     has_begun: bool,
     appends_only: bool,
     follow: bool,
+    scope: Option<Scope>,
+    /// Whether it has named no position, and has yet to find the oldest.
+    wants_oldest: bool,
+    /// How long it may get no line before it gets a heartbeat.
+    heartbeat: Option<Duration>,
+    sent_at: Instant,
 }
 
 impl Reader {
@@ -133,6 +148,9 @@ impl Reader {
             Some(_) => return Err(s3_error!(NotImplemented, "the only filter is op=append")),
         };
         let from = query.parsed("from")?.unwrap_or(Position::FIRST).max(Position::FIRST);
+        let scope = Scope::of(query, &caller, &service.keyring().keyring)?;
+        let unasked_s = if follow && scope.is_some() { DEFAULT_HEARTBEAT_S } else { 0 };
+        let heartbeat_s = query.parsed("heartbeat")?.unwrap_or(unasked_s);
         Ok(Reader {
             service,
             connection,
@@ -145,10 +163,18 @@ impl Reader {
             has_begun: false,
             appends_only,
             follow,
+            scope,
+            wants_oldest: query.get("from").is_none(),
+            heartbeat: (heartbeat_s > 0).then(|| Duration::from_secs(heartbeat_s.into())),
+            sent_at: Instant::now(),
         })
     }
 
-    /// Waits for the next line to be written, unless the reader's right ends first.
+    fn owes_heartbeat(&self) -> bool {
+        self.heartbeat.is_some_and(|period| self.sent_at.elapsed() >= period)
+    }
+
+    /// Waits for the next line or heartbeat, unless the reader's right ends first.
     /// Returns `false` if the server is closing.
     async fn wait(&self, is_closing: &AtomicBool) -> S3Result<bool> {
         while !is_closing.load(Ordering::Relaxed) {
@@ -157,6 +183,10 @@ impl Reader {
             }
             self.caller.check_in(&self.service.keyring().keyring, self.service.time())?;
             self.url_expiry.check(self.service.time())?;
+            // A page is read first, so a server that is cut off sends none.
+            if self.owes_heartbeat() {
+                return Ok(true);
+            }
         }
         Ok(false)
     }
@@ -166,10 +196,20 @@ impl Reader {
         loop {
             let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
             let lines = self.service.log(request).await;
-            let Err(Error::Refused(Refusal::Trimmed { .. })) = lines else { return lines };
+            let Err(Error::Refused(Refusal::Trimmed { oldest })) = lines else {
+                self.wants_oldest = false;
+                return lines;
+            };
+            if self.wants_oldest && oldest > self.from {
+                self.from = oldest;
+                continue;
+            }
             let filter = match tenure::shown_buckets(&self.caller, &self.service.keyring().keyring)
             {
                 _ if self.appends_only => LogFilter::Appends,
+                _ if let Some(scope) = &self.scope => {
+                    LogFilter::Buckets([scope.bucket.clone()].into())
+                }
                 Some(buckets) => LogFilter::Buckets(buckets),
                 None => return lines,
             };
@@ -187,7 +227,11 @@ impl Reader {
         let skips = self.follow && self.appends_only;
         let applied = if skips { Position(self.service.status().position) } else { Position(0) };
         // Most of a page may be hidden from a reader who is limited to some buckets.
-        let wanted = if self.caller.may_read_all() { self.lines_left } else { PAGE_LINES };
+        let wanted = if self.caller.may_read_all() && self.scope.is_none() {
+            self.lines_left
+        } else {
+            PAGE_LINES
+        };
         let limit = wanted.min(self.page_lines) as usize;
         let memory = self.pool.open(&self.connection);
         match self.has_begun {
@@ -203,6 +247,7 @@ impl Reader {
         let growth = if is_short { 2 } else { 8 };
         self.page_lines = (growth * lines.len() as u64).clamp(SHORTEST_PAGE_LINES, PAGE_LINES);
         self.from = lines.last().map_or(self.from, |last| last.position + 1);
+        lines.retain(|line| self.scope.iter().all(|scope| scope.shows(&line.op)));
         tenure::hide_lines(&*self.service, &self.caller, &mut lines).await?;
         lines.truncate(self.lines_left.min(PAGE_LINES) as usize);
         self.lines_left -= lines.len() as u64;
@@ -214,93 +259,12 @@ impl Reader {
         }
         let mut text = Vec::new();
         lines.iter().for_each(|line| reply::push_json_line(&mut text, &JsonLine::of(line)));
+        if text.is_empty() && self.owes_heartbeat() {
+            text = lines::heartbeat(self.from.saturating_sub(1)).into();
+        }
+        if !text.is_empty() {
+            self.sent_at = Instant::now();
+        }
         Ok(memory.attach(text.into()))
-    }
-}
-
-#[derive(Serialize)]
-struct JsonLine<'a> {
-    position: Position,
-    #[serde(flatten)]
-    op: JsonOp<'a>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    was: Option<Position>,
-}
-
-#[derive(Serialize)]
-#[serde(tag = "op", rename_all = "snake_case")]
-enum JsonOp<'a> {
-    CreateBucket {
-        bucket: &'a str,
-    },
-    DeleteBucket {
-        bucket: &'a str,
-    },
-    Put {
-        bucket: &'a str,
-        key: &'a str,
-        size: u64,
-        etag: String,
-    },
-    Delete {
-        bucket: &'a str,
-        key: &'a str,
-    },
-    DeleteVersion {
-        bucket: &'a str,
-        key: &'a str,
-        version_id: String,
-        was_latest: bool,
-    },
-    ChangeVersion {
-        bucket: &'a str,
-        key: &'a str,
-        version_id: String,
-    },
-    Append {
-        size: u64,
-        etag: String,
-    },
-    Trim {
-        before: Position,
-    },
-    Recover {
-        lost_from: Position,
-    },
-    #[serde(rename = "recover")]
-    RecoverInDoubt {
-        lost_from: Position,
-        doubtful_from: Position,
-    },
-}
-
-impl<'a> JsonLine<'a> {
-    fn of(line: &'a Line) -> JsonLine<'a> {
-        let op = match line.op {
-            Op::CreateBucket { ref bucket } => JsonOp::CreateBucket { bucket },
-            Op::DeleteBucket { ref bucket } => JsonOp::DeleteBucket { bucket },
-            Op::Put { ref key, size, etag } => {
-                JsonOp::Put { bucket: &key.bucket, key: &key.key, size, etag: etag.to_string() }
-            }
-            Op::Delete { ref key } => JsonOp::Delete { bucket: &key.bucket, key: &key.key },
-            Op::DeleteVersion { ref key, id, was_latest, .. } => JsonOp::DeleteVersion {
-                bucket: &key.bucket,
-                key: &key.key,
-                version_id: id.to_string(),
-                was_latest,
-            },
-            Op::ChangeVersion { ref key, id, .. } => JsonOp::ChangeVersion {
-                bucket: &key.bucket,
-                key: &key.key,
-                version_id: id.to_string(),
-            },
-            Op::Append { size, etag } => JsonOp::Append { size, etag: etag.to_string() },
-            Op::Trim { before } => JsonOp::Trim { before },
-            Op::Recover { lost_from } => JsonOp::Recover { lost_from },
-            Op::RecoverInDoubt { lost_from, doubtful_from } => {
-                JsonOp::RecoverInDoubt { lost_from, doubtful_from }
-            }
-        };
-        JsonLine { position: line.position, op, was: line.was }
     }
 }

@@ -1,0 +1,52 @@
+//! When a line of the log was written, and by whom. This is a stored format: add variants at the end.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, Grantee, TokenSerial};
+
+/// Who made a write.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Writer<Id = String> {
+    /// Its request names nobody.
+    Unknown,
+    /// The access key with this id.
+    Key(Id),
+    /// A token.
+    Token(TokenSerial),
+    /// A lifecycle rule.
+    Expiry,
+}
+
+/// The circumstances of a write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Stamp {
+    /// When it was ordered, by a majority of the voters' clocks, in milliseconds since 1970.
+    pub time_ms: u64,
+    /// Who made it.
+    pub writer: Writer,
+}
+
+impl Writer<&str> {
+    /// The stamp of its write at this time.
+    pub fn at(self, time_ms: u64) -> Stamp {
+        let writer = match self {
+            Writer::Unknown => Writer::Unknown,
+            Writer::Key(id) => Writer::Key(id.into()),
+            Writer::Token(serial) => Writer::Token(serial),
+            Writer::Expiry => Writer::Expiry,
+        };
+        Stamp { time_ms, writer }
+    }
+}
+
+impl Command {
+    /// Who has sent it.
+    pub fn writer(&self) -> Writer<&str> {
+        let Command::Limited { by, .. } = self else { return Writer::Unknown };
+        match by {
+            Grantee::Key(author) => Writer::Key(author.id()),
+            Grantee::Unlimited(id) => Writer::Key(id),
+            Grantee::Token(serial) | Grantee::Encoder(serial, _) => Writer::Token(*serial),
+        }
+    }
+}

@@ -1,0 +1,116 @@
+//! The log's lines, as JSON.
+
+use serde::Serialize;
+use shardwright_api::{Line, Op, Position, Writer, token_id};
+
+use crate::date;
+
+#[derive(Serialize)]
+pub struct JsonLine<'a> {
+    position: Position,
+    #[serde(flatten)]
+    op: JsonOp<'a>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    was: Option<Position>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    time: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    author: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cause: Option<&'static str>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "op", rename_all = "snake_case")]
+enum JsonOp<'a> {
+    CreateBucket {
+        bucket: &'a str,
+    },
+    DeleteBucket {
+        bucket: &'a str,
+    },
+    Put {
+        bucket: &'a str,
+        key: &'a str,
+        size: u64,
+        etag: String,
+    },
+    Delete {
+        bucket: &'a str,
+        key: &'a str,
+    },
+    DeleteVersion {
+        bucket: &'a str,
+        key: &'a str,
+        version_id: String,
+        was_latest: bool,
+    },
+    ChangeVersion {
+        bucket: &'a str,
+        key: &'a str,
+        version_id: String,
+    },
+    Append {
+        size: u64,
+        etag: String,
+    },
+    Trim {
+        before: Position,
+    },
+    Recover {
+        lost_from: Position,
+    },
+    #[serde(rename = "recover")]
+    RecoverInDoubt {
+        lost_from: Position,
+        doubtful_from: Position,
+    },
+}
+
+impl<'a> JsonLine<'a> {
+    pub fn of(line: &'a Line) -> JsonLine<'a> {
+        let op = match line.op {
+            Op::CreateBucket { ref bucket } => JsonOp::CreateBucket { bucket },
+            Op::DeleteBucket { ref bucket } => JsonOp::DeleteBucket { bucket },
+            Op::Put { ref key, size, etag } => {
+                JsonOp::Put { bucket: &key.bucket, key: &key.key, size, etag: etag.to_string() }
+            }
+            Op::Delete { ref key } => JsonOp::Delete { bucket: &key.bucket, key: &key.key },
+            Op::DeleteVersion { ref key, id, was_latest, .. } => JsonOp::DeleteVersion {
+                bucket: &key.bucket,
+                key: &key.key,
+                version_id: id.to_string(),
+                was_latest,
+            },
+            Op::ChangeVersion { ref key, id, .. } => JsonOp::ChangeVersion {
+                bucket: &key.bucket,
+                key: &key.key,
+                version_id: id.to_string(),
+            },
+            Op::Append { size, etag } => JsonOp::Append { size, etag: etag.to_string() },
+            Op::Trim { before } => JsonOp::Trim { before },
+            Op::Recover { lost_from } => JsonOp::Recover { lost_from },
+            Op::RecoverInDoubt { lost_from, doubtful_from } => {
+                JsonOp::RecoverInDoubt { lost_from, doubtful_from }
+            }
+        };
+        let writer = line.stamp.as_ref().map(|stamp| &stamp.writer);
+        let author = match writer {
+            Some(Writer::Key(id)) => Some(id.clone()),
+            Some(&Writer::Token(serial)) => Some(token_id(serial)),
+            _ => None,
+        };
+        let cause = writer.map(|writer| match writer {
+            _ if line.was.is_some() => "replay",
+            Writer::Expiry => "expiry",
+            _ => "request",
+        });
+        let time = line.stamp.as_ref().map(|stamp| date::rfc3339(stamp.time_ms));
+        JsonLine { position: line.position, op, was: line.was, time, author, cause }
+    }
+}
+
+/// The line which says that a reader has had all that it is shown, up to a position.
+pub fn heartbeat(position: Position) -> String {
+    format!("{{\"position\":{position},\"op\":\"heartbeat\"}}\n")
+}
