@@ -89,3 +89,18 @@ Each was found by reading, and then shown by a test.
 
 Its restore, its ledger and trail, its computing of ETags, and the second pin after an unanswered one. So it no longer notices a pin that reaches resumed voters late. A state directory that has gone back is [noticed in another way](bug-mirror-trusts-old-state.md#the-second-fix).
 After a late pin its copy follows the source, which is right for a copy to serve from. Entries about those mechanisms stay in this journal, and name their tests as of `16c6663`.
+
+## Versions
+
+A backup has one slot for each id of a version, so a null version replaces the one before it as a plain object does. When a bucket gains versioning its values move to other slots, and the next head is a base.
+
+| how to restore them | |
+|---|---|
+| At their old positions, as appends are. | It would keep their ids, but works only in a cluster that has not used those positions, and uploads in parts would need a path of their own. |
+| **By ordinary writes, oldest first.** | Chosen. The rules for conflicts see only current values, and so are unchanged. |
+
+Two settings get in the way of ordinary writes. A suspended bucket would keep only the last, and a default retention would lock versions that had none. So a bucket has neither until its versions are written.
+An interrupted restore leaves an old version on top, which the next attempt would take for the cluster's own write. It therefore ignores what it may have written itself when it looks for conflicts.
+
+The mirror needed less, since any line makes it read its key again. But its samples took a value's position for the time of its key's last change. Removing a marker would show an old value that the copy lacked, and stop the mirror.
+It now looks in the log before it blames the copy.

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    BucketConfig, Credential, Key, Keyring, Position, RevokedTokens, Secret, Suspended,
-    TokenRecord, TokenSerial,
+    BucketConfig, Credential, Key, Keyring, Lock, Position, RevokedTokens, Secret, Suspended,
+    TokenRecord, TokenSerial, VersionId,
 };
 
 /// 128 bits of BLAKE3. In JSON it is hexadecimal.
@@ -170,6 +170,8 @@ pub enum Item {
     Value(Version),
     /// A key was deleted.
     Deleted(Key),
+    /// A version of a key was removed.
+    Removed(Key, VersionId),
 }
 
 /// The value of one write. It is read as a [`Name::Version`](crate::Name).
@@ -187,6 +189,27 @@ pub struct Version {
     pub parts: Vec<u64>,
     /// Two versions with one fingerprint have the same bytes and headers. The reverse need not hold.
     pub fingerprint: Digest,
+    /// What it is among its key's versions, if its bucket has versions.
+    #[serde(default)]
+    pub kept: Option<KeptVersion>,
+}
+
+/// What a backup has of a version, beside its value. Its position orders it among the others.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeptVersion {
+    /// Its id.
+    pub id: VersionId,
+    /// Whether it is a delete marker.
+    pub is_marker: bool,
+    /// Its retention and its legal hold.
+    pub lock: Lock,
+}
+
+impl Version {
+    /// Whether it is a delete marker, and so has no value.
+    pub fn is_marker(&self) -> bool {
+        self.kept.is_some_and(|kept| kept.is_marker)
+    }
 }
 
 /// An access key's identity. A revoked id can be imported again, and is then another key.

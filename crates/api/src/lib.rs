@@ -44,8 +44,8 @@ pub use access::{
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
 pub use backup::{
-    Access, Ancestry, BackupAnswer, BackupChange, BackupQuery, Digest, Item, KeyIdentity, Point,
-    Snapshot, SnapshotId, TokenKey, Version,
+    Access, Ancestry, BackupAnswer, BackupChange, BackupQuery, Digest, Item, KeptVersion,
+    KeyIdentity, Point, Snapshot, SnapshotId, TokenKey, Version,
 };
 pub use checksummed::{Checksummed, checksum};
 pub use command::{

@@ -218,6 +218,7 @@ impl Catalog {
             for record in page {
                 match record {
                     Record::Value(entry) => values.insert(Slot::of(&entry.version), entry),
+                    Record::Removed(key, id) => values.remove(&Slot::Version(key, id)),
                     Record::Deleted(key) => values.remove(&Slot::Object(key)),
                 };
             }

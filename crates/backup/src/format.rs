@@ -16,7 +16,9 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{BucketConfig, ClusterIdentity, Digest, Key, Point, Position, Version};
+use shardwright_api::{
+    BucketConfig, ClusterIdentity, Digest, Key, Point, Position, Version, VersionId,
+};
 use shardwright_client::Metadata;
 
 use crate::progress::Amount;
@@ -134,6 +136,7 @@ pub struct Piece {
 pub enum Record {
     Value(Entry),
     Deleted(Key),
+    Removed(Key, VersionId),
 }
 
 /// A value, and where the backup has its bytes.
@@ -150,14 +153,29 @@ pub struct Entry {
 pub enum Slot {
     /// A position in the log.
     Append(Position),
-    /// A key.
+    /// A key in a bucket without versions.
     Object(Key),
+    /// A version of a key in any other.
+    Version(Key, VersionId),
 }
 
 impl Slot {
     /// The slot that a version was written to.
     pub fn of(version: &Version) -> Slot {
-        version.key.clone().map_or(Slot::Append(version.position), Slot::Object)
+        match (version.key.clone(), version.kept) {
+            (None, _) => Slot::Append(version.position),
+            (Some(key), None) => Slot::Object(key),
+            (Some(key), Some(kept)) => Slot::Version(key, kept.id),
+        }
+    }
+
+    /// The record which says that it is empty. An append needs none.
+    pub(crate) fn emptied(self) -> Option<Record> {
+        match self {
+            Slot::Append(_) => None,
+            Slot::Object(key) => Some(Record::Deleted(key)),
+            Slot::Version(key, id) => Some(Record::Removed(key, id)),
+        }
     }
 }
 
@@ -165,6 +183,7 @@ impl fmt::Display for Slot {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Slot::Append(position) => write!(f, "the append at position {position}"),
+            Slot::Version(key, id) => write!(f, "version {id} of {}", Slot::Object(key.clone())),
             Slot::Object(Key { bucket, key }) => write!(f, "{bucket}/{}", key.escape_debug()),
         }
     }

@@ -109,6 +109,7 @@ impl Held<'_> {
             progress.advance(items.len(), 0);
             versions.extend(items.into_iter().map(|item| match item {
                 Item::Value(version) => (Slot::of(&version), Some(version)),
+                Item::Removed(key, id) => (Slot::Version(key, id), None),
                 Item::Deleted(key) => (Slot::Object(key), None),
             }));
             next = from;

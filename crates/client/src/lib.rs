@@ -43,6 +43,7 @@ mod objects;
 mod payload;
 mod request;
 mod resume;
+mod reverting;
 mod routing;
 mod sets;
 mod sign;

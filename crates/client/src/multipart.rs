@@ -34,8 +34,8 @@ pub struct Upload {
 /// A part that has been stored.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {
-    number: u16,
-    etag: String,
+    pub(crate) number: u16,
+    pub(crate) etag: String,
 }
 
 #[derive(Deserialize)]
@@ -47,7 +47,7 @@ struct Completed {
 impl Upload {
     /// A request for one step of the upload. Every step is idempotent: a part is replaced by the
     /// same bytes, and a second completion gets the first one's answer.
-    fn request(&self, method: Method) -> Result<Request> {
+    pub(crate) fn request(&self, method: Method) -> Result<Request> {
         let request = Request::object(method, &self.bucket, &self.key)?;
         Ok(request.param("uploadId", &self.upload_id).effect(Effect::Idempotent))
     }

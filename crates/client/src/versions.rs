@@ -181,7 +181,7 @@ impl<R: Route> Client<R> {
     }
 }
 
-fn version(method: Method, bucket: &str, key: &str, id: &str) -> Result<Request> {
+pub(crate) fn version(method: Method, bucket: &str, key: &str, id: &str) -> Result<Request> {
     Ok(Request::object(method, bucket, key)?.param("versionId", id))
 }
 

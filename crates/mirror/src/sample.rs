@@ -4,7 +4,7 @@
 //! destination has been replaced or emptied, or something else writes there.
 
 use anyhow::{Context, Result};
-use shardwright_client::{Error, Info, Listed, Position};
+use shardwright_client::{Error, Info, Listed, LogQuery, LogScope, Position, Refusal};
 
 use crate::copier::Copier;
 use crate::listing::Page;
@@ -17,6 +17,7 @@ use crate::{Mirror, history};
 const MAX_SUSPECTS: usize = 16;
 /// How many keys are remembered to have the same bytes under different ETags.
 const MAX_SAME_BYTES: usize = 100_000;
+const PAGE_LINES: usize = 1000;
 
 /// Checks the start of every bucket, and the page whose turn it is. Unless `is_strict`, it passes
 /// over a bucket that a store refuses to list, so that the others can be copied.
@@ -160,6 +161,10 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         {
             continue;
         }
+        let copied = copied_up_to(&progress, bucket, &key.key).unwrap_or_default();
+        if original.version_id.is_some() && may_have_changed(copier, &key, copied).await? {
+            continue;
+        }
         return Err(Doubt(format!(
             "the bucket {name} of the destination {found} {:?}, which had been copied. It has been \
              replaced or emptied, or something else writes to it",
@@ -168,6 +173,24 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         .into());
     }
     Ok(Checked { has_match: !alike.is_empty(), end })
+}
+
+/// Whether the log may name a key after a position. Its value's own position does not show that, since
+/// an old version becomes current again when a newer one is removed.
+async fn may_have_changed(copier: &Copier, key: &Key, mut after: Position) -> Result<bool> {
+    let scope = LogScope { bucket: Some(key.bucket.clone()), prefix: Some(key.key.clone()) };
+    loop {
+        let query = LogQuery { limit: Some(PAGE_LINES), ..LogQuery::from(after + 1) };
+        let lines = match copier.source.read_log_within(query, &scope).await {
+            Err(Error::Refused(Refusal { oldest: Some(_), .. })) => return Ok(true),
+            lines => lines.context("reading the source's log")?,
+        };
+        let is_named = lines.iter().any(|line| line.key.as_ref() == Some(&key.key));
+        match lines.get(PAGE_LINES - 1) {
+            Some(last) if !is_named => after = last.position,
+            _ => return Ok(is_named),
+        }
+    }
 }
 
 /// Whether a key's copy in the bucket `name` is known to differ only by an ETag of the store's own.

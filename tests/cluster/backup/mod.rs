@@ -6,6 +6,7 @@ mod expiry;
 mod faults;
 mod histories;
 mod pruning;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::process::Command;

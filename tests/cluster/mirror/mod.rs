@@ -8,6 +8,7 @@ mod own_etags;
 pub mod proxy;
 mod recovered;
 mod stores;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;

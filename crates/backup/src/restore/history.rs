@@ -21,6 +21,8 @@ pub struct Relation {
     pub knows_deletes: bool,
     /// The keys that it has deleted since the fork, and where it last did.
     pub deletes: BTreeMap<Key, Position>,
+    /// The same for the keys of which it has removed a version. That may have changed their current values.
+    pub removals: BTreeMap<Key, Position>,
     pub created_buckets: BTreeSet<String>,
     pub deleted_buckets: BTreeSet<String>,
     /// Whether it may have done more since the fork than create buckets.
@@ -105,14 +107,11 @@ impl Relation {
         self.replays.extend(line.was.map(|was| (position, Position(was))));
         match line.op {
             LogOp::Delete => _ = self.deletes.insert(Key { bucket, key }, position),
+            LogOp::DeleteVersion => _ = self.removals.insert(Key { bucket, key }, position),
             LogOp::CreateBucket => _ = self.created_buckets.insert(bucket),
             LogOp::DeleteBucket => _ = self.deleted_buckets.insert(bucket),
             LogOp::Recover => self.recovered_at = Some(position),
-            LogOp::Put
-            | LogOp::Append
-            | LogOp::Trim
-            | LogOp::DeleteVersion
-            | LogOp::ChangeVersion => {}
+            LogOp::Put | LogOp::Append | LogOp::Trim | LogOp::ChangeVersion => {}
         }
     }
 

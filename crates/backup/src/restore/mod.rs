@@ -5,10 +5,12 @@
 //! [`values`] and the [`credentials`]. Whatever is already as in the head needs nothing, so a restore
 //! that was interrupted is resumed by running it again.
 
+mod archive;
 mod credentials;
 mod history;
 mod plan;
 mod values;
+mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
@@ -17,10 +19,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{BackupChange, BucketConfig, Secret, Version};
+use shardwright_api::{BackupChange, BucketConfig, Secret, Snapshot, Version};
 use shardwright_client::Client;
 use tokio::sync::Semaphore;
 
+use self::archive::Archive;
 use self::credentials::Credentials;
 use self::history::Relation;
 use self::plan::{Cluster, Plan};
@@ -82,6 +85,9 @@ pub struct Restored {
     pub absent_credentials: Vec<String>,
 }
 
+/// All of a cluster's values, oldest first, and its buckets.
+type Listed = (Vec<Version>, Snapshot);
+
 struct Restore<'a> {
     writer: Arc<Writer>,
     options: &'a RestoreOptions,
@@ -112,7 +118,7 @@ pub async fn restore(
         let credentials = Credentials::read(store, &mut catalog, &head, options).await?;
         anyhow::Ok((catalog, name, head, values, credentials))
     };
-    let (mut catalog, name, head, values, credentials) = tokio::select! {
+    let (mut catalog, name, head, mut values, credentials) = tokio::select! {
         read = read => read?,
         error = &mut stop => return Err(error),
     };
@@ -125,8 +131,8 @@ pub async fn restore(
     let restore = Restore { writer: Arc::new(writer), options, head };
     let restored = holding(client, Wanted::default(), stop, async |held| {
         let relation = Relation::find((client, held), (store, &mut catalog), name).await?;
-        let cluster = restore.survey(held, relation, &values).await?;
-        let plan = plan::plan(&restore.head, values, &cluster, options);
+        let (cluster, archive) = restore.survey(held, relation, &mut values).await?;
+        let plan = plan::plan(&restore.head, (values, archive), &cluster, options);
         if plan.deletes.iter().any(|(key, _)| store.covers(key)) {
             ensure!(
                 store.client.identity().await? != Some(held.cluster),
@@ -137,7 +143,7 @@ pub async fn restore(
         if !plan.conflicts.is_empty() {
             return Ok(Restored { conflicts: plan.conflicts, kept: plan.kept, ..<_>::default() });
         }
-        restore.carry_out(held, plan, credentials).await
+        restore.carry_out(held, &cluster, plan, credentials).await
     });
     Ok((name, restored.await?))
 }
@@ -147,11 +153,15 @@ impl Restore<'_> {
     async fn survey<'a>(
         &self,
         held: &'a Held<'_>,
-        relation: Relation,
-        entries: &BTreeMap<Slot, Entry>,
-    ) -> Result<Cluster<'a>> {
+        mut relation: Relation,
+        entries: &mut BTreeMap<Slot, Entry>,
+    ) -> Result<(Cluster<'a>, Archive)> {
         let Writer { client, progress, .. } = &*self.writer;
-        let values = values_of(held, progress).await?;
+        let mut values = values_of(held, progress).await?;
+        let resumed_at =
+            (held.snapshot.restoring == Some(self.head.point)).then_some(held.snapshot.skipped.end);
+        let archive =
+            archive::extract(&self.head, (entries, &mut values), resumed_at, &mut relation);
         let lost = snapshot::lost(client).await?;
         let (mut same, mut alike) = (BTreeSet::new(), Vec::new());
         for (slot, own) in &values {
@@ -175,13 +185,14 @@ impl Restore<'_> {
             same.extend(slot);
         }
         drop(compared);
-        Ok(Cluster { snapshot: &held.snapshot, relation, values, same, lost })
+        Ok((Cluster { snapshot: &held.snapshot, relation, values, same, lost }, archive))
     }
 
     async fn carry_out(
         &self,
         held: &Held<'_>,
-        plan: Plan,
+        cluster: &Cluster<'_>,
+        mut plan: Plan,
         credentials: Credentials,
     ) -> Result<Restored> {
         let (Writer { client, progress, .. }, head) = (&*self.writer, self.head.point);
@@ -204,10 +215,24 @@ impl Restore<'_> {
         let entries = plan.writes.iter().map(|(entry, _)| entry);
         let tags = entries.clone().map(|it| (Slot::of(&it.version), Some(it.version.etag.clone())));
         let deleted = plan.deletes.iter().map(|(key, _)| (Slot::Object(key.clone()), None));
-        let mut expected = BTreeMap::from_iter(tags.chain(deleted));
-        progress.begin("restoring", entries.chain(&plan.appends).map(|it| it.version.size).sum());
+        let tops = plan
+            .archive
+            .iter()
+            .filter_map(|(key, stack)| Some((Slot::Object(key.clone()), stack.expected()?)));
+        let mut expected = BTreeMap::from_iter(tags.chain(deleted).chain(tops));
+        let versions = plan.archive.values().flat_map(|stack| stack.additions());
+        let sizes = entries.chain(&plan.appends).chain(versions).map(|it| it.version.size);
+        progress.begin("restoring", sizes.sum());
         let mut damaged = self.writer.write_all(plan.writes).await?;
         damaged.extend(self.writer.append_all(&plan.appends, self.options.allows_missing).await?);
+        for bucket in &plan.interim {
+            self.configure_as(bucket, plan::interim(&self.head.buckets[bucket])).await?;
+        }
+        plan.kept.extend(self.writer.remove_versions(&plan.archive).await?);
+        damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
+        for bucket in &plan.interim {
+            self.configure(bucket).await?;
+        }
         let mut restored = Restored {
             written: progress.report().done,
             deleted: plan.deletes.len(),
@@ -218,6 +243,9 @@ impl Restore<'_> {
         };
         for (slot, damage) in damaged {
             expected.remove(&slot);
+            if let Slot::Version(key, _) = &slot {
+                expected.remove(&Slot::Object(key.clone()));
+            }
             restored.missing.push(format!("{slot}: {damage}"));
         }
         let unread = |slot| format!("{slot}: the cluster could not read it when the head was made");
@@ -240,7 +268,8 @@ impl Restore<'_> {
             client.trim(trimmed_before.0).await.context("cannot trim the log")?;
         }
         restored.absent_credentials = credentials.add(client).await?;
-        self.check(expected, held).await?;
+        let values = self.check(expected, held).await?;
+        restored.kept.extend(self.lock(plan.archive, values, cluster).await?);
         if restored.missing.is_empty() || self.options.allows_missing {
             client.change_for_backup(&BackupChange::Finish(head)).await?;
         }
@@ -249,11 +278,41 @@ impl Restore<'_> {
     }
 
     async fn configure(&self, bucket: &str) -> Result<()> {
-        let config = BucketConfig::clone(&self.head.buckets[bucket]);
+        self.configure_as(bucket, BucketConfig::clone(&self.head.buckets[bucket])).await
+    }
+
+    async fn configure_as(&self, bucket: &str, config: BucketConfig) -> Result<()> {
         let is_suspended = self.head.suspended.contains(bucket);
         let change = BackupChange::Configure { bucket: bucket.into(), config, is_suspended };
         let configured = self.writer.client.change_for_backup(&change).await;
         configured.with_context(|| format!("cannot configure {bucket}"))
+    }
+
+    /// Gives the head's locks to the versions that the cluster has now.
+    async fn lock(
+        &self,
+        mut archive: Archive,
+        (values, now): Listed,
+        cluster: &Cluster<'_>,
+    ) -> Result<Vec<String>> {
+        archive.retain(|key, _| {
+            now.buckets.get(&key.bucket).is_some_and(|it| it.versioning.has_locks())
+        });
+        archive.values_mut().for_each(|stack| stack.own.clear());
+        for version in values {
+            if let Some(stack) = version.key.as_ref().and_then(|key| archive.get_mut(key)) {
+                stack.own.push(version);
+            }
+        }
+        let mut locks = Vec::new();
+        for stack in archive.values() {
+            let pairs =
+                stack.counterparts(&cluster.relation, &cluster.lost).into_iter().zip(&stack.head);
+            locks.extend(
+                pairs.filter_map(|(at, entry)| Some((&stack.own[at?], entry.version.kept?.lock))),
+            );
+        }
+        self.writer.lock_all(&locks).await
     }
 
     /// Makes sure that the cluster has not gone back, and lost some of the restore's writes.
@@ -261,19 +320,27 @@ impl Restore<'_> {
         &self,
         expected: BTreeMap<Slot, Option<String>>,
         planned: &Held<'_>,
-    ) -> Result<()> {
+    ) -> Result<Listed> {
         let Writer { client, progress, .. } = &*self.writer;
-        let list = async |held: &Held| values_of(held, progress).await;
-        let values = holding(client, Wanted::default(), std::future::pending(), list).await?;
+        let list =
+            async |held: &Held| Ok((values_of(held, progress).await?, held.snapshot.clone()));
+        let (values, now) =
+            holding(client, Wanted::default(), std::future::pending(), list).await?;
+        let mut values = Vec::from_iter(values.into_values());
+        values.sort_by_key(|version| version.position);
+        let slot_of = |it: &Version| it.key.clone().map_or(Slot::Append(it.position), Slot::Object);
+        let mut latest = BTreeMap::new();
+        latest.extend(values.iter().map(|version| (slot_of(version), version)));
         let may_expire = |slot: &Slot| matches!(slot, Slot::Object(key) if self.head.buckets[&key.bucket].expiry(&key.key, 0).is_some());
         for (slot, etag) in &expected {
-            let found = values.get(slot).map(|version| &version.etag);
+            let found = latest.get(slot).filter(|it| !it.is_marker()).map(|version| &version.etag);
             ensure!(
                 found == etag.as_ref() || found.is_none() && may_expire(slot),
                 "{slot} has changed since it was restored: keep the writers out, and restore again"
             );
         }
-        planned.confirm().await
+        planned.confirm().await?;
+        Ok((values, now))
     }
 }
 

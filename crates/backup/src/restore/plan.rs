@@ -7,9 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardwright_api::{Key, Position, Snapshot, Version};
+use shardwright_api::{BucketConfig, Key, Position, Snapshot, Version, Versioning};
 use shardwright_client::Condition;
 
+use super::archive::{Archive, Decision};
 use super::history::Relation;
 use super::{Resolution, RestoreOptions};
 use crate::format::{Entry, Manifest, Slot};
@@ -43,6 +44,10 @@ pub struct Plan {
     pub conflicts: Vec<String>,
     /// The values that neither the head nor the cluster can give.
     pub lacking: Vec<Slot>,
+    /// What is done to the keys that have versions. They are in neither `writes` nor `deletes`.
+    pub archive: Archive,
+    /// The buckets that have an [`interim`] configuration while that is done.
+    pub interim: BTreeSet<String>,
 }
 
 /// What the history says of something that differs.
@@ -64,7 +69,7 @@ struct Planner<'a> {
 
 pub fn plan(
     head: &Manifest,
-    values: BTreeMap<Slot, Entry>,
+    (values, archive): (BTreeMap<Slot, Entry>, Archive),
     cluster: &Cluster,
     options: &RestoreOptions,
 ) -> Plan {
@@ -74,7 +79,8 @@ pub fn plan(
         values.into_values().partition(|it| it.version.key.is_none());
     planner.plan_appends(appends);
     objects.into_iter().for_each(|entry| planner.plan_object(entry));
-    planner.plan_buckets();
+    planner.plan_buckets(&archive);
+    planner.plan_versions(archive);
     planner.plan
 }
 
@@ -111,6 +117,8 @@ impl Planner<'_> {
         let key = entry.version.key.as_ref().expect("it is an object");
         let held = values.get(&slot);
         let own_write = held.map(|held| held.position).or(relation.deletes.get(key).copied());
+        let own_write =
+            own_write.max(relation.removals.get(key).copied().filter(|_| !same.contains(&slot)));
         let ends = [&self.head.buckets, &snapshot.buckets]
             .map(|buckets| Some(buckets.get(&key.bucket)?.expiry(&key.key, 0)?.0));
         let [end, own_end] = ends.map(|end| end.unwrap_or(u64::MAX));
@@ -153,7 +161,11 @@ impl Planner<'_> {
             if let Slot::Object(key) = slot
                 && !values.contains_key(slot)
                 && !lacking.contains_key(slot)
-                && self.deletes(relation.is_known(held.position), slot)
+                && self.deletes(
+                    relation.is_known(held.position)
+                        && relation.removals.get(key).is_none_or(|&at| relation.is_known(at)),
+                    slot,
+                )
             {
                 self.plan.deletes.push((key.clone(), unchanged(held)));
             }
@@ -232,12 +244,64 @@ impl Planner<'_> {
         self.plan.appends = missing;
     }
 
-    fn plan_buckets(&mut self) {
+    /// Turns what has been decided for the current values of an archive's keys into steps.
+    fn plan_versions(&mut self, mut archive: Archive) {
+        let Cluster { relation, same, lost, snapshot, .. } = self.cluster;
+        let Plan { writes, deletes, new_buckets, configured, .. } = &mut self.plan;
+        let writes = writes.extract_if(.., |(it, _)| {
+            it.version.key.as_ref().is_some_and(|key| archive.contains_key(key))
+        });
+        let writes = BTreeSet::from_iter(writes.filter_map(|(entry, _)| entry.version.key));
+        let deletes =
+            BTreeMap::from_iter(deletes.extract_if(.., |(key, _)| archive.contains_key(key)));
+        let equal = self
+            .head
+            .buckets
+            .keys()
+            .filter(|&it| snapshot.buckets.get(it) == self.head.buckets.get(it));
+        let as_in_head =
+            BTreeSet::from_iter(equal.chain(&*new_buckets).chain(&*configured).cloned());
+        for (key, stack) in &mut archive {
+            let decision = match () {
+                () if writes.contains(key) => Decision::Write,
+                () if deletes.contains_key(key) => Decision::Delete,
+                () if same.contains(&Slot::Object(key.clone())) => Decision::Same,
+                () => Decision::Leave,
+            };
+            let config = as_in_head.get(&key.bucket).map(|bucket| &self.head.buckets[bucket]);
+            let keeps_versions = match config {
+                Some(config) => config.versioning != Versioning::Off,
+                None => {
+                    snapshot.buckets.get(&key.bucket).is_some_and(|it| it.versioning.is_enabled())
+                }
+            };
+            let has_losses = stack.own.iter().any(|it| lost.contains(&it.position));
+            stack.plan(decision, (relation, lost), |version| {
+                let had_it = relation.has_had(version.position)
+                    && !lost.contains(&version.position)
+                    || relation.restored == Some(self.head.point) && !has_losses;
+                let standing = if had_it { self.own_change() } else { Standing::Behind };
+                let what = || format!("{} was removed in the cluster", Slot::of(version));
+                keeps_versions && version.kept.is_some() && self.replaces(standing, what)
+            });
+            if !stack.steps.is_empty() && keeps_versions && config.is_some() {
+                self.plan.interim.insert(key.bucket.clone());
+            }
+        }
+        self.plan.archive = archive;
+    }
+
+    fn plan_buckets(&mut self, archive: &Archive) {
         let Cluster { relation, values, snapshot, .. } = self.cluster;
         let is_untouched = snapshot.configured_at <= relation.fork.unwrap_or_default().serial;
         for (bucket, config) in &self.head.buckets {
             match snapshot.buckets.get(bucket) {
                 Some(own) if own == config => {}
+                Some(own)
+                    if snapshot.restoring == Some(self.head.point) && **own == interim(config) =>
+                {
+                    self.plan.configured.push(bucket.clone())
+                }
                 Some(own) => {
                     let is_blank = **own == <_>::default();
                     let is_behind = is_untouched && (is_blank || self.is_shared(bucket));
@@ -262,8 +326,10 @@ impl Planner<'_> {
         }
         let deleted = BTreeSet::from_iter(self.plan.deletes.iter().map(|(key, _)| key));
         let keys = values.values().filter_map(|version| version.key.as_ref());
-        let in_use =
-            BTreeSet::from_iter(keys.filter(|key| !deleted.contains(key)).map(|key| &key.bucket));
+        let is_new = |it: &Version| it.kept.is_some() && !relation.is_shared(it.position);
+        let versioned = archive.iter().filter(|(_, stack)| stack.own.iter().any(is_new));
+        let keys = keys.filter(|key| !deleted.contains(key)).chain(versioned.map(|(key, _)| key));
+        let in_use = BTreeSet::from_iter(keys.map(|key| &key.bucket));
         for bucket in snapshot.buckets.keys() {
             // An empty bucket hides no write, so one that the cluster has made is no conflict.
             let is_old = self.is_shared(bucket) || self.options.deletes_extra;
@@ -278,6 +344,16 @@ impl Planner<'_> {
         let Relation { fork, knows_deletes, created_buckets, .. } = &self.cluster.relation;
         fork.is_some_and(|it| it.serial > 0) && *knows_deletes && !created_buckets.contains(bucket)
     }
+}
+
+/// A configuration under which each write adds a version, and none gets a lock unasked.
+pub fn interim(config: &BucketConfig) -> BucketConfig {
+    let versioning = match config.versioning {
+        Versioning::Suspended => Versioning::Enabled,
+        Versioning::Locked(_) => Versioning::Locked(None),
+        other => other,
+    };
+    BucketConfig { versioning, ..config.clone() }
 }
 
 fn unchanged(held: &Version) -> Condition {

@@ -18,7 +18,9 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, stream};
-use shardwright_api::{Access, Ancestry, Digest, Point, Position, Secret, Version};
+use shardwright_api::{
+    Access, Ancestry, BucketConfig, Digest, Point, Position, Secret, Version, Versioning,
+};
 use shardwright_client::{Client, Error};
 use tokio::time::{MissedTickBehavior, interval};
 use tracing::warn;
@@ -85,6 +87,19 @@ struct Written {
     lacking: Vec<Version>,
 }
 
+#[derive(Debug, thiserror::Error)]
+#[error("a bucket has gained or lost versioning, so its values are in other slots")]
+struct OtherSlots;
+
+/// Whether a head of the writes since its parent has failed in a way that a base would not. An older
+/// value is not in its snapshot, and so can be `Gone` although a change to its lock has listed it.
+fn needs_base(error: &anyhow::Error) -> bool {
+    error.is::<OtherSlots>()
+        || error
+            .downcast_ref()
+            .is_some_and(|it: &Error| it.has_code("Trimmed") || it.has_code("Gone"))
+}
+
 impl Runner {
     /// It makes no request yet.
     pub fn new(source: Client, store: Store, options: RunOptions, progress: Progress) -> Runner {
@@ -119,9 +134,7 @@ impl Runner {
             }
             let since = last.map(|last| last.manifest.point.position);
             let made = match self.add_head(parent.as_ref(), since, &mut stop).await {
-                Err(error)
-                    if error.downcast_ref().is_some_and(|it: &Error| it.has_code("Trimmed")) =>
-                {
+                Err(error) if needs_base(&error) => {
                     self.add_head(parent.as_ref(), None, &mut stop).await
                 }
                 made => made,
@@ -217,6 +230,12 @@ impl Runner {
                     "the cluster continues no head of this backup, so branch {branch} begins. \
                      If it has lost writes, the earlier branches still have them"
                 );
+            }
+            let is_versioned = |config: &BucketConfig| config.versioning != Versioning::Off;
+            for (name, before) in own.filter(|_| since.is_some()).iter().flat_map(|it| &it.buckets)
+            {
+                let now = snapshot.buckets.get(name).unwrap_or(before);
+                ensure!(is_versioned(now) == is_versioned(before), OtherSlots);
             }
             let issued = access::read(&self.source, false).await?;
             let mut versions = held.versions(since, &self.progress).await?;
@@ -339,6 +358,11 @@ impl Runner {
         let (mut records, mut wanted) = (Vec::new(), Vec::new());
         for (slot, version) in versions {
             match (slot, version) {
+                (_, Some(version)) if version.is_marker() => records.push(Record::Value(Entry {
+                    version,
+                    headers: <_>::default(),
+                    pieces: Vec::new(),
+                })),
                 (_, Some(version)) if let Some(entry) = known.remove(&version.fingerprint) => {
                     records.push(Record::Value(Entry { version, ..entry }))
                 }
@@ -346,8 +370,7 @@ impl Runner {
                     written.lacking.push(version)
                 }
                 (_, Some(version)) => wanted.push(version),
-                (Slot::Object(key), None) => records.push(Record::Deleted(key)),
-                (Slot::Append(_), None) => {}
+                (slot, None) => records.extend(slot.emptied()),
             }
         }
         self.progress.begin("copying", wanted.iter().map(|version| version.size).sum());
@@ -380,8 +403,8 @@ impl Runner {
             }
         }
         // An earlier value of such a key must not pass for the one that is lacking.
-        let lacking = written.lacking.iter().filter_map(|version| version.key.clone());
-        records.extend(fresh.into_iter().chain(lacking.map(Record::Deleted)));
+        let lacking = written.lacking.iter().filter_map(|version| Slot::of(version).emptied());
+        records.extend(fresh.into_iter().chain(lacking));
         written.pages.extend(store.add_pages(number, &records).await?);
         Ok(written)
     }

@@ -101,7 +101,12 @@ pub(crate) fn find<R: Rows + ?Sized>(
     position.map(|position| linked(index, key, position)).transpose()
 }
 
-fn written_at<R: Rows + ?Sized>(index: &R, key: &Key, position: Position) -> Result<Option<Value>> {
+/// The value or the marker that was written at a position.
+pub(crate) fn written_at<R: Rows + ?Sized>(
+    index: &R,
+    key: &Key,
+    position: Position,
+) -> Result<Option<Value>> {
     if let Some(noncurrent) = index.row(&noncurrent_row(key, position))? {
         return Ok(Some(noncurrent));
     }

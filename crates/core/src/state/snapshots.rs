@@ -3,8 +3,9 @@
 use std::ops::Range;
 
 use shardwright_api::{
-    Access, Ancestry, BackupAnswer, BackupQuery, Digest, Item, Key, Line, LogRequest, Name, Op,
-    Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version, VersionId,
+    Access, Ancestry, BackupAnswer, BackupQuery, Digest, Item, KeptVersion, Key, Line, LogRequest,
+    Name, Op, Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version,
+    VersionState, Versioning,
 };
 
 use crate::model::backups::{self, Hold, Landmark, Table};
@@ -52,11 +53,11 @@ impl State {
         }))
     }
 
-    /// The value of one write, if it lives or is kept.
+    /// The value or the marker of one write, if it lives or is kept.
     pub(crate) fn version(&self, key: Option<&Key>, position: Position) -> Result<Option<Value>> {
         let row = rows::live(key, position);
         let live = match key {
-            Some(key) => versions::find(self.view(), key, Some(VersionId::Value(position)))?,
+            Some(key) => versions::written_at(self.view(), key, position)?,
             None => self.get(&row)?,
         };
         if live.is_some() { Ok(live) } else { self.get(&rows::kept(&row, position)) }
@@ -107,7 +108,8 @@ impl State {
         from: &[u8],
     ) -> Result<BackupAnswer> {
         let queue = (Table::Queue.key(hold.kept_from), Table::Queue.end());
-        let tables = [(b"a".to_vec(), b"b".to_vec()), (b"o".to_vec(), b"p".to_vec()), queue];
+        let whole = |table: u8| (vec![table], vec![table + 1]);
+        let tables = [whole(b'a'), whole(b'o'), whole(b'O'), queue];
         let has_cursor = |(start, end): &(Vec<u8>, Vec<u8>)| (&start[..]..&end[..]).contains(&from);
         let mut page = Page::default();
         for table in &tables[tables.iter().position(has_cursor).unwrap_or(0)..] {
@@ -150,16 +152,21 @@ impl State {
                 break;
             }
             next = position + 1;
-            let key = match op {
+            let (key, position) = match op {
                 _ if position >= hold.positions.end => break,
-                Op::Put { key, .. } => Some(key),
-                Op::Append { .. } => None,
-                Op::Delete { key, .. } => {
+                Op::Put { key, .. } => (Some(key), position),
+                Op::Append { .. } => (None, position),
+                Op::ChangeVersion { key, written_at, .. } => (Some(key), written_at),
+                Op::Delete { key } if has_versions(snapshot, &key) => (Some(key), position),
+                Op::DeleteVersion { key, id, .. } if has_versions(snapshot, &key) => {
+                    page.items.push(Item::Removed(key, id));
+                    continue;
+                }
+                Op::Delete { key } | Op::DeleteVersion { key, .. } => {
                     page.items.push(Item::Deleted(key));
                     continue;
                 }
                 Op::CreateBucket { .. } | Op::DeleteBucket { .. } | Op::Trim { .. } => continue,
-                Op::DeleteVersion { .. } | Op::ChangeVersion { .. } => continue,
                 Op::Recover { .. } | Op::RecoverInDoubt { .. } => continue,
             };
             let value = self.version(key.as_ref(), position)?;
@@ -191,7 +198,11 @@ impl State {
             }
         }
         page.rows += parts.len();
+        let VersionState { id, is_marker, .. } = value.info.state();
+        let kept =
+            KeptVersion { id, is_marker, lock: value.info.attributes.lock.unwrap_or_default() };
         page.items.push(Item::Value(Version {
+            kept: key.as_ref().is_some_and(|key| has_versions(snapshot, key)).then_some(kept),
             key,
             position: value.info.position,
             size: value.info.size,
@@ -228,6 +239,10 @@ impl State {
         access.suspended = keyring.suspended.clone();
         Ok(BackupAnswer::Access(if with_secrets { access } else { access.without_secrets() }, None))
     }
+}
+
+fn has_versions(snapshot: &Snapshot, key: &Key) -> bool {
+    snapshot.buckets.get(&key.bucket).is_some_and(|config| config.versioning != Versioning::Off)
 }
 
 fn key_of(name: Name) -> Option<Key> {

@@ -117,7 +117,14 @@ impl Machine {
             _ => return Ok(Verdict::Refused(Refusal::ConditionFailed)),
         };
         let extents = std::mem::take(&mut incoming.extents);
-        let value = Value { info, extents, layout: None, gateway: incoming.gateway, contest: None, appender: None };
+        let value = Value {
+            info,
+            extents,
+            layout: None,
+            gateway: incoming.gateway,
+            contest: None,
+            appender: None,
+        };
         self.absorb_value(&value);
         self.buffer.put(row, &value);
         Ok(Verdict::Done(position))
@@ -130,7 +137,9 @@ impl Machine {
         is_suspended: bool,
     ) -> std::result::Result<bool, Refusal> {
         let mut has_changed = false;
-        for setting in config.into_settings() {
+        let own = self.meta.catalog.versioning(bucket);
+        let versioning = own.changed_to(config.versioning).unwrap_or(own);
+        for setting in (BucketConfig { versioning, ..config }).into_settings() {
             let opens =
                 matches!(setting, BucketSetting::Public(true) | BucketSetting::Policy(Some(_)));
             let differs = self.meta.catalog.configured(bucket, setting.clone(), None)?.is_some();

@@ -104,7 +104,17 @@ impl Machine {
             version: opening.version,
         };
         let gateway = incoming.gateway;
-        self.file(key, &Value { info, extents: Vec::new(), layout: None, gateway, contest: None })
+        self.file(
+            key,
+            &Value {
+                info,
+                extents: Vec::new(),
+                layout: None,
+                gateway,
+                contest: None,
+                appender: None,
+            },
+        )
     }
 
     pub(super) fn change_version(
@@ -173,12 +183,10 @@ impl Machine {
 
     /// Frees a version, and joins its neighbours. Returns the line that would report that.
     pub(super) fn remove_version(&mut self, key: &Key, version: &Value) -> Result<Op> {
-        let VersionState { id, is_marker, older, successor } = version.info.state();
+        let VersionState { id, older, successor, .. } = version.info.state();
         let row = rows::object(key);
         self.unfile(key, version)?;
-        if !is_marker {
-            self.free_unless_held(&row, version)?;
-        }
+        self.free_unless_held(&row, version)?;
         match successor {
             Some(newer) => {
                 let newer = versions::linked(&self.buffer, key, newer.position)?;
