@@ -88,6 +88,7 @@ In this order, they explain why the system is as it is.
 - [Expiry, open buckets and encoders](lifecycle.md), and [reads that wait for a put](waiting-reads.md)
 - [Redundant encoders, and blocking reloads](redundant-ingest.md)
 - [A log that says when, who and why](log-stamps.md)
+- [Rewinding a bucket](rewind.md)
 - [Reading a segment while it is written](reading-while-writing.md)
 - [A proxy of our own for encoders](front.md), [load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)
 

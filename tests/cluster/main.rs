@@ -57,6 +57,7 @@ mod recovery;
 mod repeats;
 mod replaced_files;
 #[cfg(target_os = "linux")]
+mod rewind;
 mod scarce_room;
 mod security;
 mod senseless_requests;

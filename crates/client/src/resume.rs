@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 
 use crate::log::Sent;
-use crate::{LogScope, Client, Download, Error, Info, Lines, LogLine, LogQuery, Position, Result, Span};
+use crate::{
+    Client, Download, Error, Info, Lines, LogLine, LogQuery, LogScope, Position, Result, Span,
+};
 
 /// How often a read resumes without gaining a byte before it gives up.
 const MAX_RESUMES_WITHOUT_PROGRESS: usize = 5;
@@ -18,6 +20,7 @@ pub struct Reader {
     client: Client,
     bucket: String,
     key: String,
+    id: Option<String>,
     download: Download,
     remaining: Range<u64>,
 }
@@ -38,13 +41,44 @@ impl Client {
         key: &str,
         span: Option<Span>,
     ) -> Result<Option<Reader>> {
-        let Some(download) = self.download(bucket, key, span).await? else { return Ok(None) };
+        self.version_reader(bucket, key, None, span).await
+    }
+
+    async fn open(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: Option<&str>,
+        span: Option<Span>,
+    ) -> Result<Option<Download>> {
+        match id {
+            Some(id) => self.download_version(bucket, key, id, span).await,
+            None => self.download(bucket, key, span).await,
+        }
+    }
+
+    /// Like [`Client::reader`], for the version with this id if one is given.
+    pub async fn version_reader(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: Option<&str>,
+        span: Option<Span>,
+    ) -> Result<Option<Reader>> {
+        let Some(download) = self.open(bucket, key, id, span).await? else { return Ok(None) };
         let size = download.info.size;
         let remaining = span.map_or(Ok(0..size), |span| span.within(size));
         let remaining = remaining.map_err(Error::malformed)?;
         let bucket = bucket.to_owned();
         let key = key.to_owned();
-        Ok(Some(Reader { client: self.clone(), bucket, key, download, remaining }))
+        Ok(Some(Reader {
+            client: self.clone(),
+            bucket,
+            key,
+            id: id.map(Into::into),
+            download,
+            remaining,
+        }))
     }
 
     /// Follows the log from a position. Each line comes once, in order, whatever servers fail.
@@ -52,7 +86,7 @@ impl Client {
         Tail {
             client: self.clone(),
             query: LogQuery { from, limit: None, appends_only },
-scope: LogScope::default(),
+            scope: LogScope::default(),
             lines: None,
         }
     }
@@ -87,7 +121,10 @@ impl Reader {
     async fn resume(&mut self) -> Result<()> {
         self.client.route.move_on();
         let rest = Span::From { first: self.remaining.start, last: Some(self.remaining.end - 1) };
-        self.download = (self.client.download(&self.bucket, &self.key, Some(rest)).await?)
+        self.download = (self
+            .client
+            .open(&self.bucket, &self.key, self.id.as_deref(), Some(rest))
+            .await?)
             .filter(|download| download.info == self.download.info)
             .ok_or_else(|| Error::Unknown("the object changed while it was being read".into()))?;
         Ok(())
@@ -111,7 +148,9 @@ impl Tail {
         loop {
             let lines = match &mut self.lines {
                 Some(lines) => lines,
-                None => self.lines.insert(self.client.follow_within(self.query, &self.scope).await?),
+                None => {
+                    self.lines.insert(self.client.follow_within(self.query, &self.scope).await?)
+                }
             };
             match lines.next_sent().await {
                 Ok(Some(Sent::Line(line))) => {

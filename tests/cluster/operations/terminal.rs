@@ -11,12 +11,21 @@ use super::{command, two_sets};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Process, Value, Values, shardwright};
 
 /// Runs a command on a pseudo-terminal, and returns how it ended and all that it drew.
-async fn on_screen(mut command: Command) -> (ExitStatus, String) {
+async fn on_screen(command: Command) -> (ExitStatus, String) {
+    at_keyboard(command, None).await
+}
+
+/// The same, with this typed at the terminal.
+async fn at_keyboard(mut command: Command, typed: Option<&str>) -> (ExitStatus, String) {
     let flags = OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC;
     let screen = openpt(flags).unwrap();
     unlockpt(&screen).unwrap();
     let terminal = ioctl_tiocgptpeer(&screen, flags).unwrap();
     command.env("TERM", "xterm").stdin(Stdio::null());
+    if let Some(typed) = typed {
+        rustix::io::write(&screen, typed.as_bytes()).unwrap();
+        command.stdin(terminal.try_clone().unwrap());
+    }
     let mut process =
         Process::spawn(command.stdout(terminal.try_clone().unwrap()).stderr(terminal));
     // The read below ends, with an error, once no process has the terminal open.
@@ -27,6 +36,19 @@ async fn on_screen(mut command: Command) -> (ExitStatus, String) {
         String::from_utf8_lossy(&drawn).into_owned()
     });
     (process.exit().await, drawn.await.unwrap())
+}
+
+#[tokio::test]
+async fn deleting_a_directory_needs_a_yes() {
+    let cluster = Cluster::new(1).await;
+    for (flag, typed, is_deleted) in [("", "\n", false), ("", "y\n", true), ("--yes", "", true)] {
+        cluster.client().put(BUCKET, "old/1", "value").await.unwrap();
+        let rm = command(&cluster, &format!("rm -r {BUCKET}/old {flag}"));
+        let (status, screen) = at_keyboard(rm, Some(typed)).await;
+        assert_eq!(screen.contains("Delete 1 objects (5 B)"), flag.is_empty(), "{screen}");
+        let is_gone = cluster.client().head(BUCKET, "old/1").await.unwrap().is_none();
+        assert_eq!([status.success(), is_gone], [is_deleted; 2], "{screen}");
+    }
 }
 
 #[tokio::test]

@@ -9,6 +9,7 @@ use shardwright_client::{Mode, Versioning};
 use super::connect::{Connected, write_failed};
 use super::expiry::{Expire, Keep};
 use super::modes::{self, Ingest, Switch, Wait};
+use super::rewind::Rewind;
 
 pub type Bucket = Connected<Action>;
 
@@ -44,6 +45,8 @@ pub enum Action {
         #[arg(long)]
         suspend: bool,
     },
+    /// Make the versions that were current at a position or a time current again.
+    Rewind(Rewind),
     /// Make reads of a missing or unchanged object wait for a put, before they get 404 or 304.
     Wait(Wait),
     /// Let the new keys under a prefix be read while their PUTs are still arriving.
@@ -82,6 +85,7 @@ impl Bucket {
                 };
                 client.set_versioning(&bucket, state).await.map(|()| format!("{bucket} {done}"))
             }
+            Action::Rewind(rewind) => Ok(rewind.run(&client).await?),
             Action::Wait(wait) => wait.run(&client).await,
             Action::Stream(switch) => switch.run(&client, Mode::Streamed).await,
             Action::Ingest(ingest) => ingest.switch.run(&client, Mode::Redundant).await,

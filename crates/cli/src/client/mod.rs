@@ -16,6 +16,8 @@ mod mirror;
 mod modes;
 mod objects;
 mod releases;
+mod rewind;
+mod rm;
 mod status;
 mod streams;
 pub mod units;
@@ -41,7 +43,7 @@ pub enum Command {
     /// List buckets, or the keys in one.
     Ls(objects::Ls),
     /// Delete an object, all with a prefix, or an empty bucket.
-    Rm(objects::Rm),
+    Rm(rm::Rm),
     /// Create a bucket, open it for anonymous reading, or have its objects expire.
     Bucket(bucket::Bucket),
     /// Append to, read, follow or trim the log.

@@ -1,4 +1,4 @@
-//! `put`, `get`, `ls` and `rm`: objects, for those with no S3 client at hand.
+//! `put`, `get` and `ls`: objects, for those with no S3 client at hand.
 
 use std::fmt;
 use std::io::{self, Write};
@@ -7,15 +7,14 @@ use std::str::FromStr;
 
 use anyhow::{Context, Result, bail};
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_client::{Client, Condition, ListOptions, Position, PutOptions, Span};
+use shardwright_client::{
+    Client, Condition, ListOptions, Position, PutOptions, Span, VersionsOptions,
+};
 
 use super::connect::{Connect, write_failed};
 use super::{streams, units};
-use crate::progress::{bar, byte_bar};
+use crate::progress::byte_bar;
 use crate::terminal::printable;
-
-const DELETES_AT_ONCE: usize = 32;
 
 #[derive(Args)]
 pub struct Put {
@@ -47,6 +46,9 @@ pub struct Get {
     /// Only these bytes, as in HTTP: 0-99, 100- or -100.
     #[arg(long, value_parser = parse_span, allow_hyphen_values = true)]
     range: Option<Span>,
+    /// This version, as `ls --versions` names it.
+    #[arg(long, value_name = "ID")]
+    version_id: Option<String>,
     #[command(flatten)]
     connect: Connect,
 }
@@ -59,21 +61,9 @@ pub struct Ls {
     /// Show only one level, treating `/` as a directory separator.
     #[arg(long, short)]
     directories: bool,
-    #[command(flatten)]
-    connect: Connect,
-}
-
-#[derive(Args)]
-pub struct Rm {
-    /// What to delete. A bucket must be empty.
-    #[arg(value_name = "BUCKET[/KEY]")]
-    name: Name,
-    /// Delete KEY and every object under KEY/, as in a directory. The bucket stays.
-    #[arg(long, short)]
-    recursive: bool,
-    /// With --recursive: delete every key that starts with KEY, so ch1 covers ch10/ too.
-    #[arg(long, requires = "recursive")]
-    prefix: bool,
+    /// Show every version and delete marker, newest first, with its id.
+    #[arg(long, requires = "name")]
+    versions: bool,
     #[command(flatten)]
     connect: Connect,
 }
@@ -118,8 +108,10 @@ async fn ensure_bucket(client: &Client, bucket: &str) -> Result<()> {
 impl Get {
     pub async fn run(self) -> Result<()> {
         let (bucket, key) = self.name.of_object()?;
-        let reader = self.connect.client()?.reader(bucket, key, self.range).await?;
-        let reader = reader.with_context(|| format!("{} does not exist", self.name))?;
+        let id = self.version_id.as_deref();
+        let reader = self.connect.client()?.version_reader(bucket, key, id, self.range).await?;
+        let lack = if id.is_some() { "has no such version" } else { "does not exist" };
+        let reader = reader.with_context(|| format!("{} {lack}", self.name))?;
         let info = reader.info().clone();
         let span = self.range.and_then(|span| span.within(info.size).ok());
         let bytes = span.map_or(info.size, |range| range.end - range.start);
@@ -146,6 +138,10 @@ impl Ls {
                 .try_for_each(|name| writeln!(out, "{name}"))?);
         };
         let delimiter = self.directories.then(|| "/".to_owned());
+        if self.versions {
+            let options = VersionsOptions { prefix, delimiter, ..VersionsOptions::default() };
+            return list_versions(&client, &bucket, options).await;
+        }
         let mut options = ListOptions { prefix, delimiter, ..ListOptions::default() };
         loop {
             let listing = client.list(&bucket, &options).await?;
@@ -165,78 +161,39 @@ impl Ls {
     }
 }
 
-impl Rm {
-    pub async fn run(self) -> Result<()> {
-        let (client, Name { bucket, key, has_slash }) = (self.connect.client()?, &self.name);
-        if self.recursive {
-            let count = self.delete_tree(&client).await?;
-            return Ok(writeln!(io::stdout(), "deleted {count} objects from {}", self.name)?);
-        }
-        let deleted = match key.is_empty() {
-            true if *has_slash => {
-                bail!("{}/ has no key; to delete the bucket, leave out the slash", self.name)
-            }
-            true => client.delete_bucket(bucket).await,
-            false => client.delete(bucket, key).await,
-        };
-        Ok(writeln!(io::stdout(), "deleted {}{}", self.name, at(deleted.map_err(write_failed)?))?)
-    }
-
-    async fn delete_tree(&self, client: &Client) -> Result<u64> {
-        let Name { bucket, key, .. } = &self.name;
-        if self.prefix || key.is_empty() || key.ends_with('/') {
-            return delete_all(client, bucket, key).await;
-        }
-        let options = ListOptions { prefix: key.clone(), limit: Some(1), ..ListOptions::default() };
-        let first = client.list(bucket, &options).await?.objects.pop();
-        let count = delete_all(client, bucket, &format!("{key}/")).await?;
-        match first {
-            Some(first) if first.key == *key => {
-                client.delete(bucket, key).await.map_err(write_failed)?;
-                Ok(count + 1)
-            }
-            Some(first) if count == 0 => bail!(
-                "{} is neither an object nor a directory; to delete the keys that only start like it, \
-                 such as {}, add --prefix",
-                self.name,
-                printable(&first.key)
-            ),
-            _ => Ok(count),
-        }
-    }
-}
-
-/// Deletes every object under a prefix. It lists a page at a time to bound its memory, so the
-/// progress bar's total grows as it goes.
-async fn delete_all(client: &Client, bucket: &str, prefix: &str) -> Result<u64> {
-    let bar = bar("{pos} of {len}{msg} objects", 0).with_prefix("Deleting");
-    let mut options = ListOptions { prefix: prefix.into(), ..ListOptions::default() };
+async fn list_versions(client: &Client, bucket: &str, mut options: VersionsOptions) -> Result<()> {
+    let mut out = io::stdout();
     loop {
-        let listing = client.list(bucket, &options).await?;
-        bar.inc_length(listing.objects.len() as u64);
-        bar.set_message(if listing.next.is_some() { " or more" } else { "" });
-        let deletes =
-            stream::iter(&listing.objects).map(|object| client.delete(bucket, &object.key));
-        let deletes = deletes.buffer_unordered(DELETES_AT_ONCE).map_ok(|_| bar.inc(1));
-        deletes.try_collect::<()>().await.map_err(write_failed)?;
-        options.page = listing.next;
-        if options.page.is_none() {
-            return Ok(bar.position());
+        let listing = client.list_versions(bucket, &options).await?;
+        for prefix in listing.prefixes {
+            writeln!(out, "{:59}  {}", "", printable(&prefix))?;
+        }
+        for version in listing.versions {
+            let time = version.last_modified.replace('T', " ");
+            let size =
+                if version.is_marker { "deleted".into() } else { units::bytes(version.size) };
+            let latest = if version.is_latest { "latest" } else { "" };
+            let (id, key) = (printable(&version.version_id), printable(&version.key));
+            writeln!(out, "{time:19.19}  {size:>9}  {latest:6}  {id:19}  {key}")?;
+        }
+        options.after = listing.next;
+        if options.after.is_none() {
+            return Ok(());
         }
     }
 }
 
-fn at(position: Option<Position>) -> String {
+pub fn at(position: Option<Position>) -> String {
     position.map(|position| format!(" at position {position}")).unwrap_or_default()
 }
 
 /// `bucket/key` or `s3://bucket/key`. The key may be empty.
 #[derive(Clone)]
-struct Name {
-    bucket: String,
-    key: String,
+pub struct Name {
+    pub bucket: String,
+    pub key: String,
     /// Whether a key was meant to follow, as in `bucket/$unset`.
-    has_slash: bool,
+    pub has_slash: bool,
 }
 
 impl Name {

@@ -1,0 +1,126 @@
+//! `shardwright bucket rewind`: making the versions that were current at a position current again.
+//!
+//! It only adds versions and markers, so a rewind can itself be rewound. Keys that are right already need
+//! nothing, so one that was interrupted is resumed by running it again.
+
+mod moment;
+mod plan;
+
+use std::io::{self, Write};
+
+use anyhow::{Context, Result, ensure};
+use clap::{ArgGroup, Args};
+use futures::{StreamExt, TryStreamExt, stream};
+use shardwright_client::{Client, Position};
+use time::OffsetDateTime;
+
+use self::plan::{Change, Plan};
+use super::connect::write_failed;
+use super::objects::Name;
+use super::units;
+use crate::progress::bar;
+use crate::terminal::printable;
+
+const WRITES_AT_ONCE: usize = 32;
+
+#[derive(Args)]
+#[command(group(ArgGroup::new("to").required(true)))]
+pub struct Rewind {
+    /// The keys that start with PREFIX. End it with a slash to mean a directory.
+    #[arg(value_name = "BUCKET[/PREFIX]")]
+    name: Name,
+    /// To just after the write at this position, as `log read` shows it.
+    #[arg(long, group = "to", value_name = "POSITION")]
+    to_position: Option<Position>,
+    /// To a time such as 2027-01-08T14:30:00Z, or to this long ago, such as 10m.
+    #[arg(long, group = "to", value_name = "TIME", value_parser = moment::parse)]
+    to_time: Option<OffsetDateTime>,
+    /// Go ahead although versions may be missing. Keys that are known to lack theirs stay as they are.
+    #[arg(long)]
+    allow_missing: bool,
+    /// Make the changes. Without this they are only listed.
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Rewind {
+    pub async fn run(self, client: &Client) -> Result<String> {
+        let (name, Name { bucket, key: prefix, .. }) = (&self.name, &self.name);
+        ensure!(
+            client.versioning(bucket).await?.is_enabled(),
+            "{bucket} does not keep old versions. From now on it would, after `shardwright bucket versioning {bucket}`"
+        );
+        let end = client.history(None).await?.mark.position;
+        let position = match self.to_time {
+            Some(time) => moment::position_at(client, time, end).await?,
+            None => self.to_position.expect("one of the two is required"),
+        };
+        ensure!(position <= end, "there is no position {position} yet: the last is {end}");
+        let Plan { changes, missing, is_checked } =
+            Plan::make(client, (bucket, prefix), position, end).await?;
+
+        let mut out = io::stdout();
+        for key in &missing {
+            writeln!(
+                out,
+                "missing  {bucket}/{}: its version of then may not have been kept",
+                printable(key)
+            )?;
+        }
+        if !is_checked {
+            writeln!(
+                out,
+                "the log no longer goes back to position {position}, so versions may have been removed unnoticed"
+            )?;
+        }
+        let restored = Vec::from_iter(changes.iter().filter_map(|change| change.version.as_ref()));
+        let bytes = units::bytes(restored.iter().map(|version| version.size).sum());
+        let (restored, deleted) = (restored.len(), changes.len() - restored.len());
+        let is_allowed = self.allow_missing || missing.is_empty() && is_checked;
+        if !self.yes {
+            for Change { key, version } in &changes {
+                match version {
+                    Some(it) => writeln!(
+                        out,
+                        "restore  {bucket}/{}  (version {})",
+                        printable(key),
+                        it.version_id
+                    )?,
+                    None => writeln!(out, "delete   {bucket}/{}", printable(key))?,
+                }
+            }
+            let flags = if is_allowed { "--yes" } else { "--yes --allow-missing" };
+            return Ok(format!(
+                "rewinding {name} to position {position} would restore {restored} objects ({bytes}) and delete {deleted}\n\
+                 nothing was changed; to go ahead, add {flags}"
+            ));
+        }
+        ensure!(
+            is_allowed,
+            "nothing was changed, since versions may be missing; to go ahead, add --allow-missing"
+        );
+        writeln!(out, "to undo this, rewind to position {end}")?;
+        let bar = bar("{pos} of {len} objects, {eta} left", changes.len() as u64)
+            .with_prefix("Rewinding");
+        let make = async |Change { key, version }: &Change| {
+            let made = match version {
+                Some(version) => client.make_current(bucket, key, &version.version_id).await,
+                None => client.delete(bucket, key).await.map(drop),
+            };
+            made.map(|()| bar.inc(1)).map_err(write_failed).with_context(|| {
+                format!(
+                    "cannot rewind {}; to go on, repeat this with --to-position {position}",
+                    printable(key)
+                )
+            })
+        };
+        stream::iter(&changes)
+            .map(make)
+            .buffer_unordered(WRITES_AT_ONCE)
+            .try_collect::<()>()
+            .await?;
+        Ok(format!(
+            "rewound {name} to position {position}: restored {restored} objects ({bytes}) and deleted {deleted}"
+        ))
+    }
+}

@@ -1,0 +1,109 @@
+//! Undoing a mistake with the commands: `bucket rewind`, and single versions.
+
+use std::process::Command;
+
+use shardwright_client::{LogQuery, Position, Versioning};
+
+use crate::harness::{BUCKET, Cluster, MIB, Value, fails, run, shardwright, succeeds};
+use crate::mirror::{assert_holds, put};
+
+/// In the arguments, `B` stands for the bucket.
+fn command(cluster: &Cluster, arguments: &str) -> Command {
+    let mut command = shardwright(&arguments.replace('B', BUCKET));
+    command.arg("--cluster").arg(cluster.site.dir());
+    command
+}
+
+fn rewind(cluster: &Cluster, position: Position, flags: &str) -> Command {
+    command(cluster, &format!("bucket rewind B/a/ --to-position {position} {flags}"))
+}
+
+#[tokio::test]
+async fn a_prefix_goes_back_to_a_position_and_forward_again_to_a_time() {
+    let cluster = &Cluster::new(1).await;
+    let client = cluster.client();
+    put(cluster, "a/null", "0").await;
+    assert!(fails(&mut rewind(cluster, 1, "--yes")).await.contains("does not keep old versions"));
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    put(cluster, "a/changed a/deleted a/revived outside", "1").await;
+    let before = client.delete(BUCKET, "a/revived").await.unwrap().unwrap();
+    let doomed = succeeds(&mut command(cluster, "rm -r B/a --dry-run")).await;
+    assert!(doomed.contains("/a/null\n") && doomed.contains("would delete 3 objects"), "{doomed}");
+    assert_eq!(client.log_end().await.unwrap(), before);
+    succeeds(&mut command(cluster, "rm -r B/a")).await;
+    put(cluster, "a/changed a/revived a/new outside", "2").await;
+    let after = client.log_end().await.unwrap();
+    let time = client.read_log(LogQuery::from(after)).await.unwrap().remove(0).time.unwrap();
+
+    let preview = succeeds(&mut rewind(cluster, before, "")).await;
+    assert!(preview.contains("would restore 3 objects (3 B) and delete 2"), "{preview}");
+    assert!(fails(&mut rewind(cluster, after + 1, "--yes")).await.contains("no position"));
+    assert_eq!(client.log_end().await.unwrap(), after);
+    // The cluster's time must have moved on before the next change.
+    while client.read_log(LogQuery::from(client.append("").await.unwrap())).await.unwrap()[0]
+        .time
+        .as_ref()
+        <= Some(&time)
+    {}
+    succeeds(&mut rewind(cluster, before, "--yes")).await;
+    assert_holds(cluster, "a/null=0 a/changed=1 a/deleted=1 a/revived a/new outside=2").await;
+    assert!(
+        succeeds(&mut rewind(cluster, before, "--yes"))
+            .await
+            .contains("restored 0 objects (0 B) and deleted 0")
+    );
+
+    succeeds(&mut command(cluster, &format!("bucket rewind B --to-time {time} --yes"))).await;
+    assert_holds(cluster, "a/null a/changed=2 a/deleted a/revived=2 a/new=2 outside=2").await;
+}
+
+#[tokio::test]
+async fn no_older_version_passes_for_one_that_was_not_kept() {
+    let cluster = &Cluster::new(1).await;
+    let client = cluster.client();
+    put(cluster, "a/overwritten a/deleted", "0").await;
+    let unversioned = client.log_end().await.unwrap();
+    put(cluster, "a/overwritten", "1").await;
+    client.delete(BUCKET, "a/deleted").await.unwrap();
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    put(cluster, "a/removed a/sound", "1").await;
+    let second = client.put(BUCKET, "a/removed", "2").await.unwrap().position.unwrap();
+    put(cluster, "a/removed a/sound", "3").await;
+    assert!(
+        succeeds(&mut command(cluster, "ls B --versions"))
+            .await
+            .contains(&format!("  {second:<19}  a/removed"))
+    );
+    assert_eq!(
+        succeeds(&mut command(cluster, &format!("get B/a/removed --version-id {second}"))).await,
+        "2"
+    );
+    let mut remove = command(cluster, &format!("rm B/a/removed --version-id {second}"));
+    succeeds(&mut remove).await;
+    assert!(fails(&mut remove).await.contains("no such version"));
+
+    for (position, keys) in [(unversioned, &["overwritten", "deleted"][..]), (second, &["removed"])]
+    {
+        let (status, missing, _) = run(&mut rewind(cluster, position, "--yes")).await;
+        assert!(!status.success() && keys.iter().all(|key| missing.contains(key)), "{missing}");
+        assert_eq!(missing.lines().count(), keys.len(), "{missing}");
+    }
+    assert_holds(cluster, "a/removed=3 a/sound=3").await;
+    succeeds(&mut rewind(cluster, second, "--yes --allow-missing")).await;
+    assert_holds(cluster, "a/removed=3 a/sound=1").await;
+
+    client.trim(second + 2).await.unwrap();
+    assert!(fails(&mut rewind(cluster, second, "--yes")).await.contains("--allow-missing"));
+}
+
+#[tokio::test]
+async fn a_version_can_be_made_current_in_parts() {
+    let cluster = Cluster::new(1).await;
+    let (client, value) = (cluster.client(), Value::fresh(5 * MIB + 1).bytes());
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    let id = client.put(BUCKET, "film", value.clone()).await.unwrap().version_id.unwrap();
+    client.delete(BUCKET, "film").await.unwrap();
+    client.restore_version_in_parts(BUCKET, "film", &id, 5 * MIB as u64).await.unwrap();
+    let copy = client.get(BUCKET, "film").await.unwrap().unwrap();
+    assert!(copy.bytes == value && copy.info.etag.ends_with("-2"));
+}
