@@ -41,3 +41,19 @@ Three more freezes of the leader of 25, 3 s after the start and without a front,
 
 Starved voters tick slowly, since only half a tick is made up for. In [the overloaded run with 12 down](checking-the-promises.md#the-check-of-187fbd4), two voters took 16 s to recover.
 The others took from 3 to 9 s to report the missing leader, and an inquiry cannot begin before all 13 know of it. We have left that: a voter that counted the time in which it did not run would blame its peers for it.
+
+## A dead leader's last messages
+
+A broken connection ends a follower's election timeout. But a message of the dead leader that is handled after that starts it again, and the follower then refuses every pre-vote for 0.6 s. If it has the fullest log, nobody is elected meanwhile.
+For 0.2 s after the break, each tick now ends the timeout again if the leader's port refuses connections. Only the time of an election changes, which the model checker leaves free.
+
+The scenario in `quick_failovers.rs` kills the leader under 330 PUTs a second, while its last messages to some followers are held up. These are its slowest writes on 9 and 25 servers, with half of the seeds each.
+
+| leader | seeds | over the target | the slowest, ms |
+|---|---|---|---|
+| killed, before | 140 | 10 over 150 ms | 643 |
+| killed, after | 140 | 1 | 251 |
+| frozen, after | 100 | 1 over 850 ms | 869 |
+
+A real connection keeps its order, so there this needs a second connection or a detour, and we have not seen it. Eight kills of the leader of 25 real servers, before the change, gave a new one in 32 to 65 ms.
+On that starved machine the slowest writes took from 46 ms to 1.7 s. In that last run the new leader was itself replaced. The 2.43 s above may have been such a second election, but no seed has repeated it.

@@ -34,6 +34,7 @@ mod old_directories;
 mod old_disks;
 mod overload;
 mod overruled;
+mod quick_failovers;
 mod quorums;
 mod read_rounds;
 mod recovery;

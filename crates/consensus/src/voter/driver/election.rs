@@ -13,6 +13,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::server_of;
 use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::attendance::Silence;
 use shardwright_core::recovery::timers::{ELECTION_TIMEOUT, LAG, SILENCE_LIMIT, TURN};
 use shardwright_core::voting::raft::{RaftView, Replica, Replication};
 use shardwright_core::voting::renewal::ROUND_TRIPS;
@@ -28,6 +29,8 @@ const TURN_TICKS: usize = (TURN.as_millis() / TICK.as_millis()) as usize;
 /// After granting a pre-vote, a voter does not stand for this long. It is what the candidate needs:
 /// two round trips and two syncs.
 const HOLD_BACK_TICKS: usize = 15;
+/// For this long after its connection has broken, a dead leader's last messages may still arrive.
+const LAST_WORDS_TICKS: usize = 10;
 /// The candidate syncs its vote and then a voter does, each perhaps behind another write.
 const SYNCS_PER_VOTE: usize = 4;
 /// The longest that a voter allows for those. A disk that needs more is faulty.
@@ -52,6 +55,8 @@ pub(super) struct Election {
     hold_back: usize,
     /// Ticks that must still pass before this server hands over again.
     hand_over_delay: usize,
+    /// The leader whose connection has just broken, and for how many more ticks that counts.
+    broken: Option<(ServerId, usize)>,
     /// How long this voter's syncs have been taking.
     sync_ticks: usize,
     /// While there is one, this server does not stand either, if its disk is slow.
@@ -80,6 +85,7 @@ impl Election {
             context,
             hold_back: 0,
             hand_over_delay: 0,
+            broken: None,
             sync_ticks: 0,
             allowance: None,
             allowed_for: (0, false),
@@ -126,8 +132,8 @@ impl Election {
         self.hold_back = self.hold_back.saturating_sub(1);
         self.hand_over_delay = self.hand_over_delay.saturating_sub(1);
         self.allow_for_syncs(raft.term(), false);
-        if let Some(leader) = self.frozen_leader_of_three(raft) {
-            self.lost(raft, leader);
+        if let Some(leader) = self.tick_broken().or_else(|| self.frozen_leader_of_three(raft)) {
+            self.end_timeout(raft, leader);
         }
         let awaits_syncs = self.tick_allowance(raft, write_ticks);
         // The voters' allowances end together, and all would then stand at once.
@@ -157,7 +163,22 @@ impl Election {
 
     /// A broken connection to the leader usually means that it has died, so this ends the election
     /// timeout early. If the leader is alive, its next heartbeat restarts the timeout.
-    pub(super) fn lost(&self, raft: &mut RaftNode, peer: ServerId) {
+    pub(super) fn lost(&mut self, raft: &mut RaftNode, peer: ServerId) {
+        if raft.leader() == Some(peer) {
+            self.broken = Some((peer, LAST_WORDS_TICKS));
+        }
+        self.end_timeout(raft, peer);
+    }
+
+    /// Lets a tick pass, and returns that leader if its port refuses connections too. Its last messages
+    /// may have restarted the timeout, and this voter would then refuse every pre-vote until that ends.
+    fn tick_broken(&mut self) -> Option<ServerId> {
+        let (peer, ticks) = self.broken?;
+        self.broken = ticks.checked_sub(1).map(|left| (peer, left));
+        (self.context.peers.silence_of(peer, 0) == Silence::Absent).then_some(peer)
+    }
+
+    fn end_timeout(&self, raft: &mut RaftNode, peer: ServerId) {
         if raft.is_follower() && raft.leader() == Some(peer) {
             raft.set_election_elapsed(raft.election_elapsed().max(raft.election_timeout()));
         }
