@@ -41,7 +41,7 @@ In this order, they explain why the system is as it is.
 **Latency and throughput**
 
 - [The path of a read](read-path.md), and [one cache owner for each small value](homes.md)
-- [Reads in fewer rounds](read-rounds.md)
+- [Reads in fewer rounds](read-rounds.md), and [where a write's time goes](write-rounds.md)
 - [A request's own path, quick refusals, and one setting for memory](request-path.md)
 - [Batching rounds of Raft](beat.md), and [what limits the rate of mutations](order-rate.md)
 - [Avoiding a slow server](strain.md), [giving up on stragglers sooner](stragglers.md), and [a budget for hedged requests](hedge-budget.md)
@@ -429,7 +429,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [HAProxy drops a read whose server freezes and then dies](bug-haproxy-drops-a-read.md)
-- [With megabytes uncommitted on slow links, a failover could take over a minute](bug-large-tail-slows-failover.md)
+- [With megabytes uncommitted on slow links, a failover could take over a minute](bug-large-tail-slows-failover.md) (open)
 - [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bug-paused-leaders-after-a-restart.md)
 - [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)
 - [A copied voter was called up before a restart would trust it, and waited for empty voters](bug-copy-called-up-too-soon.md)

@@ -26,7 +26,8 @@
 //! *echoes* the latest that it received while it was in that leader's term. A follower that has heard
 //! a later self goes on echoing that, and so shows the leader that it has gone back.
 //!
-//! A round sends heartbeats to the followers that were quickest last time: enough for a quorum,
+//! A round with entries asks all followers, so it waits for the median one. Rounds of reads are more
+//! frequent, and ask only the followers that were quickest last time: enough for a quorum,
 //! and a spare, which by default makes 14 of 24. If the round is still unconfirmed at its
 //! second tick, all the others are asked too.
 
@@ -273,7 +274,9 @@ impl<R> Confirmation<R> {
         let mut followers = self.quickest_first(raft);
         let wanted = followers.len().div_ceil(2) + 1 + self.spares;
         followers.retain(|&id| !raft.quorum().leaves_out(server_of(id)));
-        followers.truncate(wanted);
+        if entries.is_empty() {
+            followers.truncate(wanted);
+        }
         Some(followers)
     }
 

@@ -21,7 +21,17 @@ use crate::rng::SimRng;
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    run_on_sizes(&[(9, 3)], Settings::default(), async |cluster: Arc<Cluster>| {
+    fail_over_with_megabytes(3);
+}
+
+#[test]
+fn megabytes_that_are_uncommitted_hold_up_none_of_many_failovers() {
+    let scenario = || fail_over_with_megabytes(20);
+    super::expect_failure("large-tail-slows-failover", "took no write for 20s", scenario);
+}
+
+fn fail_over_with_megabytes(seeds: u64) {
+    run_on_sizes(&[(9, seeds)], Settings::default(), async |cluster: Arc<Cluster>| {
         check::recovers(&cluster).await;
         end_disk_stalls(&cluster);
         let leader = cluster.leader().expect("a leader");
