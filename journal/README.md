@@ -184,6 +184,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Each naming waited 5 s again for a voter that was known to be faulty](bug-namings-wait-for-known-faults.md)
 - [A snapshot's source that only pinged held up a bare majority](bug-silent-source-stalls-majority.md)
 - [A deposed leader's late append looked like a fork](bug-late-append-looks-like-a-fork.md)
+- [A voter that was often paused drew a naming out to 18 s](bug-paused-member-prolongs-naming.md)
 - [Voters in a crash loop ended every election before its canvass did](bug-crash-loops-outrun-canvass.md)
 - [Two faulty voters kept a sound majority from electing a leader](bug-abstaining-blocks-elections.md)
 - [A leader that vanished at once doubled the wait after a restart](bug-brief-leader-doubles-the-wait.md)

@@ -46,7 +46,23 @@ fn a_leader_that_is_elected_for_a_moment_again_and_again_holds_up_no_restart() {
 /// F servers, the leader among them, reach one sound server and that only at times. The other sound ones restart.
 #[test]
 fn f_servers_that_come_and_go_hold_up_no_restart_of_those_that_cannot_reach_them() {
-    run_on_sizes(&[(3, 60), (5, 60)], Settings::default(), async |cluster: Arc<Cluster>| {
+    restart_beside_flapping(&[(3, 60), (5, 60)], |rng| {
+        (rng.millis(200..=4500), rng.millis(20..=700), rng.chance(0.5))
+    });
+}
+
+/// Each pause is too short to end a naming, and together they slow its timers to a crawl.
+#[test]
+fn f_servers_that_are_mostly_paused_do_not_prolong_a_naming() {
+    restart_beside_flapping(&[(5, 60)], |rng| (rng.millis(540..=570), rng.millis(140..=180), true));
+}
+
+/// `draw` gives how long the fault lasts, how long it rests, and whether it is a pause.
+fn restart_beside_flapping(
+    sizes: &[(usize, u64)],
+    draw: fn(&mut SimRng) -> (Duration, Duration, bool),
+) {
+    run_on_sizes(sizes, Settings::default(), move |cluster: Arc<Cluster>| async move {
         check::recovers(&cluster).await;
         let (mut rng, leader) = (cluster.world.with_rng(SimRng::fork), cluster.leader());
         let mut faulty = rng.sample(cluster.ids().collect(), usize::MAX);
@@ -54,8 +70,7 @@ fn f_servers_that_come_and_go_hold_up_no_restart_of_those_that_cannot_reach_them
         let sound = faulty.split_off(cluster.shape.faults().into());
         let (follower, restarted) = sound.split_at(1);
         cluster.network.cut(&both_ways(&faulty, restarted));
-        let (active_for, inactive_for) = (rng.millis(200..=4500), rng.millis(20..=700));
-        let pauses = rng.chance(0.5);
+        let (active_for, inactive_for, pauses) = draw(&mut rng);
         let fault = |&id: &usize| {
             let cut = Symptom::Cut(both_ways(&[id], follower));
             (

@@ -93,6 +93,7 @@ pub(super) struct Driver {
     /// durable.
     answers: BTreeMap<ServerId, restart::Message>,
     votes: Votes,
+    pledge: quorum::Pledge,
     history: History,
     leading: Leading,
     confirmation: Confirmation,
@@ -153,6 +154,7 @@ impl Driver {
             caught_up_at: None,
             answers: BTreeMap::new(),
             votes: Votes::new(run),
+            pledge: Default::default(),
             history: History::new(context.clone(), meta.lineage.clone()),
             leading: Leading::new(context),
             confirmation: Confirmation::new(identity.shape, context.settings.read_spares as usize),
@@ -455,6 +457,7 @@ impl Driver {
 
     fn receive_recovery(&mut self, from: ServerId, message: restart::Message) {
         match message {
+            restart::Message::Canvass(bid) if self.is_naming_overdue(bid) => return,
             restart::Message::VoteStands(check) => {
                 return self.votes.confirm(&mut self.raft, check);
             }

@@ -1,19 +1,42 @@
 //! Winning a term together with its quorum, and standing again when another quorum is needed.
 
+use std::time::Duration;
+
 use itertools::Itertools;
 use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::attendance::Silence;
+use shardwright_core::recovery::canvass::Bid;
 use shardwright_core::recovery::election::VoteCheck;
 use shardwright_core::recovery::restart::Message;
+use shardwright_core::recovery::timers::NOTICE;
 use shardwright_core::voting::raft::RaftView;
 use shardwright_core::voting::renewal::Sight;
 
 use super::election::TICK;
 use super::{Driver, RECOVERY_TICKS};
 
+/// For how long, in one term, this voter has belonged to a quorum that was being named.
+#[derive(Default)]
+pub(super) struct Pledge {
+    term: u64,
+    lasted: Duration,
+    /// The first bid of that term that named it. Any other must still be answered, as a rival.
+    bid: Option<Bid>,
+}
+
 impl Driver {
+    /// Whether to drop a fellow member's canvass, which would keep this voter from other elections. A
+    /// sound member has finished by now. One that is often paused counts its time too slowly.
+    pub(super) fn is_naming_overdue(&mut self, bid: Bid) -> bool {
+        let longest = self.shared.context.settings.silence_limit() + NOTICE;
+        bid.term == self.pledge.term
+            && bid.quorum.names(self.shared.context.identity.me)
+            && *self.pledge.bid.get_or_insert(bid) == bid
+            && self.pledge.lasted > longest
+    }
+
     /// Asks the voters whether they remember their votes, once those make a majority.
     pub(super) fn check_votes(&mut self) {
         let checks = self.votes.checks(&self.raft);
@@ -24,6 +47,12 @@ impl Driver {
     /// Lets a tick pass for the canvass, and now and then repeats what has not been answered.
     pub(super) fn tick_canvass(&mut self) {
         let state = self.raft.recovery_state();
+        if self.pledge.term != state.term {
+            self.pledge = Pledge { term: state.term, ..Pledge::default() };
+        }
+        if self.recovery.is_being_named(state) {
+            self.pledge.lasted += TICK;
+        }
         let peers = &self.shared.context.peers;
         let silence_of = |voter| peers.silence_of(voter, state.committed.term);
         let mut actions = self.recovery.tick_canvass(state, TICK, silence_of);
