@@ -25,6 +25,9 @@ In this order, they explain why the system is as it is.
 
 - [Versions of rows and records](formats.md), and [rolling upgrades by one level](levels.md)
 - [Sets of different sizes](set-sizes.md), and [moving the voters to another](moving-the-voters.md)
+- [Sets of different sizes](set-sizes.md)
+- [Versions of rows and records](formats.md)
+- [The catalog in pages](catalog-pages.md), and [expiry at the order's rate](expiry-rounds.md)
 - [Watermarks go through Raft](marks-in-the-log.md)
 - [The layers of `core`, and its number types](core-layout.md)
 - [Quorums that share two voters](quorums.md), and [how long a frozen server holds writes](frozen-servers.md)

@@ -48,4 +48,4 @@ The profile was flat: each field that another core had written cost a cache miss
 - The default cap on history grows to the last hour's lines, up to 1/8 of the disk. Each voter estimates that from its own samples, so a new leader knows it.
 - A checkpoint is due once its entries have taken 2 s to apply.
 - Caches grow with `memory_bytes`. So do checkpoints, open files and the rate of snapshots, up to four times. The runs in lanes above had checkpoints twice as large as that.
-- Expiry still has one record in flight.
+- Expiry has since got [rounds of several records](expiry-rounds.md).

@@ -201,7 +201,7 @@ fn store_packs(dir: &Path, packs: &Packs) -> Result<()> {
 fn latest_checkpoint(voters: &[LsmIndex], shape: Shape) -> Result<(ClusterMeta, Vec<Change>)> {
     let (mut latest, mut view) = (ClusterMeta::genesis(shape), voters[0].view());
     for other in voters.iter().map(Index::view) {
-        let meta = other.get(rows::META)?.map(|row| ClusterMeta::decode(&row)).transpose()?;
+        let meta = ClusterMeta::load(&*other)?.map(|(meta, _)| meta);
         if let Some(meta) = meta.filter(|meta| meta.applied > latest.applied) {
             (latest, view) = (meta, other);
         }

@@ -7,10 +7,10 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Position, Refusal, RevokedTokens, Suspended, TokenSerial};
+use crate::{PagedMap, Position, Refusal, RevokedTokens, Suspended, TokenSerial};
 
-/// Every server holds the whole keyring, so it must stay small.
-pub const MAX_KEYS: usize = 2000;
+/// Every server holds the whole keyring in memory. This is two keys for each bucket.
+pub const MAX_KEYS: usize = 20_000;
 
 /// What a caller may do. Each right includes the lesser ones.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -168,7 +168,7 @@ pub struct Keyring {
     /// How many times it has changed.
     pub revision: u64,
     /// The access keys, by id.
-    pub credentials: BTreeMap<String, Arc<Credential>>,
+    pub credentials: PagedMap<String, Arc<Credential>>,
     /// The ids of founding keys that have been revoked.
     pub retired: BTreeSet<String>,
     /// The key that signs new tokens. It is made with the first, and dropped when the last is revoked.
@@ -176,7 +176,7 @@ pub struct Keyring {
     /// The tokens that are refused although they are properly signed.
     pub revoked_tokens: RevokedTokens,
     /// For each key, the deleted buckets that it was limited to, and their lines in the log.
-    pub former: BTreeMap<String, BTreeMap<String, RangeInclusive<Position>>>,
+    pub former: PagedMap<String, BTreeMap<String, RangeInclusive<Position>>>,
     /// The keys that signed tokens before each recovery, and the last serial number that each is for.
     pub earlier_token_keys: Vec<(TokenSerial, Secret)>,
     /// The keys, tokens and public access that a recovery has suspended.
@@ -239,10 +239,10 @@ impl Keyring {
         if !is_founder && !self.credentials.contains_key(id) {
             return Err(Refusal::NoSuchCredential);
         }
-        let mut others =
-            self.credentials.values().filter(|other| other.id != id && !is_suspended(&other.id));
+        let keys = || self.credentials.unsorted().map(|(_, key)| key);
+        let others = || keys().filter(|other| other.id != id && !is_suspended(&other.id));
         let keeps_admin = (has_founder && id != founder && !is_suspended(founder))
-            || others.any(|other| other.grant.allows_everywhere(Right::Admin));
+            || others().any(|other| other.grant.allows_everywhere(Right::Admin));
         if !keeps_admin {
             return Err(Refusal::LastAdmin);
         }

@@ -90,9 +90,9 @@ pub enum Refusal {
     NoSuchCredential,
     #[error("that is the last admin key: create another first")]
     LastAdmin,
-    #[error("a cluster may have 2,000 access keys and 200,000 tokens: revoke some")]
+    #[error("a cluster may have 20,000 access keys and 200,000 tokens: revoke some")]
     TooManyCredentials,
-    #[error("a bucket may have 64 KiB of configuration, and all buckets together 1 MiB")]
+    #[error("a bucket may have 64 KiB of configuration, and all buckets together 24 MiB")]
     TooMuchConfig,
     #[error("the upload does not exist: it may have been completed or aborted")]
     NoSuchUpload,

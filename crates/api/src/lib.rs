@@ -20,6 +20,7 @@ mod lock;
 mod loss;
 mod modes;
 mod multipart;
+mod paged;
 mod position;
 mod read;
 mod stamp;
@@ -69,6 +70,7 @@ pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
     UploadListing, UploadsRequest, parse_upload_id, upload_id_text,
 };
+pub use paged::{PageDigest, PageKey, PagedMap, Pages};
 pub use position::Position;
 pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogFilter, LogRequest, Name, Op, Select,

@@ -4,12 +4,12 @@
 //! public. So none of them gives access again until an operator has confirmed it. It may have removed
 //! any lifecycle rule too, so until then those delete nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::mem::discriminant;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketSetting, RevokedTokens};
+use crate::{BucketSetting, PagedMap, RevokedTokens};
 
 /// What waits for an operator's word.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,7 +20,7 @@ pub struct Suspended {
     pub tokens: RevokedTokens,
     /// The settings that had opened each bucket to the public, and have been taken from it. Its
     /// lifecycle rules stay in its configuration, and are paused while they are listed here.
-    pub buckets: BTreeMap<String, Vec<BucketSetting>>,
+    pub buckets: PagedMap<String, Vec<BucketSetting>>,
 }
 
 impl Suspended {
@@ -37,10 +37,11 @@ impl Suspended {
 
     /// Forgets that one.
     pub fn replace(&mut self, bucket: &str, setting: &BucketSetting) {
-        self.buckets.retain(|name, settings| {
-            settings.retain(|it| name != bucket || !are_alike(it, setting));
-            !settings.is_empty()
-        });
+        let Some(settings) = self.buckets.get_mut(bucket) else { return };
+        settings.retain(|it| !are_alike(it, setting));
+        if settings.is_empty() {
+            self.buckets.remove(bucket);
+        }
     }
 }
 

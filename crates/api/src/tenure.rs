@@ -51,22 +51,25 @@ impl Keyring {
 
     /// Whether any key is limited to a bucket of this name.
     pub fn has_key_for(&self, bucket: &str) -> bool {
-        self.credentials.values().any(|key| key.grant.names(bucket))
+        self.credentials.unsorted().any(|(_, key)| key.grant.names(bucket))
     }
 
     /// Whether any key is limited to a bucket of this name, or is still shown a former one's lines.
     pub fn has_reader_of(&self, bucket: &str) -> bool {
-        self.has_key_for(bucket) || self.former.values().any(|former| former.contains_key(bucket))
+        self.has_key_for(bucket)
+            || self.former.unsorted().any(|(_, former)| former.contains_key(bucket))
     }
 
     /// Notes that the key `by` has deleted a bucket, whose lines in the log are from `first` to `last`.
     pub fn end_bucket(&mut self, bucket: &str, [first, last]: [Position; 2], by: Option<&str>) {
-        for (id, key) in self.credentials.iter_mut().filter(|(_, key)| key.grant.names(bucket)) {
-            let former = self.former.entry(id.clone()).or_default();
+        for id in self.keys_for(bucket) {
+            let former = self.former.get_or_default(id.clone());
             // A key that is noted already has made every bucket of this name since.
             let first = former.get(bucket).map_or(first, |earlier| *earlier.start());
             former.insert(bucket.into(), first..=last);
-            if by != Some(id) {
+            if by != Some(&id)
+                && let Some(key) = self.credentials.get_mut(&id)
+            {
                 withdraw(key, bucket);
             }
         }
@@ -85,11 +88,19 @@ impl Keyring {
 
     /// Notes that the key `by` has created a bucket.
     pub fn begin_bucket(&mut self, bucket: &str, by: Option<&str>) {
-        for (id, key) in &mut self.credentials {
-            if by != Some(id) && self.former.get(id).is_some_and(|it| it.contains_key(bucket)) {
+        for id in self.keys_for(bucket) {
+            if by != Some(&id)
+                && self.former.get(&id).is_some_and(|it| it.contains_key(bucket))
+                && let Some(key) = self.credentials.get_mut(&id)
+            {
                 withdraw(key, bucket);
             }
         }
+    }
+
+    fn keys_for(&self, bucket: &str) -> Vec<String> {
+        let keys = self.credentials.unsorted().filter(|(_, key)| key.grant.names(bucket));
+        keys.map(|(id, _)| id.clone()).collect()
     }
 }
 

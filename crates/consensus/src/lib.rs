@@ -8,6 +8,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
+mod catalog_sync;
 pub mod isolation;
 pub mod order;
 pub mod pack_table;

@@ -28,6 +28,7 @@ use shardwright_runtime::rpc::peers::Responder;
 use shardwright_runtime::{divergence, lag};
 use tokio::sync::Semaphore;
 
+use crate::catalog_sync;
 use crate::voter::Voter;
 
 /// Requests are refused while this many are in progress.
@@ -245,9 +246,13 @@ impl Relay {
         if follow.since == set_view.applied && follow.stale.is_none() {
             return Some(FollowReply::None);
         }
+        let catalog = match catalog_sync::update(&set_view.catalog, &follow) {
+            Ok(catalog) => catalog,
+            Err(pages) => return Some(FollowReply::CatalogPages(pages)),
+        };
         let changes = voter.change_log().between(set, follow.since, set_view.applied);
         let mut update = Update {
-            catalog: (set_view.catalog.changed_at > follow.since).then(|| set_view.catalog.clone()),
+            catalog,
             set_view,
             sizes: state.meta.sizes(),
             stale: if changes.is_some() { follow.stale } else { Some(after_gap(&follow)) },

@@ -46,6 +46,8 @@ pub enum Flaw {
     ExpireLockedVersions,
     /// A voter that starts does not load the ids of balancers' writes from its index.
     ForgetIdsAtRestart,
+    /// A copy of the catalog is not told of a page whose last entry has been removed.
+    KeepEmptiedPages,
     /// A move takes effect even if its key has been overwritten since the value was read.
     MoveBlindly,
     /// A set that is being drained is removed, whatever it still holds.
@@ -232,7 +234,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 75] = [
+    pub const ALL: [Flaw; 76] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -249,6 +251,7 @@ impl Flaw {
         Flaw::UnlockWhenOverwritten,
         Flaw::ExpireLockedVersions,
         Flaw::ForgetIdsAtRestart,
+        Flaw::KeepEmptiedPages,
         Flaw::MoveBlindly,
         Flaw::RemoveUnemptied,
         Flaw::SpillIntoSmallerSet,

@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::ids::{Incarnation, PackId, SetId};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::rows::PackPage;
@@ -23,6 +24,7 @@ use shardwright_runtime::stop::Stop;
 
 use super::Subscriber;
 use super::uplink::Uplink;
+use crate::catalog_sync::Draft;
 use crate::pack_table::PackTableObserver;
 use crate::superseded::is_superseded;
 
@@ -38,6 +40,7 @@ pub struct Feed {
     set_view: Option<SetView>,
     pub(super) sizes: BTreeMap<SetId, Size>,
     stale: Option<StaleRows>,
+    draft: Draft,
     timeout: Duration,
 }
 
@@ -60,6 +63,7 @@ impl Feed {
             uplink,
             observer,
             set_view: None,
+            draft: Draft::default(),
             sizes: BTreeMap::new(),
             stale: Some(StaleRows::whole_table(0)),
         }
@@ -81,6 +85,7 @@ impl Feed {
         let followed = self.uplink.followed();
         let request = RelayRequest::Follow(Follow {
             sizes: self.context.peers.own_sizes(),
+            held_pages: self.draft.held_pages(),
             since,
             followed,
             is_urgent,
@@ -94,7 +99,13 @@ impl Feed {
         let waited = env.since(asked_at).min(self.timeout);
         self.timeout = self.uplink.timeout().max(waited * 2);
         match reply {
-            FollowReply::None => return Ok(Step::Unchanged),
+            FollowReply::None => {
+                self.draft.rest();
+                return Ok(Step::Unchanged);
+            }
+            FollowReply::CatalogPages(pages) if self.draft.add(&pages) => {
+                return Ok(Step::Unanswered);
+            }
             FollowReply::Unknown => {
                 self.uplink.propose_once(
                     self.context.settings.add_set_record(self.context.peers.own_sizes()),
@@ -122,13 +133,17 @@ impl Feed {
                      one that was kept, or it is restarted without its file `followed`"
                 ));
             }
-            FollowReply::Update(update) if self.is_valid(&update, since) => {
+            FollowReply::Update(mut update)
+                if self.is_valid(&update, since)
+                    && let Some(catalog) = self.catalog_of(&update) =>
+            {
+                update.set_view.catalog = catalog;
                 match self.take(*update).await {
                     Ok(set_view) => return Ok(Step::Later(Box::new(set_view))),
                     Err(why) => tracing::warn!("a relay's update was refused: {why}"),
                 }
             }
-            FollowReply::Update(_) => {
+            FollowReply::Update(_) | FollowReply::CatalogPages(_) => {
                 tracing::warn!("a relay's update was refused: it is malformed")
             }
         }
@@ -141,7 +156,7 @@ impl Feed {
     fn is_valid(&self, update: &Update, since: u64) -> bool {
         let Update { set_view, catalog, changes, pages, stale, .. } = update;
         let shape = self.context.identity.shape;
-        let mut sets = catalog.iter().flat_map(|catalog| catalog.phases.keys());
+        let mut sets = catalog.iter().flat_map(|catalog| catalog.head.phases.keys());
         set_view.span == self.context.identity.span()
             && set_view.numbering.agrees(&self.context.peers.own_sizes(), set_view.span.set)
             && set_view.applied >= since
@@ -152,14 +167,23 @@ impl Feed {
             && changes.iter().all(|(_, pack)| pack.is_none_or(|pack| pack.is_valid(shape)))
     }
 
+    /// The catalog that goes with an update, unless its pages are malformed.
+    fn catalog_of(&mut self, update: &Update) -> Option<Arc<Catalog>> {
+        let Some(update) = &update.catalog else {
+            self.draft.rest();
+            return Some(
+                self.set_view.as_ref().map(|last| last.catalog.clone()).unwrap_or_default(),
+            );
+        };
+        self.draft.complete(update)
+    }
+
     /// Passes an update to the observer. If that refuses it, nothing advances, and the same poll is
     /// sent again.
     async fn take(&mut self, update: Update) -> Result<SetView, Contradiction> {
-        let Update { mut set_view, catalog, sizes, changes, pages, stale } = update;
+        let Update { set_view, sizes, changes, pages, stale, .. } = update;
         *self.context.followed.lock() = set_view.lineage();
         self.context.peers.learn_sizes(&set_view.numbering);
-        let known = self.set_view.as_ref().map(|last| last.catalog.clone());
-        set_view.catalog = catalog.or(known).unwrap_or_default();
         if pages.is_empty() && stale.is_none() {
             self.observer.follow(set_view.clone(), changes)?;
         } else {

@@ -31,8 +31,10 @@ const STEP_RANGES: usize = 32;
 const STEP_ROWS: u64 = 32 << 10;
 /// A record is full at this many keys, `RECORD_BYTES` of keys or `RECORD_EXTENTS` extents, so that
 /// it is quick to send and to apply.
-const RECORD_KEYS: usize = 2048;
+pub(super) const RECORD_KEYS: usize = 2048;
 const RECORD_BYTES: usize = 128 << 10;
+/// What a record takes beside its keys, roughly.
+const RECORD_OVERHEAD_BYTES: usize = 256;
 /// If keys are not sorted by age, something in every run is always about to expire. So a run is
 /// scanned at most ten times per lifetime, and an object may stay for a tenth longer than its rule
 /// says.
@@ -142,6 +144,10 @@ impl Search {
         self.idle_until_ms <= now_ms
     }
 
+    pub(super) fn idle_until_ms(&self) -> u64 {
+        self.idle_until_ms
+    }
+
     /// How many objects' or uploads' rows it has read in all.
     pub fn read_rows(&self) -> u64 {
         self.read_rows
@@ -157,40 +163,56 @@ impl Search {
         run_keys: usize,
         nonce: u64,
     ) -> Result<Option<Expiry>> {
+        let mut records = self.steps(view, now_ms, run_keys, &mut { RECORD_KEYS })?;
+        Ok(records.pop().map(|expiry| Expiry { nonce, ..expiry }))
+    }
+
+    /// The same, but it goes on with further records until `budget` is spent, of which a full one takes
+    /// `RECORD_KEYS`. They have no nonces.
+    pub(super) fn steps(
+        &mut self,
+        view: &dyn View,
+        now_ms: u64,
+        run_keys: usize,
+        budget: &mut usize,
+    ) -> Result<Vec<Expiry>> {
         let has_rows = view.get(&self.schedule.by_key(&[]))?.is_some();
         let due = if has_rows {
-            self.due_runs(view, now_ms)?
+            self.due_runs(view, now_ms, STEP_RANGES * budget.div_ceil(RECORD_KEYS))?
         } else {
             self.cursor = Run::default();
             vec![Run::default()]
         };
         let mut found = Found { max_bytes: self.record_bytes, ..Found::default() };
+        let mut records = Vec::new();
         for run in due {
             let mut next = Some(run);
-            while let Some(run) = next.filter(|run| found.may_read(&run.start)) {
+            while let Some(run) = next.filter(|run| *budget > 0 && !found.has_read(&run.start)) {
                 next = self.read(view, run, now_ms, run_keys, &mut found)?;
                 next.take_if(|rest| rest.due_ms > now_ms);
+                if found.load() >= RECORD_KEYS {
+                    records.push(found.end_record(&self.rule, now_ms, budget));
+                }
             }
         }
-        let Found { keys, mut scanned, rows, .. } = found;
-        self.read_rows += rows;
+        records.push(found.end_record(&self.rule, now_ms, budget));
+        self.read_rows += found.earlier_rows;
         // If all the keys fit in one run, its time is kept only in memory, so that an idle rule
         // proposes no records.
-        if let [whole] = &scanned[..]
+        if let [whole] = &found.scanned[..]
             && whole.is_whole()
         {
             self.idle_until_ms = whole.due_ms;
-            scanned.retain(|_| has_rows);
+            records[0].scanned.retain(|_| has_rows);
         }
-        let is_news = !keys.is_empty() || !scanned.is_empty();
-        let rule = self.rule.clone();
-        Ok(is_news.then_some(Expiry { nonce, time_ms: now_ms, rule, keys, scanned }))
+        records.retain(|it| !it.keys.is_empty() || !it.scanned.is_empty());
+        Ok(records)
     }
 
     /// The runs that have been due for longest. If there are none, the search goes idle.
-    fn due_runs(&mut self, view: &dyn View, now_ms: u64) -> Result<Vec<Run>> {
+    fn due_runs(&mut self, view: &dyn View, now_ms: u64, most: usize) -> Result<Vec<Run>> {
         let list = |first: &Run| -> Result<Vec<Run>> {
-            self.schedule.in_time_order(view, first).take(STEP_RANGES).collect()
+            self.schedule.in_time_order(view, first).take(most).collect()
         };
         let now = Run { due_ms: now_ms, start: Vec::new() };
         let mut runs = list(&self.cursor)?;
@@ -264,15 +286,18 @@ impl Search {
     }
 }
 
-/// What one step has found so far.
+/// What a step has found for its current record.
 #[derive(Default)]
 struct Found {
     keys: Vec<(String, u64)>,
     bytes: usize,
     max_bytes: usize,
     extents: usize,
-    scanned: Vec<ScannedRange>,
     rows: u64,
+    /// This includes the `earlier_ranges` of the records that it has ended.
+    scanned: Vec<ScannedRange>,
+    earlier_ranges: usize,
+    earlier_rows: u64,
 }
 
 impl Found {
@@ -288,11 +313,35 @@ impl Found {
             || self.extents >= RECORD_EXTENTS
     }
 
-    fn may_read(&self, start: &[u8]) -> bool {
-        !self.is_full()
-            && self.scanned.len() < STEP_RANGES
-            && self.rows < STEP_ROWS
-            && !self.scanned.iter().any(|read| read.covers(start))
+    fn has_read(&self, start: &[u8]) -> bool {
+        self.scanned.iter().any(|read| read.covers(start))
+    }
+
+    /// How near the record is to the nearest of its limits, where `RECORD_KEYS` means at it.
+    fn load(&self) -> usize {
+        let loads = [
+            self.bytes * RECORD_KEYS / self.max_bytes,
+            self.extents * RECORD_KEYS / RECORD_EXTENTS,
+            self.rows as usize * RECORD_KEYS / STEP_ROWS as usize,
+            (self.scanned.len() - self.earlier_ranges) / STEP_RANGES * RECORD_KEYS,
+        ];
+        loads.into_iter().fold(self.keys.len(), usize::max)
+    }
+
+    fn end_record(&mut self, rule: &ExpiryRule, time_ms: u64, budget: &mut usize) -> Expiry {
+        self.bytes += RECORD_OVERHEAD_BYTES;
+        *budget = budget.saturating_sub(self.load());
+        let scanned = self.scanned[self.earlier_ranges..].to_vec();
+        self.earlier_ranges = self.scanned.len();
+        self.earlier_rows += self.rows;
+        (self.bytes, self.extents, self.rows) = (0, 0, 0);
+        Expiry {
+            nonce: 0,
+            time_ms,
+            rule: rule.clone(),
+            keys: std::mem::take(&mut self.keys),
+            scanned,
+        }
     }
 }
 

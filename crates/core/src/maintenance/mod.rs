@@ -11,5 +11,6 @@
 pub mod candidates;
 pub mod compaction;
 pub mod expiry;
+pub mod expiry_rounds;
 pub mod history;
 pub mod merging;

@@ -1,12 +1,13 @@
-//! The part of the replicated state that every server keeps a copy of: small, and seldom changed.
+//! The part of the replicated state that every server keeps a copy of. It is stored and sent in
+//! [pages](super::catalog_pages).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Author, Bucket, BucketConfig, BucketSetting, Keyring, Modes, Phase, Position, Refusal,
-    Versioning,
+    Author, Bucket, BucketConfig, BucketSetting, Keyring, Modes, PageKey, PagedMap, Phase,
+    Position, Refusal, Versioning,
 };
 
 use crate::model::damage::Damage;
@@ -14,12 +15,14 @@ use crate::model::ids::{Generation, ServerId, SetId};
 use crate::model::seat::Voting;
 use crate::model::stored;
 
-// Configuration is limited, because every server is sent the whole catalog whenever it changes.
+// Configuration is limited, because every server has all of it in memory.
 const BUCKET_CONFIG_BYTES: usize = 64 << 10;
-const ALL_CONFIG_BYTES: usize = 1 << 20;
+/// A backup's snapshot has all of it, and must fit in one frame.
+const ALL_CONFIG_BYTES: usize = 24 << 20;
+const ALL_CONFIG_BYTES_IN_FORMAT_10: usize = 1 << 20;
 /// The most configuration that a key limited to some buckets can create, so that it leaves room for
 /// other keys.
-const KEY_CONFIG_BYTES: usize = ALL_CONFIG_BYTES / 8;
+const KEY_CONFIG_BYTES: usize = 128 << 10;
 
 /// The buckets and their configuration, the sets, the servers' addresses, and the access keys.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -27,13 +30,15 @@ pub struct Catalog {
     /// The Raft index of its last change.
     pub changed_at: u64,
     /// The buckets, by name.
-    pub buckets: BTreeMap<String, BucketEntry>,
+    pub buckets: PagedMap<String, BucketEntry>,
     /// The configuration of those buckets that have any.
-    pub configs: BTreeMap<String, Arc<BucketConfig>>,
+    pub configs: PagedMap<String, Arc<BucketConfig>>,
+    /// The size of all that. It is counted from the first record of format 11 on.
+    pub config_bytes: Option<usize>,
     /// The phase of every set, including those that have been removed.
     pub phases: BTreeMap<SetId, Phase>,
     /// The address that each server last announced.
-    pub addresses: BTreeMap<ServerId, Address>,
+    pub addresses: PagedMap<ServerId, Address>,
     /// The access keys, and what is needed to check tokens.
     pub keyring: Arc<Keyring>,
     /// The runs of `cluster recover` that this history has been through, oldest first.
@@ -42,6 +47,12 @@ pub struct Catalog {
     pub damage: Damage,
     /// Which set votes.
     pub voting: Voting,
+}
+
+impl PageKey for ServerId {
+    fn page(&self) -> u8 {
+        (self.0 / 32) as u8
+    }
 }
 
 /// A bucket that exists.
@@ -173,13 +184,15 @@ impl Catalog {
         if config == *old && !ends_suspension {
             return Ok(None);
         }
-        let bytes = config_bytes(bucket, &config);
-        if bytes <= config_bytes(bucket, &old) {
+        let (bytes, old_bytes) = (config_bytes(bucket, &config), config_bytes(bucket, &old));
+        if bytes <= old_bytes {
             return Ok(Some(config));
         }
-        if bytes > BUCKET_CONFIG_BYTES
-            || bytes + self.bytes_of_others(bucket, self.configs.keys()) > ALL_CONFIG_BYTES
-        {
+        let free_bytes = match self.config_bytes {
+            Some(all_bytes) => ALL_CONFIG_BYTES.saturating_sub(all_bytes),
+            None => ALL_CONFIG_BYTES_IN_FORMAT_10.saturating_sub(self.measure_configs()),
+        };
+        if bytes > BUCKET_CONFIG_BYTES || bytes - old_bytes > free_bytes {
             return Err(Refusal::TooMuchConfig);
         }
         let key = author.and_then(|author| self.keyring.credentials.get(author.id()));
@@ -189,6 +202,23 @@ impl Catalog {
             return Err(Refusal::TooMuchConfigForKey);
         }
         Ok(Some(config))
+    }
+
+    /// Replaces a bucket's configuration.
+    pub(crate) fn set_config(&mut self, bucket: &str, config: BucketConfig) {
+        let bytes = config_bytes(bucket, &config);
+        let old = match config == BucketConfig::default() {
+            true => self.configs.remove(bucket),
+            false => self.configs.insert(bucket.into(), Arc::new(config)),
+        };
+        let old_bytes = old.map_or(0, |old| config_bytes(bucket, &old));
+        self.config_bytes =
+            self.config_bytes.map(|all| all.saturating_add(bytes).saturating_sub(old_bytes));
+    }
+
+    /// The size of all configuration, from encoding it.
+    pub(crate) fn measure_configs(&self) -> usize {
+        self.configs.unsorted().map(|(bucket, config)| config_bytes(bucket, config)).sum()
     }
 
     /// The size of the configuration of some buckets, leaving out `bucket`.

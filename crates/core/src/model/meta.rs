@@ -7,20 +7,23 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Phase, Position, TokenSerial, UploadId};
 use shardwright_erasure::Shape;
 
 use crate::model::backups::Backups;
 use crate::model::catalog::Catalog;
+use crate::model::catalog_pages::{Inventory, PageId};
 use crate::model::ids::{COUNTER_LIMIT, Generation, Incarnation, ServerId, SetId};
-use crate::model::index::Result;
+use crate::model::index::{IndexError, Result, View};
 use crate::model::labels::Labels;
 use crate::model::lineage::Lineage;
 use crate::model::losses::Losses;
 use crate::model::membership::{Membership, RaftId, raft_id};
 use crate::model::numbering::{Numbering, Span};
 use crate::model::retained::Retained;
+use crate::model::rows;
 use crate::model::set::{Member, Set, SetView, Size};
 use crate::model::stored::{self, Format};
 
@@ -141,7 +144,32 @@ impl ClusterMeta {
         start <= end && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 
-    /// The value of its row in the index.
+    /// The metadata of an index's checkpoint if it has one, and which pages of the catalog have rows.
+    pub fn load(view: &dyn View) -> Result<Option<(ClusterMeta, Inventory)>> {
+        let Some(row) = view.get(rows::META)? else { return Ok(None) };
+        let mut meta = ClusterMeta::decode(&row)?;
+        let (catalog, mut stored) = (Arc::make_mut(&mut meta.catalog), Vec::new());
+        for row in view.scan(&[rows::META, &[0]].concat(), &rows::after_all(rows::META)) {
+            let (key, page) = row?;
+            let id = PageId::of_row(&key).filter(|&id| catalog.set_page(id, Some(&page)));
+            stored.push(
+                id.ok_or_else(|| IndexError::Invalid("a row is no page of the catalog".into()))?,
+            );
+        }
+        // Format 10 has the whole catalog in the one row.
+        let mut inventory = catalog.inventory();
+        inventory.retain(|id, _| stored.binary_search(id).is_ok());
+        Ok(Some((meta, inventory)))
+    }
+
+    /// The rows to write or remove for a checkpoint, in an index that has these pages of the catalog.
+    pub(crate) fn rows(&self, stored: &Inventory) -> Vec<(Vec<u8>, Option<Bytes>)> {
+        let own = ClusterMeta { catalog: Arc::new(self.catalog.head()), ..self.clone() };
+        let pages = self.catalog.pages_unlike(stored).map(|(id, page)| (id.row(), page));
+        [(rows::META.into(), Some(own.encode().into()))].into_iter().chain(pages).collect()
+    }
+
+    /// All of it, as the value of one row.
     pub fn encode(&self) -> Vec<u8> {
         stored::encode(self)
     }

@@ -16,6 +16,7 @@
 
 pub mod backups;
 pub mod catalog;
+pub mod catalog_pages;
 pub mod contents;
 pub mod contest;
 pub mod damage;

@@ -296,6 +296,24 @@ pub struct Expiry {
     pub scanned: Vec<ScannedRange>,
 }
 
+impl Expiry {
+    /// A nonce with this bit is noted only right after the one before it.
+    const LINKED: u64 = 1 << 63;
+
+    /// Gives nonces to records, so that the state shows the last only once all have been applied in order.
+    pub fn link(records: &mut [Expiry], random: u64) {
+        let mut nonce = random >> 2;
+        for record in records {
+            record.nonce = nonce;
+            nonce = (nonce + 1) | Expiry::LINKED;
+        }
+    }
+
+    pub(crate) fn may_follow(&self, last_nonce: u64) -> bool {
+        self.nonce < Expiry::LINKED || self.nonce == last_nonce.wrapping_add(1) | Expiry::LINKED
+    }
+}
+
 /// A range of a rule's keys that has been scanned, and becomes one run in the rule's schedule.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ScannedRange {

@@ -30,6 +30,7 @@
 //! | `x` time of expiry, serial number | nothing: the tokens that expire, by time |
 //! | `y` table, bucket | the last position that has been [trimmed](crate::state::trimmed) from `a` or `h` |
 //! | `z` | the [`ClusterMeta`](super::meta::ClusterMeta), as of the last checkpoint |
+//! | `z` map, number | a [page](super::catalog_pages) of its catalog |
 //!
 //! Numbers in keys are big-endian, so that rows sort by them. Values are [`stored`](super::stored).
 
@@ -46,7 +47,7 @@ use crate::model::seal::checksum;
 pub use crate::model::stored::{decode, encode};
 use crate::model::versions;
 
-/// The key of the cluster metadata. It sorts after every other.
+/// The key of the cluster metadata. Only the pages of its catalog sort after it.
 pub const META: &[u8] = b"z";
 
 /// The largest pack of clients' writes, whatever the gateway's settings. It also bounds every

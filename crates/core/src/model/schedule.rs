@@ -40,7 +40,7 @@ impl ExpiryRule {
         catalog.configs.keys().flat_map(|bucket| ExpiryRule::of(bucket, catalog))
     }
 
-    fn of(bucket: &str, catalog: &Catalog) -> impl Iterator<Item = ExpiryRule> {
+    pub(crate) fn of(bucket: &str, catalog: &Catalog) -> impl Iterator<Item = ExpiryRule> {
         let is_paused = catalog.keyring.suspended.pauses_expiry(bucket);
         let config = catalog.configs.get(bucket).filter(|_| !is_paused);
         let rules = config.into_iter().flat_map(|config| &config.lifecycle);

@@ -8,6 +8,8 @@ use shardwright_api::{
     Etag, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, UploadId,
 };
 
+use crate::model::catalog::Catalog;
+use crate::model::catalog_pages::PageId;
 use crate::model::forgotten::Forgotten;
 use crate::model::id_page::IdPage;
 use crate::model::ids::SetId;
@@ -75,7 +77,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'x' if name.len() == 2 * size_of::<u64>() => exactly::<()>(row),
         b'y' if !name.is_empty() => exactly::<u64>(row),
         _ if key == rows::META => exactly::<ClusterMeta>(row),
-        _ => None,
+        _ => Catalog::default().set_page(PageId::of_row(key)?, Some(row)).then(|| row.into()),
     }
 }
 

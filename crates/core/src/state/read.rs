@@ -199,8 +199,9 @@ impl State {
 
     /// Every row, ending with the cluster metadata. Tests use it to compare small states.
     pub fn all_rows(&self) -> Result<Vec<Row>> {
-        let meta = (rows::META.into(), self.meta.encode().into());
-        self.view.scan(&[], rows::META).chain([Ok(meta)]).collect()
+        let meta = self.meta.rows(&Default::default()).into_iter();
+        let meta = meta.filter_map(|(key, row)| Some(Ok((key.into(), row?))));
+        self.view.scan(&[], rows::META).chain(meta).collect()
     }
 
     pub(crate) fn get(&self, key: &[u8]) -> Result<Option<Value>> {

@@ -237,6 +237,8 @@ impl State {
         access.revoked_tokens = keyring.revoked_tokens.clone();
         access.keys = keyring.keys_for_backup(|it| self.meta.catalog.buckets.contains_key(it));
         access.suspended = keyring.suspended.clone();
+        // The snapshot has the buckets' suspended settings.
+        access.suspended.buckets = Default::default();
         Ok(BackupAnswer::Access(if with_secrets { access } else { access.without_secrets() }, None))
     }
 }

@@ -12,7 +12,7 @@ use shardwright_core::model::record::{Action, Record};
 use crate::sets::{act, change};
 use crate::story::Story;
 
-fn issue(id: &str, grant: Grant) -> Change {
+pub fn issue(id: &str, grant: Grant) -> Change {
     let id = id.into();
     let label = "l".into();
     let secret = Secret("hush".into());
@@ -35,7 +35,7 @@ fn encode(value: &impl serde::Serialize) -> Vec<u8> {
     postcard::to_stdvec(value).unwrap()
 }
 
-fn revoke(id: &str) -> Change {
+pub fn revoke(id: &str) -> Change {
     Change::Revoke { id: id.into(), founder: "founder".into() }
 }
 

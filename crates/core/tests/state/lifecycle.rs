@@ -229,16 +229,16 @@ fn configuration_is_bounded_and_goes_with_its_bucket() {
     let mut story = Story::new();
     assert_eq!(story.configure("none", policy(1)), Err(Refusal::NoSuchBucket));
     assert_eq!(story.configure("b", policy(64)), Err(Refusal::TooMuchConfig));
-    for number in 0..17 {
+    for number in 0..391 {
         story.write([Command::CreateBucket { bucket: number.to_string(), is_public: false }]);
-        assert_eq!(story.configure(&number.to_string(), policy(63)).is_ok(), number < 16);
+        assert_eq!(story.configure(&number.to_string(), policy(63)).is_ok(), number < 390);
     }
     // Less room is left than a public bucket's configuration takes, so no bucket is made.
     let fills = |bytes| {
         let policy = Policy { document: " ".repeat(bytes), ..Policy::default() };
         story.configure("b", BucketSetting::Policy(Some(policy))).is_ok()
     };
-    assert!((16_000..16_384).rev().any(fills));
+    assert!((0..1000).rev().any(fills));
     let public = Command::CreateBucket { bucket: "public".into(), is_public: true };
     assert_eq!(story.write([public]), [Err(Refusal::TooMuchConfig)]);
     assert!(!story.state.meta.catalog.buckets.contains_key("public"));
@@ -250,5 +250,5 @@ fn configuration_is_bounded_and_goes_with_its_bucket() {
         Command::CreateBucket { bucket, is_public: false },
     ]);
     assert!(!story.state.meta.catalog.configs.contains_key("0"));
-    assert_eq!(story.configure("16", policy(63)), Ok(()));
+    assert_eq!(story.configure("390", policy(63)), Ok(()));
 }

@@ -2,9 +2,11 @@
 
 mod backups;
 mod bounds;
+mod catalog;
 mod contents;
 mod contests;
 mod dates;
+mod expiry_rounds;
 mod formats;
 #[path = "../common/index.rs"]
 mod index;

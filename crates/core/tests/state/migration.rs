@@ -72,9 +72,12 @@ fn an_old_entry_leaves_the_state_that_the_old_program_left() {
     for step in steps() {
         let (state, after, record) =
             (step.apply(&step.entry), step.after(), Record::decode(&step.entry));
-        let expected = converted(&after);
-        assert_eq!(*state.meta, ClusterMeta::decode(&expected[rows::META]).unwrap(), "{record:?}");
-        assert_eq!(converted(&state.all_rows().unwrap()), expected, "{record:?}");
+        let mut expected = converted(&after);
+        let meta = ClusterMeta::decode(&expected.remove(rows::META).unwrap()).unwrap();
+        assert_eq!(*state.meta, meta, "{record:?}");
+        let mut others = state.all_rows().unwrap();
+        others.retain(|(key, _)| !key.starts_with(rows::META));
+        assert_eq!(converted(&others), expected, "{record:?}");
     }
 }
 

@@ -21,6 +21,7 @@ use crate::index::MemoryIndex;
 pub const VALUE_BYTES: u32 = 100;
 
 pub struct Story {
+    pub index: Arc<MemoryIndex>,
     pub machine: Machine,
     pub state: State,
     pub changes: PackChanges,
@@ -34,10 +35,11 @@ pub struct Story {
 impl Story {
     /// Entry 1 opens a session, and entry 2 creates the bucket `b` at position 1.
     pub fn new() -> Story {
-        let mut machine =
-            Machine::open(Arc::new(MemoryIndex::default()), Shape::new(5).unwrap()).unwrap();
+        let index = Arc::new(MemoryIndex::default());
+        let mut machine = Machine::open(index.clone(), Shape::new(5).unwrap()).unwrap();
         let (state, changes) = machine.publish();
         let mut story = Story {
+            index,
             machine,
             state,
             changes,

@@ -27,8 +27,8 @@ use shardwright_env::{Env, Frame, Inbox, Lane, MemoryDisk, Network, TokioRuntime
 use shardwright_erasure::Shape;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::rpc::message::{
-    Body, Envelope, FanOutPlan, Follow, Notice, Rebuild, RelayRequest, Request, SnapshotRequest,
-    StaleRows,
+    Body, Envelope, FanOutPlan, Follow, HeldPages, Notice, Rebuild, RelayRequest, Request,
+    SnapshotRequest, StaleRows,
 };
 use shardwright_runtime::rpc::peers::Handler;
 use shardwright_runtime::settings::Settings;
@@ -243,6 +243,7 @@ fn rare_requests(body: &Body) -> impl Iterator<Item = Body> + use<> {
             Request::Relay(RelayRequest::PackTable { from: *id, followed: Lineage::default() }),
             Request::Relay(RelayRequest::Follow(Follow {
                 sizes: sizes(),
+                held_pages: Some(HeldPages { inventory: Default::default(), replies: 0 }),
                 since: 1,
                 followed: Lineage::default(),
                 is_urgent: true,

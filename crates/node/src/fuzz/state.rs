@@ -362,7 +362,8 @@ fn records_that_follow_a_mutated_snapshot_are_applied_or_give_an_error() {
         let sound = state.all_rows().unwrap();
         for _ in 0..200 {
             let mut rows = sound.clone();
-            let head_or_any = [rows.len() - 1, random.random_range(0..rows.len())];
+            let head = rows.iter().position(|(key, _)| key == rows::META).unwrap();
+            let head_or_any = [head, random.random_range(0..rows.len())];
             let (key, value) = &mut rows[head_or_any[random.random_range(0..2)]];
             let part = if random.random_ratio(1, 5) { key } else { value };
             *part = mutate(&mut random, part).into();

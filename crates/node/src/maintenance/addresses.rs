@@ -32,15 +32,15 @@ pub(crate) const MOVES: &str = "addresses";
 /// Gives the network the addresses that earlier runs have saved. It blocks on the disk.
 pub(crate) fn recall(context: &Context) -> Result<Moves, Stop> {
     let moves: Moves = notes::recall(context, MOVES)?.unwrap_or_default();
-    let is_ours = is_of_this_machine(context, &moves);
+    let is_ours = is_of_this_machine(context, moves.get(&context.identity.me));
     for (&peer, address) in &moves {
         context.peers.note_move(peer, &address.clone().doubted_unless(is_ours), false);
     }
     Ok(moves)
 }
 
-fn is_of_this_machine(context: &Context, addresses: &Moves) -> bool {
-    addresses.get(&context.identity.me).is_some_and(|own| own.at == context.address)
+fn is_of_this_machine(context: &Context, own: Option<&Address>) -> bool {
+    own.is_some_and(|own| own.at == context.address)
 }
 
 fn own_address(context: &Context) -> Address {
@@ -65,7 +65,11 @@ pub(crate) async fn learn(
     loop {
         order.wait(|set_view| Some(set_view.catalog.changed_at) != known).await;
         let catalog = order.set_view().catalog;
-        adopt(context, &catalog, is_of_this_machine(context, &catalog.addresses));
+        adopt(
+            context,
+            &catalog,
+            is_of_this_machine(context, catalog.addresses.get(&context.identity.me)),
+        );
         let mut moves = context.peers.moves();
         if !moves.is_empty() {
             moves.insert(context.identity.me, own_address(context));

@@ -6,6 +6,7 @@ mod admission;
 mod bare_majorities;
 mod brief_leaders;
 mod cache_owners;
+mod catalog;
 mod catching_up;
 mod downloads;
 mod drained_uploads;

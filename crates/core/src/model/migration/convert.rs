@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use shardwright_api::{PageKey, PagedMap};
+
 /// Becomes its counterpart in the next format.
 pub(super) trait Upgrade<Next> {
     fn upgrade(self) -> Next;
@@ -34,6 +36,14 @@ impl<Old: Upgrade<Next>, Next> Upgrade<Arc<Next>> for Box<Old> {
 
 impl<K: Ord, Old: Upgrade<Next>, Next> Upgrade<BTreeMap<K, Next>> for BTreeMap<K, Old> {
     fn upgrade(self) -> BTreeMap<K, Next> {
+        self.into_iter().map(|(key, old)| (key, old.upgrade())).collect()
+    }
+}
+
+impl<K: PageKey + Clone, Old: Upgrade<Next>, Next: Clone> Upgrade<PagedMap<K, Next>>
+    for BTreeMap<K, Old>
+{
+    fn upgrade(self) -> PagedMap<K, Next> {
         self.into_iter().map(|(key, old)| (key, old.upgrade())).collect()
     }
 }

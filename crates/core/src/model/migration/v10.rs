@@ -5,8 +5,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{
-    self as api, Author, Condition, Credential, Key, Layout, Name, Phase, Position, RevokedTokens,
-    Secret, UploadId,
+    self as api, Author, Condition, Credential, Key, Layout, Name, PagedMap, Phase, Position,
+    RevokedTokens, Secret, UploadId,
 };
 use shardwright_erasure::Shape;
 
@@ -231,12 +231,13 @@ frozen! {
         [old] buckets: BTreeMap<String, Bucket>,
         [old] configs: BTreeMap<String, Box<BucketConfig>>,
         phases: BTreeMap<SetId, Phase>,
-        addresses: BTreeMap<ServerId, Address>,
+        addresses: PagedMap<ServerId, Address>,
         [old] keyring: Box<Keyring>,
         [old] recoveries: Vec<Recovery>,
     } with {
         damage: Default::default(),
         voting: Default::default(),
+        config_bytes: None,
     };
 
     struct BucketConfig => api::BucketConfig {
@@ -251,12 +252,12 @@ frozen! {
 
     struct Keyring => api::Keyring {
         revision: u64,
-        credentials: BTreeMap<String, Arc<Credential>>,
+        credentials: PagedMap<String, Arc<Credential>>,
         retired: BTreeSet<String>,
         token_key: Option<Secret>,
         revoked_tokens: RevokedTokens,
     } with {
-        former: BTreeMap::new(),
+        former: PagedMap::default(),
         earlier_token_keys: Vec::new(),
         suspended: api::Suspended::default(),
     };

@@ -3,7 +3,7 @@
 //! revoked meanwhile.
 //!
 //! A request that is refused or changes nothing is not in the audit trail, and leaves the catalog
-//! untouched, so that it is not sent to every server again.
+//! untouched.
 
 use std::sync::Arc;
 
@@ -13,10 +13,11 @@ use super::Machine;
 use super::writes::{Incoming, Verdict};
 use crate::model::ids::SetId;
 use crate::model::index::Result;
-use crate::model::stored;
-use crate::model::stored::Format;
+use crate::model::stored::{self, Format};
 use crate::state::audit::{self, Event};
 use crate::state::read::Answer;
+
+const MAX_KEYS_IN_FORMAT_10: usize = 2000;
 
 impl Machine {
     /// The administrative changes that have taken effect since this was last called.
@@ -123,6 +124,11 @@ impl Machine {
     ) -> std::result::Result<bool, Refusal> {
         let mut keyring = Keyring::clone(&self.meta.catalog.keyring);
         change(&mut keyring)?;
+        let count = keyring.credentials.len();
+        let most = self.meta.catalog.keyring.credentials.len().max(MAX_KEYS_IN_FORMAT_10);
+        if self.meta.format < Format::V11 && count > most {
+            return Err(Refusal::TooManyCredentials);
+        }
         let has_changed = keyring.revision != self.meta.catalog.keyring.revision;
         if has_changed {
             self.catalog().keyring = Arc::new(keyring);

@@ -1,7 +1,5 @@
 //! Buckets, their configuration, and the count of what they hold.
 
-use std::sync::Arc;
-
 use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Position, Refusal, Versioning};
 
 use super::Machine;
@@ -11,7 +9,7 @@ use crate::model::index::Result;
 use crate::model::rows::{self, Usage};
 use crate::model::stored::Format;
 
-// Buckets are limited, because every server is sent the whole catalog whenever it changes.
+// Buckets are limited, because every server has the whole catalog in memory.
 const MOST_BUCKETS: usize = 10_000;
 
 /// What an entry adds to a bucket's [`Usage`].
@@ -75,7 +73,7 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
         self.catalog().buckets.remove(&bucket);
-        self.catalog().configs.remove(&bucket);
+        self.catalog().set_config(&bucket, BucketConfig::default());
         if self.meta.format >= Format::V11 {
             self.revoke_tokens_for(&bucket)?;
             if self.meta.catalog.keyring.has_key_for(&bucket) {
@@ -149,11 +147,7 @@ impl Machine {
         if self.meta.catalog.keyring.suspended.is_replaced_by(&bucket, &setting) {
             self.keyring().suspended.replace(&bucket, &setting);
         }
-        if config == BucketConfig::default() {
-            self.catalog().configs.remove(&bucket);
-        } else {
-            self.catalog().configs.insert(bucket, Arc::new(config));
-        }
+        self.catalog().set_config(&bucket, config);
         Ok(true)
     }
 }

@@ -26,7 +26,9 @@ impl Machine {
 
     pub(super) fn reschedule_scanned(&mut self, expiry: &Expiry) -> Result<()> {
         let Expiry { nonce, rule, scanned, .. } = expiry;
-        self.meta.last_expiry = *nonce;
+        if self.meta.format < Format::V11 || expiry.may_follow(self.meta.last_expiry) {
+            self.meta.last_expiry = *nonce;
+        }
         // If the rule has been removed, the keys are not deleted. Their runs must then stay due, in
         // case it returns.
         if rule.is_in_force(&self.meta.catalog) {

@@ -62,13 +62,14 @@ use self::write_ids::WriteIds;
 use crate::flaws::Flaw;
 use crate::lanes::Lanes;
 use crate::model::catalog::Catalog;
+use crate::model::catalog_pages::Inventory;
 use crate::model::ids::{COUNTER_LIMIT, Incarnation, PackId, ServerId, SetId};
 use crate::model::index::{Index, Result, View};
 use crate::model::losses::Losses;
 use crate::model::membership::Membership;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::{Batch, Record, Rejoin};
-use crate::model::rows::{self, Pack};
+use crate::model::rows::Pack;
 use crate::model::session::{Decision, Outcome};
 use crate::model::set::{Member, Set};
 use crate::model::stored::Format;
@@ -106,6 +107,8 @@ impl Payload {
 pub struct Machine {
     index: Arc<dyn Index>,
     meta: ClusterMeta,
+    /// The pages of the catalog that the index has.
+    stored_pages: Inventory,
     buffer: WriteBuffer,
     /// The rows of the pack table that have changed since the last [`Machine::publish`].
     packs: PackChanges,
@@ -135,17 +138,16 @@ impl Machine {
     /// Continues from the index's checkpoint, or from the beginning if the index is empty.
     pub fn open(index: Arc<dyn Index>, shape: Shape) -> Result<Machine> {
         let view = index.view();
-        let meta = match view.get(rows::META)? {
-            Some(row) => ClusterMeta::decode(&row)?,
-            None => ClusterMeta::genesis(shape),
-        };
-        Ok(Machine::new(index, meta, view))
+        let genesis = || (ClusterMeta::genesis(shape), Inventory::new());
+        let (meta, stored_pages) = ClusterMeta::load(&*view)?.unwrap_or_else(genesis);
+        Ok(Machine { stored_pages, ..Machine::new(index, meta, view) })
     }
 
     fn new(index: Arc<dyn Index>, meta: ClusterMeta, view: Arc<dyn View>) -> Machine {
         Machine {
             index,
             meta,
+            stored_pages: Inventory::new(),
             buffer: WriteBuffer::new(view),
             packs: PackChanges::new(),
             freed_extents: 0,
@@ -233,7 +235,13 @@ impl Machine {
 
     /// Marks a checkpoint at the last entry applied.
     pub fn checkpoint(&mut self) {
-        self.buffer.put_bytes(rows::META, self.meta.encode());
+        for (key, row) in self.meta.rows(&self.stored_pages) {
+            match row {
+                Some(row) => self.buffer.put_bytes(key, row),
+                None => self.buffer.remove(key),
+            }
+        }
+        self.stored_pages = self.meta.catalog.inventory();
         self.view();
         self.index.seal();
     }
@@ -379,8 +387,7 @@ impl Machine {
         self.meta.sets.get_mut(&id).map(Arc::make_mut)
     }
 
-    /// The catalog, for changing. It is marked as changed, so that it is sent to every server
-    /// again.
+    /// The catalog, for changing. It is marked as changed, so that subscribers ask what differs.
     fn catalog(&mut self) -> &mut Catalog {
         let catalog = Arc::make_mut(&mut self.meta.catalog);
         catalog.changed_at = self.meta.applied;

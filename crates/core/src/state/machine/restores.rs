@@ -152,7 +152,7 @@ impl Machine {
             }
             match must_wait {
                 true => {
-                    self.keyring().suspended.buckets.entry(bucket.into()).or_default().push(setting)
+                    self.keyring().suspended.buckets.get_or_default(bucket.into()).push(setting)
                 }
                 false => _ = self.configure(bucket.into(), setting, None)?,
             }

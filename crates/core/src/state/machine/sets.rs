@@ -175,7 +175,7 @@ impl Machine {
             None => is_voter(server) && !addresses.keys().all(|&other| is_voter(other)),
         };
         if is_new {
-            for (&other, Address { standing, .. }) in &mut self.catalog().addresses {
+            for (&other, Address { standing, .. }) in self.catalog().addresses.unsorted_mut() {
                 if other != server && standing.is_confirmed() {
                     *standing =
                         Standing::Doubted { has_moved: standing.has_moved(), since: applied };
@@ -185,7 +185,7 @@ impl Machine {
             && !after.standing.is_confirmed()
         {
             let since = after.standing.doubted_since().filter(|_| is_voter(server));
-            for (&other, Address { standing, .. }) in &mut self.catalog().addresses {
+            for (&other, Address { standing, .. }) in self.catalog().addresses.unsorted_mut() {
                 let is_beside = since.is_some() && standing.doubted_since() == since;
                 if other == server || is_beside && !is_voter(other) {
                     *standing = Standing::of(standing.has_moved(), true);
@@ -206,7 +206,7 @@ impl Machine {
         self.set_address(server, incarnation, at.clone(), cert_version);
         let Some(before) = before else { return };
         if self.meta.catalog.addresses[&server].at != before.at {
-            for (&other, address) in &mut self.catalog().addresses {
+            for (&other, address) in self.catalog().addresses.unsorted_mut() {
                 *address = address.clone().doubted_unless(other == server);
             }
         } else if (&before.at, before.cert_version) == (&at, cert_version)

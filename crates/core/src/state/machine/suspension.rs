@@ -15,7 +15,7 @@ impl Machine {
         if Flaw::TrustRecoveredKeys.is_planted() {
             return;
         }
-        for (bucket, config) in self.meta.catalog.configs.clone() {
+        for (bucket, config) in &self.meta.catalog.configs.clone() {
             let acl = (BucketSetting::Public(true), BucketSetting::Public(false));
             let policy =
                 (BucketSetting::Policy(config.policy.clone()), BucketSetting::Policy(None));
@@ -23,9 +23,9 @@ impl Machine {
             for (opens, closes) in open.into_iter().flatten() {
                 // A setting that makes the configuration no larger is never refused.
                 _ = self.configure(bucket.clone(), closes, None);
-                self.keyring().suspended.buckets.entry(bucket.clone()).or_default().push(opens);
+                self.keyring().suspended.buckets.get_or_default(bucket.clone()).push(opens);
             }
-            self.pause_expiry(&bucket);
+            self.pause_expiry(bucket);
         }
         let last_token = self.meta.tokens.last_serial;
         let keyring = self.keyring();
@@ -51,7 +51,7 @@ impl Machine {
             && !catalog.keyring.suspended.pauses_expiry(bucket)
         {
             let rules = BucketSetting::Lifecycle(config.lifecycle.clone());
-            self.keyring().suspended.buckets.entry(bucket.into()).or_default().push(rules);
+            self.keyring().suspended.buckets.get_or_default(bucket.into()).push(rules);
         }
     }
 

@@ -18,6 +18,7 @@ impl Machine {
         self.meta.format = before.max(format);
         if before < Format::V11 && format >= Format::V11 {
             self.identify_buckets()?;
+            self.catalog().config_bytes = Some(self.meta.catalog.measure_configs());
         }
         Ok(())
     }

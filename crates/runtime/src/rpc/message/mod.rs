@@ -47,7 +47,8 @@ use shardwright_erasure::{Fingerprint, Level};
 pub use self::kept::{KeptShare, KeptShares, KeptValue, KeptValues};
 pub use self::raft::RaftMessage;
 pub use self::relay::{
-    Changes, Follow, FollowReply, RelayReply, RelayRequest, RelayStatus, StaleRows, Update,
+    CatalogUpdate, Changes, Follow, FollowReply, HeldPages, RelayReply, RelayRequest, RelayStatus,
+    StaleRows, Update,
 };
 pub use self::set_report::SetReport;
 pub use self::stream::{Flow, STREAM_HOLD, StreamEnd, StreamId, StreamKey, StreamPart};

@@ -1,11 +1,11 @@
 //! The messages between a subscriber and its relay.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::catalog::Catalog;
+use shardwright_core::model::catalog_pages::{Inventory, Page};
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::lineage::Lineage;
@@ -64,6 +64,23 @@ pub struct Follow {
     pub is_urgent: bool,
     /// The part of the asker's pack table that is older than `since`.
     pub stale: Option<StaleRows>,
+    /// Without this, it cannot be sent a catalog that has changed.
+    pub held_pages: Option<HeldPages>,
+}
+
+/// The pages of the catalog that a subscriber has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldPages {
+    pub inventory: Inventory,
+    /// How many replies in a row have had only pages.
+    pub replies: u8,
+}
+
+/// All that a subscriber lacks of a catalog.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct CatalogUpdate {
+    pub head: Catalog,
+    pub pages: Vec<Page>,
 }
 
 /// The part of its pack table that a subscriber has yet to load. It loads the table in passes, in
@@ -140,6 +157,8 @@ pub enum FollowReply {
     },
     /// The sets have these sizes, and not the asker's.
     OtherSizes(Numbering),
+    /// Some of the pages of the catalog that the asker lacks. It must ask again, and say which it has.
+    CatalogPages(Vec<Page>),
 }
 
 /// A later state of one set.
@@ -147,7 +166,7 @@ pub enum FollowReply {
 pub struct Update {
     pub set_view: SetView,
     /// The catalog, unless the asker has it already.
-    pub catalog: Option<Arc<Catalog>>,
+    pub catalog: Option<CatalogUpdate>,
     pub sizes: BTreeMap<SetId, Size>,
     /// The changes to the pack table since the asker's state, if they are known.
     pub changes: Changes,

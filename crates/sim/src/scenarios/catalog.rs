@@ -1,0 +1,60 @@
+//! A scenario in which subscribers follow a catalog that is too large for one reply.
+
+use std::sync::Arc;
+
+use shardwright_api::{Author, BucketSetting, Change, Command, Policy, Service};
+use shardwright_node::Settings;
+
+use super::lasting::run_on_sets;
+use crate::check;
+use crate::cluster::{Cluster, End};
+use crate::trace::counted;
+
+async fn all_have_the_voters_catalog(cluster: &Cluster) {
+    let node = |id| cluster.process(id).expect("it runs").1;
+    let expected = node(0).buckets().await.expect("a majority is up");
+    for id in cluster.ids() {
+        let buckets = node(id).buckets().await.expect("a majority is up");
+        let is_same = |name: &str| node(id).bucket(name) == node(0).bucket(name);
+        assert!(
+            buckets == expected && buckets.iter().all(|it| is_same(&it.name)),
+            "stale catalog on {id}"
+        );
+    }
+}
+
+async fn buckets_come_and_go(cluster: Arc<Cluster>) {
+    check::recovers(&cluster).await;
+    let node = cluster.process(0).expect("it runs").1;
+    let names = || (0..40).map(|number| format!("customer{number}"));
+    let create = names().map(|bucket| Command::CreateBucket { bucket, is_public: false });
+    node.execute_all(create.collect()).await.expect("a majority is up");
+    all_have_the_voters_catalog(&cluster).await;
+
+    cluster.stop(4, End::Kill);
+    for bucket in names().take(6) {
+        let policy = Policy { document: " ".repeat(50 << 10), ..Policy::default() };
+        let change = Change::Configure { bucket, setting: BucketSetting::Policy(Some(policy)) };
+        node.change(Author::FoundingKey("founder".into()), change).await.expect("it fits");
+    }
+    cluster.start(4);
+    check::recovers(&cluster).await;
+    all_have_the_voters_catalog(&cluster).await;
+    assert!(counted("server: sent a part of the catalog") > 0);
+
+    let delete = names().skip(3).map(|bucket| Command::DeleteBucket { bucket });
+    node.execute_all(delete.collect()).await.expect("a majority is up");
+    all_have_the_voters_catalog(&cluster).await;
+}
+
+#[test]
+fn subscribers_follow_a_large_catalog_by_its_pages() {
+    run_on_sets(2, 3, Settings::default(), buckets_come_and_go);
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn keeping_a_page_that_has_been_emptied_is_caught() {
+    let scenario = subscribers_follow_a_large_catalog_by_its_pages;
+    super::fails_with(crate::Flaw::KeepEmptiedPages, "stale catalog", scenario);
+}
