@@ -28,6 +28,7 @@ In this order, they explain why the system is as it is.
 - [Sets of different sizes](set-sizes.md)
 - [Versions of rows and records](formats.md)
 - [The catalog in pages](catalog-pages.md), and [expiry at the order's rate](expiry-rounds.md)
+- [Quotas](quotas.md), and [tags](tags.md)
 - [Watermarks go through Raft](marks-in-the-log.md)
 - [The layers of `core`, and its number types](core-layout.md)
 - [Quorums that share two voters](quorums.md), and [how long a frozen server holds writes](frozen-servers.md)

@@ -21,7 +21,10 @@ Only the last was built.
 
 ## What it gains and costs
 
-`core/tests/state/catalog.rs` has 10,000 customers, each with a key, a policy of 1,000 bytes, CORS and eight rules. FIGURES
+`core/tests/state/catalog.rs` has 10,000 customers, each with a key, a policy of 1,000 bytes, CORS and eight rules. The whole is 15.4 MB.
+A new key or bucket exchanges 15 to 16 kB with a subscriber, most of it the list of digests, and stores 1 to 2.5 kB. A change of configuration exchanges 71 kB, and stores 57.
+
+On a crowded machine, through a real subscriber, 9,998 buckets were created in 6 s and given 2 kB of CORS each in 17 s. A backup of them took 3 s.
 
 - A subscriber with more than 16 pages lists them only when told that the catalog has changed. So the first change after a quiet time takes two round trips.
 - A page holds about 40 buckets at that size. A hundred changes between two polls therefore send a third of a map.

@@ -15,13 +15,13 @@ POLICY = '{"Version":"2012-10-17","Statement":[{"Effect":"Allow","Principal":"*"
 OBJECT = "<Object><Key>key</Key></Object>"
 
 UNSUPPORTED = [
-    *(("DELETE", path, name, {}) for path in ("/empty", "/full/key") for name in ("x", "tagging", "website", "encryption", "replication")),
-    *(("PUT", "/full/key", name, {}) for name in ("x", "tagging", "retention", "legal-hold")),
+    *(("DELETE", path, name, {}) for path in ("/empty", "/full/key") for name in ("x", "website", "encryption", "replication")),
+    *(("PUT", "/full/key", name, {}) for name in ("x", "retention", "legal-hold")),
     *(("PUT", "/new", name, {}) for name in ("x", "versioning", "notification", "object-lock", "logging")),
     *(("POST", "/full/key", name, {}) for name in ("restore", "select")),
     ("PUT", "/new", None, {"x-amz-bucket-object-lock-enabled": "true"}),
     *(("PUT", "/full/key", None, {name: setting}) for name, setting in [
-        ("x-amz-tagging", "a=b"), ("x-amz-server-side-encryption", "AES256"), ("x-amz-storage-class", "GLACIER"),
+        ("x-amz-server-side-encryption", "AES256"), ("x-amz-storage-class", "GLACIER"),
         ("x-amz-server-side-encryption-customer-algorithm", "AES256"), ("x-amz-object-lock-legal-hold", "ON"),
         ("x-amz-object-lock-mode", "COMPLIANCE"), ("x-amz-write-offset-bytes", "3"), ("x-amz-acl", "public-read"),
     ]),

@@ -57,7 +57,7 @@ impl Packs {
     pub fn keys(&self, position: Position) -> impl Iterator<Item = Change> {
         (0..self.count).step_by(self.count.div_ceil(KEYS).max(1) as usize).map(move |turn| {
             let etag = Etag::of(u128::from(turn).to_be_bytes());
-            let attributes = Attributes { etag, headers: Vec::new(), lock: None };
+            let attributes = Attributes { etag, headers: Vec::new(), ..Attributes::default() };
             let value = Value {
                 info: Info {
                     position,

@@ -102,7 +102,7 @@ impl Segments {
             attributes: Attributes {
                 etag: Etag::of(md5.to_be_bytes()),
                 headers: Vec::new(),
-                lock: None,
+                ..Attributes::default()
             },
             version: None,
         };

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BackupChange, BucketSetting, Confirmation, Credential, Grantee, Info, Lock, Position, Refusal,
-    Secret, Step, TokenRecord, TokenSerial, UploadId, VersionChange, VersionId,
+    Secret, Step, Tags, TokenRecord, TokenSerial, UploadId, VersionChange, VersionId,
 };
 
 /// A lease is a multipart upload to this key that is never completed. See [`Condition::Leased`].
@@ -60,6 +60,8 @@ pub struct Attributes {
     pub headers: Vec<u8>,
     /// What keeps it from being deleted, in a bucket that has Object Lock.
     pub lock: Option<Lock>,
+    /// An object's tags.
+    pub tags: Tags,
 }
 
 /// What must be true of a key when a write is applied, for the write to take effect.
@@ -297,7 +299,9 @@ impl Command {
             | Command::Append { .. }
             | Command::CreateLockedBucket { .. }
             | Command::Place { .. } => true,
-            Command::Version { .. } => false,
+            Command::Version { change, .. } => {
+                matches!(change, VersionChange::Tag(tags) if !tags.is_empty())
+            }
             Command::DeleteBucket { .. } | Command::Delete { .. } | Command::Trim { .. } => false,
             Command::Disown { .. } => false,
             Command::Multipart { step, .. } => match **step {

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Mode, Modes, Versioning};
+use crate::{Mode, Modes, Quota, Tags, Versioning};
 
 const SECOND_MS: u64 = 1000;
 const DAY_MS: u64 = 86_400 * SECOND_MS;
@@ -32,6 +32,12 @@ pub struct BucketConfig {
     /// Whether it keeps old versions, and can lock them.
     #[serde(default)]
     pub versioning: Versioning,
+    /// The most that it may hold.
+    #[serde(default)]
+    pub quota: Quota,
+    /// The bucket's own tags.
+    #[serde(default)]
+    pub tags: Tags,
 }
 
 /// A new value for one field of a [`BucketConfig`].
@@ -57,6 +63,9 @@ pub enum BucketSetting {
     },
     /// See [`Versioning::changed_to`].
     Versioning(Versioning),
+    QuotaOfBytes(Option<u64>),
+    QuotaOfObjects(Option<u64>),
+    Tags(Tags),
 }
 
 /// What some web pages may do. Origins and headers are patterns, with one `*` at most.
@@ -98,6 +107,9 @@ pub struct LifecycleRule {
     /// How long a delete marker lasts once it is written, if it is its key's only version.
     #[serde(default)]
     pub markers: Option<Lifetime>,
+    /// It concerns only the values that have all of these.
+    #[serde(default)]
+    pub tags: Tags,
 }
 
 /// When a noncurrent version expires.
@@ -159,6 +171,9 @@ impl BucketConfig {
             BucketSetting::Wait(wait_s) => self.wait_s = wait_s,
             BucketSetting::Modes(modes) => self.modes = modes,
             BucketSetting::Mode { prefix, mode } => self.modes.set(prefix, mode),
+            BucketSetting::QuotaOfBytes(most) => self.quota.bytes = most,
+            BucketSetting::QuotaOfObjects(most) => self.quota.objects = most,
+            BucketSetting::Tags(tags) => self.tags = tags,
             BucketSetting::Versioning(wanted) => {
                 self.versioning = self.versioning.changed_to(wanted).unwrap_or(self.versioning);
             }
@@ -177,9 +192,14 @@ impl BucketConfig {
             varies_by_class,
             modes,
             versioning,
+            quota,
+            tags,
         } = self;
         [
             BucketSetting::Versioning(versioning),
+            BucketSetting::QuotaOfBytes(quota.bytes),
+            BucketSetting::QuotaOfObjects(quota.objects),
+            BucketSetting::Tags(tags),
             Public(is_public),
             Wait(wait_s),
             Modes(modes),
@@ -220,9 +240,20 @@ impl BucketConfig {
         })
     }
 
-    /// When an object expires, and by which rule.
+    /// When an object without tags expires, and by which rule.
     pub fn expiry(&self, key: &str, modified_ms: u64) -> Option<(u64, &LifecycleRule)> {
-        let ends = self.rules_for(key).filter_map(|r| Some((r.objects?.end_ms(modified_ms), r)));
+        self.expiry_with(&Tags::new(), key, modified_ms)
+    }
+
+    /// The same, for one with these tags.
+    pub fn expiry_with(
+        &self,
+        tags: &Tags,
+        key: &str,
+        modified_ms: u64,
+    ) -> Option<(u64, &LifecycleRule)> {
+        let rules = self.rules_for(key).filter(|rule| rule.selects(tags));
+        let ends = rules.filter_map(|r| Some((r.objects?.end_ms(modified_ms), r)));
         ends.min_by_key(|&(end_ms, _)| end_ms)
     }
 }
@@ -231,6 +262,11 @@ impl LifecycleRule {
     /// A rule whose id has this concerns only the keys that end with the rest of the id. S3's filters
     /// have no suffix, and a tool that edits the rules would drop an element that it does not know.
     pub const SUFFIX_MARK: &str = ";suffix=";
+
+    /// Whether a value with these tags has all that it asks for.
+    pub fn selects(&self, tags: &Tags) -> bool {
+        self.tags.iter().all(|(key, value)| tags.get(key) == Some(value))
+    }
 
     /// The suffix that an id states, which is empty if it states none.
     pub fn suffix_in(id: &str) -> &str {

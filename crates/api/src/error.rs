@@ -160,4 +160,8 @@ pub enum Refusal {
         "the voters can move only to a set that was added after theirs, and is not being drained"
     )]
     CannotVote,
+    #[error(
+        "the bucket would exceed its quota, which counts old versions and unfinished uploads too"
+    )]
+    QuotaExceeded,
 }

@@ -22,11 +22,13 @@ mod modes;
 mod multipart;
 mod paged;
 mod position;
+mod quota;
 mod read;
 mod stamp;
 mod status;
 mod streams;
 mod suspension;
+mod tags;
 mod tenure;
 mod time;
 mod token;
@@ -72,6 +74,7 @@ pub use multipart::{
 };
 pub use paged::{PageDigest, PageKey, PagedMap, Pages};
 pub use position::Position;
+pub use quota::Quota;
 pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogFilter, LogRequest, Name, Op, Select,
     Span, UNCOUNTED_PIECE_BYTES,
@@ -83,6 +86,7 @@ pub use status::{
 };
 pub use streams::{Provisional, StreamedPut, Streams, Wanted};
 pub use suspension::{Confirmation, Suspended};
+pub use tags::{TAG_COUNT_HEADER, TAGS_HEADER, Tags};
 pub use tenure::Grantee;
 pub use time::Time;
 pub use token::{
@@ -198,6 +202,9 @@ pub trait Service: Send + Sync + 'static {
         self.buckets().await?;
         Ok(self.bucket(name))
     }
+
+    /// What a bucket holds, and its quota.
+    async fn usage(&self, bucket: &str) -> Result<BucketUsage>;
 
     /// One page of a bucket's keys.
     async fn list(&self, request: &ListRequest) -> Result<Listing>;

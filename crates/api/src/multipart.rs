@@ -68,6 +68,8 @@ pub struct Pending {
     pub parts: u32,
     /// How many times one of them has been replaced.
     pub replaced: u64,
+    /// The bytes of its parts, if its bucket's usage counts it. Format 10 counted none.
+    pub counted_bytes: Option<u64>,
 }
 
 /// Which parts of an upload make up an object, end to end. This is a stored format.

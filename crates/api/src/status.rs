@@ -110,6 +110,35 @@ pub struct BucketUsage {
     /// The sum of their sizes.
     #[serde(default)]
     pub version_bytes: u64,
+    /// The number of its unfinished multipart uploads.
+    #[serde(default)]
+    pub uploads: u64,
+    /// The sum of the sizes of their parts.
+    #[serde(default)]
+    pub upload_bytes: u64,
+    /// The limits on all of these together.
+    #[serde(default)]
+    pub quota: crate::Quota,
+}
+
+impl BucketUsage {
+    /// The bytes that its quota counts.
+    pub fn all_bytes(&self) -> u64 {
+        self.bytes.saturating_add(self.version_bytes).saturating_add(self.upload_bytes)
+    }
+
+    /// The objects that its quota counts.
+    pub fn all_objects(&self) -> u64 {
+        self.objects.saturating_add(self.versions).saturating_add(self.uploads)
+    }
+
+    /// The used share of the limit that it is nearest to, if it has any.
+    pub fn share_of_quota(&self) -> Option<f64> {
+        let limits =
+            [(self.all_bytes(), self.quota.bytes), (self.all_objects(), self.quota.objects)];
+        let share = |used, most| if most == 0 { 1.0 } else { used as f64 / most as f64 };
+        limits.into_iter().filter_map(|(used, most)| Some(share(used, most?))).reduce(f64::max)
+    }
 }
 
 /// The state of one set of servers.

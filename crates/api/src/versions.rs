@@ -5,7 +5,7 @@ use std::str::FromStr;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Condition, DefaultRetention, Info, Key, ListRequest, Name, Position, Retention};
+use crate::{Condition, DefaultRetention, Info, Key, ListRequest, Name, Position, Retention, Tags};
 
 const MARKER_SUFFIX: &str = ".deleted";
 
@@ -156,6 +156,8 @@ pub enum VersionChange {
     Retain { retention: Option<Retention>, may_bypass: bool },
     /// Places or lifts its legal hold.
     Hold(bool),
+    /// Replaces its tags. Its bucket needs no versioning.
+    Tag(Tags),
 }
 
 /// Which versions to list.

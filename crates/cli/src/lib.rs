@@ -8,6 +8,7 @@ mod client;
 mod files;
 mod process;
 mod progress;
+mod quantity;
 mod server;
 mod terminal;
 

@@ -67,6 +67,11 @@ impl Answer {
         self.headers.get(name)?.to_str().ok()?.parse().ok()
     }
 
+    pub(crate) fn set_tags(&mut self, tags: &str) -> Result<()> {
+        self.headers.insert(shardwright_api::TAGS_HEADER, tags.parse().map_err(Error::malformed)?);
+        Ok(())
+    }
+
     pub(crate) fn metadata(&self) -> Metadata {
         Metadata::of(&self.headers, &["x-amz-meta-"])
     }

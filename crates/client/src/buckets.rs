@@ -1,11 +1,11 @@
-//! Opening a bucket for anonymous reading, having its reads wait, and the modes of its prefixes.
+//! Opening a bucket for anonymous reading, having its reads wait, its quota, and the modes of its prefixes.
 
 use hyper::Method;
 use serde::Deserialize;
 use serde_json::json;
 
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Mode, Modes, Result};
+use crate::{BucketUsage, Client, Mode, Modes, Result};
 
 impl<R: Route> Client<R> {
     /// Lets anyone read the keys under these prefixes, and nothing else. That replaces the bucket's
@@ -66,6 +66,26 @@ impl<R: Route> Client<R> {
     /// The modes of a bucket's prefixes.
     pub async fn modes(&self, bucket: &str) -> Result<Modes> {
         self.route.exchange(&about(Method::GET, bucket, "modes")?).await?.json()
+    }
+
+    /// Changes those of a bucket's limits that are given. `Some(None)` lifts one.
+    pub async fn set_quota(
+        &self,
+        bucket: &str,
+        bytes: Option<Option<u64>>,
+        objects: Option<Option<u64>>,
+    ) -> Result<()> {
+        let text = |most: Option<u64>| most.map_or("none".into(), |most| most.to_string());
+        let request = about(Method::PUT, bucket, "quota")?;
+        self.configure(
+            request.param_if("bytes", bytes.map(text)).param_if("objects", objects.map(text)),
+        )
+        .await
+    }
+
+    /// What a bucket holds, and its quota.
+    pub async fn usage(&self, bucket: &str) -> Result<BucketUsage> {
+        self.route.exchange(&about(Method::GET, bucket, "quota")?).await?.json()
     }
 
     async fn configure(&self, request: Request) -> Result<()> {

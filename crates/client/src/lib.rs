@@ -47,6 +47,7 @@ mod reverting;
 mod routing;
 mod sets;
 mod sign;
+mod tags;
 mod trust;
 mod version_listing;
 mod versions;

@@ -2,6 +2,7 @@
 
 use hyper::Method;
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use shardwright_api::LifecycleRule;
 
 use crate::request::{Effect, Request, Route};
@@ -58,7 +59,7 @@ pub struct Lifecycle(Vec<Rule>);
 struct Rule {
     id: String,
     prefix: String,
-    /// It is `None` if the rule is disabled, or only aborts uploads.
+    /// It is `None` if the rule is disabled, goes by tags, or only aborts uploads.
     deadline: Option<Deadline>,
     /// The content of its element.
     xml: String,
@@ -79,6 +80,8 @@ struct RuleXml {
 #[serde(default, rename_all = "PascalCase")]
 struct FieldsXml {
     prefix: String,
+    tag: Option<IgnoredAny>,
+    and: Option<IgnoredAny>,
     days: Option<u64>,
     date: Option<String>,
 }
@@ -93,7 +96,8 @@ impl Rule {
             quick_xml::de::from_str(&format!("<Rule>{xml}</Rule>")).map_err(Error::malformed)?;
         let unit_s = if id.starts_with(IN_SECONDS) { 1 } else { 86_400 };
         let age = expiration.days.map(|count| Deadline::Age(count.saturating_mul(unit_s)));
-        let deadline = age.or(expiration.date.map(Deadline::Date)).filter(|_| status == "Enabled");
+        let is_for_all = status == "Enabled" && filter.tag.or(filter.and).is_none();
+        let deadline = age.or(expiration.date.map(Deadline::Date)).filter(|_| is_for_all);
         Ok(Rule { id, prefix: prefix.unwrap_or(filter.prefix), deadline, xml: xml.into() })
     }
 }

@@ -9,16 +9,17 @@ use crate::objects::{conditional, describe};
 use crate::request::{Request, Route};
 use crate::{Client, Condition, Download, Error, Info, Payload, Result, Upload};
 
-const STANDARD: [&str; 6] = [
+const STANDARD: [&str; 7] = [
     "cache-control",
     "content-disposition",
     "content-encoding",
     "content-language",
     "content-type",
     "expires",
+    shardwright_api::TAGS_HEADER,
 ];
 
-/// The headers that S3 keeps with an object: its media type, five others, and `x-amz-meta-*`.
+/// The headers that S3 keeps with an object: its media type, five others, its tags, and `x-amz-meta-*`.
 /// Their values are bytes, in no particular encoding.
 #[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 #[serde(into = "Latin1", try_from = "Latin1")]
@@ -102,7 +103,9 @@ impl<R: Route> Client<R> {
         key: &str,
     ) -> Result<Option<(Info, Metadata)>> {
         let answer = self.find(&without_waiting(Method::HEAD, bucket, key)?).await?;
-        answer.map(|answer| Ok((describe(&answer)?, answer.metadata()))).transpose()
+        let Some(mut answer) = answer else { return Ok(None) };
+        self.add_tags(bucket, key, &mut answer).await?;
+        Ok(Some((describe(&answer)?, answer.metadata())))
     }
 
     /// Begins to read an object, or one of the parts that it was uploaded in, counted from 1.
@@ -116,6 +119,10 @@ impl<R: Route> Client<R> {
         let request = without_waiting(Method::GET, bucket, key)?.param_if("partNumber", part);
         match self.route.exchange(&request.streamed()).await {
             Err(error) if error.has_code("NoSuchKey") || error.has_code("NoSuchBucket") => Ok(None),
+            Ok(mut answer) if part.is_none() => {
+                self.add_tags(bucket, key, &mut answer).await?;
+                Download::new(answer).map(Some)
+            }
             answer => Download::new(answer?).map(Some),
         }
     }

@@ -44,6 +44,8 @@ pub enum Flaw {
     UnlockWhenOverwritten,
     /// Expiry removes a noncurrent version although it is locked.
     ExpireLockedVersions,
+    /// Each lane judges a quota by its own writes alone.
+    DecideQuotasInLanes,
     /// A voter that starts does not load the ids of balancers' writes from its index.
     ForgetIdsAtRestart,
     /// A copy of the catalog is not told of a page whose last entry has been removed.
@@ -234,7 +236,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 76] = [
+    pub const ALL: [Flaw; 77] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -250,6 +252,7 @@ impl Flaw {
         Flaw::SplitKeyAmongLanes,
         Flaw::UnlockWhenOverwritten,
         Flaw::ExpireLockedVersions,
+        Flaw::DecideQuotasInLanes,
         Flaw::ForgetIdsAtRestart,
         Flaw::KeepEmptiedPages,
         Flaw::MoveBlindly,

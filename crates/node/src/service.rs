@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
-    Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, Change, Client, ClusterIdentity,
-    Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring, Line, Links,
-    ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Meter, Name, ObjectParts,
-    ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret, Select,
-    Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing,
+    Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, BucketUsage, Change, Client,
+    ClusterIdentity, Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring,
+    Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Meter, Name,
+    ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret,
+    Select, Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing,
     UploadsRequest, VersionListing, VersionsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
@@ -20,7 +20,7 @@ use shardwright_core::model::record::Action;
 use shardwright_core::model::rows::new_reader;
 use shardwright_core::model::stored::Format;
 use shardwright_core::policy::upgrade;
-use shardwright_core::state::query::{HistoryFrom, TokensAfter};
+use shardwright_core::state::query::{HistoryFrom, TokensAfter, UsageOf};
 use shardwright_core::state::trimmed::SkipTrimmed;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
@@ -211,6 +211,10 @@ impl Service for Node {
 
     async fn list(&self, request: &ListRequest) -> Result<Listing> {
         self.serve(async |server| server.order.ask(request.clone()).await).await
+    }
+
+    async fn usage(&self, bucket: &str) -> Result<BucketUsage> {
+        self.serve(async |server| server.order.ask(UsageOf(bucket.into())).await).await
     }
 
     async fn versions(&self, request: VersionsRequest) -> Result<VersionListing> {

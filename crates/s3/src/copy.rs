@@ -14,7 +14,7 @@ use s3s::xml::Serializer;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Attributes, Checksummed, Client, Command, Condition, Download, Error, Info, Key, Lock, Name,
-    Position, Refusal, Service, Span, VersionId, WriteClass,
+    Position, Refusal, Service, Span, Tags, VersionId, WriteClass,
 };
 use tokio::time::timeout;
 
@@ -33,7 +33,7 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Finding, Reply};
 use crate::request::COPY_SOURCE;
-use crate::version;
+use crate::{tags, version};
 
 /// A copy of this size or more is a bulk write. The threshold is lower than for a PUT, because a
 /// client can request any number of copies without sending their bytes.
@@ -105,11 +105,14 @@ impl Copy {
             self.source == self.target && (self.version.is_none() || source.version.is_none());
         let kept = &source.attributes.headers;
         let asked = Algorithm::asked_by(request)?;
-        let changes_more = asked.is_some() || request.contains_key("x-amz-storage-class");
+        let tags = tags::asked_by_copy(request)?;
+        let changes_more =
+            asked.is_some() || tags.is_some() || request.contains_key("x-amz-storage-class");
         let headers = match header(request, "x-amz-metadata-directive")?.unwrap_or("COPY") {
             "REPLACE" => stored::encode(&with_defaults(&self.target.key, request))?,
             "COPY" if is_onto_itself && !changes_more => {
-                let hint = "a copy onto itself must set the metadata, checksum or storage class";
+                let hint =
+                    "a copy onto itself must set the metadata, tags, checksum or storage class";
                 return Err(s3_error!(InvalidRequest, "{hint}"));
             }
             "COPY" => stored::without_checksums(kept)?,
@@ -118,7 +121,8 @@ impl Copy {
         let condition = conditions::of_write(request)?;
         let condition = if is_onto_itself { guarded(condition, source)? } else { condition };
         let algorithm = asked.or(stored::checksums(kept)?.first().map(|sum| sum.algorithm));
-        Ok(Target::Object { key: self.target, headers, condition, algorithm, lock })
+        let tags = tags.unwrap_or_else(|| source.attributes.tags.clone());
+        Ok(Target::Object { key: self.target, headers, condition, algorithm, lock, tags })
     }
 }
 
@@ -141,6 +145,7 @@ enum Target {
         condition: Condition,
         algorithm: Option<Algorithm>,
         lock: Option<Lock>,
+        tags: Tags,
     },
     Part(Slot),
 }
@@ -239,9 +244,9 @@ async fn transfer(
         Target::Part(slot) => {
             upload.finish(slot.fill(&verified).by(caller.sender())).await.map(|_| None)
         }
-        Target::Object { key, headers, condition, lock, .. } => {
+        Target::Object { key, headers, condition, lock, tags, .. } => {
             let is_guarded = matches!(condition, Condition::Unchanged(_));
-            let attributes = Attributes { lock, ..stored::attributes(headers, &verified) };
+            let attributes = Attributes { lock, tags, ..stored::attributes(headers, &verified) };
             match upload
                 .finish(Command::Put { key, attributes, condition }.by(caller.sender()))
                 .await

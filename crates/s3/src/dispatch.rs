@@ -15,7 +15,7 @@ use crate::auth::caller::Caller;
 use crate::auth::keys::{self, KeyOperation};
 use crate::body::payload::Payload;
 use crate::bucket::config::Configs;
-use crate::bucket::{Buckets, modes, version_listing};
+use crate::bucket::{Buckets, modes, quota, version_listing};
 use crate::options::BeforeRevoking;
 use crate::query::SIGNATURE_PARAMETERS;
 
@@ -172,6 +172,10 @@ impl Dispatcher {
             Operation::Xml => Box::pin(delegate(&self.buckets, request, caller, document)).await,
             Operation::Config => Box::pin(delegate(&self.configs, request, caller, document)).await,
             Operation::GetModes(bucket) => Box::pin(modes::get(service, &bucket, query)).await,
+            Operation::GetQuota(bucket) => Box::pin(quota::get(service, &bucket)).await,
+            Operation::PutQuota(bucket) => {
+                Box::pin(quota::put(service, caller.author()?, bucket, query)).await
+            }
             Operation::PutMode(bucket) => {
                 Box::pin(modes::put(service, caller.author()?, bucket, query)).await
             }

@@ -64,6 +64,7 @@ mod stream;
 mod stream_mark;
 mod supported;
 mod suspension;
+mod tags;
 mod version;
 mod virtual_hosts;
 mod waiting;

@@ -47,7 +47,7 @@ const OBJECT_SUBRESOURCES: &[&str] = &[
     "uploads",
     "versionId",
 ];
-/// The same for a bucket, or for the list of buckets. `events` is MinIO's, and `modes`, `redundant`,
+/// The same for a bucket, or for the list of buckets. `events` is MinIO's, and `modes`, `quota`, `redundant`,
 /// `stream` and `wait` are ours.
 const BUCKET_SUBRESOURCES: &[&str] = &[
     "abac",
@@ -77,6 +77,7 @@ const BUCKET_SUBRESOURCES: &[&str] = &[
     "policy",
     "policyStatus",
     "publicAccessBlock",
+    "quota",
     "redundant",
     "replication",
     "requestPayment",
@@ -136,6 +137,7 @@ impl Role {
             _ if name == "x-id" || is_header(name) => Role::Foreign,
             // Our own routes are not S3's, and a misspelt parameter there is better reported.
             _ if bucket == RESERVED && !key.starts_with("log/") => Role::Selector,
+            "bytes" | "objects" if key.is_empty() && head.method == Method::PUT => Role::Selector,
             _ if subresources.contains(&name) => Role::Selector,
             // Without its key, the abort of an upload would otherwise delete the bucket.
             _ if OBJECT_SUBRESOURCES.contains(&name) => Role::Selector,

@@ -9,7 +9,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position, VersionId};
+use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position, TAGS_HEADER, VersionId};
 
 use crate::auth::keys::KeyOperation;
 use crate::copy::Copy;
@@ -83,6 +83,8 @@ pub enum Operation {
     /// Gets or sets the settings of a bucket that S3 lacks.
     GetModes(String),
     PutMode(String),
+    GetQuota(String),
+    PutQuota(String),
     /// An operation on a bucket's configuration, in `bucket::config`.
     Config,
     /// Any other operation that `s3s` parses, in `bucket`.
@@ -175,11 +177,11 @@ impl Operation {
             "x-amz-bucket-object-lock-enabled" => {
                 matches!(self, Operation::Xml) || value.eq_ignore_ascii_case(b"false")
             }
-            _ if lock::HEADERS.contains(&header) => match self {
+            TAGS_HEADER if value.is_empty() => true,
+            _ if lock::HEADERS.contains(&header) || header == TAGS_HEADER => match self {
                 Operation::Copy(copy) => !copy.is_part,
                 _ => matches!(self, Put(_) | Multipart(Verb::Begin, _)),
             },
-            "x-amz-tagging" => value.is_empty(),
             // The operations that use these headers check their values. MinIO's SDK also sends the
             // first two with a body, where they only describe the accompanying checksum.
             "x-amz-checksum-algorithm" | "x-amz-checksum-type" | "x-amz-checksum-mode" => true,
@@ -264,7 +266,7 @@ fn object_route(method: &str, key: Key, query: &Query) -> S3Result<Route> {
         "GET" if has("uploadId") => (Operation::Multipart(Verb::ListParts, key), &["uploadId"]),
         "GET" | "HEAD" if has("partNumber") => (Operation::ReadPart(key), READ),
         "GET" | "PUT" if has("acl") => (Operation::Xml, &["acl", "versionId"]),
-        "GET" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
+        "GET" | "PUT" | "DELETE" if has("tagging") => (Operation::Xml, &["tagging", "versionId"]),
         "GET" | "PUT" if has("retention") => (Operation::Xml, &["retention", "versionId"]),
         "GET" | "PUT" if has("legal-hold") => (Operation::Xml, &["legal-hold", "versionId"]),
         "GET" if has("attributes") => (Operation::Attributes(key), &["attributes", "versionId"]),
@@ -286,6 +288,9 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
         "GET" | "PUT" if has("acl") => (Operation::Config, &["acl"]),
         "GET" | "PUT" if has("versioning") => (Operation::Config, &["versioning"]),
         "GET" | "PUT" if has("object-lock") => (Operation::Config, &["object-lock"]),
+        "GET" | "PUT" | "DELETE" if has("tagging") => (Operation::Config, &["tagging"]),
+        "GET" if has("quota") => (Operation::GetQuota(bucket), &["quota"]),
+        "PUT" if has("quota") => (Operation::PutQuota(bucket), &["quota", "bytes", "objects"]),
         "GET" if has("wait") => (Operation::GetModes(bucket), &["wait"]),
         "GET" if has("modes") => (Operation::GetModes(bucket), &["modes"]),
         "PUT" if has("wait") => (Operation::PutMode(bucket), &["wait"]),

@@ -39,6 +39,7 @@ const ROOTS: &[&str] = &[
     "LifecycleConfiguration",
     "ObjectLockConfiguration",
     "Retention",
+    "Tagging",
     "VersioningConfiguration",
 ];
 
@@ -76,7 +77,8 @@ fn content_of(element: &str) -> Content {
         "CreateBucketConfiguration" => &["Bucket", "Location", "LocationConstraint", "Tags"],
         "Bucket" => &["DataRedundancy", "Type"],
         "Location" => &["Name", "Type"],
-        "Tags" => &["Tag"],
+        "Tagging" => &["TagSet"],
+        "Tags" | "TagSet" => &["Tag"],
 
         "Delete" => &["Object", "Quiet"],
         "Object" => &["ETag", "Key", "LastModifiedTime", "Size", "VersionId"],
@@ -132,7 +134,7 @@ pub fn canonical(document: &[u8]) -> S3Result<Bytes> {
     })?;
     // `s3s` does not know of a new bucket's tags, so CreateBucket cannot see them to refuse them.
     if canonical.contains("<Tags><Tag>") {
-        return Err(s3_error!(NotImplemented, "buckets cannot have tags"));
+        return Err(s3_error!(NotImplemented, "create the bucket first, and then put its tags"));
     }
     Ok(canonical.into())
 }

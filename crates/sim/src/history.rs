@@ -42,7 +42,7 @@ impl Value {
         Attributes {
             etag: self.etag(),
             headers: self.seed.to_le_bytes()[..self.seed as usize % 4].to_vec(),
-            lock: None,
+            ..Attributes::default()
         }
     }
 

@@ -3,7 +3,9 @@
 mod commands;
 mod followers;
 mod keys;
+mod quotas;
 mod sdks;
+mod tags;
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;

@@ -96,8 +96,7 @@ async fn any_server_tells_what_each_bucket_holds_and_only_the_leader_exports_it(
         name: name.into(),
         objects,
         bytes,
-        version_bytes: 0,
-        versions: 0,
+        ..Default::default()
     };
     let mut expected = vec![usage("empty", 0, 0), usage(BUCKET, 2, 2300)];
     expected.sort_by(|one, other| one.name.cmp(&other.name));

@@ -108,6 +108,10 @@ impl Relation {
         match line.op {
             LogOp::Delete => _ = self.deletes.insert(Key { bucket, key }, position),
             LogOp::DeleteVersion => _ = self.removals.insert(Key { bucket, key }, position),
+            // New tags on an object without versions must not pass for the head's own, older write.
+            LogOp::ChangeVersion if line.version_id.as_deref() == Some("null") => {
+                self.removals.insert(Key { bucket, key }, position);
+            }
             LogOp::CreateBucket => _ = self.created_buckets.insert(bucket),
             LogOp::DeleteBucket => _ = self.deleted_buckets.insert(bucket),
             LogOp::Recover => self.recovered_at = Some(position),

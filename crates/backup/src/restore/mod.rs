@@ -331,7 +331,7 @@ impl Restore<'_> {
         let slot_of = |it: &Version| it.key.clone().map_or(Slot::Append(it.position), Slot::Object);
         let mut latest = BTreeMap::new();
         latest.extend(values.iter().map(|version| (slot_of(version), version)));
-        let may_expire = |slot: &Slot| matches!(slot, Slot::Object(key) if self.head.buckets[&key.bucket].expiry(&key.key, 0).is_some());
+        let may_expire = |slot: &Slot| matches!(slot, Slot::Object(key) if self.head.buckets[&key.bucket].rules_for(&key.key).any(|rule| rule.objects.is_some()));
         for (slot, etag) in &expected {
             let found = latest.get(slot).filter(|it| !it.is_marker()).map(|version| &version.etag);
             ensure!(

@@ -9,6 +9,7 @@ use shardwright_client::{Mode, Versioning};
 use super::connect::{Connected, write_failed};
 use super::expiry::{Expire, Keep};
 use super::modes::{self, Ingest, Switch, Wait};
+use super::quota::Quota;
 use super::rewind::Rewind;
 
 pub type Bucket = Connected<Action>;
@@ -53,6 +54,8 @@ pub enum Action {
     Stream(Switch),
     /// Let several encoders publish the same keys under a prefix.
     Ingest(Ingest),
+    /// Limit what it may hold, with its old versions and unfinished uploads, and show what it holds.
+    Quota(Quota),
     /// Show what `wait`, `stream` and `ingest` have set.
     Modes {
         /// The bucket's name.
@@ -77,6 +80,7 @@ impl Bucket {
                 client.close_bucket(&bucket).await.map(|()| format!("{bucket} is private"))
             }
             Action::Expire(expire) => expire.run(&client).await,
+            Action::Quota(quota) => quota.run(&client).await,
             Action::Keep(keep) => keep.run(&client).await,
             Action::Versioning { bucket, suspend } => {
                 let (state, done) = match suspend {

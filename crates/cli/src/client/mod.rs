@@ -15,6 +15,7 @@ mod may_stop;
 mod mirror;
 mod modes;
 mod objects;
+mod quota;
 mod releases;
 mod rewind;
 mod rm;

@@ -326,7 +326,7 @@ impl Overview<'_> {
         if buckets.is_empty() {
             return Ok(());
         }
-        buckets.sort_by_key(|bucket| Reverse(bucket.bytes.saturating_add(bucket.version_bytes)));
+        buckets.sort_by_key(|bucket| Reverse(bucket.all_bytes()));
         let smaller =
             buckets.split_off(buckets.len().min(if self.all { usize::MAX } else { FEW_BUCKETS }));
         let rest = (!smaller.is_empty()).then(|| BucketUsage {
@@ -335,13 +335,17 @@ impl Overview<'_> {
             bytes: smaller.iter().map(|bucket| bucket.bytes).sum(),
             versions: smaller.iter().map(|bucket| bucket.versions).sum(),
             version_bytes: smaller.iter().map(|bucket| bucket.version_bytes).sum(),
+            uploads: smaller.iter().map(|bucket| bucket.uploads).sum(),
+            upload_bytes: smaller.iter().map(|bucket| bucket.upload_bytes).sum(),
+            quota: Default::default(),
         });
         writeln!(f, "     objects       size  bucket")?;
         for bucket in buckets.into_iter().chain(&rest) {
             write!(f, "{:>12}  {:>9}  {}", bucket.objects, bytes(bucket.bytes), bucket.name)?;
-            match (bucket.versions, bytes(bucket.version_bytes)) {
-                (0, _) => writeln!(f)?,
-                (count, size) => writeln!(f, " (and {size} in {count} old versions and markers)")?,
+            super::quota::unlisted(bucket).try_for_each(|it| write!(f, " (and {it})"))?;
+            match bucket.share_of_quota() {
+                Some(share) => writeln!(f, ", at {}% of its quota", (share * 100.0).floor())?,
+                None => writeln!(f)?,
             }
         }
         writeln!(f)

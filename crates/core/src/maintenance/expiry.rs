@@ -14,7 +14,7 @@
 //! [`Search`] and [`ScheduleCleanup`] keep only a cursor in memory. They rely on each step's record
 //! being applied before the next step, and on no other server changing the schedule meanwhile.
 
-use shardwright_api::{Key, Lifetime, Pending};
+use shardwright_api::{Key, LifecycleRule, Lifetime, Pending};
 
 use crate::model::catalog::Catalog;
 use crate::model::index::{Result, View};
@@ -115,6 +115,8 @@ struct Life {
 /// The leader's search for what has expired under one rule.
 pub struct Search {
     rule: ExpiryRule,
+    /// If there are any, only a value that one of these selects by its tags can expire.
+    filters: Vec<LifecycleRule>,
     schedule: Schedule,
     /// No run is due earlier than this one. Without it, every step would scan the tombstones of all
     /// the rows that earlier steps have removed.
@@ -131,7 +133,44 @@ impl Search {
         let idle_until_ms = if let Lifetime::Until(end_ms) = rule.lifetime { end_ms } else { 0 };
         let schedule = Schedule::of(&rule);
         let (cursor, record_bytes) = (Run::default(), RECORD_BYTES);
-        Search { rule, schedule, cursor, idle_until_ms, read_rows: 0, record_bytes }
+        Search {
+            rule,
+            filters: Vec::new(),
+            schedule,
+            cursor,
+            idle_until_ms,
+            read_rows: 0,
+            record_bytes,
+        }
+    }
+
+    /// The same, but it heeds the tags that the rule has in this catalog.
+    pub fn filtered(rule: ExpiryRule, catalog: &Catalog) -> Search {
+        let all =
+            catalog.configs.get(&rule.bucket).into_iter().flat_map(|config| &config.lifecycle);
+        let mut filters = Vec::from_iter(all.filter(|it| rule.stands_for(it)));
+        if filters.iter().any(|it| it.tags.is_empty()) {
+            filters.clear();
+        }
+        Search { filters: filters.into_iter().cloned().collect(), ..Search::new(rule) }
+    }
+
+    fn selects(&self, row: &[u8]) -> Result<bool> {
+        if self.filters.is_empty() {
+            return Ok(true);
+        }
+        let tags = rows::info_in(row)?.attributes.tags;
+        Ok(self.filters.iter().any(|filter| filter.selects(&tags)))
+    }
+
+    /// An old value may be given a filter's tags at any time. So such runs are scanned ten times in a
+    /// lifetime of seconds, and otherwise at every midnight.
+    fn due_ms(&self, now_ms: u64, first_end_ms: u64) -> u64 {
+        match self.rule.lifetime {
+            _ if self.filters.is_empty() => self.rule.due_ms(now_ms, first_end_ms),
+            Lifetime::Seconds(_) => self.rule.due_ms(now_ms, now_ms),
+            Lifetime::Days(_) | Lifetime::Until(_) => Lifetime::Days(0).end_ms(now_ms),
+        }
     }
 
     /// Keeps the next records to what the voters have room for.
@@ -220,7 +259,7 @@ impl Search {
         runs.retain(|run| run.due_ms <= now_ms);
         // A run that is due over a lifetime from now was scheduled by a clock that was ahead. Scan
         // it now.
-        if let Some(due_ms) = self.rule.due_ms(now_ms, u64::MAX).checked_add(1)
+        if let Some(due_ms) = self.due_ms(now_ms, u64::MAX).checked_add(1)
             && runs.is_empty()
         {
             runs = list(&Run { due_ms, start: Vec::new() })?;
@@ -262,6 +301,7 @@ impl Search {
             }
             found.rows += 1;
             if matches!(&rule.target, ExpiryTarget::ObjectEndingIn(end) if !key.ends_with(end.as_bytes()))
+                || !self.selects(&row)?
             {
                 continue;
             }
@@ -280,7 +320,7 @@ impl Search {
             let around = later.iter().rfind(|later| later.start <= start).unwrap_or(&run);
             Run { due_ms: around.due_ms, start }
         });
-        let due_ms = rule.due_ms(now_ms, first_end_ms);
+        let due_ms = self.due_ms(now_ms, first_end_ms);
         found.scanned.push(ScannedRange { start: run.start, stop, due_ms });
         Ok(rest)
     }

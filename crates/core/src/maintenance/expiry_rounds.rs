@@ -132,7 +132,10 @@ impl Rounds {
                     self.leftovers = Some(ScheduleCleanup::default());
                 }
                 let rules = BTreeSet::from_iter(ExpiryRule::of(name, new));
-                self.enqueue(name.clone(), rules.into_iter().map(Search::new).collect());
+                self.enqueue(
+                    name.clone(),
+                    rules.into_iter().map(|rule| Search::filtered(rule, new)).collect(),
+                );
             }
         }
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
     Author, Bucket, BucketConfig, BucketSetting, Keyring, Modes, PageKey, PagedMap, Phase,
-    Position, Refusal, Versioning,
+    Position, Quota, Refusal, Tags, Versioning,
 };
 
 use crate::model::damage::Damage;
@@ -227,6 +227,11 @@ impl Catalog {
         others.filter_map(|name| Some(config_bytes(name, self.configs.get(name)?))).sum()
     }
 
+    /// A bucket's quota, if it has any limit.
+    pub fn quota(&self, bucket: &str) -> Option<Quota> {
+        self.configs.get(bucket).map(|config| config.quota).filter(|it| *it != Quota::default())
+    }
+
     /// Whether a bucket keeps old versions.
     pub fn versioning(&self, bucket: &str) -> Versioning {
         self.configs.get(bucket).map_or(Versioning::Off, |config| config.versioning)
@@ -257,8 +262,15 @@ impl Catalog {
 fn config_bytes(bucket: &str, config: &BucketConfig) -> usize {
     // What format 11 has added counts only beyond its defaults, so that the limits decide an entry of
     // any format alike.
-    let added_bytes = stored::unmarked(&(false, Modes::default(), Versioning::Off)).len()
-        + 2 * config.lifecycle.len();
+    let added_bytes = stored::unmarked(&(
+        false,
+        Modes::default(),
+        Versioning::Off,
+        Quota::default(),
+        Tags::new(),
+    ))
+    .len()
+        + 3 * config.lifecycle.len();
     let bytes = || stored::unmarked(&(bucket, config)).len() - added_bytes;
     if *config == BucketConfig::default() { 0 } else { bytes() }
 }

@@ -140,7 +140,13 @@ impl ClusterMeta {
     /// Whether records could have led to its counts of ids, tombstones and losses.
     pub(crate) fn has_valid_counters(&self) -> bool {
         let Range { start, end } = self.write_ids;
-        let counters = [end, self.tombstones, self.losses.undecided(), self.losses.replays_made];
+        let counters = [
+            end,
+            self.tombstones,
+            self.losses.undecided(),
+            self.losses.replays_made,
+            self.catalog.keyring.revision,
+        ];
         start <= end && counters.iter().all(|&counter| counter < COUNTER_LIMIT)
     }
 

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `B` | the tables of [backups](super::backups) |
 //! | `N`, `O` | the [versions](super::versions) of keys, other than their current values |
+//! | `U` bucket | its [`UploadUsage`], if it has any unfinished uploads |
 //! | `a` position | an appended [`Value`] |
 //! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery of format 10 |
 //! | `c` bucket | its [`Usage`], if it has any objects |
@@ -96,6 +97,15 @@ pub struct Usage {
     pub version_bytes: u64,
 }
 
+/// What a bucket's unfinished uploads hold.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UploadUsage {
+    /// Their number.
+    pub uploads: u64,
+    /// The sum of the sizes of their parts.
+    pub upload_bytes: u64,
+}
+
 /// A queued task of part GC: freeing the parts of one upload that are no longer wanted.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartGc {
@@ -174,6 +184,8 @@ impl Value {
             description.extend(checksum.to_le_bytes());
             description.extend(hash.map_or([0; 16], |hash| hash.0));
         }
+        description
+            .extend(attributes.tags.iter().flat_map(|tag| crate::model::stored::unmarked(&tag)));
         description.extend(attributes.lock.iter().flat_map(crate::model::stored::unmarked));
     }
 
@@ -321,6 +333,10 @@ pub fn object(key: &Key) -> Vec<u8> {
 /// The key of the row that holds a bucket's [`Usage`].
 pub fn usage(bucket: &str) -> Vec<u8> {
     [b"c", bucket.as_bytes()].concat()
+}
+
+pub(crate) fn upload_usage(bucket: &str) -> Vec<u8> {
+    [b"U", bucket.as_bytes()].concat()
 }
 
 pub(crate) fn upload(key: &Key, upload: UploadId) -> Vec<u8> {

@@ -61,6 +61,14 @@ impl ExpiryRule {
         })
     }
 
+    /// Whether it stands for this lifecycle rule. Those that differ only in their tags share a schedule.
+    pub(crate) fn stands_for(&self, rule: &LifecycleRule) -> bool {
+        rule.is_enabled
+            && rule.prefix == self.prefix
+            && self.target.lifetime(rule) == Some(self.lifetime)
+            && ExpiryTarget::all_of(rule).contains(&self.target)
+    }
+
     pub(crate) fn is_in_force(&self, catalog: &Catalog) -> bool {
         ExpiryRule::of(&self.bucket, catalog).any(|rule| rule == *self)
     }
@@ -137,6 +145,7 @@ impl ExpiryTarget {
             ExpiryTarget::Noncurrent(_, newer) => {
                 rule.noncurrent.filter(|it| it.newer == *newer).map(|it| it.lifetime)
             }
+            ExpiryTarget::Marker(_) if !rule.tags.is_empty() => None,
             // As in S3, a rule that expires objects also clears away the markers that it leaves.
             ExpiryTarget::Marker(_) => {
                 rule.markers.or(rule.objects.map(|lifetime| match lifetime {

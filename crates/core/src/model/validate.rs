@@ -16,7 +16,7 @@ use crate::model::ids::SetId;
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
 use crate::model::replays::Replay;
-use crate::model::rows::{self, Pack, PartGc, Unlisted, Usage, Value};
+use crate::model::rows::{self, Pack, PartGc, Unlisted, UploadUsage, Usage, Value};
 use crate::model::schedule;
 use crate::model::stamps;
 use crate::model::stored::{self, Format, Stored};
@@ -43,6 +43,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         },
         b'N' if name.contains(&0) => exactly::<Anchors>(row),
         b'O' if rows::name_in(key).is_ok() => exactly::<Value>(row),
+        b'U' => exactly::<UploadUsage>(row),
         b'a' if is_number => exactly::<Value>(row),
         b'b' if is_number => exactly::<Fallback>(row),
         b'c' => exactly::<Usage>(row),

@@ -116,6 +116,9 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
         BucketSetting::Wait(wait_s) => format!("have reads of {bucket} wait for up to {wait_s} s"),
         BucketSetting::Mode { prefix, mode } => format!("set {prefix:?} in {bucket} to {mode:?}"),
         BucketSetting::Versioning(state) => format!("set the versioning of {bucket} to {state:?}"),
+        BucketSetting::QuotaOfBytes(most) => describe_quota(bucket, *most, "bytes"),
+        BucketSetting::QuotaOfObjects(most) => describe_quota(bucket, *most, "objects"),
+        BucketSetting::Tags(tags) => format!("give {bucket} {} tags", tags.len()),
         BucketSetting::Modes(_) => format!("replace the modes of the prefixes of {bucket}"),
         BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),
         BucketSetting::Policy(Some(policy)) => {
@@ -135,6 +138,13 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
     }
 }
 
+fn describe_quota(bucket: &str, most: Option<u64>, unit: &str) -> String {
+    match most {
+        Some(most) => format!("limit {bucket} to {most} {unit}"),
+        None => format!("lift the limit on the {unit} of {bucket}"),
+    }
+}
+
 fn describe_rule(rule: &LifecycleRule) -> String {
     let ends = |what: &str, lifetime| match lifetime {
         Lifetime::Days(days) => format!(" {what} expire after {days} d"),
@@ -146,6 +156,7 @@ fn describe_rule(rule: &LifecycleRule) -> String {
     let noncurrent = rule.noncurrent.map(|it| ends("noncurrent versions", it.lifetime));
     let markers = rule.markers.map(|_| " lone delete markers expire".to_owned());
     Vec::from_iter([objects, uploads, noncurrent, markers].into_iter().flatten()).join(" and")
+        + if rule.tags.is_empty() { "" } else { " if they have its tags" }
 }
 
 fn acl(is_public: bool) -> &'static str {

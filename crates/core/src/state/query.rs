@@ -89,6 +89,10 @@ pub struct PartValues {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AllUsage;
 
+/// Asks what one bucket holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UsageOf(pub String);
+
 /// One page of the tokens with higher serial numbers than this.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokensAfter(pub TokenSerial);
@@ -162,6 +166,7 @@ queries! {
     ObjectPartsRequest -> ObjectParts, Page: State::object_parts;
     PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
     ValuesIn -> Suspects, Upkeep: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
+    UsageOf -> BucketUsage, Row: |state, bucket| state.usage_of(&bucket.0);
     AllUsage -> Vec<BucketUsage>, Upkeep: |state, _| state.usage().map(Ok);
     TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_after(asked.0).map(Ok);
     HistoryFrom -> History, Row: |state, asked| state.history(asked.0).map(Ok);

@@ -163,13 +163,36 @@ impl State {
 
     /// What each bucket holds, by name. It reads one row for each bucket, and none of the objects'.
     pub fn usage(&self) -> Result<Vec<BucketUsage>> {
-        let of_bucket = |name: &String| {
-            let row = self.view.get(&rows::usage(name))?;
-            let Usage { objects, bytes, versions, version_bytes } =
-                row.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
-            Ok(BucketUsage { name: name.clone(), objects, bytes, versions, version_bytes })
-        };
-        self.meta.catalog.buckets.keys().map(of_bucket).collect()
+        self.meta.catalog.buckets.keys().map(|name| self.count(name)).collect()
+    }
+
+    /// What one bucket holds.
+    pub fn usage_of(&self, bucket: &str) -> Answer<BucketUsage> {
+        match self.meta.catalog.buckets.contains_key(bucket) {
+            true => self.count(bucket).map(Ok),
+            false => Ok(Err(Refusal::NoSuchBucket)),
+        }
+    }
+
+    fn count(&self, name: &str) -> Result<BucketUsage> {
+        let row = self.view.get(&rows::usage(name))?;
+        let Usage { objects, bytes, versions, version_bytes } =
+            row.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
+        let row = self.view.get(&rows::upload_usage(name))?;
+        let rows::UploadUsage { uploads, upload_bytes } =
+            row.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
+        let quota = self.meta.catalog.quota(name).unwrap_or_default();
+        let name = name.into();
+        Ok(BucketUsage {
+            name,
+            objects,
+            bytes,
+            versions,
+            version_bytes,
+            uploads,
+            upload_bytes,
+            quota,
+        })
     }
 
     /// One page of the tokens, oldest first.

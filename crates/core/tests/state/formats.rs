@@ -68,7 +68,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(348, 2186340365), (837, 2744119793)]
+        [(353, 1200468046), (869, 1383174845)]
     );
 }
 
@@ -85,7 +85,7 @@ fn dated_batches_and_what_they_store_are_encoded_as_they_always_were() {
     let index: Vec<u8> = rows.into_iter().flat_map(|(key, value)| [key, value].concat()).collect();
     assert_eq!(
         [(log.len(), checksum(&log)), (index.len(), checksum(&index))],
-        [(143, 1216715162), (407, 1312166158)]
+        [(144, 236240630), (413, 3314142270)]
     );
     let meta = &*story.state.meta;
     assert_eq!(ClusterMeta::decode(&meta.encode()).unwrap(), *meta);
@@ -134,7 +134,7 @@ fn configuration_is_encoded_as_it_always_was() {
     let mut config = BucketConfig::default();
     settings.iter().for_each(|setting| config.set(setting.clone()));
     let bytes = postcard::to_extend(&(settings, config), Vec::new()).unwrap();
-    assert_eq!((bytes.len(), checksum(&bytes)), (130, 1599616642));
+    assert_eq!((bytes.len(), checksum(&bytes)), (139, 1755369768));
 }
 
 #[test]

@@ -133,6 +133,12 @@ fn compare_lanes(record: fn(&mut Story, &mut StdRng, u64) -> Record) {
         for number in 0..400 {
             now_ms += *[300, 300, 1500, 200_000].get(rng.random_range(0..40)).unwrap_or(&5);
             match number {
+                300 => {
+                    story.configure("b", BucketSetting::QuotaOfObjects(Some(4 + seed % 8))).unwrap()
+                }
+                350 => story
+                    .configure("b", BucketSetting::QuotaOfBytes(Some(100 * (seed % 7))))
+                    .unwrap(),
                 200 => assert!(backups::change(
                     &mut story,
                     BackupChange::Take { id: 1, parent: None, after: Position(0) }

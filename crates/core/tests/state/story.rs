@@ -165,7 +165,7 @@ pub fn key(key: &str) -> Key {
 }
 
 fn tagged(tag: u8) -> Attributes {
-    Attributes { etag: Etag::of([tag; 16]), headers: Vec::new(), lock: None }
+    Attributes { etag: Etag::of([tag; 16]), headers: Vec::new(), ..Attributes::default() }
 }
 
 pub fn put_if(name: &str, tag: u8, condition: Condition) -> Command {

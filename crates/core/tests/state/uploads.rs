@@ -12,7 +12,7 @@ use crate::story::{Story, VALUE_BYTES, delete, key, put};
 const PART_BYTES: u64 = VALUE_BYTES as u64;
 const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
 
-fn step(name: &str, step: Step) -> Command {
+pub fn step(name: &str, step: Step) -> Command {
     Command::Multipart { key: key(name), step: Box::new(step) }
 }
 
@@ -27,7 +27,7 @@ pub fn part(upload: UploadId, number: u16) -> Command {
 fn complete_if(upload: UploadId, numbers: &[u16], replaced: u64, condition: Condition) -> Command {
     let layout = Layout::new(upload, numbers.iter().map(|&number| (number, PART_BYTES)));
     let etag = Etag { md5: [1; 16], parts: numbers.len() as u16 };
-    let attributes = Attributes { etag, headers: Vec::new(), lock: None };
+    let attributes = Attributes { etag, headers: Vec::new(), ..Attributes::default() };
     step("k", Step::Complete { layout, replaced, attributes, condition })
 }
 

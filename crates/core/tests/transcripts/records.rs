@@ -49,6 +49,7 @@ pub fn key(name: &str) -> Key {
 }
 
 pub fn put(name: &str) -> Action {
-    let attributes = Attributes { etag: Etag::of([0; 16]), headers: Vec::new(), lock: None };
+    let attributes =
+        Attributes { etag: Etag::of([0; 16]), headers: Vec::new(), ..Attributes::default() };
     Action::Client(Command::Put { key: key(name), attributes, condition: Condition::Always })
 }

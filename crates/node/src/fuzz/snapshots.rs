@@ -12,6 +12,7 @@ use shardwright_core::model::ids::{Owner, ServerId};
 use shardwright_core::model::index::{Index, Row, TableInfo};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::numbering::Numbering;
+use shardwright_core::model::rows::META;
 use shardwright_core::state::read::State;
 
 use shardwright_core::recovery::snapshot::{self, Summary};
@@ -26,14 +27,15 @@ use super::frames::{Sent, TIMEOUT, round_trip, start};
 use crate::node::Node;
 
 /// Each spoils the rows of a snapshot, which are then put in tables with sound checksums.
-const LIES: [fn(&mut Vec<Row>); 14] = [
+const LIES: [fn(&mut Vec<Row>); 15] = [
+    |rows| rows.last_mut().unwrap().1.truncate(2),
     |rows| rows.push((Bytes::from("zz"), Bytes::new())),
-    |rows| drop(rows.pop()),
+    |rows| rows.retain(|row| row.0 != META),
     |rows| rows.insert(0, (Bytes::new(), Bytes::new())),
     |rows| rows[0].0 = [&rows[0].0, &[0; 1 << 20][..]].concat().into(),
     |rows| rows[0].1.truncate(3),
     |rows| rows.iter_mut().filter(|row| row.0[0] == b'p').for_each(|row| row.1.clear()),
-    |rows| rows.last_mut().unwrap().1.truncate(5),
+    |rows| meta_row(rows).truncate(5),
     |rows| change_meta(rows, |meta| meta.applied += 1000),
     |rows| change_meta(rows, |meta| meta.term = 0),
     |rows| change_meta(rows, |meta| meta.lineage = Default::default()),
@@ -48,8 +50,12 @@ const LIES: [fn(&mut Vec<Row>); 14] = [
     },
 ];
 
+fn meta_row(rows: &mut [Row]) -> &mut Bytes {
+    &mut rows.iter_mut().find(|row| row.0 == META).unwrap().1
+}
+
 fn change_meta(rows: &mut [Row], change: fn(&mut ClusterMeta)) {
-    let (_, row) = rows.last_mut().unwrap();
+    let row = meta_row(rows);
     let mut meta = ClusterMeta::decode(row).unwrap();
     change(&mut meta);
     *row = meta.encode().into();

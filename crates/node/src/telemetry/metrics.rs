@@ -48,6 +48,22 @@ pub(crate) async fn of_buckets(context: &Context, server: Option<&Server>) -> Ve
         snapshot.gauges("bucket_objects", "The objects in a bucket.", ["bucket"], objects);
         let bytes = buckets.iter().map(|it| ([&*it.name], it.bytes as f64));
         snapshot.gauges("bucket_bytes", "The sum of their sizes.", ["bucket"], bytes);
+        let uploading = buckets.iter().filter(|it| it.uploads > 0);
+        let bytes = uploading.map(|it| ([&*it.name], it.upload_bytes as f64));
+        snapshot.gauges(
+            "bucket_upload_bytes",
+            "The bytes of its unfinished uploads.",
+            ["bucket"],
+            bytes,
+        );
+        let used = buckets.iter().filter_map(|it| Some(([&*it.name], it.share_of_quota()?)));
+        snapshot.gauges(
+            "bucket_quota_used_ratio",
+            "How near it is to its quota.",
+            ["bucket"],
+            used,
+        );
+        snapshot.0.retain(|family| !family.get_metric().is_empty());
         snapshot.0
     };
     context.computations.run(build).await

@@ -61,6 +61,8 @@ impl<'a> Need<'a> {
             },
             (_, "") if reads => Need::Bucket(Right::Read, bucket),
             (_, "") if posts && request.query.has("delete") => Need::Bucket(Right::Write, bucket),
+            // A quota binds the bucket's own admins.
+            (_, "") if request.query.has("quota") => Need::Cluster,
             (_, "") => Need::Bucket(Right::Admin, bucket),
             _ if reads => Need::Object(Right::Read, bucket, key),
             _ if only_adds(request) => Need::Object(Right::Put, bucket, key),

@@ -11,7 +11,6 @@ use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Condition, Refusal, Service};
 
-use crate::aliases;
 use crate::auth::caller::Caller;
 use crate::bucket::owner::owner;
 use crate::bucket::{cors, lifecycle, policy, versioning};
@@ -20,6 +19,7 @@ use crate::object::conditions;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::{aliases, tags};
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
     cors::preflight(&service.bucket(split(path).0).unwrap_or_default().cors, &request.headers)
@@ -36,7 +36,8 @@ pub fn annotate(service: &dyn Service, request: &Parts, path: &str, reply: &mut 
     let Some(config) = service.bucket(bucket) else { return };
     cors::decorate(&config.cors, request, reply.headers_mut());
     if reply.status().is_success() && !key.is_empty() && shows_object(request, path) {
-        lifecycle::announce(&config, key, service.time().latest_ms, reply.headers_mut());
+        let tags = tags::detach(reply);
+        lifecycle::announce(&config, (key, &tags), service.time().latest_ms, reply.headers_mut());
     }
 }
 
@@ -226,6 +227,34 @@ impl S3 for Configs {
         let state = self.current(&request.input.bucket).await?.versioning;
         let object_lock_configuration = Some(versioning::locks_to_xml(state)?);
         Ok(S3Response::new(GetObjectLockConfigurationOutput { object_lock_configuration }))
+    }
+
+    async fn put_bucket_tagging(
+        &self,
+        request: S3Request<PutBucketTaggingInput>,
+    ) -> S3Result<S3Response<PutBucketTaggingOutput>> {
+        let author = Caller::of(&request).author()?;
+        let tags = tags::from_xml(request.input.tagging.tag_set, tags::MOST_ON_BUCKET)?;
+        self.set(author, request.input.bucket, BucketSetting::Tags(tags)).await
+    }
+
+    async fn get_bucket_tagging(
+        &self,
+        request: S3Request<GetBucketTaggingInput>,
+    ) -> S3Result<S3Response<GetBucketTaggingOutput>> {
+        let tag_set = tags::to_xml(&self.current(&request.input.bucket).await?.tags);
+        if tag_set.is_empty() {
+            return Err(s3_error!(NoSuchTagSet, "the bucket has no tags"));
+        }
+        Ok(S3Response::new(GetBucketTaggingOutput { tag_set }))
+    }
+
+    async fn delete_bucket_tagging(
+        &self,
+        request: S3Request<DeleteBucketTaggingInput>,
+    ) -> S3Result<S3Response<DeleteBucketTaggingOutput>> {
+        let author = Caller::of(&request).author()?;
+        self.set(author, request.input.bucket, BucketSetting::Tags(Default::default())).await
     }
 
     async fn put_bucket_policy(

@@ -1,4 +1,4 @@
-//! Lifecycle rules, as S3 writes them. Only expiry by prefix, suffix and age is understood.
+//! Lifecycle rules, as S3 writes them. Only expiry by prefix, suffix, tags and age is understood.
 //!
 //! S3 counts in days, but live video expires in seconds. So in a rule whose ID starts with
 //! `seconds:`, the numbers of days are seconds. Any S3 client can write such a rule and read it
@@ -17,12 +17,12 @@ use s3s::dto::{
     TransitionDefaultMinimumObjectSize as MinimumSize,
 };
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime, NoncurrentRule};
+use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime, NoncurrentRule, Tags};
 use time::{OffsetDateTime, Time, UtcOffset};
 
 use crate::date;
 use crate::query::ESCAPED;
-use crate::reply;
+use crate::{reply, tags};
 
 const IN_SECONDS: &str = "seconds:";
 const MAX_RULES: usize = 1000;
@@ -30,7 +30,12 @@ const MAX_ID_BYTES: usize = 255;
 
 /// Adds `x-amz-expiration` to an answer about an object that will expire. An answer without
 /// `Last-Modified` is to the PUT itself, so the object's age counts from now.
-pub fn announce(config: &BucketConfig, key: &str, now_ms: u64, answer: &mut HeaderMap) {
+pub fn announce(
+    config: &BucketConfig,
+    (key, tags): (&str, &Tags),
+    now_ms: u64,
+    answer: &mut HeaderMap,
+) {
     if config.rules_for(key).next().is_none() {
         return;
     }
@@ -38,7 +43,7 @@ pub fn announce(config: &BucketConfig, key: &str, now_ms: u64, answer: &mut Head
     let modified = modified.and_then(date::parse);
     let since_1970 = modified.unwrap_or(reply::time(now_ms)).duration_since(UNIX_EPOCH);
     let modified_ms = since_1970.unwrap_or_default().as_millis() as u64;
-    if let Some((end_ms, rule)) = config.expiry(key, modified_ms) {
+    if let Some((end_ms, rule)) = config.expiry_with(tags, key, modified_ms) {
         let date = date::format(reply::time(end_ms));
         let id = utf8_percent_encode(&rule.id, ESCAPED);
         let text = format!("expiry-date=\"{date}\", rule-id=\"{id}\"");
@@ -90,9 +95,9 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
         _ => return Err(s3_error!(MalformedXML, "a rule's Status is Enabled or Disabled")),
     };
     let has_bare_prefix = rule.prefix.is_some();
-    let prefix = match (rule.prefix, rule.filter) {
-        (Some(prefix), None) => prefix,
-        (None, Some(filter)) => prefix_of(filter)?,
+    let (prefix, tags) = match (rule.prefix, rule.filter) {
+        (Some(prefix), None) => (prefix, Tags::new()),
+        (None, Some(filter)) => filter_from_xml(filter)?,
         _ => return Err(s3_error!(MalformedXML, "a rule has either a Filter or a Prefix")),
     };
     let noncurrent =
@@ -115,6 +120,12 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
     if objects.or(uploads).or(markers).is_none() && noncurrent.is_none() {
         return Err(s3_error!(InvalidRequest, "the rule {id:?} does nothing"));
     }
+    if !tags.is_empty() && uploads.or(markers).is_some() {
+        return Err(s3_error!(
+            InvalidRequest,
+            "a rule with tags cannot abort uploads or expire markers"
+        ));
+    }
     let suffix = LifecycleRule::suffix_in(&id);
     if id.contains(LifecycleRule::SUFFIX_MARK) && (suffix.is_empty() || uploads.is_some()) {
         return Err(s3_error!(
@@ -131,6 +142,7 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
         uploads,
         noncurrent,
         markers,
+        tags,
     })
 }
 
@@ -143,30 +155,37 @@ fn noncurrent_of(id: &str, rule: NoncurrentVersionExpiration) -> S3Result<Noncur
     }
 }
 
-fn prefix_of(filter: LifecycleRuleFilter) -> S3Result<String> {
-    match filter {
-        LifecycleRuleFilter {
-            prefix,
-            and: None,
-            tag: None,
-            object_size_greater_than: None,
-            object_size_less_than: None,
-        }
-        | LifecycleRuleFilter {
-            prefix: None,
-            and:
-                Some(LifecycleRuleAndOperator {
-                    prefix,
-                    tags: None,
-                    object_size_greater_than: None,
-                    object_size_less_than: None,
-                }),
-            tag: None,
-            object_size_greater_than: None,
-            object_size_less_than: None,
-        } => Ok(prefix.unwrap_or_default()),
-        _ => Err(unsupported("anything but a prefix in a filter")),
+fn filter_from_xml(filter: LifecycleRuleFilter) -> S3Result<(String, Tags)> {
+    let LifecycleRuleFilter { prefix, and, tag, object_size_greater_than, object_size_less_than } =
+        filter;
+    let sizes =
+        and.as_ref().and_then(|and| and.object_size_greater_than.or(and.object_size_less_than));
+    if object_size_greater_than.or(object_size_less_than).or(sizes).is_some() {
+        return Err(unsupported("sizes in a filter"));
     }
+    let (prefix, tags) = match (prefix, tag, and) {
+        (prefix, None, None) => (prefix, None),
+        (None, Some(tag), None) => (None, Some(vec![tag])),
+        (None, None, Some(and)) => (and.prefix, and.tags),
+        _ => return Err(s3_error!(MalformedXML, "a Filter joins several conditions with And")),
+    };
+    Ok((
+        prefix.unwrap_or_default(),
+        tags::from_xml(tags.unwrap_or_default(), tags::MOST_ON_OBJECT)?,
+    ))
+}
+
+fn filter_to_xml(rule: &LifecycleRule) -> LifecycleRuleFilter {
+    let (mut filter, mut tags) = (LifecycleRuleFilter::default(), tags::to_xml(&rule.tags));
+    match (Some(rule.prefix.clone()).filter(|it| !it.is_empty()), tags.len()) {
+        (_, 0) => filter.prefix = Some(rule.prefix.clone()),
+        (None, 1) => filter.tag = tags.pop(),
+        (prefix, _) => {
+            filter.and =
+                Some(LifecycleRuleAndOperator { prefix, tags: Some(tags), ..Default::default() });
+        }
+    }
+    filter
 }
 
 fn lifetime_of(id: &str, expiration: LifecycleExpiration) -> S3Result<Lifetime> {
@@ -213,10 +232,7 @@ pub fn to_xml(rule: &LifecycleRule) -> dto::LifecycleRule {
         id: Some(rule.id.clone()),
         status: ExpirationStatus::from_static(status),
         prefix: rule.has_bare_prefix.then(|| rule.prefix.clone()),
-        filter: (!rule.has_bare_prefix).then(|| LifecycleRuleFilter {
-            prefix: Some(rule.prefix.clone()),
-            ..Default::default()
-        }),
+        filter: (!rule.has_bare_prefix).then(|| filter_to_xml(rule)),
         expiration: (rule.objects.map(split))
             .map(|(days, date)| LifecycleExpiration { days, date, ..Default::default() })
             .or(rule.markers.map(|_| LifecycleExpiration {

@@ -11,6 +11,7 @@ pub mod modes;
 pub mod object_acl;
 pub mod owner;
 pub mod policy;
+pub mod quota;
 pub mod version_listing;
 mod versioning;
 
@@ -19,7 +20,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{Command, Error, Key, Name, Position, Refusal, Service};
+use shardwright_api::{Command, Error, Key, Name, Position, Refusal, Service, VersionChange};
 
 use self::listing::{check_bucket, from_token, token};
 use self::owner::owner;
@@ -27,7 +28,7 @@ use crate::auth::caller::Caller;
 use crate::auth::tenure;
 use crate::object::lock::{self, Subject};
 use crate::reply::error::from_service;
-use crate::{reply, version};
+use crate::{reply, tags, version};
 
 /// S3's first region. Clients rely on its special cases, such as an empty location constraint.
 const CLASSIC_REGION: &str = "us-east-1";
@@ -209,8 +210,36 @@ impl S3 for Buckets {
         &self,
         request: S3Request<GetObjectTaggingInput>,
     ) -> S3Result<S3Response<GetObjectTaggingOutput>> {
-        self.existing(request.input.bucket, request.input.key, request.input.version_id).await?;
-        Ok(S3Response::new(Default::default()))
+        let GetObjectTaggingInput { bucket, key, version_id, .. } = request.input;
+        let name = Name::of(Key { bucket, key }, version::parse(version_id.as_deref())?);
+        let info = self.service.head(&name).await.map_err(from_service)?;
+        let version_id = info.version.map(|version| version.id.to_string());
+        Ok(S3Response::new(GetObjectTaggingOutput {
+            tag_set: tags::to_xml(&info.attributes.tags),
+            version_id,
+        }))
+    }
+
+    async fn put_object_tagging(
+        &self,
+        request: S3Request<PutObjectTaggingInput>,
+    ) -> S3Result<S3Response<PutObjectTaggingOutput>> {
+        let caller = Caller::of(&request).clone();
+        let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = request.input;
+        let change = VersionChange::Tag(tags::from_xml(tagging.tag_set, tags::MOST_ON_OBJECT)?);
+        self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
+        Ok(S3Response::new(PutObjectTaggingOutput { version_id }))
+    }
+
+    async fn delete_object_tagging(
+        &self,
+        request: S3Request<DeleteObjectTaggingInput>,
+    ) -> S3Result<S3Response<DeleteObjectTaggingOutput>> {
+        let caller = Caller::of(&request).clone();
+        let DeleteObjectTaggingInput { bucket, key, version_id, .. } = request.input;
+        let change = VersionChange::Tag(Default::default());
+        self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
+        Ok(S3Response::new(DeleteObjectTaggingOutput { version_id }))
     }
 
     async fn get_object_acl(

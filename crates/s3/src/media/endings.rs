@@ -107,6 +107,7 @@ impl Endings {
             key: key.clone(),
             headers,
             lock: None,
+            tags: info.attributes.tags,
             text,
             replaces: info.position,
         };

@@ -4,7 +4,7 @@
 use md5_many::Md5State;
 use shardwright_api::{
     Attributes, Client, Command, Condition, Content, Etag, Grantee, Key, Lock, Position, Result,
-    Service, TokenSerial, WriteClass,
+    Service, Tags, TokenSerial, WriteClass,
 };
 
 use super::summary::window_of;
@@ -16,6 +16,7 @@ pub struct Merged {
     pub key: Key,
     pub headers: Vec<u8>,
     pub lock: Option<Lock>,
+    pub tags: Tags,
     pub text: Vec<u8>,
     /// The version that it was made from.
     pub replaces: Position,
@@ -28,11 +29,11 @@ impl Merged {
         client: Client,
         class: Option<WriteClass>,
     ) -> Result<(Position, Etag)> {
-        let Merged { input, key, headers, lock, text, replaces } = self;
+        let Merged { input, key, headers, lock, tags, text, replaces } = self;
         let mut md5 = Md5State::new();
         md5.update(&text);
         let etag = Etag::of(md5.finalize());
-        let attributes = Attributes { etag, headers, lock };
+        let attributes = Attributes { etag, headers, lock, tags };
         let put = Command::Put { key, attributes, condition: Condition::Unchanged(replaces) };
         let content = window_of(&text).map(Content::Playlist).unwrap_or_default();
         let mut upload = service.upload_as(client, Some(text.len() as u64), class).await?;

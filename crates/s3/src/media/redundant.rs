@@ -10,7 +10,7 @@ use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
 use hyper::{Method, StatusCode};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Command, Condition, Content, Error, Etag, Grantee, Key, Lock, Position, Refusal, Service,
+    Command, Condition, Content, Error, Etag, Grantee, Key, Lock, Position, Refusal, Service, Tags,
     TokenSerial, is_playlist,
 };
 
@@ -41,6 +41,7 @@ pub struct Contender {
     headers: Vec<u8>,
     condition: Condition,
     lock: Option<Lock>,
+    tags: Tags,
 }
 
 impl Contender {
@@ -54,6 +55,7 @@ impl Contender {
             headers: Vec::new(),
             condition: Condition::Always,
             lock: None,
+            tags: Tags::new(),
         })
     }
 
@@ -97,6 +99,7 @@ impl Contender {
             contender.headers = stored::encode(&with_defaults(&key.key, headers))?;
             contender.condition = conditions::of_write(headers)?;
             contender.lock = lock::asked_by(service, headers)?;
+            contender.tags = crate::tags::asked_by(headers)?;
             if is_playlist(&key.key)
                 && headers.get(CONTENT_ENCODING).is_some_and(|it| it != "identity")
             {
@@ -177,7 +180,15 @@ impl Contender {
             let (input, key, headers) = (self.input, self.key.clone(), self.headers.clone());
             spares::keep(
                 service.clone(),
-                Merged { input, key, headers, lock: self.lock, text, replaces },
+                Merged {
+                    input,
+                    key,
+                    headers,
+                    lock: self.lock,
+                    tags: self.tags.clone(),
+                    text,
+                    replaces,
+                },
                 memory,
             );
         }
@@ -203,6 +214,7 @@ impl Contender {
             key,
             headers,
             lock: self.lock,
+            tags: self.tags.clone(),
             text,
             replaces: held.info.position,
         };

@@ -55,10 +55,10 @@ pub async fn complete(
         let parts = choose(&wanted, &held)?;
         let layout = Layout::new(upload, wanted.keys().zip(&parts).map(|(&at, is)| (at, is.size)));
         check_size(&parts, request)?;
-        let UploadOptions { scheme, mut headers, lock } = UploadOptions::of(&pending)?;
+        let UploadOptions { scheme, mut headers, lock, tags } = UploadOptions::of(&pending)?;
         let sum = checksum(scheme, &parts, request)?;
         stored::add_checksums(&mut headers, sum.as_slice());
-        let attributes = Attributes { etag, headers, lock };
+        let attributes = Attributes { etag, headers, lock, tags };
         let replaced = pending.replaced;
         let condition = condition.clone();
         let step = Step::Complete { layout, replaced, attributes, condition };
@@ -79,7 +79,7 @@ async fn repeat(
     etag: Etag,
 ) -> S3Result<Reply> {
     let layout = Layout::new(upload, []);
-    let attributes = Attributes { etag, headers: Vec::new(), lock: None };
+    let attributes = Attributes { etag, ..Attributes::default() };
     let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
     let position = perform(service, by, key, step).await?;
     // Only the object knows its checksum, and it may have been replaced since.

@@ -30,6 +30,7 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
+use crate::tags;
 
 /// What a request does to an upload, other than put a part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -71,6 +72,7 @@ async fn begin(
         scheme: Scheme::asked_by(request)?,
         headers: stored::encode(&with_defaults(&key.key, request))?,
         lock: lock::asked_by(service, request)?,
+        tags: tags::asked_by(request)?,
     };
     if options.lock.is_some() {
         lock::check_bucket(service, &key.bucket).await?;

@@ -4,7 +4,7 @@
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Grantee, Key, Lock, Pending, Position, Refusal, Service, Step, UploadId,
+    Command, Grantee, Key, Lock, Pending, Position, Refusal, Service, Step, Tags, UploadId,
     parse_upload_id,
 };
 
@@ -15,38 +15,37 @@ use crate::reply::error::from_service;
 
 pub const MAX_PARTS: u16 = 10_000;
 
-const VERSION: u8 = 1;
+/// The first version has only the scheme and the headers, and is written whenever those suffice.
+const PLAIN_VERSION: u8 = 1;
+const VERSION: u8 = 2;
 
 /// The checksum scheme and the headers that an upload was begun with. This is a stored format.
 #[derive(Serialize, Deserialize)]
 pub struct UploadOptions {
     pub scheme: Option<Scheme>,
     pub headers: Vec<u8>,
-    /// If there is one, it follows the rest.
-    #[serde(skip)]
     pub lock: Option<Lock>,
+    pub tags: Tags,
 }
 
 impl UploadOptions {
     pub fn encode(&self) -> Vec<u8> {
-        match self.lock {
-            Some(lock) => postcard::to_extend(&(self, lock), vec![VERSION]),
-            None => postcard::to_extend(self, vec![VERSION]),
+        match self.lock.is_none() && self.tags.is_empty() {
+            true => postcard::to_extend(&(&self.scheme, &self.headers), vec![PLAIN_VERSION]),
+            false => postcard::to_extend(self, vec![VERSION]),
         }
         .expect("a vector has room")
     }
 
     pub fn of(pending: &Pending) -> S3Result<UploadOptions> {
-        let options = pending.headers.strip_prefix(&[VERSION]);
-        let decode = |bytes| match postcard::take_from_bytes(bytes).ok()? {
-            (options, []) => Some(options),
-            (options, lock) => {
-                Some(UploadOptions { lock: Some(postcard::from_bytes(lock).ok()?), ..options })
-            }
+        let plain =
+            |(scheme, headers)| UploadOptions { scheme, headers, lock: None, tags: Tags::new() };
+        let options = match &pending.headers[..] {
+            [PLAIN_VERSION, options @ ..] => postcard::from_bytes(options).ok().map(plain),
+            [VERSION, options @ ..] => postcard::from_bytes(options).ok(),
+            _ => None,
         };
-        options
-            .and_then(decode)
-            .ok_or_else(|| s3_error!(InternalError, "this version cannot read the upload"))
+        options.ok_or_else(|| s3_error!(InternalError, "this version cannot read the upload"))
     }
 }
 
@@ -83,7 +82,7 @@ mod tests {
     fn the_format_is_pinned() {
         let scheme = Some(Scheme { algorithm: Algorithm::CRC32C, is_composite: true });
         assert_eq!(
-            UploadOptions { scheme, headers: vec![9], lock: None }.encode(),
+            UploadOptions { scheme, headers: vec![9], lock: None, tags: Tags::new() }.encode(),
             [1, 1, 1, 1, 1, 9]
         );
     }

@@ -82,7 +82,7 @@ fn is_admin(caller: &Caller, bucket: &str) -> bool {
     caller.grant().is_some_and(|grant| grant.allows_bucket(Right::Admin, bucket))
 }
 
-/// The version that `?retention` or `?legal-hold` is about.
+/// The version that `?retention`, `?legal-hold` or `?tagging` is about.
 pub struct Subject<'a> {
     pub service: &'a dyn Service,
     pub key: Key,
@@ -147,7 +147,7 @@ impl Subject<'_> {
         Ok(info.attributes.lock.unwrap_or_default())
     }
 
-    async fn change(self, caller: &Caller, change: VersionChange) -> S3Result<()> {
+    pub async fn change(self, caller: &Caller, change: VersionChange) -> S3Result<()> {
         let id = version::parse(self.version_id.as_deref())?;
         let command = Command::Version { key: self.key, id, change }.by(caller.sender());
         self.service.execute(command).await.map(drop).map_err(from_service)

@@ -27,7 +27,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::virtual_hosts;
-use crate::{checksum, encoder, version};
+use crate::{checksum, encoder, tags, version};
 
 /// By this header an encoder says that its segment is flawed.
 pub const DEFECT: &str = "x-shardwright-defect";
@@ -41,17 +41,20 @@ pub async fn put(
     let condition = conditions::of_write(request)?;
     let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
     let (lock, bucket) = (lock::asked_by(service, request)?, key.bucket.clone());
+    let tags = tags::asked_by(request)?;
     // Nobody should follow such a segment, and a sound rival must not wait for it.
     if !request.contains_key(DEFECT) {
         provisional::offer(service, &key, &headers, &condition, payload);
     }
     let (upload, verified) = payload.upload(service).await?;
-    let attributes = Attributes { lock, ..stored::attributes(headers, &verified) };
+    let attributes =
+        Attributes { lock, tags: tags.clone(), ..stored::attributes(headers, &verified) };
     let put = Command::Put { key, attributes, condition };
     let position = upload.finish(payload.attribute(put)).await.map_err(from_service)?;
 
     let mut reply = version::written(service, &bucket, position, reply::empty(StatusCode::OK));
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
+    tags::attach(tags, &mut reply);
     checksum::announce(&verified.checksums, reply.headers_mut());
     Ok(reply)
 }
@@ -86,7 +89,12 @@ pub async fn read(
     request: &Parts,
     query: &Query<'_>,
 ) -> S3Result<Reply> {
-    answer(fetch(service, client, &name, request).await?, request, query)
+    let mut reply = answer(fetch(service, client, &name, request).await?, request, query)?;
+    // Only a backup reads by such a name.
+    if let Name::Version { .. } = name {
+        tags::reveal(&mut reply);
+    }
+    Ok(reply)
 }
 
 /// Looks a name up, once, and begins to fetch whatever bytes the request needs of that version.
@@ -175,6 +183,7 @@ fn authenticate(
     query: &Query,
 ) -> S3Result<Reply> {
     let mut reply = reply::at(info.position, reply::empty(status));
+    tags::announce(&info.attributes.tags, &mut reply);
     let headers = reply.headers_mut();
     headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
     headers.insert(header::ETAG, reply::quoted(info.attributes.etag));

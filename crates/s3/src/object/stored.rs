@@ -82,7 +82,7 @@ pub fn encode(headers: &HeaderMap) -> S3Result<Vec<u8>> {
 /// All that is kept with a value, given its encoded headers.
 pub fn attributes(mut headers: Vec<u8>, verified: &Verified) -> Attributes {
     add_checksums(&mut headers, &verified.checksums);
-    Attributes { etag: verified.etag, headers, lock: None }
+    Attributes { etag: verified.etag, headers, ..Attributes::default() }
 }
 
 /// Keeps a value's checksums with its headers.

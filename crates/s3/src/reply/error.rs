@@ -46,6 +46,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::Trimmed { .. } => custom(StatusCode::GONE, "Trimmed"),
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
         Refusal::IndexFull => custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
+        Refusal::QuotaExceeded => custom(StatusCode::FORBIDDEN, "QuotaExceeded"),
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::SetExists => custom(StatusCode::CONFLICT, "SetExists"),
         Refusal::LargestSet => custom(StatusCode::CONFLICT, "LargestSet"),

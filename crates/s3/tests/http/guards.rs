@@ -218,7 +218,7 @@ fn keys_and_metadata_are_limited() {
 fn what_is_unsupported_is_never_ignored() {
     let server = Server::start();
     for line in [
-        "DELETE /pail/a?tagging",
+        "POST /pail/a?tagging",
         "PUT /pail/a?encryption",
         "PUT /pail/a?partNumber=1",
         "POST /pail/a?restore",
@@ -233,7 +233,7 @@ fn what_is_unsupported_is_never_ignored() {
     for (name, value) in [
         ("x-amz-copy-source-range", "bytes=0-1"),
         ("x-amz-server-side-encryption", "AES256"),
-        ("x-amz-tagging", "a=b"),
+        ("x-amz-website-redirect-location", "/b"),
         ("x-amz-object-lock-next-year", "ON"),
         ("x-amz-acl", "public-read"),
         ("x-amz-storage-class", "GLACIER"),
@@ -248,6 +248,8 @@ fn what_is_unsupported_is_never_ignored() {
             server.refuses(request(line).header(name, value), 501, "NotImplemented");
         }
     }
+    let tagged_append = request("POST /shardwright/log").header("x-amz-tagging", "a=b");
+    server.refuses(tagged_append, 501, "NotImplemented");
 }
 
 #[test]

@@ -291,6 +291,10 @@ impl Service for Memory {
     }
 
     // Versions and multipart uploads are tested against real servers. Here there never are any.
+    async fn usage(&self, _: &str) -> Result<BucketUsage> {
+        self.with(|_| Ok(BucketUsage::default()))
+    }
+
     async fn versions(&self, _: VersionsRequest) -> Result<VersionListing> {
         self.with(|_| Ok(VersionListing::default()))
     }

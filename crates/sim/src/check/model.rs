@@ -89,6 +89,7 @@ impl Contents {
                 bytes: sizes.iter().sum(),
                 versions: old.len() as u64,
                 version_bytes: old.iter().sum(),
+                ..BucketUsage::default()
             }
         };
         self.buckets.iter().map(of_bucket).collect()

@@ -204,6 +204,7 @@ impl Oracle {
             ClusterMeta::decode(meta).expect("the cluster metadata");
         if !self.checkpoints.contains_key(&applied) {
             self.check_usage(index, position);
+            check_upload_usage(index);
         }
         let first = self.checkpoints.entry(applied).or_insert_with(|| index.clone());
         assert!(first == index, "two orders: the states after entry {applied} differ");
@@ -235,6 +236,23 @@ impl Oracle {
         assert!(counted == expected, "wrong usage: {counted:?} at {position}, not {expected:?}");
         count("check: buckets' usage at a checkpoint");
     }
+}
+
+/// The rows that count the buckets' unfinished uploads must match those uploads and their parts.
+fn check_upload_usage(index: &Rows) {
+    let under = |prefix: Vec<u8>| index.0.iter().filter(move |(key, _)| key.starts_with(&prefix));
+    let mut expected = BTreeMap::<&[u8], rows::UploadUsage>::new();
+    for (key, _) in under(b"u".into()) {
+        let bucket = key[1..].split(|&byte| byte == 0).next().expect("a split is never empty");
+        let usage = expected.entry(bucket).or_default();
+        usage.uploads += 1;
+        for (_, part) in under([b"m", &key[key.len() - size_of::<UploadId>()..]].concat()) {
+            usage.upload_bytes += rows::decode::<rows::Value>(part).expect("a part").info.size;
+        }
+    }
+    let counted =
+        under(b"U".into()).map(|(key, row)| (&key[1..], rows::decode(row).expect("a usage")));
+    assert_eq!(BTreeMap::from_iter(counted), expected, "wrong usage of uploads");
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use shardwright_api::{NodeState, Phase, Service, Status};
+use shardwright_api::{BucketUsage, NodeState, Phase, Service, Status};
 use shardwright_core::model::ids::{PackId, ServerId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_env::MemoryDisk;
@@ -38,7 +38,10 @@ async fn survey_says_so(cluster: &Cluster) -> Result<(), String> {
     let status = status.ok_or(format!("server {id} has stopped"))?;
     is_settled(cluster, id, &status, present.len())?;
     let usage = cluster.oracle.lock().contents.usage();
-    match status.buckets {
+    // The log does not show these, so the oracle checks the uploads' counts at each checkpoint.
+    let as_logged =
+        |it| BucketUsage { uploads: 0, upload_bytes: 0, quota: Default::default(), ..it };
+    match status.buckets.map(|all| Vec::from_iter(all.into_iter().map(as_logged))) {
         Some(buckets) if buckets == usage => Ok(()),
         buckets => Err(format!("the buckets hold {usage:?}, and server {id} says {buckets:?}")),
     }

@@ -5,7 +5,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use shardwright_api::{Command, Condition, Key, Sent, Service, WriteId};
+use shardwright_api::{
+    Author, BucketSetting, Change, Command, Condition, Key, Refusal, Sent, Service, WriteId,
+};
 use shardwright_node::Settings;
 
 use super::lasting::{self, follower};
@@ -65,4 +67,37 @@ fn splitting_a_key_among_lanes_or_losing_ids_at_a_restart_is_caught() {
             voters_with_different_lanes_and_rounds_have_the_same_rows,
         );
     }
+}
+
+/// Twenty empty objects compete for five places, each time that the quota is raised.
+async fn puts_race_for_a_quota(cluster: Arc<Cluster>) {
+    let node = cluster.process(cluster.leader().expect("a leader")).expect("it runs").1;
+    let held = node.usage(PERMANENT_BUCKET).await.expect("a majority is up").objects;
+    for round in 1..=3 {
+        let setting = BucketSetting::QuotaOfObjects(Some(held + 5 * round));
+        let change = Change::Configure { bucket: PERMANENT_BUCKET.into(), setting };
+        node.change(Author::FoundingKey("founder".into()), change).await.expect("a majority is up");
+        let puts = (0..20).map(|number| match put(&cluster, format!("racer{round}-{number}")) {
+            Request::Write(command) => command,
+            _ => unreachable!("a put is a write"),
+        });
+        let answers = node.execute_all(puts.collect()).await.expect("a majority is up");
+        let refusals = Vec::from_iter(answers.into_iter().map(Result::err));
+        let is_exact =
+            refusals[..5] == [None; 5] && refusals[5..] == [Some(Refusal::QuotaExceeded); 15];
+        assert!(is_exact, "two orders: one thread would not have refused {refusals:?}");
+        cluster.sleep(Duration::from_secs(15)).await;
+    }
+}
+
+#[test]
+fn voters_with_different_lanes_refuse_the_same_writes_for_a_quota() {
+    lasting::run(3, Settings::default(), puts_race_for_a_quota);
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn deciding_a_quota_in_each_lane_is_caught() {
+    let scenario = voters_with_different_lanes_refuse_the_same_writes_for_a_quota;
+    super::fails_with(crate::Flaw::DecideQuotasInLanes, "two orders", scenario);
 }

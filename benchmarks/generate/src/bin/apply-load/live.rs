@@ -79,7 +79,7 @@ pub fn attributes(number: u64, is_playlist: bool) -> Attributes {
     let cache = if is_playlist { "max-age=1" } else { "public, max-age=31536000, immutable" };
     let (start, crc) = ([1, 0, 3, 1, 1, cache.len() as u8], mix(number).to_le_bytes());
     let headers = [&start, cache.as_bytes(), &[3, 0, 4], &crc[..4]].concat();
-    Attributes { etag: Etag::of(wide(number)), headers, lock: None }
+    Attributes { etag: Etag::of(wide(number)), headers, ..Attributes::default() }
 }
 
 pub struct Live {

@@ -31,7 +31,7 @@ use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::Record;
 use crate::model::replays::Replay;
-use crate::model::rows::{Pack, PartGc, Unlisted, Usage, Value};
+use crate::model::rows::{Pack, PartGc, Unlisted, UploadUsage, Usage, Value};
 use crate::model::stored::{Format, Stored};
 use crate::model::versions::Anchors;
 
@@ -59,6 +59,8 @@ stored! {
     IdPage: since V11 from (WriteId, u64);
     PageHead: since V11 from (WriteId, u64);
     Usage: since V11 from v10::Usage;
+    Pending: since V11 from v10::Pending;
+    UploadUsage: since V11;
     Anchors: since V11;
     Point: since V11;
     Snapshot: since V11;
@@ -69,7 +71,6 @@ stored! {
     (Pack, Unlisted);
     Pack;
     Vec<Op>;
-    Pending;
     PartGc;
     TokenRecord;
     Forgotten;
@@ -83,6 +84,7 @@ stored! {
     v10::Value;
     v10::Info;
     v10::Usage;
+    v10::Pending;
     v10::Fallback;
     (WriteId, u64);
 }

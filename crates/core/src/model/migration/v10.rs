@@ -44,7 +44,18 @@ frozen! {
         [old] attributes: Attributes,
     } with { shares_second: false, version: None };
 
-    struct Attributes => api::Attributes { etag: api::Etag, headers: Vec<u8> } with { lock: None };
+    struct Attributes => api::Attributes { etag: api::Etag, headers: Vec<u8> } with {
+        lock: None,
+        tags: api::Tags::new(),
+    };
+
+    struct Pending => api::Pending {
+        upload: UploadId,
+        begun_ms: u64,
+        headers: Vec<u8>,
+        parts: u32,
+        replaced: u64,
+    } with { counted_bytes: None };
 
     struct Usage => rows::Usage { objects: u64, bytes: u64 } with { versions: 0, version_bytes: 0 };
 
@@ -159,7 +170,7 @@ frozen! {
         is_enabled: bool,
         objects: Option<api::Lifetime>,
         uploads: Option<api::Lifetime>,
-    } with { noncurrent: None, markers: None };
+    } with { noncurrent: None, markers: None, tags: api::Tags::new() };
 
     struct Slice => record::Slice {
         number: u32,
@@ -246,7 +257,13 @@ frozen! {
         policy: Option<api::Policy>,
         is_public: bool,
         wait_s: u32,
-    } with { varies_by_class: false, modes: api::Modes::default(), versioning: api::Versioning::Off };
+    } with {
+        varies_by_class: false,
+        modes: api::Modes::default(),
+        versioning: api::Versioning::Off,
+        quota: api::Quota::default(),
+        tags: api::Tags::new(),
+    };
 
     struct Bucket => BucketEntry { created_ms: u64 } with { created_at: Position(0) };
 

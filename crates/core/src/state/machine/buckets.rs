@@ -52,7 +52,7 @@ impl Machine {
         for setting in is_public.then_some(BucketSetting::Public(true)).into_iter().chain(locks) {
             if let Err(refusal) = self.configure(bucket.clone(), setting, None) {
                 self.catalog().buckets.remove(&bucket);
-                self.catalog().configs.remove(&bucket);
+                self.catalog().set_config(&bucket, BucketConfig::default());
                 return Verdict::Refused(refusal);
             }
         }
@@ -72,6 +72,8 @@ impl Machine {
         if self.buffer.get::<Usage>(&rows::usage(&bucket))?.is_some() || !self.abort_all(&bucket)? {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
+        // A key that could make the bucket again would be rid of its quota.
+        let by = by.filter(|_| self.meta.catalog.quota(&bucket).is_none());
         self.catalog().buckets.remove(&bucket);
         self.catalog().set_config(&bucket, BucketConfig::default());
         if self.meta.format >= Format::V11 {

@@ -1,6 +1,6 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use shardwright_api::{Condition, Key, Name, Op, Pending, Position, Versioning, Writer};
+use shardwright_api::{Condition, Key, Name, Op, Pending, Position, Tags, Versioning, Writer};
 
 use super::Machine;
 use super::writes::Incoming;
@@ -49,8 +49,9 @@ impl Machine {
         ops: &mut Vec<Op>,
     ) -> Result<()> {
         let Some(config) = self.meta.catalog.configs.get(bucket).cloned() else { return Ok(()) };
-        let is_over = |start_ms| {
-            let mut lifetimes = config.rules_for(key).filter_map(|r| target.lifetime(r));
+        let is_over = |start_ms, tags: &Tags| {
+            let rules = config.rules_for(key).filter(|rule| rule.selects(tags));
+            let mut lifetimes = rules.filter_map(|r| target.lifetime(r));
             lifetimes.any(|lifetime| lifetime.end_ms(start_ms) <= time_ms)
         };
         let key = Key { bucket: bucket.clone(), key: key.clone() };
@@ -61,7 +62,7 @@ impl Machine {
                 let Some(Value { info, .. }) = self.buffer.get(&row)? else { return Ok(()) };
                 let is_replaced = info.position != Position(number)
                     || replays.iter().any(|it| it.changes_object());
-                if is_replaced || !is_over(info.modified_ms) {
+                if is_replaced || !is_over(info.modified_ms, &info.attributes.tags) {
                     return Ok(());
                 }
                 if config.versioning == Versioning::Off {
@@ -80,8 +81,10 @@ impl Machine {
             }
             ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_) => {
                 let row = versions::noncurrent_row(&key, Position(number));
-                if let Some(version) = self.buffer.get(&row)?
-                    && target.start_ms(&key, &version).is_some_and(is_over)
+                if let Some(version) = self.buffer.get::<Value>(&row)?
+                    && target
+                        .start_ms(&key, &version)
+                        .is_some_and(|ms| is_over(ms, &version.info.attributes.tags))
                     && !target.spares(&self.buffer, &key, &version, time_ms)?
                     && !replays.iter().any(|it| it.changes_object())
                 {
@@ -93,8 +96,8 @@ impl Machine {
                 let row = rows::upload(&key, number);
                 let Some(pending) = self.buffer.get::<Pending>(&row)? else { return Ok(()) };
                 let may_be_complete = replays.iter().any(|it| it.step() == Some((number, None)));
-                if is_over(pending.begun_ms) && !may_be_complete {
-                    self.abort(row, &pending);
+                if is_over(pending.begun_ms, &Tags::new()) && !may_be_complete {
+                    self.abort(bucket, row, pending)?;
                 }
             }
         }

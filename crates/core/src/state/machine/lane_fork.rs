@@ -4,11 +4,13 @@
 //! scans, uses a table that is not listed here, or changes metadata that its lane does not hand back.
 //! The run is then applied serially. So a rule that was not written for lanes costs only speed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 
 use super::Machine;
+use super::quotas::Demand;
 use super::write_ids::NewId;
 use crate::model::index::{IndexError, Result, Row, View};
 use crate::model::meta::ClusterMeta;
@@ -18,12 +20,13 @@ use crate::model::rows::Extent;
 /// The [tables](crate::model::rows) in which each row belongs to one lane.
 const DIVIDED: &[u8] = b"odglphNO";
 /// Those that no run changes before its lanes have ended.
-const CONSTANT: &[u8] = b"ktuqr";
+const CONSTANT: &[u8] = b"cUktuqr";
 
 /// What a key's lane leaves to others, since all keys share it.
 #[derive(Default)]
 pub(super) struct Deferred {
     pub(super) freed: Vec<Extent>,
+    pub(super) demands: BTreeMap<String, Demand>,
     /// The id of the write that it has just decided, if that is to be remembered.
     pub(super) id: Option<NewId>,
 }

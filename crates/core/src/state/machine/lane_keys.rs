@@ -11,8 +11,9 @@ use std::mem;
 use shardwright_api::{Op, Position, Refusal};
 
 use super::buckets::UsageChange;
-use super::lane_fork::{Base, spans_lanes};
+use super::lane_fork::{Base, Deferred, spans_lanes};
 use super::lane_run::Admitted;
+use super::quotas::Demand;
 use super::write_ids::NewId;
 use super::writes::Incoming;
 use crate::model::index::Result;
@@ -45,6 +46,7 @@ pub(super) struct Lane {
     pub(super) changes: RowMap,
     pub(super) freed: Vec<Extent>,
     pub(super) usage: BTreeMap<String, UsageChange>,
+    pub(super) demands: BTreeMap<String, Demand>,
     /// If it has changed any tombstones: how many more there are, and the bound on their dates.
     pub(super) tombstones: Option<(i64, u64)>,
 }
@@ -129,7 +131,8 @@ fn decide_lane(base: &Base, steps: &[(&Admitted, usize)], positions: &[Position]
         });
     }
     lane.usage = mem::take(&mut fork.usage_changes);
-    lane.freed = fork.deferred.take().unwrap_or_default().freed;
+    Deferred { freed: lane.freed, demands: lane.demands, .. } =
+        fork.deferred.take().unwrap_or_default();
     let more = fork.meta.tombstones.wrapping_sub(base.machine.meta.tombstones).cast_signed();
     let tombstones = (more, fork.meta.tombstones_from_ms);
     lane.changes = base.join(fork, |meta, base| {

@@ -79,7 +79,9 @@ impl Machine {
         }
         let (decided, serials) = (decided?, Vec::from_iter(serials.into_iter().flatten()));
         let mut tombstones = decided.lanes.iter().filter_map(|lane| lane.tombstones);
-        if tombstones.any(|(_, from_ms)| self.are_tombstones_due(from_ms, clerk.meta.passed_ms)) {
+        if tombstones.any(|(_, from_ms)| self.are_tombstones_due(from_ms, clerk.meta.passed_ms))
+            || !self.are_quotas_settled(&decided.lanes)?
+        {
             return Err(spans_lanes());
         }
         let history = entries.chunks(entries.len() / self.lanes.count + 1).map(Part::History);

@@ -28,6 +28,7 @@ mod lane_run;
 mod old_recovery;
 mod overruled;
 mod pins;
+mod quotas;
 mod repeats;
 mod replays;
 mod restores;

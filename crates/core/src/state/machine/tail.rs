@@ -246,6 +246,8 @@ impl Machine {
 
     fn apply_without_value(&mut self, action: Action) -> Result<()> {
         let mut incoming = Incoming::without_value(self.meta.passed_ms);
+        // It has taken effect once, so no quota may refuse it.
+        incoming.replayed_under = Some(Default::default());
         self.apply_action(action, &mut incoming, &mut Vec::new()).map(drop)
     }
 

@@ -1,6 +1,6 @@
 //! What the beginning of a format does, at the same entry on every voter.
 
-use shardwright_api::Op;
+use shardwright_api::{Op, Pending};
 
 use super::Machine;
 use crate::model::index::{IndexError, Result};
@@ -10,6 +10,8 @@ use crate::policy::upgrade;
 
 /// The most lines of history that are searched. All writes wait meanwhile.
 const SEARCHED_LINES: u64 = 2_000_000;
+/// Likewise, the most rows of unfinished uploads and their parts.
+const COUNTED_ROWS: usize = 1_000_000;
 
 impl Machine {
     /// Puts a format's rules in force, unless they are.
@@ -18,6 +20,7 @@ impl Machine {
         self.meta.format = before.max(format);
         if before < Format::V11 && format >= Format::V11 {
             self.identify_buckets()?;
+            self.count_old_uploads()?;
             self.catalog().config_bytes = Some(self.meta.catalog.measure_configs());
         }
         Ok(())
@@ -32,6 +35,29 @@ impl Machine {
         let is_higher = level > self.meta.format;
         self.enter_format(level)?;
         Ok(is_higher)
+    }
+
+    /// Adds the unfinished uploads to their buckets' usage. One that is beyond the limit counts from its
+    /// next part on.
+    fn count_old_uploads(&mut self) -> Result<()> {
+        let (view, mut seen) = (self.view(), 0);
+        for row in view.scan(b"u", b"v") {
+            let (row, pending) = row?;
+            let Some(key) = rows::pending_key_in(&row).filter(|_| seen < COUNTED_ROWS) else {
+                break;
+            };
+            let mut pending: Pending = rows::decode(&pending)?;
+            let mut bytes = 0u64;
+            for part in
+                view.scan(&rows::part(pending.upload, 0), &rows::after_parts(pending.upload))
+            {
+                bytes = bytes.saturating_add(rows::info_in(&part?.1)?.size);
+            }
+            seen += 1 + pending.parts as usize;
+            self.count_upload(&key.bucket, &mut pending, Some(bytes))?;
+            self.buffer.put(row, &pending);
+        }
+        Ok(())
     }
 
     /// Gives each bucket the position of its creation, if recent history shows it. That hides the lines

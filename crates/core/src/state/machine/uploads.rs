@@ -10,6 +10,7 @@ use shardwright_api::{
 };
 
 use super::dates::Date;
+use super::quotas::Growth;
 use super::versions::Opening;
 use super::writes::{Incoming, Verdict};
 use super::{Machine, trim};
@@ -25,6 +26,7 @@ const MOST_ABORTED: usize = 1024;
 /// much.
 const FEW_EXTENTS: usize = 4;
 const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);
+const OVER_QUOTA: Verdict = Verdict::Refused(Refusal::QuotaExceeded);
 
 impl Machine {
     pub(super) fn step(&mut self, key: Key, step: Step, value: &mut Incoming) -> Result<Verdict> {
@@ -32,7 +34,7 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         match step {
-            Step::Begin { headers } => Ok(self.begin(&key, headers, value.time_ms)),
+            Step::Begin { headers } => self.begin(&key, headers, value),
             Step::Part { upload, number, attributes } => {
                 self.keep_part(&key, (upload, number), attributes, value)
             }
@@ -42,20 +44,26 @@ impl Machine {
             Step::Abort { upload } => {
                 let row = rows::upload(&key, upload);
                 let Some(pending) = self.buffer.get(&row)? else { return Ok(NO_SUCH_UPLOAD) };
-                self.abort(row, &pending);
+                self.abort(&key.bucket, row, pending)?;
                 Ok(Verdict::Done(self.meta.position))
             }
         }
     }
 
-    fn begin(&mut self, key: &Key, headers: Vec<u8>, begun_ms: u64) -> Verdict {
+    fn begin(&mut self, key: &Key, headers: Vec<u8>, incoming: &Incoming) -> Result<Verdict> {
+        if !self.may_grow(&key.bucket, Growth { objects: 1, bytes: 0 }, incoming)? {
+            return Ok(OVER_QUOTA);
+        }
         self.meta.last_upload += 1;
         let upload = self.meta.last_upload;
-        let pending = Pending { upload, begun_ms, headers, parts: 0, replaced: 0 };
+        let begun_ms = incoming.time_ms;
+        let mut pending =
+            Pending { upload, begun_ms, headers, parts: 0, replaced: 0, counted_bytes: None };
+        self.count_upload(&key.bucket, &mut pending, Some(0))?;
         let row = rows::upload(key, upload);
         self.known_uploads.note_begun(&key.bucket, &row);
         self.buffer.put(row, &pending);
-        Verdict::Created(upload)
+        Ok(Verdict::Created(upload))
     }
 
     fn keep_part(
@@ -70,7 +78,19 @@ impl Machine {
         let Some(mut pending) = self.buffer.get::<Pending>(&upload_row)? else {
             return Ok(NO_SUCH_UPLOAD);
         };
-        match self.buffer.get::<Value>(&row)? {
+        let old = self.buffer.get::<Value>(&row)?;
+        let old_bytes = old.as_ref().map_or(0, |old| old.info.size);
+        let growth = Growth { objects: 0, bytes: incoming.bytes().saturating_sub(old_bytes) };
+        if !self.may_grow(&key.bucket, growth, incoming)? {
+            return Ok(OVER_QUOTA);
+        }
+        let other_bytes = pending.counted_bytes.unwrap_or(0).saturating_sub(old_bytes);
+        self.count_upload(
+            &key.bucket,
+            &mut pending,
+            Some(other_bytes.saturating_add(incoming.bytes())),
+        )?;
+        match old {
             Some(old) => {
                 self.free_value(&old)?;
                 pending.replaced = pending.replaced.wrapping_add(1);
@@ -95,7 +115,7 @@ impl Machine {
         // A completion is made idempotent with a key that starts with a zero byte, which no
         // client's key has.
         let receipt = format!("\0{:x}.{:x}", layout.upload, checksum(&upload_row));
-        let Some(pending) = self.buffer.get::<Pending>(&upload_row)? else {
+        let Some(mut pending) = self.buffer.get::<Pending>(&upload_row)? else {
             let first = self.find_idempotency_key(&receipt)?.filter(|&(_, first)| first == etag);
             return first.map_or(Ok(NO_SUCH_UPLOAD), |(position, _)| self.answer_repeat(position));
         };
@@ -139,15 +159,17 @@ impl Machine {
             },
         );
         self.buffer.remove(upload_row);
+        self.count_upload(&key.bucket, &mut pending, None)?;
         self.record_idempotency_key(receipt, etag);
         Ok(Verdict::New(Op::Put { key, size, etag }))
     }
 
-    pub(super) fn abort(&mut self, row: Vec<u8>, pending: &Pending) {
+    pub(super) fn abort(&mut self, bucket: &str, row: Vec<u8>, mut pending: Pending) -> Result<()> {
         self.buffer.remove(row);
         if pending.parts > 0 {
             self.free_parts(pending.upload);
         }
+        self.count_upload(bucket, &mut pending, None)
     }
 
     /// Aborts all of a bucket's uploads; or none, if they are too many for one record.
@@ -160,7 +182,7 @@ impl Machine {
         for row in uploads {
             let missing = || IndexError::Invalid("an upload's row has vanished".into());
             let pending = self.buffer.get(&row)?.ok_or_else(missing)?;
-            self.abort(row, &pending);
+            self.abort(bucket, row, pending)?;
         }
         Ok(true)
     }

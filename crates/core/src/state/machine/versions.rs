@@ -172,6 +172,7 @@ impl Machine {
                 }
                 lock.retention = retention;
             }
+            VersionChange::Tag(tags) => version.info.attributes.tags = tags,
             VersionChange::Hold(is_on) => {
                 version.info.attributes.lock.get_or_insert_default().legal_hold = Some(is_on);
             }

@@ -41,6 +41,8 @@ pub(super) struct Incoming {
     pub(super) gateway: ServerId,
     /// What it competes with, if it is a redundant encoder's.
     pub(super) bid: Option<Bid>,
+    /// Whether its sender is limited to some buckets.
+    pub(super) is_limited: bool,
     /// Whether its sender may free no value.
     pub(super) may_only_add: bool,
     /// If a recovery is replaying it: its bucket's versioning when it was first made.
@@ -58,12 +60,17 @@ impl Incoming {
         Incoming { extents, gateway, ..Incoming::without_value(time_ms) }
     }
 
+    pub(super) fn bytes(&self) -> u64 {
+        self.extents.iter().map(|extent| u64::from(extent.len)).sum()
+    }
+
     pub(super) fn without_value(time_ms: u64) -> Incoming {
         Incoming {
             extents: Vec::new(),
             time_ms,
             gateway: ServerId(0),
             bid: None,
+            is_limited: false,
             may_only_add: false,
             replayed_under: None,
         }
@@ -198,6 +205,7 @@ impl Machine {
                 command => self.apply_command(command, incoming),
             },
             Command::Limited { by, command } => {
+                incoming.is_limited = true;
                 incoming.bid = self.bid_of(&by, &command);
                 let keyring = &self.meta.catalog.keyring;
                 if let Grantee::Key(author) = &by {
@@ -231,6 +239,11 @@ impl Machine {
             Ok(contest) => contest,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };
+        if new.is_some()
+            && let Some(refusal) = self.refusal_for_quota((&key, &row), condition, incoming)?
+        {
+            return Ok(Verdict::Refused(refusal));
+        }
         let opening = match self.make_way((&key, &row), condition, new.as_mut(), incoming)? {
             Ok(opening) => opening,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
@@ -393,9 +406,8 @@ impl Machine {
         appender: Option<Box<str>>,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
+        let (size, etag) = (incoming.bytes(), attributes.etag);
         let extents = std::mem::take(&mut incoming.extents);
-        let (size, etag) =
-            (extents.iter().map(|extent| u64::from(extent.len)).sum(), attributes.etag);
         let position = self.meta.position + 1;
         let info = Info { position, size, modified_ms, shares_second, attributes, version };
         let value =

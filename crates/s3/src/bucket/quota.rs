@@ -1,0 +1,42 @@
+//! `?quota`, which S3 lacks: a bucket's limits, and what it holds.
+
+use hyper::StatusCode;
+use s3s::{S3Result, s3_error};
+use shardwright_api::{Author, BucketSetting, Change, Service};
+
+use crate::query::Query;
+use crate::reply::error::from_service;
+use crate::reply::{self, Reply};
+
+pub async fn get(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
+    Ok(reply::json(&service.usage(bucket).await.map_err(from_service)?))
+}
+
+/// Changes the limits that the query names, and leaves the other.
+pub async fn put(
+    service: &dyn Service,
+    author: Author,
+    bucket: String,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
+    let limit = |name| match query.get(name) {
+        None => Ok(None),
+        Some("none") => Ok(Some(None)),
+        Some(text) => match text.parse() {
+            Ok(most) => Ok(Some(Some(most))),
+            Err(_) => Err(s3_error!(InvalidArgument, "{name} must be a whole number, or none")),
+        },
+    };
+    let settings = [
+        limit("bytes")?.map(BucketSetting::QuotaOfBytes),
+        limit("objects")?.map(BucketSetting::QuotaOfObjects),
+    ];
+    if settings == [None, None] {
+        return Err(s3_error!(InvalidArgument, "give bytes, objects or both"));
+    }
+    for setting in settings.into_iter().flatten() {
+        let change = Change::Configure { bucket: bucket.clone(), setting };
+        service.change(author.clone(), change).await.map_err(from_service)?;
+    }
+    Ok(reply::empty(StatusCode::NO_CONTENT))
+}

@@ -1,0 +1,57 @@
+//! Quotas, as an operator and a customer meet them.
+
+use shardwright_client::{CredentialKind, Grant, NewCredential, Right};
+
+use super::ask;
+use crate::harness::{BUCKET, Cluster, Request, fails, shardwright, succeeds};
+
+#[tokio::test]
+async fn a_quota_is_set_shown_and_enforced_and_its_customer_cannot_lift_it() {
+    let cluster = &Cluster::new(1).await;
+    let command = |line: &str| {
+        let mut command = shardwright(line);
+        command.arg("--cluster").arg(cluster.site.dir());
+        command
+    };
+    let quota = |rest: &str| command(&format!("bucket quota {BUCKET} {rest}"));
+    assert!(fails(&mut quota("--bytes 5XB")).await.contains("500GB"));
+    for query in ["quota", "quota&bytes=-1", "quota&bytes=1&objects=many"] {
+        ask(cluster, &format!("PUT ?{query}"), &[], "").await.expect(400);
+    }
+    succeeds(&mut quota("--bytes 1kB")).await;
+    ask(cluster, "PUT /first", &[], &"a".repeat(600)).await.expect(200);
+    let begun = ask(cluster, "POST /film?uploads", &[], "").await.expect(200);
+    let part = format!("PUT /film?partNumber=1&uploadId={}", begun.texts("UploadId")[0]);
+    ask(cluster, &part, &[], &"a".repeat(400)).await.expect(200);
+    let copy = format!("x-amz-copy-source: {BUCKET}/first");
+    for (line, headers, bytes) in
+        [(&*part, &[][..], 401), ("PUT /b", &[], 1), ("PUT /b", &[&*copy], 0)]
+    {
+        let answer = ask(cluster, line, headers, &"a".repeat(bytes)).await.expect(403);
+        assert_eq!(answer.texts("Code"), ["QuotaExceeded"]);
+    }
+    assert_eq!(
+        succeeds(&mut quota("--objects 4")).await.trim(),
+        format!(
+            "{BUCKET} holds 1.0 kB of 1.0 kB, and 2 objects of 4\nthat includes 400 B in 1 unfinished uploads"
+        )
+    );
+
+    let grant = Grant { right: Right::Admin, buckets: Some([BUCKET.into()].into()), prefix: None };
+    let made = cluster
+        .client()
+        .create_credential(&NewCredential::new(CredentialKind::Key, grant))
+        .await
+        .unwrap();
+    let mut customer = cluster.credentials();
+    (customer.access_key, customer.secret_key) = (made.id, made.secret.0);
+    for (method, query, status) in [("PUT", "quota&bytes=none", 403), ("GET", "quota", 200)] {
+        let request =
+            Request::new(method, &format!("http://{}/{BUCKET}?{query}", cluster.endpoint(0)));
+        assert_eq!(request.signed(&customer).send().await.0, status);
+    }
+    assert!(
+        succeeds(&mut quota("--bytes none")).await.contains("with no limit, and 2 objects of 4")
+    );
+    ask(cluster, "PUT /b", &[], "a").await.expect(200);
+}
