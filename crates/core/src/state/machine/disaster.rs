@@ -28,7 +28,7 @@ impl Machine {
         let generations = plan.generation.0 - meta.generation().0;
         let lost_from = meta.position + 1;
         meta.applied = skip_ahead(meta.applied, generations);
-        meta.format = Format::CURRENT;
+        meta.format = meta.format.max(Format::BASE);
         meta.changed_at = meta.applied;
         meta.position = Position(skip_ahead(meta.position.0, generations));
         meta.term = term + 1;

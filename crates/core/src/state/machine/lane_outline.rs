@@ -107,7 +107,7 @@ impl Machine {
     pub(super) fn run_length(&mut self, entries: &[Decoded]) -> Result<usize> {
         let oldest_id_ms = self.oldest_id_ms()?.unwrap_or(self.meta.passed_ms);
         let meta = &self.meta;
-        let is_usual = meta.format == Format::CURRENT
+        let is_usual = meta.format >= Format::V11
             && meta.losses.replays == 0
             && meta.term < meta.lineage.next_era()
             && meta.retained.skipped_before <= meta.position + 1

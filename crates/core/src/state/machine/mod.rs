@@ -85,7 +85,7 @@ pub type PackChanges = BTreeMap<(SetId, PackId), Option<Pack>>;
 pub enum Payload {
     /// Nothing: a new leader's first entry.
     Empty,
-    /// A record of the current format.
+    /// A record with the mark of format 11, which later levels keep.
     Record(Record),
     /// A record of an earlier format, whose rules it is applied by.
     Earlier(Format, Record),
@@ -98,7 +98,7 @@ impl Payload {
     pub fn decode(bytes: &[u8]) -> Option<Payload> {
         Some(match Format::of(bytes).0 {
             _ if bytes.is_empty() => Payload::Empty,
-            Format::CURRENT => Payload::Record(Record::decode(bytes)?),
+            Format::V11 => Payload::Record(Record::decode(bytes)?),
             earlier => Payload::Earlier(earlier, Record::decode(bytes)?),
         })
     }
@@ -169,7 +169,7 @@ impl Machine {
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
         let (format, record) = match payload {
-            Payload::Record(record) => (Format::CURRENT, Some(record)),
+            Payload::Record(record) => (Format::V11, Some(record)),
             Payload::Earlier(format, record) => (format, Some(record)),
             Payload::Empty => (self.meta.format, None),
             Payload::Membership(membership) => {
