@@ -29,7 +29,7 @@ async fn a_cluster_grows_from_3_to_5_to_9_under_load_while_servers_are_killed() 
         cluster.kill(&[leader]);
         cluster.serving().await;
 
-        // The move cannot end without this heir, and the old leader misses all of it.
+        // The move cannot end without this heir.
         cluster.kill(&new[..1]);
         succeeds(&mut command(cluster, &format!("move-voters --to-set {set} --no-wait"))).await;
         cluster
@@ -37,15 +37,16 @@ async fn a_cluster_grows_from_3_to_5_to_9_under_load_while_servers_are_killed() 
             .await;
         recorder.advance(20).await;
         cluster.kill(&new[1..2]);
-        cluster.start(&new[..2]);
+        // If the other voters have stalled meanwhile, they have overruled this one, and wait for it.
+        cluster.start(&[leader, new[0], new[1]]);
         let said = succeeds(&mut command(cluster, &format!("move-voters --to-set {set}"))).await;
         assert!(said.contains(&format!("of its {} servers may fail", new.len())), "{said}");
         cluster.serving().await;
 
         let victims = [cluster.leader().await];
         assert!(new.contains(&victims[0]), "server {victims:?} leads");
+        cluster.kill(&[leader, victims[0]]);
         cluster.start(&[leader]);
-        cluster.kill(&victims);
         cluster.serving().await;
         let leaving = cluster.release(&old);
         succeeds(&mut command(cluster, &format!("drain {}", set - 1))).await;
@@ -71,6 +72,7 @@ async fn once_the_first_set_is_gone_sets_are_still_added_and_the_voters_recovere
     cluster.start(&voters);
     cluster.serving().await;
     succeeds(&mut command(&cluster, "move-voters --to-set 1")).await;
+    cluster.serving().await;
     assert!(fails(&mut command(&cluster, "move-voters --to-set 0")).await.contains("--shrink"));
     let back = fails(&mut command(&cluster, "move-voters --to-set 0 --shrink")).await;
     assert!(back.contains("CannotVote"), "{back}");

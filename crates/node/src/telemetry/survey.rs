@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use shardwright_api::{BucketUsage, Links, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
 use shardwright_core::model::ids::{ServerId, SetId};
+use shardwright_core::model::set::SetView;
 use shardwright_core::policy::{domains, faults};
 use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
@@ -116,6 +117,7 @@ async fn gather(server: &Server) -> Status {
         let size = sizes.get(&set).copied().unwrap_or_default();
         let phase = size.shown_phase(set == set_view.catalog.voting.set, phase);
         let problem = set_report.as_ref().and_then(|set_report| all_problems(set_report, shape));
+        let problem = problem.or_else(|| obstacle_to_move(&set_view, set));
         status.sets.push(SetStatus {
             id: set.0,
             phase,
@@ -163,6 +165,16 @@ pub(crate) async fn bucket_usage(server: &Server) -> Option<Vec<BucketUsage>> {
         }
     };
     server.context.env.timeout(WAIT, usage).await?.ok()
+}
+
+fn obstacle_to_move(set_view: &SetView, set: SetId) -> Option<String> {
+    let voter = set_view
+        .losses
+        .overruled
+        .keys()
+        .next()
+        .filter(|_| set_view.catalog.voting.heir == Some(set))?;
+    Some(format!("the voters cannot move here until server {voter} is back, or has been replaced"))
 }
 
 fn packs(count: u64) -> String {

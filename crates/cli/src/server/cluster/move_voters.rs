@@ -87,9 +87,10 @@ async fn follow(set: u16, look: impl AsyncFn() -> Result<Status>) -> Result<Stat
             bar.set_position(copies().map(|copy| copy.copied_bytes).sum());
             let unready =
                 heirs().find(|it| it.state == NodeState::Down || it.waits_for_room.is_some());
-            bar.set_message(
-                unready.map(|it| format!("(held up by server {})", it.id)).unwrap_or_default(),
-            );
+            let problem =
+                status.sets.iter().find(|it| it.id == set).and_then(|it| it.problem.clone());
+            let why = problem.or(unready.map(|it| format!("server {} is down or full", it.id)));
+            bar.set_message(why.map(|why| format!("(held up: {why})")).unwrap_or_default());
         }
         ensure!(
             heard_at.elapsed() < RETRY_TIMEOUT,
