@@ -25,7 +25,6 @@ In this order, they explain why the system is as it is.
 
 - [Versions of rows and records](formats.md), and [rolling upgrades by one level](levels.md)
 - [Sets of different sizes](set-sizes.md), and [moving the voters to another](moving-the-voters.md)
-- [Versions of rows and records](formats.md)
 - [The catalog in pages](catalog-pages.md), and [expiry at the order's rate](expiry-rounds.md)
 - [Quotas](quotas.md), and [tags](tags.md)
 - [Watermarks go through Raft](marks-in-the-log.md)
