@@ -147,9 +147,10 @@ impl ExpiryTarget {
             }
             ExpiryTarget::Marker(_) if !rule.tags.is_empty() => None,
             // As in S3, a rule that expires objects also clears away the markers that it leaves.
+            // Each search for them reads all old versions, so there is at most one a day.
             ExpiryTarget::Marker(_) => {
                 rule.markers.or(rule.objects.map(|lifetime| match lifetime {
-                    Lifetime::Until(_) => Lifetime::Days(0),
+                    Lifetime::Until(_) | Lifetime::Seconds(..86_400) => Lifetime::Days(0),
                     age => age,
                 }))
             }

@@ -63,6 +63,11 @@ pub(crate) async fn of_buckets(context: &Context, server: Option<&Server>) -> Ve
             ["bucket"],
             used,
         );
+        let versioned = buckets.iter().filter(|it| it.versions > 0);
+        let versions = versioned.clone().map(|it| ([&*it.name], it.versions as f64));
+        snapshot.gauges("bucket_versions", "Its old versions and markers.", ["bucket"], versions);
+        let bytes = versioned.map(|it| ([&*it.name], it.version_bytes as f64));
+        snapshot.gauges("bucket_version_bytes", "The sum of their sizes.", ["bucket"], bytes);
         snapshot.0.retain(|family| !family.get_metric().is_empty());
         snapshot.0
     };

@@ -41,12 +41,12 @@ pub fn annotate(service: &dyn Service, request: &Parts, path: &str, reply: &mut 
     }
 }
 
-/// Whether a request to a key reads or writes a whole object, and not some step of an upload.
+/// Whether a request to a key reads or writes its current value, and not a version or a part.
 fn shows_object(request: &Parts, path: &str) -> bool {
     let query = Query::parse(request, split(path));
     let has = |name| query.as_ref().is_ok_and(|query| query.has(name));
     match request.method {
-        Method::GET | Method::HEAD | Method::PUT => !has("uploadId"),
+        Method::GET | Method::HEAD | Method::PUT => !has("uploadId") && !has("versionId"),
         Method::POST => !has("uploads"),
         _ => false,
     }

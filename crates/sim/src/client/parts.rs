@@ -14,6 +14,7 @@ use shardwright_api::{
 
 use super::front::{Stalls, upload};
 use super::{Client, PERMANENT_BUCKET, TRANSIENT_BUCKET};
+use crate::check::ARCHIVE;
 use crate::history::{Answer, Request, Value};
 use crate::trace::count;
 
@@ -103,7 +104,9 @@ impl Client {
     /// Aborts the uploads that have been left behind, as far as one server can just now.
     pub async fn abort_uploads(&mut self) {
         let server = self.any_server();
-        self.call(server, TIMEOUT * 10, abort_all).await;
+        let usage = self.cluster.oracle.lock().contents.usage();
+        let archive = usage.iter().any(|it| it.name == ARCHIVE).then_some(ARCHIVE);
+        self.call(server, TIMEOUT * 10, |service| abort_all(service, archive)).await;
     }
 }
 
@@ -136,8 +139,8 @@ async fn complete(
     }
 }
 
-async fn abort_all(service: Arc<dyn Service>) -> Result<Answer> {
-    for bucket in [PERMANENT_BUCKET, TRANSIENT_BUCKET] {
+async fn abort_all(service: Arc<dyn Service>, archive: Option<&str>) -> Result<Answer> {
+    for bucket in archive.into_iter().chain([PERMANENT_BUCKET, TRANSIENT_BUCKET]) {
         let keys = ListRequest { bucket: bucket.into(), limit: 1000, ..ListRequest::default() };
         let listing = service.uploads(UploadsRequest { keys, after_upload: None }).await?;
         for (key, pending) in listing.uploads {
