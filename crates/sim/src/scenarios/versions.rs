@@ -9,9 +9,13 @@ use crate::{Options, simulate};
 
 #[test]
 fn no_version_is_lost_and_no_lock_is_broken_whatever_fails() {
+    play(Options::default());
+}
+
+fn play(options: Options) {
     let mut removed = 0;
     for seed in 0..60 {
-        let report = simulate(seed, Options::default(), async move |plan, cluster| {
+        let report = simulate(seed, options, async move |plan, cluster| {
             cluster.oracle.lock().has_archive = true;
             let noncurrent = Some(NoncurrentRule { lifetime: Lifetime::Seconds(2), newer: 0 });
             let rule = LifecycleRule { is_enabled: seed % 2 == 0, noncurrent, ..<_>::default() };
@@ -27,8 +31,9 @@ fn no_version_is_lost_and_no_lock_is_broken_whatever_fails() {
 #[cfg(feature = "flaws")]
 #[test]
 fn losing_a_locked_version_is_caught() {
-    for flaw in [crate::Flaw::UnlockWhenOverwritten, crate::Flaw::ExpireLockedVersions] {
-        let scenario = no_version_is_lost_and_no_lock_is_broken_whatever_fails;
-        super::fails_with(flaw, "not linearizable", scenario);
-    }
+    use crate::Flaw::{ExpireLockedVersions, UnlockWhenOverwritten};
+    let unlocked = || play(Options { flaw: Some(UnlockWhenOverwritten), ..Options::default() });
+    super::fails_with(UnlockWhenOverwritten, "not linearizable", unlocked);
+    let expired = || play(Options { flaw: Some(ExpireLockedVersions), ..Options::default() });
+    super::fails_with(ExpireLockedVersions, "not linearizable", expired);
 }
