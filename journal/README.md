@@ -83,6 +83,7 @@ In this order, they explain why the system is as it is.
 
 **S3 and its clients**
 
+- [Versions and locks](versions.md)
 - [The S3 front end](s3-front-end.md), [everyday S3](everyday-s3.md), and [multipart uploads and copies](multipart.md)
 - [Ignoring what S3 ignores](ignoring-parameters.md), and [reading XML strictly](strict-xml.md)
 - [Rotating certificates, and expiry without a clock](certificates.md)
