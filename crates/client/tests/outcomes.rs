@@ -217,7 +217,7 @@ async fn a_tail_resumes_after_its_last_whole_line_and_reports_a_gap() {
     assert_eq!(tail.next().await.unwrap().position, 6);
     assert!(matches!(tail.next().await, Err(Error::Refused(gap)) if gap.oldest == Some(40)));
     let seen = servers.seen.lock();
-    assert!(seen[1].head.contains("from=6 ") && seen[1].server != seen[0].server);
+    assert!(seen[1].head.contains("from=6&heartbeat=2 ") && seen[1].server != seen[0].server);
 }
 
 #[tokio::test]

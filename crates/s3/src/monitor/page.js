@@ -132,8 +132,8 @@ function indexRoom({ bytes: size, free_bytes: free, seconds_left: left }) {
 
 function drawDisk({ nodes, live_bytes: live, index_bytes: indexes, index, capacity_bytes: total, free_bytes: free }, sets) {
   const disk = sum(nodes, "disk_bytes"), fullest = Math.max(0, ...running(nodes).map(fill));
-  const [fullest] = [...sets].sort((a, b) => b.live_bytes - a.live_bytes);
-  const copies = nodes.filter(node => node.set === fullest?.id).length || nodes.length;
+  const [largestSet] = [...sets].sort((a, b) => b.live_bytes - a.live_bytes);
+  const copies = nodes.filter(node => node.set === largestSet?.id).length || nodes.length;
   $("disk").replaceChildren(
     el("h2", "", "disk"),
     live ? figure(`${(disk / live).toFixed(disk < 100 * live ? 2 : 0)}×`, `full copies: ${copies}×`) : figure("Empty"),
