@@ -61,11 +61,17 @@ async fn fail_over(writes: usize) -> Duration {
     let stalled = cluster.leader_and_others(FAULTS + 1).await;
     let (victims, unstalled) = (&stalled[..FAULTS], cluster.all_but(&stalled));
     let stall = shim.stall(&stalled, RAFT_LOG);
-    let keys: BTreeSet<String> = (0..writes).map(|number| format!("tail/{number}")).collect();
-    let mut waiting: JoinSet<_> = (keys.iter().zip((0..SERVERS).cycle()))
-        .map(|(key, server)| insist(recorder.clone(), server, key.clone()))
-        .collect();
-    let tail = await_tail(&cluster, &unstalled, &keys).await;
+    let (mut keys, mut tail, mut waiting) = (BTreeSet::new(), BTreeSet::new(), JoinSet::new());
+    // A few go first, since opening all the connections can take as long as the leader lasts.
+    for wave in [0..LEAST_TAIL, LEAST_TAIL..writes] {
+        for number in wave {
+            let key = format!("tail/{number}");
+            waiting.spawn(insist(recorder.clone(), number % SERVERS, key.clone()));
+            keys.insert(key);
+        }
+        let watched = if keys.len() < writes { &unstalled[..1] } else { &unstalled };
+        tail = await_tail(&cluster, watched, &keys).await;
+    }
     let applied = furthest_position(&cluster).await;
     while let Some(answer) = waiting.try_join_next() {
         // A server that finds no leader gives up, and cannot tell what will become of its writes.
@@ -134,7 +140,7 @@ async fn await_tail(
         });
         tail.extend(found.await);
     }
-    assert!(tail.len() >= keys.len().min(LEAST_TAIL), "only {} writes were logged", tail.len());
+    assert!(tail.len() >= LEAST_TAIL, "only {} writes were logged", tail.len());
     tail
 }
 
