@@ -22,7 +22,7 @@ Voters that had all been formatted by mistake did the same. They served as an em
   So the relay then makes a linearizable read. That has all that its own history has committed, and if the subscriber is still ahead, the relay halts.
 - A server that has halted, or hears a voter that has, drops no share and frees no block.
 
-A history is given up by removing `followed` from the servers that followed it, as [the runbook](../docs/operations.md#the-history-has-diverged) says, or by `cluster recover`.
+A history is given up by removing `followed` from the servers that followed it, as [the runbook](../docs/runbooks/old-disks.md#the-history-has-diverged) says, or by `cluster recover`.
 A server that was left out of that [is told so](bug-given-up-history-halts-again.md).
 
 ## The cost

@@ -1,6 +1,6 @@
 # A server that had followed a history that was given up halted the voters again
 
-**How it showed.** An operator settled [a fork](bug-fork-drops-guest-values.md) by [the runbook](../docs/operations.md#the-history-has-diverged), while a server of another set was away. So that server kept its note `followed`.
+**How it showed.** An operator settled [a fork](bug-fork-drops-guest-values.md) by [the runbook](../docs/runbooks/old-disks.md#the-history-has-diverged), while a server of another set was away. So that server kept its note `followed`.
 When it returned, all the voters halted again, and named it.
 
 **Cause.** A history is given up by removing files, so the voters had no record of it.

@@ -1,6 +1,6 @@
 # A voter whose history had been given up halted the others again
 
-**How it showed.** An operator settled a fork by [the runbook](../docs/operations.md#the-history-has-diverged), while a voter of the other side was away. When it returned, every voter halted again.
+**How it showed.** An operator settled a fork by [the runbook](../docs/runbooks/old-disks.md#the-history-has-diverged), while a voter of the other side was away. When it returned, every voter halted again.
 
 **Cause.** The voters [knew a history that had been given up](bug-given-up-history-halts-again.md) only when a server of another set showed it to them. Among themselves they halted for any conflict.
 

@@ -1,6 +1,6 @@
 # A voter whose history was given up halted the kept side, if it returned before that had a leader
 
-**How it showed.** An operator settled a fork by [the runbook](../docs/operations.md#the-history-has-diverged), while a voter of the other side was out of reach. That voter returned as it was, before the kept side had elected a leader.
+**How it showed.** An operator settled a fork by [the runbook](../docs/runbooks/old-disks.md#the-history-has-diverged), while a voter of the other side was out of reach. That voter returned as it was, before the kept side had elected a leader.
 The kept voters halted again, and the runbook had to be repeated. If it returned later, it could still halt a kept voter that heard it before having caught up.
 And if it met only voters whose logs had been emptied, those helped it to a majority, and its history went on.
 

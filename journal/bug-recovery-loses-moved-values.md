@@ -7,7 +7,7 @@ Values that no client had touched got 503, and `lost` listed them, although ever
 If such a value was one of the survivor's last writes, it was undone.
 
 **Cause.** A move is a write to the index, and the set frees the old pack once a majority has committed it. The survivor's index still names the old pack.
-The new one was kept, like [the shares of any lost write](../docs/operations.md#the-first-set-is-lost), until `cluster give-up`. But nothing looked for values in it.
+The new one was kept, like [the shares of any lost write](../docs/runbooks/disaster.md#the-first-set-is-lost), until `cluster give-up`. But nothing looked for values in it.
 
 **Fix.** A set could free a moved pack only once every voter has the move, but then one voter that is down would stop all reclaiming. So the leader searches instead, for as long as shares are kept (`node/src/maintenance/rescue`).
 

@@ -1,7 +1,7 @@
 # A bad sector in the index or the Raft log stopped its server at every start
 
 **How it showed.** A table of a voter's index gave an I/O error. The server exited, and did so again at each start, until an operator moved `index/` away. So it did for a file of the Raft log.
-A file that failed its checksum, by contrast, made the server rejoin by itself, as [the runbook](../docs/operations.md#a-disk-is-lost) says.
+A file that failed its checksum, by contrast, made the server rejoin by itself, as [the runbook](../docs/runbooks/disks.md#a-disk-is-lost) says.
 
 **Cause.** The store had one kind of error for a read that fails and for a write or a sync that fails. After the latter two nobody knows what is on the disk, so the server must stop.
 

@@ -375,7 +375,7 @@ Two more runs of the drill did not show it, one of them on `99182ef`.
 The likely cause is a compaction in the 13 s for which the survivor was down, since that value was written beside one that had died. When one was provoked, by 80 deletes that the survivor lacked, 66 of their neighbours were `gone` too, with this build and with `99182ef`.
 The set frees the old packs once the moves are committed, and the survivor's index still points at those. By reading, a merge does the same.
 
-No bytes were wrong. [The runbook](../docs/operations.md#the-first-set-is-lost) warns of values that lost writes had "moved", and P5's own check allows a 503 for what `lost` lists. But P5 says that only what the voter had not received is lost, so it counts as broken.
+No bytes were wrong. [The runbook](../docs/runbooks/disaster.md#the-first-set-is-lost) warns of values that lost writes had "moved", and P5's own check allows a 503 for what `lost` lists. But P5 says that only what the voter had not received is lost, so it counts as broken.
 
 ### Each promise
 

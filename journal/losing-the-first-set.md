@@ -3,7 +3,7 @@
 **What holds now.** `cluster recover` founds the first set anew from one stopped voter's index and Raft log. The cluster enters a new
 *generation*, and servers of different generations do not hear each other. Raft indexes, positions and upload ids skip ahead by more than
 10^12, and the log says so. Shares are kept, and old voters' logs and indexes are renamed, never removed.
-[The runbook](../docs/operations.md#the-first-set-is-lost) has the steps. Since this was written, [uncommitted writes are replayed](bug-recovery-reuses-positions.md), [access is suspended](bug-recovery-revives-keys.md),
+[The runbook](../docs/runbooks/disaster.md#the-first-set-is-lost) has the steps. Since this was written, [uncommitted writes are replayed](bug-recovery-reuses-positions.md), [access is suspended](bug-recovery-revives-keys.md),
 and [the lost history's packs are kept](bug-recovery-frees-lost-history.md).
 
 ## The problem

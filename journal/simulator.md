@@ -201,7 +201,7 @@ Each disk had 1,227,663 bytes, so the reserve was 153,457. Repair stops at 5/8 o
 The inventories explain it. A server rewrites its inventory only if that takes at most an eighth of the free space, so the others had kept theirs from when the index was smaller.
 A snapshot brings none, and the receiver wrote a whole one before its shares had come. It then obeyed the reserve, and `status` showed it as full.
 
-So the schedule was wrong to assume that a wiped voter needs no more room than the others. [The runbook](../docs/operations.md#the-voters-are-full) allows for indexes that differ by an eighth, and these differed by 9%.
+So the schedule was wrong to assume that a wiped voter needs no more room than the others. [The runbook](../docs/runbooks/room.md#the-voters-are-full) allows for indexes that differ by an eighth, and these differed by 9%.
 Only the simulator's sizes make an inventory so large: its tables hold a few keys of 300 bytes, and the inventory repeats two of each. By default there is none below 512 tables, and it takes about 250 bytes for each.
 
 The schedule still waits its minute. If the disk then shows that repair has no room, and the voter's inventory is larger than every other's, the disk grows by just that difference. The voter must
@@ -210,7 +210,7 @@ recover with that, and the room is taken back before the deletes. Any other lack
 ## A voter that filled long before the others
 
 In seed 4013699 with `--servers 3 --fill` at `99182ef0`, the schedule waited in vain for a voter to say that it had no room for a snapshot. The voter said that it had none for its Raft log, which was true: 180 bytes were free.
-It alone had no drive, so it began with 708,294 bytes on its disk, and the others with 8,731. When it filled, each of them still had about 700,000 free. [The runbook](../docs/operations.md#the-voters-are-full) says that such a voter goes on filling, and then waits.
+It alone had no drive, so it began with 708,294 bytes on its disk, and the others with 8,731. When it filled, each of them still had about 700,000 free. [The runbook](../docs/runbooks/room.md#the-voters-are-full) says that such a voter goes on filling, and then waits.
 Letting a large flush wait for compaction (`0723f3fb`) changes nothing about that.
 
 So the check was wrong. The leader had dropped entries that the voter's disk lacked, but it sent a snapshot only once there were writes again. The check now also accepts a wait for the Raft log, if the disk shows under 16 KiB free.

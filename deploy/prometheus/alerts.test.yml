@@ -20,7 +20,7 @@ tests:
           - exp_labels: {job: shardwright, set: 1, severity: ticket}
             exp_annotations:
               summary: "Set 1 has servers that do not answer: 6."
-              runbook: docs/operations.md#a-server-is-down
+              runbook: docs/runbooks/servers.md#a-server-is-down
       - {alertname: ShardwrightFewSpareFailures, eval_time: 9m}
       - alertname: ShardwrightFewSpareFailures
         eval_time: 12m
@@ -28,7 +28,7 @@ tests:
           - exp_labels: {job: shardwright, set: 1, severity: page}
             exp_annotations:
               summary: "Set 1 can bear only 5 more failures."
-              runbook: docs/operations.md#a-server-is-down
+              runbook: docs/runbooks/servers.md#a-server-is-down
       - {alertname: ShardwrightMajorityLost, eval_time: 14m}
       - {alertname: ShardwrightFewSpareFailures, eval_time: 17m}
       - alertname: ShardwrightMajorityLost
@@ -37,7 +37,7 @@ tests:
           - exp_labels: {job: shardwright, set: 1, severity: page}
             exp_annotations:
               summary: "Most of the servers of set 1 are down or recovering."
-              runbook: docs/operations.md#a-set-has-lost-its-majority
+              runbook: docs/runbooks/servers.md#a-set-has-lost-its-majority
 
   - name: packs are out of reach, and then turn out to be gone; one server is cut off all along
     interval: 1m
@@ -54,7 +54,7 @@ tests:
           - exp_labels: {job: shardwright, set: 1, severity: page}
             exp_annotations:
               summary: "Set 1 has packs that need servers which do not answer: at least 3."
-              runbook: docs/operations.md#values-are-lost
+              runbook: docs/runbooks/damage.md#values-are-lost
       - {alertname: ShardwrightDataLost, eval_time: 8m}
       - alertname: ShardwrightDataLost
         eval_time: 10m
@@ -62,7 +62,7 @@ tests:
           - exp_labels: {job: shardwright, set: 1, severity: page}
             exp_annotations:
               summary: "Set 1 has packs that cannot be rebuilt: at least 3."
-              runbook: docs/operations.md#values-are-lost
+              runbook: docs/runbooks/damage.md#values-are-lost
 
   - name: a whole set falls silent
     interval: 1m
@@ -77,14 +77,14 @@ tests:
           - exp_labels: {job: shardwright, set: 2, severity: ticket}
             exp_annotations:
               summary: "Set 2 has servers that do not answer: 1."
-              runbook: docs/operations.md#a-server-is-down
+              runbook: docs/runbooks/servers.md#a-server-is-down
       - alertname: ShardwrightMajorityLost
         eval_time: 11m
         exp_alerts:
           - exp_labels: {job: shardwright, set: 2, severity: page}
             exp_annotations:
               summary: "Most of the servers of set 2 are down or recovering."
-              runbook: docs/operations.md#a-set-has-lost-its-majority
+              runbook: docs/runbooks/servers.md#a-set-has-lost-its-majority
 
   - name: one voter meets another history
     interval: 1m
@@ -99,7 +99,7 @@ tests:
           - exp_labels: {job: shardwright, severity: page}
             exp_annotations:
               summary: "Two committed histories have met. The cluster has stopped, and an operator must choose one."
-              runbook: docs/operations.md#the-history-has-diverged
+              runbook: docs/runbooks/old-disks.md#the-history-has-diverged
 
   - name: leaders
     interval: 1m
@@ -115,7 +115,7 @@ tests:
           - exp_labels: {job: shardwright, severity: page}
             exp_annotations:
               summary: "No server knows of a leader, so nothing can be read or written."
-              runbook: docs/operations.md#no-leader
+              runbook: docs/runbooks/servers.md#no-leader
       - {alertname: ShardwrightLeaderKeepsChanging, eval_time: 30m}
       - alertname: ShardwrightLeaderKeepsChanging
         eval_time: 55m
@@ -123,7 +123,7 @@ tests:
           - exp_labels: {job: shardwright, severity: ticket}
             exp_annotations:
               summary: "There were 15 elections in 15 minutes."
-              runbook: docs/operations.md#no-leader
+              runbook: docs/runbooks/servers.md#no-leader
 
   - name: a restart is not a lost disk
     interval: 1m
@@ -137,7 +137,7 @@ tests:
           - exp_labels: {job: shardwright, server: 3, severity: ticket}
             exp_annotations:
               summary: "Server 3 has lost its disk, and rejoined."
-              runbook: docs/operations.md#a-disk-is-lost
+              runbook: docs/runbooks/disks.md#a-disk-is-lost
       - {alertname: ShardwrightDiskLost, eval_time: 90m}
 
   - name: an index will be full within a month, and another only seemed so after a restart
@@ -154,7 +154,7 @@ tests:
           - exp_labels: {job: shardwright, severity: ticket}
             exp_annotations:
               summary: "At the recent rate, a voter has no room for keys in 20d 0h 0m 0s."
-              runbook: docs/operations.md#the-voters-are-filling-up
+              runbook: docs/runbooks/room.md#the-voters-are-filling-up
 
   - name: the voters fill, and one waits for room
     interval: 1m
@@ -170,7 +170,7 @@ tests:
           - exp_labels: {job: shardwright, writes: puts, severity: page}
             exp_annotations:
               summary: "The voters lack room, so every set refuses puts."
-              runbook: docs/operations.md#the-voters-are-full
+              runbook: docs/runbooks/room.md#the-voters-are-full
       - {alertname: ShardwrightWaitingForRoom, eval_time: 10m}
       - alertname: ShardwrightWaitingForRoom
         eval_time: 12m
@@ -178,7 +178,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, server: 3, severity: page}
             exp_annotations:
               summary: "Server 3 cannot go on until its disk has room."
-              runbook: docs/operations.md#a-server-waits-for-room
+              runbook: docs/runbooks/room.md#a-server-waits-for-room
 
   - name: a drive fails
     interval: 1m
@@ -192,7 +192,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, server: 3, state: failed, severity: ticket}
             exp_annotations:
               summary: "Server 3 has drives that have failed: 1."
-              runbook: docs/operations.md#a-drive-is-dead
+              runbook: docs/runbooks/disks.md#a-drive-is-dead
 
   - name: a disk fills, and rots
     interval: 1m
@@ -212,7 +212,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, severity: ticket}
             exp_annotations:
               summary: "Set 0 has disks that are over 85% full: 1."
-              runbook: docs/operations.md#a-disk-is-full
+              runbook: docs/runbooks/room.md#a-disk-is-full
       - {alertname: ShardwrightDiskFull, eval_time: 35m}
       - alertname: ShardwrightDiskFull
         eval_time: 38m
@@ -220,7 +220,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, severity: page}
             exp_annotations:
               summary: "Set 0 has servers that refuse new shares: 1."
-              runbook: docs/operations.md#a-disk-is-full
+              runbook: docs/runbooks/room.md#a-disk-is-full
       - {alertname: ShardwrightFaultyMemory, eval_time: 19m}
       - alertname: ShardwrightFaultyMemory
         eval_time: 21m
@@ -228,7 +228,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
             exp_annotations:
               summary: "Bytes have changed in the memory of server 3 in the last hour."
-              runbook: docs/operations.md#faulty-memory
+              runbook: docs/runbooks/damage.md#faulty-memory
       - {alertname: ShardwrightMiscodedShares, eval_time: 19m}
       - alertname: ShardwrightMiscodedShares
         eval_time: 21m
@@ -236,7 +236,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
             exp_annotations:
               summary: "A read through server 3 has met a miscoded share in the last hour."
-              runbook: docs/operations.md#a-miscoded-share
+              runbook: docs/runbooks/damage.md#a-miscoded-share
       - {alertname: ShardwrightDamagedShares, eval_time: 19m}
       - alertname: ShardwrightDamagedShares
         eval_time: 21m
@@ -244,7 +244,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
             exp_annotations:
               summary: "Server 3 has found damaged shares in the last hour."
-              runbook: docs/operations.md#damaged-shares
+              runbook: docs/runbooks/damage.md#damaged-shares
       - {alertname: ShardwrightUnreadableFiles, eval_time: 22m}
       - alertname: ShardwrightUnreadableFiles
         eval_time: 26m
@@ -252,7 +252,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
             exp_annotations:
               summary: "Server 3 has files of shares that it cannot read: 1."
-              runbook: docs/operations.md#files-that-cannot-be-read
+              runbook: docs/runbooks/damage.md#files-that-cannot-be-read
 
   - name: a voter has saved writes that a restart dropped
     interval: 1m
@@ -266,7 +266,7 @@ tests:
           - exp_labels: {job: shardwright, set: 0, server: 3, severity: ticket}
             exp_annotations:
               summary: "Server 3 has writes that a restart without it has dropped: 2."
-              runbook: docs/operations.md#a-restart-has-dropped-writes
+              runbook: docs/runbooks/old-disks.md#a-restart-has-dropped-writes
 
   - name: one repair gains, one loses ground, and one is stuck
     interval: 1m
@@ -284,7 +284,7 @@ tests:
           - exp_labels: {job: shardwright, server: 2, severity: ticket}
             exp_annotations:
               summary: "Repair on server 2 has gained nothing in 15 minutes."
-              runbook: docs/operations.md#repair-is-not-keeping-up
+              runbook: docs/runbooks/load.md#repair-is-not-keeping-up
       - {alertname: ShardwrightRepairNotKeepingUp, eval_time: 40m}
       - alertname: ShardwrightRepairNotKeepingUp
         eval_time: 55m
@@ -292,7 +292,7 @@ tests:
           - exp_labels: {job: shardwright, server: 3, severity: ticket}
             exp_annotations:
               summary: "Repair on server 3 has gained nothing in 15 minutes."
-              runbook: docs/operations.md#repair-is-not-keeping-up
+              runbook: docs/runbooks/load.md#repair-is-not-keeping-up
 
   - name: slowness
     interval: 1m
@@ -311,7 +311,7 @@ tests:
           - exp_labels: {job: shardwright, server: 4, severity: ticket}
             exp_annotations:
               summary: "Server 4 is far slower than its peers, and is being spared."
-              runbook: docs/operations.md#a-server-is-slow
+              runbook: docs/runbooks/load.md#a-server-is-slow
       - {alertname: ShardwrightOverloaded, eval_time: 19m}
       - alertname: ShardwrightOverloaded
         eval_time: 30m
@@ -319,7 +319,7 @@ tests:
           - exp_labels: {job: shardwright, severity: page}
             exp_annotations:
               summary: "10% of requests are told to slow down."
-              runbook: docs/operations.md#overload
+              runbook: docs/runbooks/load.md#overload
       - {alertname: ShardwrightWritesSlow, eval_time: 19m}
       - alertname: ShardwrightWritesSlow
         eval_time: 38m
@@ -327,7 +327,7 @@ tests:
           - exp_labels: {job: shardwright, stage: cover, severity: ticket}
             exp_annotations:
               summary: "The cover stage of a write takes 497.5ms at p99."
-              runbook: docs/operations.md#overload
+              runbook: docs/runbooks/load.md#overload
 
   - name: one certificate has 60 days and an hour left, and another 7 days and an hour
     interval: 1m
@@ -342,11 +342,11 @@ tests:
           - exp_labels: {job: shardwright, severity: page}
             exp_annotations:
               summary: "Clients will refuse a server's certificate within 7 days, or do already."
-              runbook: docs/operations.md#certificates-are-expiring
+              runbook: docs/runbooks/certificates.md#certificates-are-expiring
       - alertname: ShardwrightCertificateExpiring
         eval_time: 59m
         exp_alerts:
           - exp_labels: {job: shardwright, certificate: https, severity: ticket}
             exp_annotations:
               summary: "A server's https certificate has less than 60 days left."
-              runbook: docs/operations.md#certificates-are-expiring
+              runbook: docs/runbooks/certificates.md#certificates-are-expiring

@@ -12,7 +12,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Set {{ $labels.set }} has servers that do not answer: {{ $value }}."
-          runbook: docs/operations.md#a-server-is-down
+          runbook: docs/runbooks/servers.md#a-server-is-down
 
       - alert: ShardwrightFewSpareFailures
         # More than half of F is used up, or all of it.
@@ -23,7 +23,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Set {{ $labels.set }} can bear only {{ $value }} more failures."
-          runbook: docs/operations.md#a-server-is-down
+          runbook: docs/runbooks/servers.md#a-server-is-down
 
       - alert: ShardwrightMajorityLost
         expr: |
@@ -33,14 +33,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Most of the servers of set {{ $labels.set }} are down or recovering."
-          runbook: docs/operations.md#a-set-has-lost-its-majority
+          runbook: docs/runbooks/servers.md#a-set-has-lost-its-majority
 
       - alert: ShardwrightDataLost
         expr: max by (job, set) (shardwright_set_lost_packs) > 0
         labels: {severity: page}
         annotations:
           summary: "Set {{ $labels.set }} has packs that cannot be rebuilt: at least {{ $value }}."
-          runbook: docs/operations.md#values-are-lost
+          runbook: docs/runbooks/damage.md#values-are-lost
 
       - alert: ShardwrightDataUnreachable
         expr: min by (job, set) (shardwright_set_unreachable_packs) > 0
@@ -48,14 +48,14 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Set {{ $labels.set }} has packs that need servers which do not answer: at least {{ $value }}."
-          runbook: docs/operations.md#values-are-lost
+          runbook: docs/runbooks/damage.md#values-are-lost
 
       - alert: ShardwrightHistoryDiverged
         expr: max by (job) (shardwright_history_diverged) == 1
         labels: {severity: page}
         annotations:
           summary: "Two committed histories have met. The cluster has stopped, and an operator must choose one."
-          runbook: docs/operations.md#the-history-has-diverged
+          runbook: docs/runbooks/old-disks.md#the-history-has-diverged
 
       - alert: ShardwrightNoLeader
         expr: max by (job) (shardwright_has_leader) == 0
@@ -63,7 +63,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "No server knows of a leader, so nothing can be read or written."
-          runbook: docs/operations.md#no-leader
+          runbook: docs/runbooks/servers.md#no-leader
 
       - alert: ShardwrightLeaderKeepsChanging
         expr: quantile by (job) (0.5, increase(shardwright_elections_total[15m])) > 10
@@ -71,7 +71,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "There were {{ $value | humanize }} elections in 15 minutes."
-          runbook: docs/operations.md#no-leader
+          runbook: docs/runbooks/servers.md#no-leader
 
   - name: shardwright-disks
     rules:
@@ -81,7 +81,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Server {{ $labels.server }} has lost its disk, and rejoined."
-          runbook: docs/operations.md#a-disk-is-lost
+          runbook: docs/runbooks/disks.md#a-disk-is-lost
 
       - alert: ShardwrightDiskFillingUp
         expr: count by (job, set) (shardwright_disk_free_bytes / shardwright_disk_capacity_bytes < 0.15)
@@ -89,7 +89,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Set {{ $labels.set }} has disks that are over 85% full: {{ $value }}."
-          runbook: docs/operations.md#a-disk-is-full
+          runbook: docs/runbooks/room.md#a-disk-is-full
 
       - alert: ShardwrightDiskFull
         expr: sum by (job, set) (shardwright_disk_full) > 0
@@ -97,7 +97,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Set {{ $labels.set }} has servers that refuse new shares: {{ $value }}."
-          runbook: docs/operations.md#a-disk-is-full
+          runbook: docs/runbooks/room.md#a-disk-is-full
 
       - alert: ShardwrightVotersFillingUp
         # A server that has just started knows only the last minutes, so the outlook must last.
@@ -106,7 +106,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "At the recent rate, a voter has no room for keys in {{ $value | humanizeDuration }}."
-          runbook: docs/operations.md#the-voters-are-filling-up
+          runbook: docs/runbooks/room.md#the-voters-are-filling-up
 
       - alert: ShardwrightVotersFull
         # Compaction makes a little room now and then, so the refusals come and go at first.
@@ -114,7 +114,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The voters lack room, so every set refuses {{ $labels.writes }}."
-          runbook: docs/operations.md#the-voters-are-full
+          runbook: docs/runbooks/room.md#the-voters-are-full
 
       - alert: ShardwrightWaitingForRoom
         expr: shardwright_waiting_for_room > 0
@@ -122,28 +122,28 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Server {{ $labels.server }} cannot go on until its disk has room."
-          runbook: docs/operations.md#a-server-waits-for-room
+          runbook: docs/runbooks/room.md#a-server-waits-for-room
 
       - alert: ShardwrightDamagedShares
         expr: increase(shardwright_damaged_shares_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Server {{ $labels.server }} has found damaged shares in the last hour."
-          runbook: docs/operations.md#damaged-shares
+          runbook: docs/runbooks/damage.md#damaged-shares
 
       - alert: ShardwrightFaultyMemory
         expr: increase(shardwright_memory_errors_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "Bytes have changed in the memory of server {{ $labels.server }} in the last hour."
-          runbook: docs/operations.md#faulty-memory
+          runbook: docs/runbooks/damage.md#faulty-memory
 
       - alert: ShardwrightMiscodedShares
         expr: increase(shardwright_miscoded_reads_total[1h]) > 0
         labels: {severity: ticket}
         annotations:
           summary: "A read through server {{ $labels.server }} has met a miscoded share in the last hour."
-          runbook: docs/operations.md#a-miscoded-share
+          runbook: docs/runbooks/damage.md#a-miscoded-share
 
       - alert: ShardwrightDriveFailed
         expr: shardwright_drives{state="failed"} > 0
@@ -151,14 +151,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Server {{ $labels.server }} has drives that have failed: {{ $value }}."
-          runbook: docs/operations.md#a-drive-is-dead
+          runbook: docs/runbooks/disks.md#a-drive-is-dead
 
       - alert: ShardwrightUnappliedWrites
         expr: shardwright_unapplied_writes > 0
         labels: {severity: ticket}
         annotations:
           summary: "Server {{ $labels.server }} has writes that a restart without it has dropped: {{ $value }}."
-          runbook: docs/operations.md#a-restart-has-dropped-writes
+          runbook: docs/runbooks/old-disks.md#a-restart-has-dropped-writes
 
       - alert: ShardwrightUnreadableFiles
         expr: shardwright_unreadable_files > 0
@@ -166,7 +166,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Server {{ $labels.server }} has files of shares that it cannot read: {{ $value }}."
-          runbook: docs/operations.md#files-that-cannot-be-read
+          runbook: docs/runbooks/damage.md#files-that-cannot-be-read
 
       - alert: ShardwrightRepairNotKeepingUp
         # Under load a few megabytes are always on their way.
@@ -179,7 +179,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Repair on server {{ $labels.server }} has gained nothing in 15 minutes."
-          runbook: docs/operations.md#repair-is-not-keeping-up
+          runbook: docs/runbooks/load.md#repair-is-not-keeping-up
 
   - name: shardwright-service
     rules:
@@ -189,7 +189,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Server {{ $labels.server }} is far slower than its peers, and is being spared."
-          runbook: docs/operations.md#a-server-is-slow
+          runbook: docs/runbooks/load.md#a-server-is-slow
 
       - alert: ShardwrightOverloaded
         expr: sum by (job) (rate(shardwright_slow_downs_total[2m])) / sum by (job) (rate(shardwright_requests_total{operation!="watch"}[2m])) > 0.01
@@ -197,7 +197,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $value | humanizePercentage }} of requests are told to slow down."
-          runbook: docs/operations.md#overload
+          runbook: docs/runbooks/load.md#overload
 
       - alert: ShardwrightWritesSlow
         # Of the cluster's own part of a write: a request's time includes its client's upload.
@@ -206,7 +206,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The {{ $labels.stage }} stage of a write takes {{ $value | humanizeDuration }} at p99."
-          runbook: docs/operations.md#overload
+          runbook: docs/runbooks/load.md#overload
 
       - alert: ShardwrightCertificateExpiring
         expr: min by (job, certificate) (shardwright_certificate_expiry_timestamp_seconds) - time() < 60 * 86400
@@ -214,7 +214,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "A server's {{ $labels.certificate }} certificate has less than 60 days left."
-          runbook: docs/operations.md#certificates-are-expiring
+          runbook: docs/runbooks/certificates.md#certificates-are-expiring
 
       - alert: ShardwrightHttpsCertificateAboutToExpire
         # Clients refuse an expired certificate. Servers go on accepting each other's.
@@ -223,4 +223,4 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Clients will refuse a server's certificate within 7 days, or do already."
-          runbook: docs/operations.md#certificates-are-expiring
+          runbook: docs/runbooks/certificates.md#certificates-are-expiring

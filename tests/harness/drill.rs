@@ -83,7 +83,8 @@ pub async fn drill(mut source: Cluster, destination: (&str, &Config)) {
 
 /// Runs those commands of a block in "The first set is lost" that have `word` in them.
 async fn run_runbook(cluster: &Cluster, before_block: &str, word: &str) {
-    let (_, rest) = include_str!("../../docs/operations.md").split_once(before_block).unwrap();
+    let runbook = include_str!("../../docs/runbooks/disaster.md");
+    let (_, rest) = runbook.split_once(before_block).unwrap();
     let block = rest.split("```").nth(1).unwrap();
     let lines = Vec::from_iter(block.lines().filter(|line| line.contains(word)));
     assert!(!lines.is_empty(), "the runbook has changed");

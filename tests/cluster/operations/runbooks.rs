@@ -1,4 +1,4 @@
-//! The runbooks' commands, run as `docs/operations.md` prints them. Each machine is a directory and an
+//! The runbooks' commands, run as the manual prints them. Each machine is a directory and an
 //! address on loopback, and stand-ins for `ssh`, `runuser` and `systemctl` lead there.
 
 use std::collections::BTreeMap;
@@ -11,7 +11,11 @@ use shardwright_client::ClusterFile;
 
 use crate::harness::{Process, Site, binary, fails, files, shardwright, succeeds};
 
-const DOCUMENT: &str = include_str!("../../../docs/operations.md");
+const DOCUMENT: &str = concat!(
+    include_str!("../../../docs/operations.md"),
+    include_str!("../../../docs/runbooks/certificates.md"),
+    include_str!("../../../docs/runbooks/disaster.md"),
+);
 const STAND_INS: [(&str, &str); 3] = [
     (
         "ssh",
@@ -143,7 +147,7 @@ async fn the_runbooks_send_each_key_to_its_own_machine_and_to_no_other() {
     let (deploy, steps) = rotation();
     let (before, first_ca) =
         (files::contents(&replaced), machines.run("cat prod/tls/ca.pem").await);
-    for commands in [steps, printed("### Certificates are expiring")] {
+    for commands in [steps, printed("## Certificates are expiring")] {
         machines.run(&format!("{deploy}{commands}")).await;
         (0..6).for_each(|id| machines.assert_deployed(id));
     }

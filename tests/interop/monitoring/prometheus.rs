@@ -83,12 +83,13 @@ async fn the_alerts_pass_their_tests_and_each_names_a_runbook() {
             .await;
     }
     let (tests, manual) = (read("deploy/prometheus/alerts.test.yml"), read("docs/monitoring.md"));
-    let runbooks = read("docs/operations.md").to_lowercase().replace(' ', "-");
     for rule in read("deploy/prometheus/alerts.yml").split("- alert: ").skip(1) {
         let name = rule.lines().next().unwrap();
         assert!(tests.contains(&format!("- alertname: {name}\n")), "{name} fires in no test");
         assert!(manual.contains(name), "{name} is not documented");
-        let (_, anchor) = rule.split_once("runbook: docs/operations.md#").expect(name);
+        let (_, link) = rule.split_once("runbook: ").expect(name);
+        let (page, anchor) = link.split_once('#').expect(name);
+        let runbooks = read(page).to_lowercase().replace(' ', "-");
         let heading = format!("#-{}\n", anchor.lines().next().unwrap());
         assert!(runbooks.contains(&heading), "{name} names a runbook that does not exist");
     }
