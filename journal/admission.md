@@ -6,7 +6,7 @@ The pacer of [the first design](#the-first-design-a-pacer-and-guessing-at-import
 - A gateway limits its bytes in flight to what it completes in `queue_delay_ms` plus four of the network's round trips. Live writes beyond that are shed, and bulk writes wait.
 - A write is live or bulk by its key's declaration, or else by its kind and size. Timing plays no part.
 - Bulk writes are the lower class in the link queues. For every other queue there is one rule, which knows no rate: a bulk pack that has queued, while the set has
-  live writes, makes its gateway pause and go down to one bulk pack in flight. [The architecture](../docs/architecture.md#too-much-work) has the numbers.
+  live writes, makes its gateway pause and go down to one bulk pack in flight. [The architecture](../docs/design/load.md#too-much-work) has the numbers.
 - None of this has a setting, apart from `queue_delay_ms`.
 
 ## Why the pacer went

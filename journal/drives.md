@@ -2,7 +2,7 @@
 
 **What holds now.** A drive is one more share store, with a label. The server sees its stores as one, and a failed drive as damage to every share on it. So
 repair, retraction and taking shares back are the mechanisms that existed already. The log, the index and the other servers know nothing of drives, except for one server's room.
-[The architecture](../docs/architecture.md#drives) has the rules.
+[The architecture](../docs/design/storage.md#drives) has the rules.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Refusing requests when cut off
 
 **What holds now.** A server that cannot reach a majority of the voters says so within a second. It then fails `health` and refuses every request at once,
-including those that were waiting. [The architecture](../docs/architecture.md#a-partition) has the rule.
+including those that were waiting. [The architecture](../docs/design/consensus.md#a-partition) has the rule.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # Merging old packs into volumes
 
 **What holds now.** Packs that outlive `merge_after_ms` are rewritten into volumes of about 64 MiB, by the same conditional moves that compaction uses.
-[The architecture](../docs/architecture.md#a-merge) has the steps. The rules are in `core/src/maintenance/merging.rs`, and the queues in
+[The architecture](../docs/design/space.md#a-merge) has the steps. The rules are in `core/src/maintenance/merging.rs`, and the queues in
 `core/src/maintenance/candidates.rs`.
 
 ## The problem

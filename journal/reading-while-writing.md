@@ -1,7 +1,7 @@
 # Reading a segment while it is written
 
 **What holds now.** Under a streamed prefix, a GET that misses its key follows a put that is still arriving, through any server. It is all soft state beside the write, which is unchanged.
-[The manual](../docs/streaming.md) has the rules, and [the architecture](../docs/architecture.md#a-read-of-an-upload) the steps.
+[The manual](../docs/streaming.md) has the rules, and [the architecture](../docs/design/requests.md#a-read-of-an-upload) the steps.
 
 ## The problem
 

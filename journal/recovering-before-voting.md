@@ -2,7 +2,7 @@
 
 **What holds now.** Any restarted voter may be running on an old copy of its disk. So it takes no part in Raft until it has
 learned what it may have forgotten, from the leader or from a majority of the voters. Elections have no special rule, apart from
-one more round trip. [The architecture](../docs/architecture.md#a-restart) has the steps.
+one more round trip. [The architecture](../docs/design/consensus.md#a-restart) has the steps.
 
 ## The problem
 

@@ -3,7 +3,7 @@
 **What holds now.** A voter that the log no longer reaches copies the table files of a follower's last checkpoint, verifies
 them, installs them with one change of its manifest, and replays the log from there. The copy survives
 elections, and restarts of either side. A source that is lost for good costs what had been copied from it.
-[The architecture](../docs/architecture.md#a-snapshot) has the steps.
+[The architecture](../docs/design/recovery.md#a-snapshot) has the steps.
 
 **Problem.** A snapshot was every row of the index, pulled from the leader a page at a time. Any election, timeout or restart began
 it again, and the leader had to keep all the log since its start in memory. After a pause of 8 s under load, one voter installed seven

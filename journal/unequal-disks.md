@@ -2,7 +2,7 @@
 
 **What holds now.** The last of a disk's room goes only to shares that replace larger ones on the same disk (`core/src/policy/room.rs`). Dispersal, repair, placement,
 merging and compaction ask one view of the set who takes shares (`core/src/policy/health/mod.rs`), and a pack is moved only if its shares shrink with
-the servers that really have room. [The architecture](../docs/architecture.md#full-disks) has the rules.
+the servers that really have room. [The architecture](../docs/design/space.md#full-disks) has the rules.
 
 ## The problem
 

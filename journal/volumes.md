@@ -1,6 +1,6 @@
 # Packs of 64 MiB on every path
 
-**What holds now.** A volume is an ordinary pack, and [the architecture](../docs/architecture.md#a-volume) says how it is written, read and repaired.
+**What holds now.** A volume is an ordinary pack, and [the architecture](../docs/design/space.md#a-volume) says how it is written, read and repaired.
 No share is much over 8 MiB, a reader fetches only its value's columns, and a helper has at most two volumes in memory.
 
 ## The problem

@@ -2,7 +2,7 @@
 
 **What holds now.** A GET or HEAD that would get 404 or 304 can wait, by `Prefer: wait` or by a setting of its bucket. Its server
 registers a hash of the key with one voter, which announces puts only to the servers that wait for them. A wake-up is only a hint:
-the request is then authorised and read again in the ordinary way. [The architecture](../docs/architecture.md#a-read-that-waits) has the steps.
+the request is then authorised and read again in the ordinary way. [The architecture](../docs/design/requests.md#a-read-that-waits) has the steps.
 
 ## The problem
 
