@@ -503,6 +503,8 @@ Every write now takes one more round trip, in which the leader confirms its lead
 ## Runs
 
 - [The new data plane and order on separate machines](separate-machines.md)
+- [One set behind paced links](paced-links.md)
+- [Many sets, and a year of data](scaling-runs.md)
 
 ## History
 

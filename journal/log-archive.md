@@ -38,7 +38,7 @@ with builds and tests, at a load average of 60 to 150, so the counts can be trus
 | 10^6 | 5, and the leader is killed halfway | 15,005 | 300 s | 191 MiB | 0 | 40 s | 199 ms | 483 ms |
 
 The late voter replayed 86,000 to 149,000 mutations a second, and stayed under 410 MiB. These runs do not show that catching up leaves the clients' latency
-alone. We suspect the other load, since the third run was as slow before the voter was stopped, and [later runs](../docs/scaling.md#a-voter-that-falls-behind) on cores of their own bear that out:
+alone. We suspect the other load, since the third run was as slow before the voter was stopped, and [later runs](scaling-runs.md#a-voter-that-falls-behind) on cores of their own bear that out:
 catching up took the p99 from between 14 and 36 ms to between 24 and 76.
 
 ## What failed

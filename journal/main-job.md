@@ -49,3 +49,32 @@ The choice to keep huge pages, above, was made without any restarts. Further run
 
 On eight crowded cores, with `live` at 100 MB/s and a kill every 8 s, `ddca9a68` failed 11,277 requests, and the new build none. On 32 idle cores at 350 MB/s, three runs of 40 s failed none, with a worst p99 of 74 to 96 ms.
 `16c6663` failed none in turn with those either, at 102 to 129 ms.
+
+## Both builds in turn
+
+All servers and the load generator shared an idle virtual machine of 32 cores. `benchmarks/main-job` ran the two builds in turn, three times, and measured 4 s after 6 s of warm-up. Times are medians, in ms.
+
+| | | `ffcd6d6f` | `16c6663` |
+|---|---|---|---|
+| `live`, 500 MB/s, on tmpfs | the servers' cores | 17.0, 16.8, 17.1 | 24.2, 19.7, 19.8 |
+| | put | 33, 31, 30 | 130, 41, 44 |
+| | get | 11, 11, 10 | 46, 34, 37 |
+| `mix-64k`, 6,000 writes a second, on tmpfs | the servers' cores | 22.5, 22.7, 23.3 | 22.0, 22.7, 23.0 |
+| | put | 32, 31, 33 | 48, 41, 40 |
+| | get | 14, 13, 15 | 29, 29, 29 |
+| `live`, 400 MB/s, on tmpfs, servers 2 ms apart | put | 45, 44, 44 | 56, 51, 50 |
+| | get | 15, 15, 15 | 33, 31, 31 |
+| `live`, 20 MB/s, on disk, servers 2 ms apart | put | 26, 25, 26 | 26, 25, 25 |
+| | get | 4.4, 4.3, 4.6 | 6.5, 6.3, 6.4 |
+
+At higher rates on tmpfs, this is the p99 of the worst class, in ms, from runs of the same kind:
+
+| | `336eed51` | `16c6663` |
+|---|---|---|
+| `live`, 650 MB/s | 158, 175, 140 | 3,424, 232, 259 |
+| `live`, 800 MB/s | 561, 614, 487 | 672, 651, 483 |
+| `live`, 1,000 MB/s | 811, 1,098, 1,229 | 6,095, 1,942, 2,998 |
+| `mix-64k`, 9,000 writes a second | 137, 133, 132 | 157, 158, 174 |
+| `mix-64k`, 12,000 writes a second | 971, 1,401, 1,425 | 1,155, 1,073, 1,171 |
+
+We aimed at twice the rate, half the CPU and half the wait. Reads under load met that; the rate, the CPU and puts did not.

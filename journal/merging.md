@@ -47,7 +47,7 @@ roughly, and latency not at all. The raw runs are in `benchmarks/results/kept-wr
 Each value was moved once. Two writes at 1.92x make 3.85 the least possible amplification. In the second run, the median server's memory stayed
 between 103 and 109 MiB from the 90th second on, and one that was writing a volume reached 294 MiB.
 
-[A run of thirty minutes](../docs/scaling.md#thirty-minutes-of-kept-writes) followed. Its first attempt was lost to a race in the launcher, which took a server that it
+[A run of thirty minutes](scaling-runs.md#thirty-minutes-of-kept-writes) followed. Its first attempt was lost to a race in the launcher, which took a server that it
 was itself killing for one that had crashed.
 
 **The cost to `live`** at 100 MB/s, in CPU-seconds for each GB, was 40 to 55 with merging off, 36 to 70 with merging after 10 s, and 40 to 51 with merging

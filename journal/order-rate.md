@@ -61,7 +61,7 @@ seconds behind, and the clients, which choose among all servers, then spent thei
 Subscribers now [leave a relay that applies slowly](ten-sets.md). These runs were made before that.
 
 We had expected the leader to be the limit. Its process took 1.04 cores, no more than a follower's, since a follower is also a relay. Fewer and fuller rounds changed nothing.
-One set took 148,577 a second [in an earlier version](../docs/scaling.md#the-order-alone), with many writes to a record and a tenth as many gateways.
+One set took 148,577 a second [in an earlier version](scaling-runs.md#the-order-alone), with many writes to a record and a tenth as many gateways.
 
 ## What did not help
 

@@ -44,7 +44,7 @@ records before they send them on; cuts come after that.
 
 ## Four sets on separate machines
 
-[The runs](../docs/scaling.md#one-set-and-four) grew by 89% of linear, and missed 1,900 MB/s of `live` by a tenth. At the
+[The runs](scaling-runs.md#one-set-and-four) grew by 89% of linear, and missed 1,900 MB/s of `live` by a tenth. At the
 same load for each server, the median delete went from 18 ms on one set to between 29 and 43 on four, and the median
 GET from 21 to between 44 and 68. A delete is nothing but order, so that is where the time went.
 

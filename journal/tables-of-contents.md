@@ -51,7 +51,7 @@ with the scan and two with tables, and the raw runs are in `benchmarks/results/c
 | 10^7 | 11.42 | 0.47, 0.39 | 8.10 | 0.49, 0.51 |
 | 10^8 | not finished within the time allowed | 0.67, 0.51 | | 0.67, 0.55 |
 
-[Later runs](../docs/scaling.md#a-voter-with-a-billion-keys) found the same cost at 10^9 keys.
+[Later runs](scaling-runs.md#a-voter-with-a-billion-keys) found the same cost at 10^9 keys.
 
 ## Testing
 
