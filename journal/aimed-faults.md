@@ -2,7 +2,7 @@
 
 **What holds now.** The simulator counts faulty voters from its own record of what it has done: the harmed disks, and the fewest other
 servers that explain every pair that has been out of touch for over 3 s. The second part counts only while a Raft log has forgotten
-something. Faults and schedules then spend that budget to the last server. [The simulator](../docs/simulator.md#the-fault-budget) has the rules.
+something. Faults and schedules then spend that budget to the last server. [The simulator](../crates/sim/FAULTS.md#the-fault-budget) has the rules.
 
 ## The problem
 

@@ -5,7 +5,7 @@ when their turn came to be sampled, and a restore took them for as new as the mi
 
 **Cause.** The destination was known by its id, which old disks have too.
 
-**Fix.** The mirror keeps [a mark](../docs/http.md#marks) of a destination that is a cluster, and renews it every five seconds and when it stops. It stops if the history does not continue from that, and a restore refuses.
+**Fix.** The mirror keeps [a mark](../docs/ordered-log.md#marks) of a destination that is a cluster, and renews it every five seconds and when it stops. It stops if the history does not continue from that, and a restore refuses.
 
 **Cost.** One request every five seconds. Disks from the last five seconds before a mirror was killed are still noticed only by sampling, as is any loss in another kind of store.
 

@@ -6,7 +6,7 @@ A running mirror could also put a key's old value into the copy before it had re
 
 **Cause.** The cluster has the same id, generation and addresses, and the one line by which the mirror knew its history was gone. A key that only the copy has looks just like one that was deleted in the gap.
 
-**Fix.** Clients can ask for [a mark](../docs/http.md#marks) of the history, and whether the history continues from an earlier one. The answer comes from [the list of epochs](divergence.md), which no trim touches.
+**Fix.** Clients can ask for [a mark](../docs/ordered-log.md#marks) of the history, and whether the history continues from an earlier one. The answer comes from [the list of epochs](divergence.md), which no trim touches.
 The mirror asks between every read of the source and acting on it, and syncs the new mark first. So even after a crash, its mark covers every value in the copy. A restore asks too.
 
 That relies on the history having a new leader after it has gone back, as it has after any restart. [Resumed voters](bug-mirror-resumed-source.md) need more.

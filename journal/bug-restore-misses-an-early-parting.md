@@ -8,7 +8,7 @@ The restore gave it the copy's value, which was the older, or repeated the older
 **Cause.** The restore took the recovered history for the beginning of the one that the mirror had followed, unless it found [a sign](bug-restore-after-a-better-disk.md) against that.
 There may be none if the mirror passed all the positions at which the two differ in one step, as a nightly run does.
 
-**Fix.** It asks for proof. Old disks elect a leader of their own, and so begin [an epoch](divergence.md) that the mirror's history never had. The cluster now [lists its epochs](../docs/http.md#marks),
+**Fix.** It asks for proof. Old disks elect a leader of their own, and so begin [an epoch](divergence.md) that the mirror's history never had. The cluster now [lists its epochs](../docs/ordered-log.md#marks),
 and the mirror saves that list whenever its mark is in a new one, so it knows even the leaders that came and went between two runs. If the recovered cluster lacks the mirror's last mark, its last epoch must be in that list.
 Otherwise the restore makes no use of the copy's position, and names the keys that differ. Neither a gap nor a trim hides an epoch.
 

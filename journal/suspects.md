@@ -51,7 +51,7 @@ Things that were once seen, or found by reading, and what became of each.
 | A slow PUT can finish after its presigned URL has expired. | It can, as in S3: a URL's lifetime limits when a request begins. Revoking its key does end the upload. |
 | Abandoned DeleteObjects get other clients refused. | [A bug](bug-abandoned-deletes-pile-up.md), fixed. |
 | A subscriber's batch of lookups can exceed a frame. | No longer: listings [go alone](bug-abandoned-listings-stall-voters.md), and a batch has 1,024 names of 1.1 KB at most, in a frame of 32 MiB. The queue behind it was [a bug](bug-abandoned-lookups-pile-up.md), fixed. |
-| A dozen URLs of one key, two hostile credentials, or eight buckets' admins can starve others. | They can, and [no promise covers that](../docs/security.md#sharing-a-server): to a server they look like so many honest users. It takes quotas or revocation. Each gets others a clear refusal, and no wrong answer. |
+| A dozen URLs of one key, two hostile credentials, or eight buckets' admins can starve others. | They can, and [no promise covers that](../docs/sharing.md): to a server they look like so many honest users. It takes quotas or revocation. Each gets others a clear refusal, and no wrong answer. |
 | A key for one bucket has the whole log scanned in one request. | It does, but a page at a time, and each page takes its turn for memory and for a thread. So it costs what that many requests would, and it ends when its client hangs up. |
 | The round trip to the peers counts only if three in a row were as short. | Harmless, by reading. It only sets how much latency admission control and bulk writes put down to distance. One slow ping cannot raise it, since the least of 15 to 30 s counts. |
 | The changes to reads, conditions and listings broke something that worked. | Not found. We sent the same 4,071 requests to `678a4b7` and to this build. The answers differed only as their fixes intend: a condition now goes before a bad part or range, a senseless `If-None-Match` is refused, and keys with `..`, zero bytes or returns are treated with care. |

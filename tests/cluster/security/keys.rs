@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::{Up, bearer};
 use crate::harness::{BUCKET, Request, eventually, fails, refusal, succeeds};
 
-/// The bound that docs/security.md promises. A busy machine can only make the test wait longer.
+/// The bound that docs/keys.md promises. A busy machine can only make the test wait longer.
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
 
 pub fn key_for(grant: Grant) -> NewCredential {

@@ -1,4 +1,4 @@
-//! What is refused, and what stays secret. docs/security.md lists these tests.
+//! What is refused, and what stays secret. tests/COVERAGE.md lists these tests.
 
 mod administration;
 mod https;

@@ -11,7 +11,7 @@ use tokio::time::sleep;
 use super::{Up, bearer};
 use crate::harness::{BUCKET, Cluster, Request, eventually, succeeds};
 
-/// The bound that docs/security.md promises.
+/// The bound that docs/keys.md promises.
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
 
 async fn put(endpoint: &str, token: &str, key: &str) -> (u16, String) {

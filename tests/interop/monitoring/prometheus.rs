@@ -172,9 +172,8 @@ async fn check_names(cluster: &Cluster) {
         let text = read(file);
         assert_eq!(&metrics_in(&text) - &exported, BTreeSet::new(), "in {file}");
     }
-    let manual = read("docs/monitoring.md");
-    let rows = manual.split("## Metrics").nth(1).unwrap().split("\n## ").next().unwrap().lines();
-    let cells = rows.filter_map(|row| row.strip_prefix("| ")?.split('|').next());
+    let manual = read("docs/metrics.md");
+    let cells = manual.lines().filter_map(|row| row.strip_prefix("| ")?.split('|').next());
     let documented = cells.flat_map(|cell| cell.split('`').skip(1).step_by(2));
     let documented: BTreeSet<_> = documented.filter_map(|name| name.split('{').next()).collect();
     let ours = exported.iter().filter_map(|name| name.strip_prefix("shardwright_")).collect();
