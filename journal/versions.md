@@ -47,7 +47,7 @@ The machine was crowded, so these are counts, or times taken in turn.
 | ListObjectsV2 across it | 205 µs | 205 µs |
 | the first three of ListObjectVersions | 364 µs | 362 µs |
 
-`test_delete_object_current_if_match` still fails: it wants 204 for `If-Match` on a missing key, where we answer 404 so that one of several racing deletes
+The test *test_delete_object_current_if_match* still fails: it wants 204 for `If-Match` on a missing key, where we answer 404 so that one of several racing deletes
 wins. The suite's tests of expiring versions need Ceph's ten-second day.
 
 ## The simulator
