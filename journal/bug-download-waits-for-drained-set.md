@@ -8,6 +8,6 @@ Each such wait also counted as a slow read, which lengthened the next, up to the
 
 **Fix.** A read does not wait for a set that the catalog shows as removed. A download that has packs there lists all that it has left afresh, and leases that.
 
-**Cost.** One lookup for each such download. A drain still does not wait for downloads, so the dead packs that were kept for one go with their set; [the guarantees](../docs/guarantees.md#limits) now say so.
+**Cost.** One lookup for each such download. A drain still does not wait for downloads, so the dead packs that were kept for one go with their set; [the guarantees](../docs/limits.md) now say so.
 
 **Test.** `a_download_neither_waits_for_a_set_that_has_left_nor_relies_on_it_to_outlive_its_value`.

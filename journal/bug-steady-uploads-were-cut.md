@@ -14,7 +14,7 @@ With the fix, both cases above store every upload. Of 3,500, 2,458 are stored an
 **Cost.** A server may keep the HTTP library's buffers for 3,584 connections, not 2,048, which by projection is 70 MiB more at the limit of connections. An upload whose sender has vanished keeps its place for 30 s.
 A body that must be read before its signature can be checked is still among the others, since anyone can send one.
 
-This does not change the [memory that slow uploads may keep](../docs/guarantees.md#limits). Of 1,500 that each sent 16 KB a second, in step, 762 were stored, at `678a4b7` too.
+This does not change the [memory that slow uploads may keep](../docs/limits.md). Of 1,500 that each sent 16 KB a second, in step, 762 were stored, at `678a4b7` too.
 Refusing those at their start would mean reserving 64 KiB for every upload, slow or not.
 
 **Tests.** `strangers_that_stall_get_no_upload_cut` and `an_upload_beyond_the_limit_is_refused_at_its_start_and_none_is_cut_for_it`.

@@ -186,7 +186,7 @@ The first five passed all twelve checks. Twelve servers were wiped 18 times, and
 of the others stored every value whole. Then four of those died and the 12 returned. The cluster said
 `settled` with four down. In the first run the 21 that were up held 2.14 times the live bytes, and the four
 dead ones another 1.25 times, which nothing can prune until they return. The promise counts all the
-directories; it can hold only for those of servers that are up. That is now one of [its stated limits](../docs/guarantees.md#limits).
+directories; it can hold only for those of servers that are up. That is now one of [its stated limits](../docs/limits.md).
 
 ## The audit, on 25 machines
 

@@ -3,7 +3,7 @@
 **What holds now.** Access keys are in the catalog, which every server has a copy of, so authorising a request takes no round
 trip. A server confirms its copy with a linearizable read every 2 s and trusts it for 4 s. So a revoked key stops working within
 5 s, even at a server that is cut off. Tokens are now [signed instead of stored](tokens.md), but are revoked in the same way.
-[Security](../docs/security.md) is the guide.
+[Keys and tokens](../docs/keys.md) is the guide.
 
 **The problem.** Every server answers every request, and most have no index. A key must work as soon as it is made, must stop
 working when it is revoked, even at a server that is cut off, and must cost a PUT nothing.

@@ -10,7 +10,7 @@ does not help: every pack costs a message to each of its servers, and every roun
 
 ## The options
 
-Only the third was built. The others were weighed against the figures in [scaling.md](../docs/scaling.md).
+Only the third was built. The others were weighed against the figures in [the runs of many sets](scaling-runs.md).
 
 | | a write's order costs | what limits it | what it gives up |
 |---|---|---|---|
