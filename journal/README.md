@@ -1,10 +1,14 @@
 # Journal
 
-Each file records one decision: the problem and how we knew, the options with their numbers, the choice, and what went wrong on the way.
+Each file records [a decision](#decisions), [a bug](#bugs) or [a series of runs](#runs).
 **An entry opens with what holds now.** The rest of it tells of its own time, in the words of that time, and may describe a mechanism that has since been removed.
 For the system as it is, read [the architecture](../docs/architecture.md).
 
-## The ten that matter most
+## Decisions
+
+Each file has the problem and how we knew, the options with their numbers, the choice, and what went wrong on the way.
+
+### The ten that matter most
 
 In this order, they explain why the system is as it is.
 
@@ -19,9 +23,7 @@ In this order, they explain why the system is as it is.
 9. [Merging old packs into volumes](merging.md). How a year of small values fits in each server's memory.
 10. [The simulator](simulator.md). How all of this is tested.
 
-## The rest, by subject
-
-**Consensus and durability**
+### Consensus and durability
 
 - [Versions of rows and records](formats.md), and [rolling upgrades by one level](levels.md)
 - [Sets of different sizes](set-sizes.md), and [moving the voters to another](moving-the-voters.md)
@@ -40,7 +42,7 @@ In this order, they explain why the system is as it is.
 - [What destroys stored bytes, and on what evidence](destroying-bytes.md)
 - Beyond the fault bound: [histories that diverge](divergence.md), [finding the lost values](lost-values.md), and [going on after the first set is lost](losing-the-first-set.md)
 
-**Latency and throughput**
+### Latency and throughput
 
 - [The path of a read](read-path.md), and [one cache owner for each small value](homes.md)
 - [Reads in fewer rounds](read-rounds.md), and [where a write's time goes](write-rounds.md)
@@ -49,19 +51,16 @@ In this order, they explain why the system is as it is.
 - [Avoiding a slow server](strain.md), [giving up on stragglers sooner](stragglers.md), and [a budget for hedged requests](hedge-budget.md)
 - [Writing with twelve servers down](lending.md)
 - [The network between servers](network.md), and [what ten sets cost beyond one](ten-sets.md)
-- [The main job, measured against `16c6663`](main-job.md)
 - [One event loop, and more only while work waits](event-loops.md)
-- [Trying to break the faster paths](speed-under-faults.md)
-- Profiles: [25 small machines](small-machines.md), [CPU for each request](cpu-per-request.md), [the cost of a byte](cost-of-a-byte.md), and [memory](memory.md)
 
-**Overload**
+### Overload
 
 - [Admission control, and imports beside live video](admission.md)
 - [Slow clients](slow-clients.md), and [clients that try to exhaust a server](exhaustion.md)
 - [What bounds each kind of request](bounded-requests.md)
 - [Refusing requests when cut off](isolation.md)
 
-**Disk space and repair**
+### Disk space and repair
 
 - [The share store](share-store.md), [reusing its dead files](spare-segments.md), and [not waiting for blocks to be freed](freeing-blocks.md)
 - [Cold memory, and writing past the page cache](cold-memory.md)
@@ -73,7 +72,7 @@ In this order, they explain why the system is as it is.
 - [Repair through every helper, with one decoding for all](repair-by-helper.md)
 - [Writes and cold reads while many servers are down](degraded-service.md)
 
-**Keeping a year of data**
+### Keeping a year of data
 
 - [Packs of 64 MiB](volumes.md), [20 million packs in memory](pack-ledger.md), and [a share store with 1.5 million files](many-segments.md)
 - [Applying in lanes](lanes.md), and [remembering write ids at a high rate](write-id-pages.md)
@@ -81,7 +80,7 @@ In this order, they explain why the system is as it is.
 - Catching up: [from the Raft log on disk](log-archive.md), [from a snapshot](snapshots.md), and [as a subscriber](subscriber-reload.md)
 - [Expiry's schedule in the index](expiry-schedule.md), and [what else grew with the keys](bounded-upkeep.md)
 
-**S3 and its clients**
+### S3 and its clients
 
 - [Versions and locks](versions.md)
 - [The S3 front end](s3-front-end.md), [everyday S3](everyday-s3.md), and [multipart uploads and copies](multipart.md)
@@ -95,37 +94,44 @@ In this order, they explain why the system is as it is.
 - [Reading a segment while it is written](reading-while-writing.md)
 - [A proxy of our own for encoders](front.md), [load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)
 
-**Operations**
+### Operations
 
 - [Monitoring](monitoring.md), and [buckets' sizes and the access log](usage-and-access-log.md)
 - [Stopping a server](stopping.md), [replacing a machine](replacing.md), and [the commands for many sets](cluster-commands.md)
+- [Starting in containers](containers.md)
 - [Hosts, racks and zones](zones.md)
 - [Settings, and who they are for](settings.md)
 - [The layout of the server's code](layout.md)
 - [The mirror](mirror.md)
 - [Backups that never overwrite](backups.md)
 
-**Testing**
+### Testing
 
 - [The simulator's fault budget](aimed-faults.md), and [model checking restarts and elections](model-checking.md)
 - [A suite that keeps the machine busy](quick-suite.md), and [tests that fail only for a reason](steady-tests.md)
-- [Failing real servers under load](fault-tests.md), and [failing their disks](failing-disks-in-tests.md)
-- [Checking every promise from outside](checking-the-promises.md)
+- [Failing real servers' disks](failing-disks-in-tests.md)
 - [Assertions, and invalid messages from peers](assertions.md)
 - [The load generator](load-generator.md), and [one test command](test-command.md)
-- [Earlier bugs, and the tests that guard against them](bugs.md)
-- [Suspects, and what became of each](suspects.md)
+
+### Superseded
+
+These describe earlier versions, and mechanisms that have been wholly or mostly removed.
+
+- [What limits FlexRaft](flexraft.md), the study that came before this project
+- Two earlier defences against old disks: [witnesses](old-disks.md), and [a stricter election](restarts.md)
+- [Packers](packers.md), which joined the small writes of many servers
+- [The first way of shedding load](overload.md)
+- [The first way of batching rounds and syncs](rounds-and-syncs.md)
 
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are still open are in
 the README's [known issues](../README.md#known-issues).
 
-Together, the fixes since `678a4b7` cost little on a fast network. On one machine with 25 servers at 450 MB/s, the medians of three runs of each were 42.1 rather than 40.9 CPU-seconds per GB, with the same memory.
-The median put took 74 ms in both, and p99 went from 261 to 227 ms for puts and from 92 to 78 ms for gets, which is within the noise. That was at `1eb3bd5b`.
-Every write now takes one more round trip, in which the leader confirms its lead. That costs more where servers are far apart. A failover takes 0.1 to 0.5 s longer. The highest rate was not measured again.
+- [Earlier bugs, and the tests that guard against them](bugs.md)
+- [Suspects, and what became of each](suspects.md)
 
-**Lost or altered data**
+### Lost or altered data
 
 - [A set took writes in old data directories beneath its mount points](bug-used-mount-points.md)
 - [Voters took values in old data directories until they had caught up](bug-old-voters-trust-their-labels.md)
@@ -237,7 +243,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [Nothing could be moved while a server was down](bug-no-move-with-a-server-down.md)
 - [The search around miscoded shares could accept wrong bytes](bug-search-matches-by-chance.md)
 
-**Backups and disaster recovery**
+### Backups and disaster recovery
 
 - [A restore took an expiry on old disks for a later write](bug-restore-takes-expiry-for-a-write.md)
 - [A prune could delete the only sound copy of a value](bug-prune-deletes-the-only-copy.md)
@@ -319,7 +325,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)
 - [`cluster recover` counted voters that could not start, and refused to do anything](bug-recover-counts-old-indexes.md)
 
-**Wrong answers**
+### Wrong answers
 
 - [Broken links between sets were not counted as failures](bug-links-between-sets-are-not-counted.md)
 - [Broken links between two sets were all blamed on one of them](bug-blame-fell-on-one-set.md)
@@ -364,7 +370,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A value that miscoded shares kept from being read was in no report](bug-undecodable-value-unreported.md)
 - [`log trim` said more than it did](bug-trim-overstates.md)
 
-**Security, and clients that harm others**
+### Security, and clients that harm others
 
 - [Abandoning a history brings back the keys that it revoked](bug-abandoned-history-revives-keys.md)
 - [A recovery brings back a revoked key that is still in the cluster's file](bug-recovery-trusts-the-cluster-file.md)
@@ -400,7 +406,7 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
 - [One key's unread downloads got another key's reads shed](bug-reads-shed-for-another-key.md)
 
-**Hangs, and repair that does not end**
+### Hangs, and repair that does not end
 
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [The end of a drain failed the uploads that had begun in its set](bug-drain-fails-uploads.md)
@@ -473,14 +479,14 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [With 4 of 25 down, a few overwrites took the disk over 2.5 times](bug-dead-bytes-with-four-down.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
 
-**Low latency and redundant encoders**
+### Low latency and redundant encoders
 
 - [A streamed upload through a balancer was lost if its server died](bug-streamed-put-has-one-attempt.md)
 - [A stream got no end if one encoder died just before the other stopped](bug-stream-without-an-end.md)
 - [A stub whose frames could not be counted was never replaced](bug-opaque-stub-stays.md)
 - [A cache could keep a stub that was then replaced](bug-cache-keeps-a-stub.md)
 
-**Tests that failed by chance**
+### Tests that failed by chance
 
 - [A test assumed that every voter halts at a fork](bug-test-assumed-every-voter-halts.md)
 - [A test's fault struck a note instead of the Raft log](bug-test-fault-spent-on-a-note.md)
@@ -496,23 +502,21 @@ Every write now takes one more round trip, in which the leader confirms its lead
 - [A test took a value for lost that one fragment held](bug-test-value-in-one-fragment.md)
 - [Tests that outlived what they assumed](bug-test-outdated-assumptions.md)
 
-## Deployment
-
-- [Starting in containers](containers.md)
-
 ## Runs
+
+[Performance](../docs/performance.md) and [Scaling](../docs/scaling.md) have the latest figures.
+
+### Speed and size
 
 - [The new data plane and order on separate machines](separate-machines.md)
 - [One set behind paced links](paced-links.md)
 - [Many sets, and a year of data](scaling-runs.md)
+- [The main job, measured against `16c6663`](main-job.md)
+- Profiles: [25 small machines](small-machines.md), [CPU for each request](cpu-per-request.md), [the cost of a byte](cost-of-a-byte.md), and [memory](memory.md)
+- Earlier versions: [the baseline](baseline.md), commit `d21590e`, and [the versions up to `80c4248`](earlier-figures.md)
 
-## History
+### Faults
 
-These describe earlier versions, and mechanisms that have been wholly or mostly removed.
-
-- [What limits FlexRaft](flexraft.md), the study that came before this project
-- Figures: [the baseline](baseline.md), commit `d21590e`, and [the versions up to `80c4248`](earlier-figures.md)
-- Two earlier defences against old disks: [witnesses](old-disks.md), and [a stricter election](restarts.md)
-- [Packers](packers.md), which joined the small writes of many servers
-- [The first way of shedding load](overload.md)
-- [The first way of batching rounds and syncs](rounds-and-syncs.md)
+- [Failing real servers under load](fault-tests.md)
+- [Trying to break the faster paths](speed-under-faults.md)
+- [Checking every promise from outside](checking-the-promises.md)

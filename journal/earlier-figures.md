@@ -550,3 +550,9 @@ With 2 ms of delay between servers and a light load, the median write took 8.9 t
 
 **Overload.** Offered twice those rates, in three runs each, the cluster stored 936 to 965 of 1,300 MB/s on tmpfs, where `80c4248` stored 633 to 813. One request failed in all. Behind slow links it stored 375 of 380 MB/s, while
 reads got `SlowDown` and took up to 8 s. In one series at 350 MB/s that alternated between two file systems, [9 of 24 runs fell seconds behind](spare-segments.md#on-and-off). The likely cause was [memory that the virtual machine had handed back to its host](cold-memory.md), of which servers now touch far less.
+
+## What the fixes before `16c6663` cost
+
+Together, the fixes since `678a4b7` cost little on a fast network. On one machine with 25 servers at 450 MB/s, the medians of three runs of each were 42.1 rather than 40.9 CPU-seconds per GB, with the same memory.
+The median put took 74 ms in both, and p99 went from 261 to 227 ms for puts and from 92 to 78 ms for gets, which is within the noise. That was at `1eb3bd5b`.
+Every write now takes one more round trip, in which the leader confirms its lead. That costs more where servers are far apart. A failover takes 0.1 to 0.5 s longer. The highest rate was not measured again.
