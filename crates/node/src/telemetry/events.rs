@@ -2,7 +2,7 @@
 //!
 //! They are found by comparing the status with that of a second ago. So a flapping server costs at
 //! most a line a second, and twelve servers that fail together cost one line. Each line has an
-//! `event` field, which `docs/monitoring.md` lists.
+//! `event` field, which `docs/logs.md` lists.
 
 use std::collections::BTreeMap;
 use std::mem::replace;

@@ -1,7 +1,7 @@
 //! Authentication and authorisation.
 //!
 //! `caller` authenticates a request, using `sigv4` or `token`, and `access` authorises it. `keys`
-//! creates and revokes credentials. `docs/security.md` states the rules.
+//! creates and revokes credentials. `docs/keys.md` states the rules.
 
 pub mod access;
 pub mod caller;
