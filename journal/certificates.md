@@ -2,7 +2,7 @@
 
 **What holds now.** A server reloads its certificates while it runs, and trusts every authority in `ca.pem`. `cluster rotate-ca` replaces the authority in three steps, and
 `cluster renew` replaces the servers' certificates. These last two years, and a server judges a peer's as of the day when its own was issued. The authority for HTTPS is
-constrained to the cluster's names, and lasts ten years. [Operations](../docs/runbooks/certificates.md#rotating-the-certificate-authority) is the guide.
+constrained to the cluster's names, and lasts ten years. [The manual](../docs/runbooks/certificates.md#rotating-the-certificate-authority) is the guide.
 
 **The problem.** A server read only the first certificate in `ca.pem`, and only when it started. So the one remedy for a leaked key was to stop the whole cluster. Every certificate was valid until 4096.
 The authority that `--https` made could vouch for any name, and people were told to add it to their trust stores.

@@ -150,7 +150,7 @@ tunnels that use those cores, with a round trip of 2 ms when idle. The machines 
 one or two cores, and identical runs differ by a factor of two in p99. We have had several sets of such machines, with
 ceilings of 4.6 to 5.3 GB/s of ingest. Runs are 8 to 20 s unless it says otherwise.
 
-The table is from [the last set](#the-main-job-on-the-last-set), at `521d1ca`, unless it says otherwise. [Scaling](scaling-runs.md#one-set-and-four)
+The table is from [the last set](#the-main-job-on-the-last-set), at `521d1ca`, unless it says otherwise. [The record of those runs](scaling-runs.md#one-set-and-four)
 has later runs, of several sets; one set of those machines held 475 MB/s. The [shorter waits](#overload) under overload have not been timed on separate machines.
 
 | | target | measured | |

@@ -3,7 +3,7 @@
 **What holds now.** Every limit that a client can occupy is shared among credentials, then between a key's own requests and all its presigned URLs, then among
 those URLs, and then among addresses. One semaphore (`api/src/fair`) does that for the front end's memory, the memory for writes and reads, and
 the bytes in flight. It serves waiters in turn, and where a client decides how long it keeps its bytes, it also keeps room for the next principal.
-Connections and slow requests are evicted from the client that has the most. [Security](../docs/sharing.md) has the limits.
+Connections and slow requests are evicted from the client that has the most. [The manual](../docs/sharing.md) has the limits.
 The sections below are in the order in which we learned this.
 
 ## The problem

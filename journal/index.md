@@ -172,7 +172,7 @@ was shared, at a load average near 100 on 32 cores, so only the counts and the C
 | hot HEAD, median, ms | | 0.7, 0.5 | 0.5, 0.5 | 0.6 |
 | `live` at 50 MB/s, CPU-seconds per GB | 22.6, 19.9 | 18.5, 21.5 | 21.2, 21.1 | 19.4 |
 
-[Scaling](scaling-runs.md#a-voter-with-a-billion-keys) has later runs of up to 10^9 keys, and their plot.
+[The record of those runs](scaling-runs.md#a-voter-with-a-billion-keys) has later runs of up to 10^9 keys, and their plot.
 
 At 10^8 keys the old code was not yet in trouble, apart from its open files. A single server with 10^9 keys on tmpfs (one run) had 939
 tables in 10.7 GB, and a manifest of 56 bytes. It restarted in 0.7 s with 41 MiB, listed 1,000 keys in 6 ms, and had 198 MiB and 78 open

@@ -57,7 +57,7 @@ These runs are of the same benchmark, with 3 x 10^7 keys and 400,000 deletes, in
 | CPU for a delete, µs | 73 / 75 / 72 | 74 / 66 / 62 |
 | deletes a second | 9,761 / 10,127 / 8,859 | 9,643 / 14,781 / 17,422 |
 
-Two large runs in [Scaling](scaling-runs.md#a-voter-that-falls-behind) each show about a million failed requests. They were not a fault of lookahead or of catching up: the
+Two large runs in [The record of those runs](scaling-runs.md#a-voter-that-falls-behind) each show about a million failed requests. They were not a fault of lookahead or of catching up: the
 cluster was overloaded, and the load generator counts a request as failed once it is 10 s overdue.
 
 ## No lookup beside Raft

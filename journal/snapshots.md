@@ -54,7 +54,7 @@ These have five voters and 4 x 10^7 keys, which took 640 MiB in the format of ta
 At 70% of that machine's peak (12,000 and 21,000 mutations/s), with 210 MiB copied at 16 MiB/s, the voter was back after 15 s and 1.02 copies when
 the leader was killed, and after 20 s and 1.07 copies when the source was.
 
-[Scaling](scaling-runs.md#a-voter-that-falls-behind) has later runs, of up to 10^9 keys.
+[The record of those runs](scaling-runs.md#a-voter-that-falls-behind) has later runs, of up to 10^9 keys.
 
 **Pacing showed no gain here.** With 1.2 GB of index, three runs at the default of 128 MiB/s had a median p99 of 24, 44 and 26 ms, and took 11 to 12 s.
 Three without a limit had 26, 27 and 28 ms, and took 6 to 7 s. Neither a link nor a disk can be saturated in this setting. The limit stays because a real

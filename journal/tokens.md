@@ -2,7 +2,7 @@
 
 **What holds now.** A token carries its rights, its expiry and a serial number, under an HMAC that every server can check. The catalog
 has only the signing key and the ranges of revoked serial numbers. The voters keep one row for each token in the index, so that tokens can be
-listed. A cluster can have 200,000. [docs/security.md](../docs/keys.md#tokens) says how to use them.
+listed. A cluster can have 200,000. [Keys and tokens](../docs/keys.md#tokens) says how to use them.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **What holds now.** A server has a host, and may have a rack and a zone. The commands that choose a set's servers keep more than F of them out of any one of those.
 `status` says what may be lost now, and `may-stop` answers for one host, rack or zone. Writes, reads and repair know nothing of the labels.
-[Operations](../docs/deploying.md#hosts-racks-and-zones) has the rules and the runbook.
+[The manual](../docs/deploying.md#hosts-racks-and-zones) has the rules and the runbook.
 
 ## The problem
 
