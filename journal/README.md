@@ -197,6 +197,7 @@ the README's [known issues](../README.md#known-issues).
 - [Voters in a crash loop ended every election before its canvass did](bug-crash-loops-outrun-canvass.md)
 - [Two faulty voters kept a sound majority from electing a leader](bug-abstaining-blocks-elections.md)
 - [A leader that vanished at once doubled the wait after a restart](bug-brief-leader-doubles-the-wait.md)
+- [After a move of the voters, starting servers found damage that was not there](bug-two-saves-of-the-signpost.md)
 - [An old request to rejoin retired a disk that had been found](bug-stale-rejoin-retires-a-found-disk.md)
 - [A late refusal made the leader send entries again that were acknowledged](bug-late-refusal-moves-a-probe-back.md)
 - [`lost` called values `gone` that an absent server might rebuild](bug-gone-while-a-server-is-silent.md)

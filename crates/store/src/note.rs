@@ -22,6 +22,7 @@ fn place(owner: Owner, name: &str) -> Place {
 }
 
 /// Replaces the note at `name`, in a directory that exists. One caller at a time for each name.
+/// Two calls for one name must not overlap, since they share a draft.
 pub fn save<T: Serialize>(disk: &dyn Disk, owner: Owner, name: &str, value: &T) -> Result<()> {
     save_made(disk, owner, name, |_| Ok(value))
 }

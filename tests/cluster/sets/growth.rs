@@ -99,3 +99,19 @@ async fn once_the_first_set_is_gone_sets_are_still_added_and_the_voters_recovere
         values.check(&cluster.client_of(&[id])).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_server_that_starts_after_a_move_finds_no_damage() {
+    let mut cluster = Cluster::with_room_for(1, 2).await;
+    let voters = cluster.add_set_of(1).await;
+    cluster.start(&voters);
+    cluster.serving().await;
+    succeeds(&mut command(&cluster, "move-voters --to-set 1")).await;
+    for _ in 0..4 {
+        cluster.kill(&[0]);
+        cluster.start(&[0]);
+        cluster.serving().await;
+    }
+    let log = cluster.log(0);
+    assert!(!log.contains("stored data is damaged"), "{log}");
+}

@@ -57,6 +57,7 @@ pub(crate) async fn launch(
         relay: Watch::new(None),
         estate: Watch::new(None),
         heir,
+        saving_signpost: Default::default(),
         repairer: Repairer::start(context, &order, &holder, &reader),
         holder,
         gateway: Gateway::start(context, &order, &reader),
@@ -85,7 +86,7 @@ pub(crate) async fn launch(
         server.gateway.clone(),
     ));
     context.spawn_vital(succession::run(server.clone(), tap));
-    context.spawn_vital(news::keep(context.clone(), server.order.clone()));
+    context.spawn_vital(news::keep(server.clone()));
     context.env.spawn(server.reader.clone().renew_leases());
     context.env.spawn(miscoded::run(server.clone()));
     context.env.spawn(cross_check::run(server.clone()));

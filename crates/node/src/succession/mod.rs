@@ -75,6 +75,7 @@ async fn await_inheritance(server: &Server) -> Result<VoterStorage, Stop> {
         }
         named_at = order.set_view().catalog.voting.named_at;
         if !is_wanted() {
+            let _turn = server.saving_signpost.lock().await;
             on_disk(context, files::remove_voters_files).await?;
         } else if let Some(storage) = inherit(context, heir, *incarnation, &is_wanted).await? {
             return Ok(storage);

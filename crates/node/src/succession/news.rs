@@ -7,7 +7,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::NodeState;
-use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::SetId;
 use shardwright_core::model::seat::Seat;
 use shardwright_runtime::context::{Context, on_disk};
@@ -15,6 +14,7 @@ use shardwright_runtime::stop::Stop;
 
 use super::files;
 use crate::maintenance::addresses::counterparts;
+use crate::server::Server;
 
 const INTERVAL: Duration = Duration::from_millis(500);
 const OTHER_SETS_INTERVAL: Duration = Duration::from_secs(2);
@@ -51,11 +51,12 @@ pub(crate) async fn tell_peers(context: Arc<Context>) {
 }
 
 /// Keeps the signpost on disk, and on a voter tells its counterparts in the other sets.
-pub(crate) async fn keep(context: Arc<Context>, order: Order) -> Result<(), Stop> {
-    let Context { identity, peers, .. } = &*context;
+pub(crate) async fn keep(server: Arc<Server>) -> Result<(), Stop> {
+    let Server { context, order, saving_signpost, .. } = &*server;
+    let Context { identity, peers, .. } = &**context;
     let (mut last, mut saved) = (None, None);
     loop {
-        let seat = *last.insert(next_seat(&context, last, OTHER_SETS_INTERVAL).await);
+        let seat = *last.insert(next_seat(context, last, OTHER_SETS_INTERVAL).await);
         let view = order.set_view();
         // A seat that came from the configuration has no addresses yet.
         context.note_seat(seat, &view.numbering, &view.catalog);
@@ -64,7 +65,8 @@ pub(crate) async fn keep(context: Arc<Context>, order: Order) -> Result<(), Stop
         }
         let signpost = Some(peers.signpost());
         if signpost != saved {
-            match on_disk(&context, files::save_signpost).await {
+            let _turn = saving_signpost.lock().await;
+            match on_disk(context, files::save_signpost).await {
                 Err(Stop::Full) => {}
                 outcome => saved = outcome.map(|()| signpost)?,
             }
