@@ -14,8 +14,10 @@ import checks
 import drills
 import faults
 import fan_out
+import growth
 import readback
 import upkeep
+import vault
 import video
 import workload
 from cluster import Cluster
@@ -30,6 +32,7 @@ DATA_FAULTS = [
 DATA_CHECKS = [
     "durable", "unaltered", "survives", "linearizable", "conditions", "one_order", "refusals", "at_most_once", "no_false_404",
     "needs_majority", "recovers", "uploads", "copies", "batches", "follows", "large_segments", "usage", "posts",
+    "versions", "locks", "tags", "quotas", "log_fields", "log_filters",
 ]  # fmt: skip
 """What `quick` and `peak` must exercise. Any check may find a violation."""
 
@@ -113,6 +116,8 @@ def run(options):
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(143))
     if options.record.exists():
         raise SystemExit(f"{options.record} already exists")
+    if options.grow and (options.sets > 1 or options.away):
+        raise SystemExit("--grow cannot be combined with --sets or --away")
     with tempfile.TemporaryDirectory(prefix="shardwright-blackbox-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
         settings = {**options.tuning, **(drills.UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
@@ -124,13 +129,18 @@ def run(options):
             video_rate = video.highest_rate(cluster) if options.video is None else options.video
             workload.begin_record(cluster.target, options.record)
             load = workload.Running(cluster.target, options.record, load_of(options))
-            with load, upkeep.watching(cluster, options.record), video.playing(cluster, options.record, video_rate):
+            keepers = vault.keeping(cluster.target, options.record, options.seed)
+            with load, keepers, upkeep.watching(cluster, options.record), video.playing(cluster, options.record, video_rate):
                 injector = faults.Faults(cluster, options.record, options.seed)
                 if options.away and options.with_surplus:
                     injector.keep_holders_away(options.away, options.away_after)
                 elif options.away:
                     injector.keep_away(options.away, options.away_after, options.seconds)
                 else:
+                    for size in options.grow:
+                        injector.kill_leader()
+                        injector.heal()
+                        growth.grow(injector, size)
                     injector.inject(options.seconds, options.faults, options.whole_deck, options.openings)
                     if options.rot_last:
                         injector.corrupt()
@@ -211,6 +221,7 @@ def parser():
 def add_run_options(command):
     command.add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
     command.add_argument("--nodes", type=int, default=25, help="in each set")
+    command.add_argument("--grow", type=int, nargs="+", default=[], metavar="N", help="before the faults, replace the only set with one of each size")
     command.add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
     command.add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
     command.add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)

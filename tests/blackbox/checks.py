@@ -15,6 +15,7 @@ import restart_checks
 import restore_checks
 import stream_checks
 import upkeep_checks
+import vault_checks
 import video_checks
 from finding import Finding
 from history import UNORDERED, refused
@@ -22,6 +23,7 @@ from readback import live_entries
 from recorder import succeeded, undecided
 from restarts import SERVICE_S
 from values import digest, written_by
+from vault_model import model_of
 
 DISK_LIMIT = 2.5
 DISK_MIN_LIVE_BYTES = 2e9
@@ -216,6 +218,8 @@ def disk(history, finding):
     finding.needs("measurements within the promise's terms")
     sizes = [history.log[position].get("size", 0) for position in history.live()]
     sizes += [entry["size"] for entry in live_entries(history.video)]
+    vault = model_of(history)
+    sizes += [entry.get("size", 0) for version, entry in vault.made.items() if version not in vault.removed]
     live_bytes, large_bytes = sum(sizes), sum(size for size in sizes if size >= 64_000)
     for note in [note for note in history.notes if note["note"] == "disk"][-1:]:
         ratio = round(note["disk_bytes"] / max(1, live_bytes), 3)
@@ -246,6 +250,7 @@ CHECKS = [
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
     *restart_checks.CHECKS, *upkeep_checks.CHECKS, *live_checks.CHECKS, *drive_checks.CHECKS,
     *drill_checks.CHECKS, *encoder_checks.CHECKS, *restore_checks.CHECKS, *stream_checks.CHECKS, *origin_checks.CHECKS, *video_checks.CHECKS,
+    *vault_checks.CHECKS,
 ]  # fmt: skip
 USUAL = [promise.__name__ for promise in CHECKS if promise not in video_checks.CHECKS]
 NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs, drill_checks.advice)

@@ -64,7 +64,7 @@ class Cluster:
             time.sleep(0.2)
 
     def lay_out_a_set(self):
-        self._lay_out("add-set", 1)
+        self._lay_out("add-set", 1, "--nodes", self.size)
         return self._read_nodes()
 
     def add_set(self):

@@ -16,6 +16,7 @@ import background
 import drives
 import fan_out
 import readback
+import vault
 from aimed import Aimed
 from cluster import exit_status
 from operations import Operations
@@ -96,6 +97,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         self.do("kill", self.everyone)
         self.do("restart", present)
         readback.probe(self.target, self.directory, list(map(self.endpoint, present)), seconds=120, everything=True)
+        vault.read_back(self.target, self.directory, list(map(self.endpoint, present)), seconds=120)
 
     def lose_too_many_disks(self):
         """The last act: with F+1 of the first set's disks gone the cluster must refuse, not start afresh."""
@@ -335,7 +337,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         """Whose clients may be cut off now, and whether some set then has more than F servers that are stopped or damaged."""
         if number != signal.SIGCONT:
             faulty = {*servers, *self.unrepaired, *self.rotten, *filter(self.cluster.is_stopped, self.everyone)}
-            beyond = any(len(faulty.intersection(members)) > self.tolerated for members in self.sets)
+            beyond = any(len(faulty.intersection(members)) > len(members) // 2 for members in self.sets)
             note(self.directory, "signal", endpoints=list(map(self.endpoint, servers)), beyond=beyond)
 
     def supervising(self):

@@ -22,7 +22,7 @@ Right = collections.namedtuple("Right", "name credential prefix")
 """A key, a token or an opening of the bucket. It is used under a prefix of its own."""
 
 
-def _xml(text):
+def xml_request(text):
     body = text.encode()
     md5 = hashlib.md5(body, usedforsecurity=False).digest()
     return {"body": body, "headers": {"content-md5": base64.b64encode(md5).decode()}}
@@ -39,7 +39,7 @@ def set_expiry(recorder, endpoint):
         f"<Expiration><Days>{EXPIRY['seconds']}</Days></Expiration></Rule>"
         for prefix, status in ((EXPIRY["prefix"], "Enabled"), ("keep/", "Disabled"))
     )
-    request = _xml(f"<LifecycleConfiguration>{rules}</LifecycleConfiguration>")
+    request = xml_request(f"<LifecycleConfiguration>{rules}</LifecycleConfiguration>")
     return recorder.client.request(endpoint, "PUT", f"/{recorder.bucket}", {"lifecycle": ""}, **request).status == 200
 
 
@@ -154,7 +154,7 @@ class Uploader(Role):
         line = {"op": "put", "key": key, "upload": upload, "parts": parts, "aborted": aborted}
         line.update(size=sum(size for _, size in parts), digest=multipart_etag(digests), content=digest(written_by(line)))
         listed = "".join(f'<Part><PartNumber>{n}</PartNumber><ETag>"{d}"</ETag></Part>' for n, d in enumerate(digests, 1))
-        request = {"query": {"uploadId": upload}, **_xml(f"<CompleteMultipartUpload>{listed}</CompleteMultipartUpload>")}
+        request = {"query": {"uploadId": upload}, **xml_request(f"<CompleteMultipartUpload>{listed}</CompleteMultipartUpload>")}
         return self.recorder.send(line, endpoint, "POST", self.path(key), _field("etag", "ETag"), **request)
 
 
@@ -200,7 +200,7 @@ class BatchDeleter(Role):
 
         line = {"op": "delete_objects", "keys": [key for key in tags if key not in self.left], "spared": self.left}
         listed = "".join(f"<Object><Key>{k}</Key>{f'<ETag>{tag}</ETag>' if tag else ''}</Object>" for k, tag in tags.items())
-        request = {"query": {"delete": ""}, **_xml(f"<Delete>{listed}</Delete>")}
+        request = {"query": {"delete": ""}, **xml_request(f"<Delete>{listed}</Delete>")}
         return self.recorder.send(line, endpoint, "POST", f"/{self.recorder.bucket}", parse, **request)
 
 

@@ -5,7 +5,7 @@ import collections
 import json
 from pathlib import Path
 
-from recorder import is_video, read_meta, succeeded
+from recorder import has_own_checks, is_video, read_meta, succeeded
 
 WRITES = ("put", "delete", "append")
 UPLOAD_STEPS = ("begin_upload", "part", "abort")
@@ -38,6 +38,8 @@ class History:
         self.interrupted = interrupted
         self.first, self.bucket, self.notes = meta["first"], meta["bucket"], notes
         self.expiry = meta.get("expiry")
+        self.vault = sorted((r for r in requests if r["op"] == "vault"), key=_begin)
+        requests = [r for r in requests if r["op"] != "vault"]
         self.log_reads = sorted((r for r in requests if r["op"] == "log" and succeeded(r)), key=_begin)
         self._gather_log()
         deletes = [delete for r in requests if r["op"] == "delete_objects" for delete in self._deletes_in(r)]
@@ -87,7 +89,7 @@ class History:
         reached_end = any(len(read["entries"]) < read["limit"] for read in final)
         self.complete = reached_end and self.first in self.log
         self.video = list(filter(is_video, self.log.values()))
-        self.own_log = {position: entry for position, entry in self.log.items() if not is_video(entry)}
+        self.own_log = {position: entry for position, entry in self.log.items() if not has_own_checks(entry)}
         self.changes = collections.defaultdict(list)
         for position, entry in self.own_log.items():
             if entry.get("key"):

@@ -10,7 +10,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from recorder import Recorder, is_video, note, read_meta, succeeded, undecided
+from recorder import Recorder, has_own_checks, note, read_meta, succeeded, undecided
 from workload import HOT_KEYS
 
 PATIENCE_S = 20
@@ -35,13 +35,16 @@ class Reader:
             time.sleep(0.1)
 
     def log(self, first, endpoint=None):
+        return [entry for entry in self.whole_log(first, endpoint) if not has_own_checks(entry)]
+
+    def whole_log(self, first, endpoint=None):
         entries = []
         with self.open() as recorder:
             while True:
                 page = self.insist(recorder.read_log, first + len(entries), PAGE, endpoint=endpoint)
                 entries += page.get("entries", [])
                 if len(page.get("entries", [])) < PAGE:
-                    return [entry for entry in entries if not is_video(entry)]
+                    return entries
 
     def listing(self):
         with self.open() as recorder:

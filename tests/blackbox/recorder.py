@@ -19,6 +19,7 @@ from values import digest, value
 LOG = "/shardwright/log"
 VIDEO_BUCKET = "background-video"
 """The only bucket whose lines in the log need no request in the record."""
+VAULT_BUCKET, CAPPED_BUCKET = "audit-vault", "audit-capped"
 
 
 class Target(NamedTuple):
@@ -204,6 +205,10 @@ def header_facts(method, headers):
 
 def is_video(entry):
     return entry.get("bucket") == VIDEO_BUCKET
+
+
+def has_own_checks(entry):
+    return entry.get("bucket") in (VIDEO_BUCKET, VAULT_BUCKET, CAPPED_BUCKET)
 
 
 def succeeded(line):

@@ -19,8 +19,8 @@ def report(directory, required=checks.USUAL, may_be_interrupted=False):
     gc.disable()  # A record is millions of objects, none of them garbage.
     record = history.load(directory, may_be_interrupted)
     findings = checks.check(record)
-    answers = collections.Counter(f"{r['status'] or 'none'} {r.get('error', '')}".strip() for r in record.requests)
-    print(f"{len(record.requests)} requests, {len(record.log)} log entries; answers: {_counts(answers)}\n")
+    answers = collections.Counter(f"{r['status'] or 'none'} {r.get('error', '')}".strip() for r in record.requests + record.vault)
+    print(f"{len(record.requests) + len(record.vault)} requests, {len(record.log)} log entries; answers: {_counts(answers)}\n")
     full = {}
     for name, finding in findings.items():
         print(f"{name:15} {finding.verdict:14} {_counts(finding.evidence)}")

@@ -16,6 +16,7 @@ import restart_checks
 import restore_checks
 import stream_checks
 import upkeep_checks
+import vault_checks
 import video_checks
 from client import authorization
 from finding import NOT_EXERCISED, PASSED, VIOLATED
@@ -26,7 +27,7 @@ SIZE = 100
 EXPIRY = {"prefix": "brief/", "seconds": 4}
 PARTS = (
     feature_checks, bulk_checks, aimed_checks, restart_checks, upkeep_checks, live_checks, drive_checks,
-    drill_checks, encoder_checks, restore_checks, stream_checks, origin_checks, video_checks,
+    drill_checks, encoder_checks, restore_checks, stream_checks, origin_checks, video_checks, vault_checks,
 )  # fmt: skip
 FEATURES = [check.__name__ for part in PARTS for check in part.CHECKS]
 

@@ -161,6 +161,8 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("provisional_reads", "blocking_reloads", "redundant_ingest"):
             del verdicts[promise]
+        for promise in ("versions", "locks", "tags", "quotas", "log_fields", "log_filters"):
+            del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
     def test_each_doctoring_is_caught(self):

@@ -17,7 +17,7 @@ import conditional
 import features
 import live
 import slow
-from recorder import Recorder, is_video, read_meta, succeeded, undecided, write_meta
+from recorder import Recorder, has_own_checks, read_meta, succeeded, undecided, write_meta
 from values import MAX_BYTES, MIN_BYTES
 
 HOT_KEYS = [f"hot/{n}" for n in range(6)]
@@ -186,7 +186,7 @@ class Worker:
             line = self.call(self.recorder.read_log, max(first, newest - 10), 200)
         else:
             line = self.call(self.recorder.read_log, self.random.randint(first, newest), 20)
-        own = [entry for entry in line.get("entries", []) if not is_video(entry)]
+        own = [entry for entry in line.get("entries", []) if not has_own_checks(entry)]
         self.gossip.recent_keys.extend(entry["key"] for entry in own[-10:] if entry.get("key"))
 
     def read_position(self):
