@@ -348,6 +348,7 @@ the README's [known issues](../README.md#known-issues).
 - [A follower that had missed nothing got 410](bug-quiet-follower-gets-410.md)
 - [The access log counted bytes that were never sent](bug-access-log-counts-unsent-bytes.md)
 - [Some SDKs' requests were refused, or their answers lacked a field](bug-sdks-refused.md)
+- [Changes of locks and tags did not tell their positions](bug-lock-and-tag-changes-hide-position.md)
 - [Behind a balancer, an older playlist could replace a newer one](bug-balancer-reorders-playlists.md)
 - [Behind a balancer, an encoder's newest playlist was refused, or replaced by an older one](bug-balancer-refuses-newest-playlist.md)
 - [One balancer's wrong clock got all of a token's writes refused](bug-balancer-clock-shuts-out-token.md)

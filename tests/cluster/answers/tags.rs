@@ -66,7 +66,10 @@ async fn tags_are_put_replaced_copied_and_deleted_within_their_limits() {
     }
     ask(cluster, "PUT /a?tagging", &[], &document(&[(&key[1..], &value[1..])])).await.expect(200);
     assert_eq!(tags(cluster, "/a").await, format!("{}={}", &key[1..], &value[1..]));
-    ask(cluster, "DELETE /a?tagging", &[], "").await.expect(204);
+    let untagged = ask(cluster, "DELETE /a?tagging", &[], "").await.expect(204);
+    let [put_at, untagged_at] = [head, untagged]
+        .map(|answer| answer.header("x-shardwright-position").unwrap().parse::<u64>().unwrap());
+    assert!(put_at < untagged_at);
     assert_eq!(tags(cluster, "/a").await, "");
     assert_eq!(ask(cluster, "GET /a", &[], "").await.expect(200).body(), "frames");
 

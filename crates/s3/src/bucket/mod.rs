@@ -183,8 +183,8 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<PutObjectRetentionOutput>> {
         let caller = Caller::of(&request).clone();
         let PutObjectRetentionInput { bucket, key, version_id, retention, .. } = request.input;
-        self.subject(bucket, key, version_id).retain(&caller, &request.headers, retention).await?;
-        Ok(S3Response::new(Default::default()))
+        let subject = self.subject(bucket, key, version_id);
+        Ok(at(subject.retain(&caller, &request.headers, retention).await?, Default::default()))
     }
 
     async fn get_object_legal_hold(
@@ -202,8 +202,8 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<PutObjectLegalHoldOutput>> {
         let caller = Caller::of(&request).clone();
         let PutObjectLegalHoldInput { bucket, key, version_id, legal_hold, .. } = request.input;
-        self.subject(bucket, key, version_id).hold(&caller, legal_hold).await?;
-        Ok(S3Response::new(Default::default()))
+        let position = self.subject(bucket, key, version_id).hold(&caller, legal_hold).await?;
+        Ok(at(position, Default::default()))
     }
 
     async fn get_object_tagging(
@@ -227,8 +227,9 @@ impl S3 for Buckets {
         let caller = Caller::of(&request).clone();
         let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = request.input;
         let change = VersionChange::Tag(tags::from_xml(tagging.tag_set, tags::MOST_ON_OBJECT)?);
-        self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
-        Ok(S3Response::new(PutObjectTaggingOutput { version_id }))
+        let position =
+            self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
+        Ok(at(position, PutObjectTaggingOutput { version_id }))
     }
 
     async fn delete_object_tagging(
@@ -238,8 +239,9 @@ impl S3 for Buckets {
         let caller = Caller::of(&request).clone();
         let DeleteObjectTaggingInput { bucket, key, version_id, .. } = request.input;
         let change = VersionChange::Tag(Default::default());
-        self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
-        Ok(S3Response::new(DeleteObjectTaggingOutput { version_id }))
+        let position =
+            self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
+        Ok(at(position, DeleteObjectTaggingOutput { version_id }))
     }
 
     async fn get_object_acl(

@@ -5,7 +5,8 @@ use hyper::header::HeaderValue;
 use s3s::dto::{ObjectLockLegalHold, ObjectLockRetention};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Command, Key, Lock, Name, Refusal, Retention, RetentionMode, Right, Service, VersionChange,
+    Command, Key, Lock, Name, Position, Refusal, Retention, RetentionMode, Right, Service,
+    VersionChange,
 };
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -111,7 +112,7 @@ impl Subject<'_> {
         caller: &Caller,
         request: &HeaderMap,
         document: Option<ObjectLockRetention>,
-    ) -> S3Result<()> {
+    ) -> S3Result<Position> {
         let retention = match document.map(|it| (it.mode, it.retain_until_date)) {
             Some((None, None)) => None,
             Some((Some(mode), Some(until)))
@@ -130,7 +131,7 @@ impl Subject<'_> {
         self,
         caller: &Caller,
         document: Option<ObjectLockLegalHold>,
-    ) -> S3Result<()> {
+    ) -> S3Result<Position> {
         match document.and_then(|it| is_on(it.status?.as_str())) {
             None => Err(s3_error!(MalformedXML, "a legal hold's Status is ON or OFF")),
             Some(false) if !is_admin(caller, &self.key.bucket) => {
@@ -147,10 +148,10 @@ impl Subject<'_> {
         Ok(info.attributes.lock.unwrap_or_default())
     }
 
-    pub async fn change(self, caller: &Caller, change: VersionChange) -> S3Result<()> {
+    pub async fn change(self, caller: &Caller, change: VersionChange) -> S3Result<Position> {
         let id = version::parse(self.version_id.as_deref())?;
         let command = Command::Version { key: self.key, id, change }.by(caller.sender());
-        self.service.execute(command).await.map(drop).map_err(from_service)
+        self.service.execute(command).await.map_err(from_service)
     }
 }
 
