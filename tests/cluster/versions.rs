@@ -87,3 +87,28 @@ async fn a_key_that_may_only_put_frees_nothing_and_only_an_admin_overrides_a_loc
     admin.delete_version(BUCKET, "k", id, true).await.unwrap();
     assert_eq!(admin.describe_version(BUCKET, "k", id).await.unwrap(), None);
 }
+
+#[tokio::test]
+async fn a_token_neither_reads_nor_removes_a_deleted_version() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    let id = put(&client, "live/1", "withdrawn").await;
+    client.delete(BUCKET, "live/1").await.unwrap();
+    let (buckets, prefix) = (Some([BUCKET.into()].into()), Some("live/".into()));
+    let wanted =
+        NewCredential::new(CredentialKind::Token, Grant { right: Right::Write, buckets, prefix });
+    let token = eventually("a token", async || Ok(client.create_credential(&wanted).await?)).await;
+    let bearer = format!("Authorization: Bearer {}", token.secret.0);
+    let url = |rest: &str| format!("http://{}/{BUCKET}/live/{rest}", cluster.endpoint(0));
+    let old = format!("1?versionId={id}");
+    let source = format!("x-amz-copy-source: {BUCKET}/live/{old}");
+    for request in [
+        Request::get(&url(&old)),
+        Request::new("DELETE", &url(&old)),
+        Request::new("PUT", &url("2")).header(&source),
+    ] {
+        let (status, body) = request.header(&bearer).send().await;
+        assert!(status == 403 && body.contains("cannot name a version"), "{status} {body}");
+    }
+}

@@ -21,6 +21,7 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{Finding, Reply};
 use crate::request::{Request, copy_source};
+use crate::version;
 
 /// The right that a request requires of its caller.
 #[derive(Clone, Copy)]
@@ -156,7 +157,16 @@ pub async fn authorise(
             "a cache could take this key for one outside the token's prefix"
         ));
     }
-    if let Some((source, _)) = copy_source(&head.headers)?
+    let source = copy_source(&head.headers)?;
+    // Ids are easy to guess. A viewer must not read what has been deleted, nor an encoder destroy it.
+    let has_versions = |bucket| version::of_bucket(service, bucket) != Versioning::Off;
+    if matches!(caller, Caller::Token(_))
+        && (query.has("versionId") && has_versions(request.bucket)
+            || matches!(&source, Some((key, Some(_))) if has_versions(&key.bucket)))
+    {
+        return Err(s3_error!(AccessDenied, "a token cannot name a version"));
+    }
+    if let Some((source, _)) = &source
         && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
     {
         return Err(denied(caller));
