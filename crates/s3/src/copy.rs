@@ -251,7 +251,11 @@ async fn transfer(
                 .finish(Command::Put { key, attributes, condition }.by(caller.sender()))
                 .await
             {
-                Err(Error::Refused(_)) if is_guarded => return Err(source_changed()),
+                Err(Error::Refused(Refusal::ConditionFailed | Refusal::NoSuchKey))
+                    if is_guarded =>
+                {
+                    return Err(source_changed());
+                }
                 position => position.map(Some),
             }
         }

@@ -1,9 +1,9 @@
 //! Quotas, as an operator and a customer meet them.
 
-use shardwright_client::{CredentialKind, Grant, NewCredential, Right};
+use shardwright_client::{CredentialKind, Grant, NewCredential, Right, Versioning};
 
 use super::ask;
-use crate::harness::{BUCKET, Cluster, Request, fails, shardwright, succeeds};
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, shardwright, succeeds};
 
 #[tokio::test]
 async fn a_quota_is_set_shown_and_enforced_and_its_customer_cannot_lift_it() {
@@ -54,4 +54,20 @@ async fn a_quota_is_set_shown_and_enforced_and_its_customer_cannot_lift_it() {
         succeeds(&mut quota("--bytes none")).await.contains("with no limit, and 2 objects of 4")
     );
     ask(cluster, "PUT /b", &[], "a").await.expect(200);
+}
+
+#[tokio::test]
+async fn a_refused_copy_onto_itself_is_told_why() {
+    let cluster = &Cluster::new(1).await;
+    let client = cluster.client();
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    client.put(BUCKET, "a", "frames").await.unwrap();
+    client.set_quota(BUCKET, Some(Some(1)), None).await.unwrap();
+    let headers = [&*format!("x-amz-copy-source: {BUCKET}/a"), "x-amz-metadata-directive: REPLACE"];
+    let answer = eventually("an answer other than 503", async || {
+        let answer = ask(cluster, "PUT /a", &headers, "").await;
+        anyhow::ensure!(!answer.0.starts_with("HTTP/1.1 503"), "{}", answer.0);
+        Ok(answer)
+    });
+    assert_eq!(answer.await.expect(403).texts("Code"), ["QuotaExceeded"]);
 }
