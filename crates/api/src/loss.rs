@@ -32,6 +32,8 @@ pub struct LostValue {
 pub enum ValueName {
     /// An object, whether it was put whole or in parts, and the position of the write that made it.
     Object { bucket: String, key: String, position: u64 },
+    /// A version that is not its key's current value. Its position works as its id.
+    Version { bucket: String, key: String, position: u64 },
     /// A part of a multipart upload that has been neither completed nor aborted.
     Part { bucket: String, key: String, upload_id: String, number: u16 },
     /// A value that was appended to the log.
@@ -41,7 +43,8 @@ pub enum ValueName {
 /// One page of the search for lost values. A page may be empty although more follow.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostPage {
-    /// The values found: appends, then objects by bucket and key, then parts. Each comes only once.
+    /// The values found: appends, then objects by bucket and key, then parts, then old versions.
+    /// Each comes only once, unless it turns into another of these meanwhile.
     pub values: Vec<LostValue>,
     /// What to pass to any server for the next page, unless this is the last.
     pub next: Option<String>,

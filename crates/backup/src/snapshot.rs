@@ -144,9 +144,9 @@ pub async fn points(client: &Client, mut serials: Range<u64>) -> Result<Vec<Poin
 /// The positions of the values whose bytes the cluster cannot rebuild.
 pub async fn lost(client: &Client) -> Result<BTreeSet<Position>> {
     let position = async |LostValue { name, .. }| match name {
-        ValueName::Object { position, .. } | ValueName::Append { position } => {
-            Ok(Some(Position(position)))
-        }
+        ValueName::Object { position, .. }
+        | ValueName::Version { position, .. }
+        | ValueName::Append { position } => Ok(Some(Position(position))),
         ValueName::Part { .. } => Ok(None),
     };
     let lost = client.lost_values().try_filter_map(position).try_collect().await;

@@ -63,10 +63,13 @@ fn describe(value: &LostValue) -> String {
     };
     let (kind, name) = match &value.name {
         ValueName::Object { bucket, key, .. } => ("object", format!("{bucket}/{key}")),
+        ValueName::Version { bucket, key, position } => {
+            ("version", format!("{bucket}/{key} (only its old version {position})"))
+        }
         ValueName::Part { bucket, key, number, .. } => {
             ("part", format!("{bucket}/{key} (part {number} of an unfinished upload)"))
         }
         ValueName::Append { position } => ("append", format!("position {position}")),
     };
-    format!("{state:<11}  {kind:<6}  {:>9}  {name}", bytes(value.size))
+    format!("{state:<11}  {kind:<7} {:>9}  {name}", bytes(value.size))
 }

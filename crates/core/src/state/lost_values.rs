@@ -20,10 +20,11 @@ use crate::state::read::State;
 const PAGE_EXTENTS: usize = 4096;
 const PAGE_VALUES: usize = 256;
 
-/// The ranges of rows to search: versions, appends, objects, pending uploads and replays. Parts are reached
-/// through those, since a part's own row does not say which key it belongs to.
+/// The ranges of rows to search: appends, objects, pending uploads, replays and versions. Parts are reached
+/// through those, since a part's own row does not say which key it belongs to. Versions come last, so that
+/// an object that is overwritten between two pages is still found.
 const TABLES: [(&[u8], &[u8]); 5] =
-    [(b"O", b"P"), (b"a", b"b"), (b"o", b"p"), (b"u", b"v"), (b"vk", b"vl")];
+    [(b"a", b"b"), (b"o", b"p"), (b"u", b"v"), (b"vk", b"vl"), (b"O", b"P")];
 
 /// A value that has bytes in some of the packs being searched for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +42,7 @@ enum Owner {
     Object(Key, Position),
     Part(Key, UploadId, u16),
     Append(Position),
+    Version(Key, Position),
 }
 
 /// What one page of a search has found, and the row at which the next page begins.
@@ -52,6 +54,9 @@ impl Suspect {
         match self.owner {
             Owner::Object(Key { bucket, key }, Position(position)) => {
                 ValueName::Object { bucket, key, position }
+            }
+            Owner::Version(Key { bucket, key }, Position(position)) => {
+                ValueName::Version { bucket, key, position }
             }
             Owner::Part(Key { bucket, key }, upload, number) => {
                 ValueName::Part { bucket, key, upload_id: upload_id_text(upload), number }
@@ -66,8 +71,13 @@ impl State {
     /// does not end inside an upload, so it may read up to 10,000 rows more than its limit.
     pub fn values_in(&self, packs: &RangeInclusive<PackId>, from: &[u8]) -> Result<Suspects> {
         let mut search = Search { packs, found: Vec::new(), seen_extents: 0 };
-        let tables = TABLES.into_iter().filter(|&(_, end)| from < end);
-        for row in tables.flat_map(|(start, end)| self.view.scan(start.max(from), end)) {
+        let mut tables = TABLES;
+        let resumed = tables.iter().position(|&(start, end)| (start..end).contains(&from));
+        if let Some(number) = resumed {
+            tables[number].0 = from;
+        }
+        let tables = &tables[resumed.unwrap_or(0)..];
+        for row in tables.iter().flat_map(|(start, end)| self.view.scan(start, end)) {
             let (key, row) = row?;
             if search.seen_extents >= PAGE_EXTENTS || search.found.len() >= PAGE_VALUES {
                 return Ok((search.found, Some(key.into())));
@@ -131,9 +141,8 @@ impl State {
         let extents = self.extents_with_parts(search, value)?;
         if !extents.is_empty() {
             let owner = match rows::name_in(row_key)? {
-                Name::Key(key) | Name::Versioned { key, .. } => {
-                    Owner::Object(key, value.info.position)
-                }
+                Name::Key(key) => Owner::Object(key, value.info.position),
+                Name::Versioned { key, .. } => Owner::Version(key, value.info.position),
                 _ => Owner::Append(value.info.position),
             };
             search.found.push(Suspect { owner, size: value.info.size, extents });
