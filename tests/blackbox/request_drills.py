@@ -16,14 +16,13 @@ OBJECT = "<Object><Key>key</Key></Object>"
 
 UNSUPPORTED = [
     *(("DELETE", path, name, {}) for path in ("/empty", "/full/key") for name in ("x", "website", "encryption", "replication")),
-    *(("PUT", "/full/key", name, {}) for name in ("x", "retention", "legal-hold")),
-    *(("PUT", "/new", name, {}) for name in ("x", "versioning", "notification", "object-lock", "logging")),
+    *(("PUT", "/full/key", name, {}) for name in ("x", "encryption")),
+    *(("PUT", "/new", name, {}) for name in ("x", "replication", "notification", "accelerate", "logging")),
     *(("POST", "/full/key", name, {}) for name in ("restore", "select")),
-    ("PUT", "/new", None, {"x-amz-bucket-object-lock-enabled": "true"}),
     *(("PUT", "/full/key", None, {name: setting}) for name, setting in [
         ("x-amz-server-side-encryption", "AES256"), ("x-amz-storage-class", "GLACIER"),
-        ("x-amz-server-side-encryption-customer-algorithm", "AES256"), ("x-amz-object-lock-legal-hold", "ON"),
-        ("x-amz-object-lock-mode", "COMPLIANCE"), ("x-amz-write-offset-bytes", "3"), ("x-amz-acl", "public-read"),
+        ("x-amz-server-side-encryption-customer-algorithm", "AES256"), ("x-amz-object-lock-next-year", "ON"),
+        ("x-amz-website-redirect-location", "/b"), ("x-amz-write-offset-bytes", "3"), ("x-amz-acl", "public-read"),
     ]),
 ]  # fmt: skip
 MALFORMED = [
@@ -66,6 +65,9 @@ def send_what_cannot_be_honoured(drill):
         before = _state(drill)
         cases = [("unsupported requests", 501, *case, "new" * (case[1] == "/full/key" and case[0] == "PUT")) for case in UNSUPPORTED]
         cases += [("malformed bodies", 400, method, path, name, {}, body) for method, path, name, body in MALFORMED]
+        locks = [{"x-amz-object-lock-legal-hold": "ON"}, {"x-amz-object-lock-mode": "COMPLIANCE"}]
+        cases += [("locks that cannot be placed", 400, "PUT", "/full/key", None, headers, "new") for headers in locks]
+        cases += [("malformed bodies", 400, "PUT", "/full/key", name, {}, "new") for name in ("tagging", "retention", "legal-hold")]
         for kind, status, method, path, name, headers, body in cases:
             answer = drill.call(drill.everyone, method, path, query={name: ""} if name else {}, headers=headers, body=body.encode("latin-1"))
             after = _state(drill)

@@ -71,8 +71,8 @@ mod streams;
 mod unequal_disks;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;
-#[cfg(target_os = "linux")]
 mod versions;
+#[cfg(target_os = "linux")]
 mod waiting;
 #[cfg(target_os = "linux")]
 mod write_classes;
