@@ -328,6 +328,8 @@ the README's [known issues](../README.md#known-issues).
 
 ### Wrong answers
 
+- [A refused copy onto itself got 503](bug-refused-copy-gets-503.md)
+- [`lost` named a sound object when only its old version was gone](bug-lost-blames-a-sound-object.md)
 - [Broken links between sets were not counted as failures](bug-links-between-sets-are-not-counted.md)
 - [Broken links between two sets were all blamed on one of them](bug-blame-fell-on-one-set.md)
 - [`may-stop` allowed stopping the only voter that a subscriber reached](bug-may-stop-strands-subscribers.md)
@@ -374,6 +376,7 @@ the README's [known issues](../README.md#known-issues).
 
 ### Security, and clients that harm others
 
+- [A token could read or destroy a deleted version](bug-token-reads-deleted-version.md)
 - [Abandoning a history brings back the keys that it revoked](bug-abandoned-history-revives-keys.md)
 - [A recovery brings back a revoked key that is still in the cluster's file](bug-recovery-trusts-the-cluster-file.md)
 - [Nothing cancels an undecided append](bug-undecided-append-stays.md)
@@ -410,6 +413,7 @@ the README's [known issues](../README.md#known-issues).
 
 ### Hangs, and repair that does not end
 
+- [A lost version that is locked keeps servers recovering](bug-lost-locked-version-stays.md)
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [The end of a drain failed the uploads that had begun in its set](bug-drain-fails-uploads.md)
 - [An upload that outlasted a drain by a minute got 503](bug-drain-fails-long-uploads.md)

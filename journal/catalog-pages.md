@@ -32,3 +32,8 @@ On a crowded machine, through a real subscriber, 9,998 buckets were created in 6
 - The limit of 24 MiB comes from backups: a snapshot has all configuration in one row, which must fit in a frame of 32 MiB.
 - Creating or deleting a bucket still looks at every key, as does trimming a deletion from history.
 - Entries of format 10 keep the old limits, since voters that have not been upgraded refuse what is beyond them.
+
+## Tried against it
+
+Two sets of three servers were upgraded from format 10 with 400 buckets, each with its own key. While 800 changes of 7 kB each were being made, three revocations reached all six servers in 0.2 to 0.3 s.
+After a restart, a subscriber and a voter whose index had been deleted both had every bucket's last configuration, and refused exactly the revoked keys.

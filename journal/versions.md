@@ -58,3 +58,13 @@ Both planted flaws fail the first seed. Seed 34 found that a backup's snapshot c
 
 A wrong turn: a rule that expires objects also removes lone markers, as in S3, and at first searched for them once per lifetime. With a lifetime of a minute
 that reads all old versions every minute. It now searches once a day.
+
+## Tried against it
+
+On two sets of three servers, 103 locked versions kept their bytes through expiry, a trim of the whole log, and a drain. They included a null version, which was also copied onto itself, and an upload
+begun before the bucket had locks. Suspension, deletes with a bypass, weaker modes and DeleteBucket were refused. Rival encoders under a redundant, streamed prefix removed no locked version.
+With the leader's clock 40 days behind, and then ahead, no retention of a day ended.
+A key that may only put could not overwrite by a completion or a copy, nor change tags.
+
+That found four bugs: in [tokens](bug-token-reads-deleted-version.md), [`lost`](bug-lost-blames-a-sound-object.md), [copies](bug-refused-copy-gets-503.md) and [lost versions that are locked](bug-lost-locked-version-stays.md).
+One oddity stays: a value from before versioning that is still current cannot be copied onto itself unchanged, even by its id.

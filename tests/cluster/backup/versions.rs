@@ -1,10 +1,12 @@
 //! Versions, markers and locks in backups.
 
+use futures::TryStreamExt;
 use shardwright_api::{DefaultRetention, Lock, Period, Retention, RetentionMode, Versioning};
 
 use super::{objects, ok, refused};
 use crate::harness::backup::{PLACE, empty_cluster};
-use crate::harness::{BUCKET, Cluster};
+use crate::harness::{BUCKET, Cluster, KIB, Value, eventually, expect_failure};
+use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, put_in_one_part};
 
 /// Each version's key, ETag and lock, newest first. A marker has no ETag.
@@ -123,4 +125,25 @@ async fn no_old_version_passes_for_a_damaged_one_and_a_suspended_bucket_gets_the
     restored.retain(|(_, etag, _)| !etag.is_empty());
     assert_eq!(restored, versions(&source).await);
     assert_eq!(new.client().versioning(BUCKET).await.unwrap(), Versioning::Suspended);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_mends_a_locked_version_whose_bytes_are_lost() {
+    let (mut source, store) = (Cluster::uncached(3).await, Cluster::new(1).await);
+    let (client, value) = (source.client(), Value::fresh(KIB).bytes());
+    let default = DefaultRetention { mode: RetentionMode::Compliance, period: Period::Years(1) };
+    client.set_versioning(BUCKET, Versioning::Locked(Some(default))).await.unwrap();
+    client.put(BUCKET, "k", value.clone()).await.unwrap();
+    ok(&source, &store, "run").await;
+    source.settled().await;
+    lose_shares(&mut source, &[0, 1]);
+    source.reopen(0).await;
+    listed_as_gone(&source).await;
+
+    ok(&source, &store, "restore").await;
+    assert_eq!(client.get(BUCKET, "k").await.unwrap().unwrap().bytes, value);
+    let lost: Vec<_> =
+        eventually("a list", async || Ok(client.lost_values().try_collect().await?)).await;
+    let verdict = lost.first().map_or(Ok(()), |it| Err(anyhow::anyhow!("{it:?} is still lost")));
+    expect_failure("lost-locked-version-stays", "is still lost", verdict);
 }
