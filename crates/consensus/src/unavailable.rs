@@ -46,7 +46,7 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
     let is_cut_off = context.isolation.is_cut_off();
     let of_set = || {
         set_report::gather(context)
-            .problem(context.identity.shape)
+            .problem(context.identity.shape, context.peers.seat().in_charge())
             .or_else(|| is_cut_off.then(|| CUT_OFF.into()))
     };
     // A voter can run without checkpoints for a while, so that wait is a problem only once it has

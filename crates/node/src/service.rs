@@ -350,7 +350,8 @@ impl Service for Node {
             return Err(unavailable::lagging(&self.context, &server.order));
         }
         // Such a server does what it can through other sets, but any other server does better.
-        if let Some(problem) = set_report::gather(&self.context).problem(identity.shape) {
+        let set_report = set_report::gather(&self.context);
+        if let Some(problem) = set_report.problem(identity.shape, peers.seat().in_charge()) {
             return Err(Error::Unavailable(format!("in this server's set, {problem}")));
         }
         if server.order.set_view().catalog.phases.len() > 1 {

@@ -71,6 +71,8 @@ async fn once_the_first_set_is_gone_sets_are_still_added_and_the_voters_recovere
     assert!(fails(&mut command(&cluster, "move-voters --to-set 1")).await.contains("NoSuchSet"));
     cluster.start(&voters);
     cluster.serving().await;
+    let deployed = cluster.site.path("deployed.toml");
+    fs::copy(cluster.config(voters[1]), &deployed).unwrap();
     succeeds(&mut command(&cluster, "move-voters --to-set 1")).await;
     cluster.serving().await;
     assert!(fails(&mut command(&cluster, "move-voters --to-set 0")).await.contains("--shrink"));
@@ -87,10 +89,16 @@ async fn once_the_first_set_is_gone_sets_are_still_added_and_the_voters_recovere
 
     cluster.kill(&voters);
     for part in ["raft", "index"] {
+        // An index alone is worth a report, also on a host whose file is from before the move.
+        succeeds(shardwright("cluster recover --config").arg(&deployed)).await;
         voters[1..]
             .iter()
             .for_each(|&id| fs::remove_dir_all(cluster.data_dir(id).join(part)).unwrap());
     }
+    cluster.start(&voters[1..]);
+    let advises = |problem: &String| problem.contains("`shardwright cluster recover`");
+    cluster.until(voters[1], "advice", |it| it.problem.as_ref().is_some_and(advises)).await;
+    cluster.kill(&voters[1..]);
     let said = succeeds(&mut command(&cluster, "recover --yes")).await;
     assert!(said.contains("Set 1 has been founded anew from server 1"), "{said}");
     cluster.start(&voters);

@@ -111,12 +111,12 @@ async fn gather(server: &Server) -> Status {
     status.buckets = buckets;
     (status.sets, status.nodes) = (Vec::new(), Vec::new());
     status.settled &= is_current;
-    let mut tally = Tally::default();
+    let (mut tally, voting_set) = (Tally::default(), set_view.catalog.voting.set);
     for ((&set, &phase), set_report) in set_view.catalog.phases.iter().zip(set_reports) {
         let shape = set_view.numbering.shape(set);
         let size = sizes.get(&set).copied().unwrap_or_default();
-        let phase = size.shown_phase(set == set_view.catalog.voting.set, phase);
-        let problem = set_report.as_ref().and_then(|set_report| all_problems(set_report, shape));
+        let phase = size.shown_phase(set == voting_set, phase);
+        let problem = set_report.as_ref().and_then(|it| all_problems(it, shape, voting_set));
         let problem = problem.or_else(|| obstacle_to_move(&set_view, set));
         status.sets.push(SetStatus {
             id: set.0,
@@ -181,8 +181,8 @@ fn packs(count: u64) -> String {
     if count == 1 { "1 pack".to_owned() } else { format!("{count} packs") }
 }
 
-fn all_problems(set_report: &SetReport, shape: Shape) -> Option<String> {
-    let of_servers = set_report.problem(shape).or_else(|| loss(set_report, shape));
+fn all_problems(set_report: &SetReport, shape: Shape, voting_set: SetId) -> Option<String> {
+    let of_servers = set_report.problem(shape, voting_set).or_else(|| loss(set_report, shape));
     let gone = (set_report.lost_packs() > 0).then(|| {
         format!(
             "at least {} cannot be rebuilt, because too few shares are left: `shardwright \

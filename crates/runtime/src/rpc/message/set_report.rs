@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{NodeState, NodeStatus, Tally};
 use shardwright_core::model::damage::DamageCount;
-use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::set::SetView;
 use shardwright_erasure::Shape;
@@ -73,19 +73,19 @@ impl SetReport {
     }
 
     /// Why the set is short of a majority, if it is.
-    pub fn problem(&self, shape: Shape) -> Option<String> {
+    pub fn problem(&self, shape: Shape, voting_set: SetId) -> Option<String> {
         let alive = self.nodes.iter().filter(|node| node.state != NodeState::Down);
         let with_disks = alive.filter(|node| node.incarnation > 0 && !node.disk_hangs).count();
         let servers = shape.servers();
         let diskless = self.diskless;
         if diskless > shape.faults().into() {
-            let is_first_set = self.nodes.iter().all(|node| node.set == 0);
+            let votes = self.nodes.iter().all(|node| node.set == voting_set.0);
             let advice = "; if the disks cannot be brought back, see `shardwright cluster recover`";
             return Some(format!(
                 "{diskless} of {servers} servers have lost their disks, and at most {} may; the cluster \
                  will not start afresh, since that would lose acknowledged writes{}",
                 shape.faults(),
-                if is_first_set { advice } else { "" }
+                if votes { advice } else { "" }
             ));
         }
         let needed = shape.threshold();

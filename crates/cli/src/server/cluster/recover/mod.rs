@@ -81,9 +81,12 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let Some(config) = &args.config else { return recover_cluster(&args) };
     let config = Config::load(config)?;
+    // The configuration may be from before the voters moved.
+    let has = |part| config.data_dir.join(part).exists();
     ensure!(
-        config.voters.is_empty() || config.data_dir.join("raft").exists(),
-        "server {} is not a voter; the servers of other sets follow a recovery by themselves",
+        config.voters.is_empty() || has("raft") || has("index"),
+        "server {0} is not a voter; the servers of other sets follow a recovery by themselves. If the \
+         voters have moved to its set, install the node-{0}.toml that says so",
         config.id
     );
     match &args.plan {
