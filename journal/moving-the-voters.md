@@ -54,3 +54,15 @@ Only the last was built. Four choices made it smaller than planned.
 
 A voter keeps up to four times its log's tail in memory while an heir is named. If a pass over the index takes longer than that lasts, the move waits until the load falls.
 After a move each server goes over its set's pack table once, as after a snapshot. There are two more notes in a data directory, and losing either does no harm.
+
+## Tried on real servers
+
+Three writers checked each position, read each write back through any server, and read them all at the end. Each host kept the file that it was first given, unless a runbook said otherwise.
+
+- **What held.** Sixteen moves in which one server of each set was killed, frozen, wiped or put on an old disk, half of them with all others killed too. The longest pause was 11.7 s, after all were killed and one was wiped.
+  A set that slept through two moves and the removal of both earlier sets. The steps of `docs/growing.md` from a directory of format 10, through a `front`, and then `replace`, `add-set` and `rotate-ca`.
+  A recovery between two moves, a move from dedicated voters, and a raise of the level during a move. Without load, `cluster up` resumed on other ports and as a clone. Formatting all new voters again founded no empty cluster.
+- **What was mended.** [Servers restarted themselves in a loop](bug-two-saves-of-the-signpost.md). `status` pointed to `cluster recover` only for set 0. A new voter with its first file, an index and no Raft log refused to give a report.
+- **What remains.** A running `backup run --every` keeps the addresses that it began with, so it makes no more heads once those servers are removed. A new run continued the backup, and restored every write.
+  An old voter that was down until its set had been removed waits for its peers for ever, and does not exit.
+  All three old voters, put back on disks from before the move, acknowledged writes for half a second before they were told of it. The new voters then stopped for a diverged history.
