@@ -39,7 +39,7 @@ The machine was crowded, so these are counts, or times taken in turn.
 |---|---|---|
 | `apply-load --mutations 600000 --streams 3000` without versions, all instructions by Cachegrind, one run | 36.86 billion | 37.46 billion: 1.6% more, of applying and indexing alone |
 | an object's row | | 2 bytes more |
-| ceph/s3-tests, of 883, before tags, on two sets of one server | 311 | 403, with none lost |
+| ceph/s3-tests, of 883, before tags, on two sets of one server | 311 | 403, with none lost; 417 with tags |
 
 | median of 2,000, one server | beside a key with no old version | with a million markers |
 |---|---|---|
