@@ -27,8 +27,8 @@ class Client:
         self.endpoint, self.access_key, self.secret_key = endpoint, access_key, secret_key
         self.connection = http.client.HTTPConnection(endpoint, timeout=timeout_s)
 
-    def request(self, method, path, query=None, headers=None, body=b"", is_signed=True):
-        """The names of `headers` must be in lower case."""
+    def request(self, method, path, query=None, headers=None, body=b"", is_signed=True, read=http.client.HTTPResponse.read):
+        """The names of `headers` must be in lower case. The answer's body is what `read` makes of the response."""
         path = urllib.parse.quote(path)
         query = "&".join(f"{_escape(name)}={_escape(value)}" for name, value in sorted((query or {}).items()))
         headers = {"host": self.endpoint, **(headers or {})}
@@ -41,7 +41,7 @@ class Client:
         try:
             self.connection.request(method, path + (query and "?" + query), body or None, headers)
             response = self.connection.getresponse()
-            return Answer(response.status, {name.lower(): value for name, value in response.getheaders()}, response.read())
+            return Answer(response.status, {name.lower(): value for name, value in response.getheaders()}, read(response))
         except (OSError, http.client.HTTPException):
             self.connection.close()
             return Answer(None)
