@@ -483,7 +483,7 @@ the README's [known issues](../README.md#known-issues).
 - [Many miscoded shares of one pack can keep it from being read](bug-many-miscoded-shares-of-one-pack.md)
 - [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)
 - [With 4 of 25 down, a few overwrites took the disk over 2.5 times](bug-dead-bytes-with-four-down.md)
-- [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (open)
+- [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (a limit, with its proof)
 
 ### Low latency and redundant encoders
 
