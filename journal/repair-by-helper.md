@@ -33,7 +33,26 @@ Each server had only 100 to 200 MB, so the seconds before the first share weigh 
 | the same under load; the worst p99 | 66% (74%); 770 ms | 79% (87%); 852 ms |
 | young packs, eight | 13%, 14.4 bytes sent for each | 61% (70%), 2.9 |
 
-The seeks are the gain of whole fragments, the bytes sent that of one decoding, and the rest that of scheduling. The aim of 25 CPU-seconds for each GB was missed, and no profile has been taken.
+The seeks are the gain of whole fragments, the bytes sent that of one decoding, and the rest that of scheduling.
+
+### Longer runs, and a profile
+
+The first share cannot come before its helper has taken in a whole volume, which takes as long as 13 shares. Here it took two to four times that, and a profile showed why: 60% of a short refill's CPU time was the kernel's clearing of
+[pages that the virtual machine had never touched](cold-memory.md), as 24 helpers each grew by 300 MB. Both costs are paid once, so the scheduling was left alone. These are single runs on six cores.
+
+| | the whole | without the first and last tenth |
+|---|---|---|
+| 970 MB for one server, of 200 Mbit/s | 72% | 94% |
+| the same for eight | 52% | 64%, 2.6 bytes sent for each |
+| one under load, with the cores full | 58% | 61% |
+| 650 MB for one server, links not held | 73 MB/s, 70 CPU-seconds for each GB | 156 MB/s, 36 |
+| the same for eight | 33 MB/s each, 21 | 47 MB/s, 16 |
+| 160 MB for one drive | 51 MB/s | too short to tell |
+
+**Under load the clients' worst p99 rose from 0.5 to 6 s,** though no request failed. Whether that is only the lack of cores has not been shown.
+
+A zone that had missed a minute of 8.8 MB/s caught up in 7.1 s, with the cores full. Through a rolling restart of all 25 at 15 MB/s no request failed. The put p99 was 700 ms, and the log shows one election that no restart explains.
+At 40 MB/s, with compilers on the same cores, 592 and 1,851 requests failed.
 
 ## Wrong guesses
 
