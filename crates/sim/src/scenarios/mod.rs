@@ -8,6 +8,7 @@ mod brief_leaders;
 mod cache_owners;
 mod catalog;
 mod catching_up;
+mod degraded;
 mod downloads;
 mod drained_uploads;
 mod drives;
