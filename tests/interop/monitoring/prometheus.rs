@@ -124,6 +124,12 @@ async fn prometheus_counts_right_draws_the_dashboard_and_alerts_when_servers_die
         prometheus.comes_to(query, wanted).await;
     }
 
+    // Only a bucket with a quota and an upload has all the metrics that the manual lists.
+    cluster.client().set_quota(BUCKET, Some(Some(1 << 30)), None).await.unwrap();
+    cluster.client().begin_upload(BUCKET, "begun", None).await.unwrap();
+    for name in ["quota_used_ratio", "upload_bytes"] {
+        prometheus.comes_to(&format!("count(max(shardwright_bucket_{name}))"), 1).await;
+    }
     check_names(&cluster).await;
     let dashboard: Json = serde_json::from_str(&read("deploy/grafana/shardwright.json")).unwrap();
     let panels = dashboard["panels"].as_array().unwrap();
