@@ -14,7 +14,6 @@ use anyhow::ensure;
 use futures::future::select_all;
 use shardwright_api::Command;
 use shardwright_client::{Condition, Position};
-use shardwright_core::model::record::Action;
 use tokio::task::JoinSet;
 
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, wait_ms};
@@ -130,8 +129,8 @@ async fn await_tail(
             logged.batches.retain(|&(index, _)| index > logged.commit);
             let writes = logged.batches.iter().flat_map(|(_, batch)| &batch.writes);
             let found: BTreeSet<_> = writes
-                .filter_map(|write| match &write.action {
-                    Action::Client(Command::Put { key, .. }) => keys.get(&key.key).cloned(),
+                .filter_map(|write| match write.action.command()?.plain() {
+                    Command::Put { key, .. } => keys.get(&key.key).cloned(),
                     _ => None,
                 })
                 .collect();
