@@ -25,6 +25,7 @@ import security_drills  # noqa: F401
 import server_drills  # noqa: F401
 import stream_drills  # noqa: F401
 import upkeep_drills  # noqa: F401
+import vault_drills  # noqa: F401
 import workload
 from drill import PLANS, READ_S, Drill
 from finding import NOT_EXERCISED, PASSED, VIOLATED
