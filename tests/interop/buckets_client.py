@@ -189,7 +189,7 @@ def lifecycle():
         return refusal(s3.put_bucket_lifecycle_configuration, **here, LifecycleConfiguration=configuration)
 
     for fields in [
-        {"Filter": {"Tag": {"Key": "k", "Value": "v"}}},
+        {"Filter": {"And": {"Tags": [{"Key": "k", "Value": "v"}], "ObjectSizeLessThan": 5}}},
         {"Filter": {"And": {"Prefix": "a", "ObjectSizeGreaterThan": 5}}},
         {"Transitions": [{"Days": 30, "StorageClass": "GLACIER"}]},
         {"NoncurrentVersionTransitions": [{"NoncurrentDays": 30, "StorageClass": "GLACIER"}]},
