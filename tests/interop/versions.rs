@@ -47,6 +47,8 @@ async fn the_aws_cli_and_rclone_bring_back_lock_expire_and_purge_versions() {
     succeeds(&mut aws(&format!("get-object {first} film"))).await;
     assert_eq!(fs::read(cluster.site.path("film")).unwrap(), b"first cut");
 
+    // Otherwise the rule would race with rclone for the last version and its marker.
+    succeeds(&mut aws("delete-bucket-lifecycle")).await;
     succeeds(&mut aws(&format!("put-object-legal-hold {first} --legal-hold Status=OFF"))).await;
     rclone("purge it:archive").await;
     assert_eq!(cluster.client().buckets().await.unwrap(), [BUCKET]);

@@ -86,9 +86,11 @@ async fn a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one() {
     run(format!("bucket stream {BUCKET} live/")).await;
     let token = run(format!("token create --bucket {BUCKET} --prefix live/")).await;
     let dead = format!("--front 127.0.0.1:{}", cluster.site.more_ports(3, 1));
+    // Each balancer gets another port, since the last one's workers may still be dying.
+    let mut places = 2..;
     for program in [Program::Haproxy, Program::Nginx] {
-        for options in ["", &dead] {
-            let balancer = Balancer::start(program, &cluster.site, 1, options).await;
+        for (options, place) in ["", &dead].into_iter().zip(&mut places) {
+            let balancer = Balancer::start(program, &cluster.site, place, options).await;
             for is_killed in [false, true] {
                 let key = format!("live/{}-{}-{is_killed}.m4s", program as u8, options.len());
                 let mut put = Broadcast::begin(&balancer.address, token.trim(), &key, "").await;
