@@ -20,8 +20,8 @@ use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::raft::{RaftView, Replication};
 use shardwright_core::voting::window::Window;
 use shardwright_env::Moment;
-use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Commit, Notice, Reply};
+use shardwright_runtime::settings::Settings;
 
 use super::confirmation::Confirmation;
 use super::spacing::{self, RoundSpacing};
@@ -92,7 +92,7 @@ struct Uncommitted {
 }
 
 impl Leading {
-    pub(super) fn new(context: &Context) -> Leading {
+    pub(super) fn new(settings: &Settings) -> Leading {
         Leading {
             term: 0,
             led_in: 0,
@@ -106,8 +106,8 @@ impl Leading {
             is_overdue: false,
             rounds: VecDeque::new(),
             window: Window::default(),
-            write_spacing: RoundSpacing::new(context.settings.round_interval_from_requests),
-            read_spacing: RoundSpacing::new(context.settings.round_interval_from_requests),
+            write_spacing: RoundSpacing::new(settings.round_interval_from_requests),
+            read_spacing: RoundSpacing::new(settings.round_interval_from_requests),
             announced: 0,
             eager: BTreeMap::new(),
             announced_to_eager: 0,
@@ -415,5 +415,35 @@ fn refuse_new_rows(entry: &mut Entry) {
     if let Some(mut record) = Record::decode(&entry.data) {
         record.refuse_new_rows();
         entry.data = record.encode().into();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_core::model::membership::Membership;
+    use shardwright_store::{Entry, Recovered};
+
+    use super::*;
+    use crate::voter::log::Log;
+
+    #[test]
+    fn waiting_proposals_and_uncommitted_entries_together_stop_at_16_mib() {
+        let data = Bytes::from(vec![0; 1 << 20]);
+        let kept_beside = |(logged_mib, committed_mib)| {
+            let entry = |index| Entry { index, term: 1, kind: 0, data: data.clone() };
+            let mut disk = Recovered::default();
+            disk.entries.extend((1..=logged_mib).map(entry));
+            (disk.hard_state.term, disk.hard_state.commit) = (1, committed_mib);
+            let membership = Membership { voters: vec![1, 2, 3], ..Membership::default() };
+            let log = Log::new(disk, Vec::new(), &membership, Moment::ZERO);
+            let raft = RaftNode::new(1, log, 0, 100);
+            let mut leading = Leading::new(&Settings::default());
+            for data in std::iter::repeat_n(data.clone(), 40) {
+                leading
+                    .propose(&raft, Proposal { data, undated_bytes: 0, waiter: None, writes: 1 });
+            }
+            leading.proposals.len()
+        };
+        assert_eq!([(0, 0), (10, 0), (10, 4), (20, 0)].map(kept_beside), [16, 6, 10, 0]);
     }
 }

@@ -156,7 +156,7 @@ impl Driver {
             votes: Votes::new(run),
             pledge: Default::default(),
             history: History::new(context.clone(), meta.lineage.clone()),
-            leading: Leading::new(context),
+            leading: Leading::new(&context.settings),
             confirmation: Confirmation::new(identity.shape, context.settings.read_spares as usize),
             polls: Polls::new(identity.shape, context.settings.read_spares as usize),
             pacing: Pacing::default(),
