@@ -17,9 +17,13 @@ async fn with_short_tail(servers: usize) -> Cluster {
 
 /// Puts about 8 MB through the Raft log, and returns the position that the order has reached.
 async fn lengthen_log(cluster: &Cluster) -> u64 {
-    let client = cluster.client();
-    let delete = async |_| _ = client.delete(BUCKET, &long_key(1000)).await.unwrap();
-    stream::iter(0..8000).for_each_concurrent(64, delete).await;
+    delete_long_keys(cluster, "", 8000).await
+}
+
+async fn delete_long_keys(cluster: &Cluster, prefix: &str, count: usize) -> u64 {
+    let (client, key) = (cluster.client(), || format!("{prefix}{}", long_key(1000)));
+    let delete = async |_| _ = client.delete(BUCKET, &key()).await.unwrap();
+    stream::iter(0..count).for_each_concurrent(64, delete).await;
     client.status().await.unwrap().position
 }
 
@@ -86,7 +90,8 @@ enum Absence {
     Killed,
 }
 
-/// The late voter's log is held up halfway, so that the test does not depend on its speed.
+/// The late voter's log is held up by the first entry of the second half, so that the test does not
+/// depend on its speed. Each half is three times what a leader sends without an acknowledgement.
 #[cfg(target_os = "linux")]
 async fn lose_the_leader_halfway(absence: Absence) {
     use crate::harness::{RAFT_LOG, Shim};
@@ -101,16 +106,14 @@ async fn lose_the_leader_halfway(absence: Absence) {
         cluster.recovered().await;
         cluster.pause(&[late]);
     }
-    let end = lengthen_log(&cluster).await;
+    delete_long_keys(&cluster, "", 6000).await;
+    let end = delete_long_keys(&cluster, "second-half/", 6000).await;
+    let stall = shim.stall_at(&[late], RAFT_LOG, "second-half/");
     match absence {
         Absence::Paused => cluster.resume(&[late]),
         Absence::Killed => shim.start_stallable(&mut cluster, &[late]),
     }
-    let client = cluster.at(late);
-    while !client.status().await.is_ok_and(|status| status.position > end / 10) {
-        tokio::task::yield_now().await;
-    }
-    let stall = shim.stall(&[late], RAFT_LOG);
+    cluster.until(late, "the voter to begin", |status| status.position > end / 10).await;
 
     let leader = cluster.leader().await;
     let is_counted_out = |status: &shardwright_client::Status| {
@@ -120,7 +123,8 @@ async fn lose_the_leader_halfway(absence: Absence) {
     let mut load = Load::start(&cluster).await;
     cluster.kill(&[leader]);
     load.advance(100).await;
-    assert!(client.status().await.unwrap().position < end, "it was not halfway");
+    let position = cluster.client_of(&[late]).status().await.unwrap().position;
+    assert!(position < end, "it was not halfway");
     drop(stall);
     cluster.until(late, "the voter to catch up", |status| status.position >= end).await;
     cluster.start(&[leader]);

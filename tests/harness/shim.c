@@ -5,6 +5,7 @@
 //   $SHIM_GATE        a path prefix. Before fdatasync of a file in a directory named D, the server
 //                     waits while another process holds the lock on the file ${SHIM_GATE}D.
 //                     Before fsync of a directory named D, it waits for ${SHIM_GATE}D-names.
+//                     If the locked file has a text, only the syncs of files that contain it wait.
 //   $SHIM_SLOW_SYNCS  every sync takes 1.5 to 2.5 s longer.
 //
 // With $SHIM_STEADY_SYNCS, every sync takes 2 ms, as on an idle SSD, and leaves the real disk alone.
@@ -54,6 +55,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/statfs.h>
@@ -179,6 +181,21 @@ int flock(int fd, int operation) {
     return getenv("SHIM_NO_LOCKS") ? 0 : syscall(SYS_flock, fd, operation);
 }
 
+static int contains_text_of(int lock, int fd) {
+    char text[64], path[PATH_MAX];
+    ssize_t length = read(lock, text, sizeof text);
+    if (length <= 0) return 1;
+    path_of(fd, path);
+    int file = open(path, O_RDONLY | O_CLOEXEC);
+    off_t size = lseek(file, 0, SEEK_END);
+    void *bytes = mmap(NULL, size, PROT_READ, MAP_SHARED, file, 0);
+    close(file);
+    if (bytes == MAP_FAILED) return 0;
+    int is_found = memmem(bytes, size, text, length) != NULL;
+    munmap(bytes, size);
+    return is_found;
+}
+
 static void wait_at_gate(int fd, int is_directory) {
     char name[PATH_MAX], path[PATH_MAX];
     if (path_of(fd, path) <= 0) return;
@@ -188,7 +205,7 @@ static void wait_at_gate(int fd, int is_directory) {
     snprintf(name, sizeof name, "%s%s%s", gate, strrchr(path, '/') + 1, is_directory ? "-names" : "");
     int lock = open(name, O_RDONLY | O_CLOEXEC);
     if (lock < 0) return;
-    while (flock(lock, LOCK_SH) < 0 && errno == EINTR) {}
+    while (contains_text_of(lock, fd) && flock(lock, LOCK_SH) < 0 && errno == EINTR) {}
     close(lock);
 }
 

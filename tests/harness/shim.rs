@@ -109,8 +109,14 @@ impl Shim {
 
     /// Holds up these servers' syncs of the files in `part` of their data directories.
     pub fn stall(&self, ids: &[usize], part: &str) -> Stall {
+        self.stall_at(ids, part, "")
+    }
+
+    /// The same, but only once the file contains this short text.
+    pub fn stall_at(&self, ids: &[usize], part: &str, text: &str) -> Stall {
         let lock = |&id: &usize| {
             let gate = File::create(self.gate(id, part)).unwrap();
+            gate.write_all_at(text.as_bytes(), 0).unwrap();
             gate.lock().unwrap();
             gate
         };
