@@ -30,3 +30,4 @@ So the limit grows with what the links have just carried, as TCP's window does.
 **What is left.** The links may slow to 1 MB/s just as the leader dies. By arithmetic, 25 voters can then miss the 20 s if they were committing 2.4 MB/s of entries or more. That has no test.
 
 **The test.** `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`. On real servers, `the_leaders_log_stays_bounded_while_a_majority_cannot_write` now finds up to 0.8 MB in the log, so its limit went from 20 MiB to 4.
+The 16 MiB now bound what waits in memory, which `waiting_proposals_and_uncommitted_entries_together_stop_at_16_mib` checks.
