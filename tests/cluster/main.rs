@@ -56,8 +56,8 @@ mod outages;
 mod recovery;
 mod repeats;
 mod replaced_files;
-#[cfg(target_os = "linux")]
 mod rewind;
+#[cfg(target_os = "linux")]
 mod scarce_room;
 mod security;
 mod senseless_requests;

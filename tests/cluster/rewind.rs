@@ -2,7 +2,9 @@
 
 use std::process::Command;
 
-use shardwright_client::{LogQuery, Position, Versioning};
+use md5::{Digest, Md5};
+use shardwright_api::TAGS_HEADER;
+use shardwright_client::{Condition, LogQuery, Position, Versioning};
 
 use crate::harness::{BUCKET, Cluster, MIB, Value, fails, run, shardwright, succeeds};
 use crate::mirror::{assert_holds, put};
@@ -106,4 +108,23 @@ async fn a_version_can_be_made_current_in_parts() {
     client.restore_version_in_parts(BUCKET, "film", &id, 5 * MIB as u64).await.unwrap();
     let copy = client.get(BUCKET, "film").await.unwrap().unwrap();
     assert!(copy.bytes == value && copy.info.etag.ends_with("-2"));
+}
+
+#[tokio::test]
+async fn a_version_comes_back_with_its_tags_even_if_nothing_else_differs() {
+    let cluster = &Cluster::new(1).await;
+    let client = cluster.client();
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    for tags in ["keep=yes", "keep=no"] {
+        let headers = serde_json::from_value(serde_json::json!({ TAGS_HEADER: [tags] })).unwrap();
+        let value = ("value".into(), Md5::digest("value").into());
+        client.put_with_metadata(BUCKET, "a/1", value, &headers, Condition::Always).await.unwrap();
+    }
+    let id = client.list_all_versions(BUCKET, "").await.unwrap().pop().unwrap().version_id;
+    let headers = async || client.head_with_metadata(BUCKET, "a/1").await.unwrap().unwrap().1;
+
+    succeeds(&mut rewind(cluster, id.parse().unwrap(), "--yes")).await;
+    assert_eq!(headers().await.get(TAGS_HEADER), Some("keep=yes"));
+    client.restore_version_in_parts(BUCKET, "a/1", &id, 5 * MIB as u64).await.unwrap();
+    assert_eq!(headers().await.get(TAGS_HEADER), Some("keep=yes"));
 }

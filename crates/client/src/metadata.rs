@@ -104,7 +104,7 @@ impl<R: Route> Client<R> {
     ) -> Result<Option<(Info, Metadata)>> {
         let answer = self.find(&without_waiting(Method::HEAD, bucket, key)?).await?;
         let Some(mut answer) = answer else { return Ok(None) };
-        self.add_tags(bucket, key, &mut answer).await?;
+        self.add_tags(bucket, key, None, &mut answer).await?;
         Ok(Some((describe(&answer)?, answer.metadata())))
     }
 
@@ -120,7 +120,7 @@ impl<R: Route> Client<R> {
         match self.route.exchange(&request.streamed()).await {
             Err(error) if error.has_code("NoSuchKey") || error.has_code("NoSuchBucket") => Ok(None),
             Ok(mut answer) if part.is_none() => {
-                self.add_tags(bucket, key, &mut answer).await?;
+                self.add_tags(bucket, key, None, &mut answer).await?;
                 Download::new(answer).map(Some)
             }
             answer => Download::new(answer?).map(Some),

@@ -18,14 +18,15 @@ struct CopiedXml {
 }
 
 impl Client {
-    /// Describes a version, with its headers.
+    /// Describes a version, with its headers and tags.
     pub async fn version_with_metadata(
         &self,
         bucket: &str,
         key: &str,
         id: &str,
     ) -> Result<(Info, Metadata)> {
-        let answer = self.route.exchange(&version(Method::HEAD, bucket, key, id)?).await?;
+        let mut answer = self.route.exchange(&version(Method::HEAD, bucket, key, id)?).await?;
+        self.add_tags(bucket, key, Some(id), &mut answer).await?;
         Ok((describe(&answer)?, answer.metadata()))
     }
 

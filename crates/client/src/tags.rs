@@ -14,12 +14,14 @@ impl<R: Route> Client<R> {
         &self,
         bucket: &str,
         key: &str,
+        version_id: Option<&str>,
         answer: &mut Answer,
     ) -> Result<()> {
         if answer.header(TAG_COUNT_HEADER).is_none_or(|count: u32| count == 0) {
             return Ok(());
         }
         let request = Request::object(Method::GET, bucket, key)?.param("tagging", "");
+        let request = request.param_if("versionId", version_id);
         let Some(document) = self.find(&request).await? else { return Ok(()) };
         let xml = str::from_utf8(&document.bytes).map_err(Error::malformed)?;
         let tag =
