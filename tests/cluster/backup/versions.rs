@@ -147,3 +147,24 @@ async fn a_restore_mends_a_locked_version_whose_bytes_are_lost() {
     let verdict = lost.first().map_or(Ok(()), |it| Err(anyhow::anyhow!("{it:?} is still lost")));
     expect_failure("lost-locked-version-stays", "is still lost", verdict);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_versions_of_a_deleted_bucket_are_in_no_later_head() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    let client = source.client();
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    put(&source, "removed", "1").await;
+    ok(&source, &store, "run").await;
+    for it in client.list_all_versions(BUCKET, "").await.unwrap() {
+        client.delete_version(BUCKET, &it.key, &it.version_id, false).await.unwrap();
+    }
+    client.delete_bucket(BUCKET).await.unwrap();
+    ok(&source, &store, "run").await;
+    client.create_bucket(BUCKET).await.unwrap();
+    put(&source, "fresh", "2").await;
+    ok(&source, &store, "run").await;
+
+    ok(&new, &store, "restore").await;
+    assert_holds(&new, "removed fresh=2").await;
+}

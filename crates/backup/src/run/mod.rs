@@ -234,8 +234,9 @@ impl Runner {
             let is_versioned = |config: &BucketConfig| config.versioning != Versioning::Off;
             for (name, before) in own.filter(|_| since.is_some()).iter().flat_map(|it| &it.buckets)
             {
-                let now = snapshot.buckets.get(name).unwrap_or(before);
-                ensure!(is_versioned(now) == is_versioned(before), OtherSlots);
+                // A snapshot lists the removals from a deleted bucket as if it had had no versions.
+                let is_now = snapshot.buckets.get(name).is_some_and(|now| is_versioned(now));
+                ensure!(is_now == is_versioned(before), OtherSlots);
             }
             let issued = access::read(&self.source, false).await?;
             let mut versions = held.versions(since, &self.progress).await?;
