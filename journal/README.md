@@ -300,6 +300,7 @@ the README's [known issues](../README.md#known-issues).
 - [One silent server of the destination made `mirror --once` fail](bug-mirror-gives-up-on-one-silent-server.md)
 - [A deleted object stayed in the copy, behind a listing](bug-mirror-put-behind-listing.md)
 - [A backup kept a deleted bucket's versions](bug-backup-keeps-a-deleted-buckets-versions.md)
+- [A restore took one version for another with the same bytes](bug-restore-confuses-twins.md)
 - [A rewind kept the wrong tags](bug-rewind-ignores-tags.md)
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)

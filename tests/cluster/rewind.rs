@@ -20,6 +20,13 @@ fn rewind(cluster: &Cluster, position: Position, flags: &str) -> Command {
     command(cluster, &format!("bucket rewind B/a/ --to-position {position} {flags}"))
 }
 
+/// Puts the same bytes every time.
+pub async fn put_tagged(cluster: &Cluster, key: &str, tags: &str) {
+    let headers = serde_json::from_value(serde_json::json!({ TAGS_HEADER: [tags] })).unwrap();
+    let (client, value) = (cluster.client(), ("value".into(), Md5::digest("value").into()));
+    client.put_with_metadata(BUCKET, key, value, &headers, Condition::Always).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_prefix_goes_back_to_a_position_and_forward_again_to_a_time() {
     let cluster = &Cluster::new(1).await;
@@ -115,11 +122,8 @@ async fn a_version_comes_back_with_its_tags_even_if_nothing_else_differs() {
     let cluster = &Cluster::new(1).await;
     let client = cluster.client();
     client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
-    for tags in ["keep=yes", "keep=no"] {
-        let headers = serde_json::from_value(serde_json::json!({ TAGS_HEADER: [tags] })).unwrap();
-        let value = ("value".into(), Md5::digest("value").into());
-        client.put_with_metadata(BUCKET, "a/1", value, &headers, Condition::Always).await.unwrap();
-    }
+    put_tagged(cluster, "a/1", "keep=yes").await;
+    put_tagged(cluster, "a/1", "keep=no").await;
     let id = client.list_all_versions(BUCKET, "").await.unwrap().pop().unwrap().version_id;
     let headers = async || client.head_with_metadata(BUCKET, "a/1").await.unwrap().unwrap().1;
 

@@ -1,13 +1,16 @@
 //! Versions, markers and locks in backups.
 
 use futures::TryStreamExt;
-use shardwright_api::{DefaultRetention, Lock, Period, Retention, RetentionMode, Versioning};
+use shardwright_api::{
+    DefaultRetention, Lock, Period, Retention, RetentionMode, TAGS_HEADER, Versioning,
+};
 
 use super::{objects, ok, refused};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{BUCKET, Cluster, KIB, Value, eventually, expect_failure};
 use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, put_in_one_part};
+use crate::rewind::put_tagged;
 
 /// Each version's key, ETag and lock, newest first. A marker has no ETag.
 async fn versions(cluster: &Cluster) -> Vec<(String, String, Lock)> {
@@ -167,4 +170,24 @@ async fn the_versions_of_a_deleted_bucket_are_in_no_later_head() {
 
     ok(&new, &store, "restore").await;
     assert_holds(&new, "removed fresh=2").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_version_is_not_taken_for_another_with_the_same_bytes() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    source.client().set_versioning(BUCKET, Versioning::Locked(None)).await.unwrap();
+    put_tagged(&source, "film", "cut=1").await;
+    put_tagged(&source, "film", "cut=2").await;
+    let held = id_of(&source, "film", 0).await;
+    source.client().set_legal_hold(BUCKET, "film", &held, true).await.unwrap();
+    put(&source, "film", "last").await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore").await;
+    remove(&new, "film", 2).await;
+
+    ok(&new, &store, "restore --overwrite").await;
+    let id = id_of(&new, "film", 1).await;
+    let (info, headers) = new.client().version_with_metadata(BUCKET, "film", &id).await.unwrap();
+    assert_eq!((headers.get(TAGS_HEADER), info.lock), (Some("cut=1"), Lock::default()));
 }

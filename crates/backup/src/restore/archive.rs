@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
 use shardwright_api::{Key, Position, Version};
+use shardwright_client::Metadata;
 
 use super::history::Relation;
 use crate::format::{Entry, Manifest, Slot};
@@ -19,6 +20,8 @@ pub type Archive = BTreeMap<Key, Stack>;
 pub struct Stack {
     pub head: Vec<Entry>,
     pub own: Vec<Version>,
+    /// The headers of its [twins](Stack::twins).
+    pub headers: BTreeMap<Position, Metadata>,
     /// The head's versions that could not be read when it was made.
     pub lacking: BTreeSet<Position>,
     /// Those of the cluster's that an interrupted attempt has written.
@@ -125,6 +128,16 @@ impl Stack {
         }
     }
 
+    /// The cluster's versions whose ETags the head has with more than one set of headers.
+    pub fn twins(&self) -> impl Iterator<Item = &Version> {
+        let mut last = BTreeMap::new();
+        let differing = self.head.iter().filter(|it| {
+            last.insert(&it.version.etag, &it.headers).is_some_and(|other| *other != it.headers)
+        });
+        let etags = BTreeSet::from_iter(differing.map(|it| &it.version.etag));
+        self.own.iter().filter(move |it| etags.contains(&it.etag))
+    }
+
     /// For each of the head's versions, the index of the cluster's that is the same write or a copy of it.
     pub fn counterparts(
         &self,
@@ -147,6 +160,15 @@ impl Stack {
             {
                 copies.entry((&own.etag, own.size)).or_default().push_back(at);
             }
+        }
+        for (found, Entry { version, headers, .. }) in found.iter_mut().zip(&self.head) {
+            *found = found.or_else(|| {
+                let alike = copies.get_mut(&(&version.etag, version.size))?;
+                let mut known =
+                    alike.iter().map_while(|&at| self.headers.get(&self.own[at].position));
+                let twin = known.position(|it| it == headers)?;
+                alike.remove(twin)
+            });
         }
         for (found, Entry { version, .. }) in found.iter_mut().zip(&self.head) {
             *found = found.or_else(|| copies.get_mut(&(&version.etag, version.size))?.pop_front());

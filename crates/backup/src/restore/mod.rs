@@ -160,9 +160,10 @@ impl Restore<'_> {
         let mut values = values_of(held, progress).await?;
         let resumed_at =
             (held.snapshot.restoring == Some(self.head.point)).then_some(held.snapshot.skipped.end);
-        let archive =
+        let mut archive =
             archive::extract(&self.head, (entries, &mut values), resumed_at, &mut relation);
         let lost = snapshot::lost(client).await?;
+        self.writer.describe_twins(&mut archive, &lost).await?;
         let (mut same, mut alike) = (BTreeSet::new(), Vec::new());
         for (slot, own) in &values {
             let is_alike =
@@ -304,6 +305,7 @@ impl Restore<'_> {
                 stack.own.push(version);
             }
         }
+        self.writer.describe_twins(&mut archive, &cluster.lost).await?;
         let mut locks = Vec::new();
         for stack in archive.values() {
             let pairs =

@@ -6,10 +6,10 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Key, Lock, Version, VersionId};
+use shardwright_api::{Key, Lock, Position, Version, VersionId};
 use shardwright_client::{Condition, Error};
 
-use super::archive::{Archive, Step};
+use super::archive::{Archive, Stack, Step};
 use super::values::{Damaged, Writer};
 use crate::format::Slot;
 
@@ -17,6 +17,29 @@ use crate::format::Slot;
 const CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
 
 impl Writer {
+    /// Reads the headers of the cluster's versions that nothing else tells apart.
+    pub async fn describe_twins(
+        &self,
+        archive: &mut Archive,
+        lost: &BTreeSet<Position>,
+    ) -> Result<()> {
+        let describe = async |version: Version| match self.client.head_version(&version).await {
+            Ok(headers) => Ok(Some((version, headers))),
+            Err(error) if error.status() == Some(410) => Ok(None),
+            Err(error) => Err(error).with_context(|| format!("cannot read {}", Slot::of(&version))),
+        };
+        let twins = archive.values().flat_map(Stack::twins);
+        let twins = Vec::from_iter(twins.filter(|it| !lost.contains(&it.position)).cloned());
+        let mut described =
+            stream::iter(twins).map(describe).buffer_unordered(self.turns.available_permits());
+        while let Some(found) = described.try_next().await? {
+            if let Some((Version { key: Some(key), position, .. }, headers)) = found {
+                archive.entry(key).or_default().headers.insert(position, headers);
+            }
+        }
+        Ok(())
+    }
+
     /// Removes the versions that the head's history has removed. Returns those that a lock has kept.
     pub async fn remove_versions(&self, archive: &Archive) -> Result<Vec<String>> {
         let remove = async |(key, version): (&Key, &Version)| {
