@@ -104,3 +104,6 @@ An interrupted restore leaves an old version on top, which the next attempt woul
 
 The mirror needed less, since any line makes it read its key again. But its samples took a value's position for the time of its key's last change. Removing a marker would show an old value that the copy lacked, and stop the mirror.
 It now looks in the log before it blames the copy.
+
+Random puts, removals, tags and holds in plain, versioned, suspended and locked buckets came back alike after four heads and a prune, and after a restore that was killed twice. A mirror kept up with them.
+[A deleted bucket](bug-backup-keeps-a-deleted-buckets-versions.md) and [versions with the same bytes](bug-restore-confuses-twins.md) were restored wrongly.

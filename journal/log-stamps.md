@@ -26,3 +26,5 @@ A server reads a page of the log before each heartbeat. One that is cut off ther
 
 The gateway filters whole pages, as it did for keys that are limited to some buckets. An index by bucket would make a long search faster, but every write would pay for a second row.
 Trims note their last line for each bucket and not for each prefix, so a follower of a prefix relies on heartbeats to stay ahead of them.
+
+**Tried against it.** A token, an anonymous reader and a key for another bucket were refused. A follower that asked for no heartbeats got none. The `log tail` of `16c6663` reads the new fields, but stalls at a `change_version` line.

@@ -11,3 +11,5 @@ Versions make a mistaken `rm -r` survivable, but undoing it took a request for e
 
 The listing alone is not exact. If the version that was current has since expired, an older one looks as if it had been. And a key that was overwritten before versioning began looks as if it had not existed, so it would be deleted.
 So the command reads the log since the position too, and compares: each logged write must still have its version or a line that removed it, and no removed version may be newer than the chosen one.
+
+**Tried against it.** Random puts and deletes, rewound to six positions, showed that [tags were ignored](bug-rewind-ignores-tags.md). It was exact for 1,100 keys after `rm -r`, and for a redundant prefix in a locked bucket. A full quota makes it fail, and say how to go on.
