@@ -560,3 +560,30 @@ It is not new: `16c6663`, `187fbd4` and this build all lost contact under that l
 
 **`peak` never held its rate.** Its best round stored 189 MB/s. It answered almost nothing from the pause of 13 until over 20 s after the last restart, a minute in all.
 Rounds that were started during an outage began together, so up to three times the rate was offered for a while. The check is still to be made on an idle machine.
+
+## The check of `1d5677d7`
+
+The list gained 22 promises. The checker gained clients of versions, locks, tags, a quota and the log's filters, with six checks; `--grow`; and two drills.
+All runs had their data on tmpfs, and shared their cores with the whole test suite, at a load of 50 to 360. None found a lost write, a lost version or a wrong answer.
+
+| seed | servers | cores | faults | requests | versions read at the end |
+|---|---|---|---|---|---|
+| 15003 | 3 | 3 | those of `quick`, and a rolling restart | 67,182 | 774 |
+| 15005 | 5, with no caches | 3 | an old disk, interrupted snapshots, kills, pauses, no majority, 2 of 3 holders wiped, a rolling restart, rot | 71,852 | 874 |
+| 15009 | 3, then 5, then 9 | 3 | a crash in each move and each drain, once of all; 4 down and then 4 others; rot | 83,356 | 1,200 |
+| 15025 | 25 | 12 | 12 down and then 12 others, leaders killed, 12 of 13 holders wiped, rot | 24,652 | 253 |
+| 15026, `peak` | 25, at 282 MB/s | 12 | 12 down and then 12 others, leaders killed and paused, rot | 20,221, beside 23,977 segments | 119 |
+| 15100, the two drills | 5 | 3 | wrong clocks; power cuts | 41,106 | 825 |
+
+**[Changes of locks and tags did not tell their positions](bug-lock-and-tag-changes-hide-position.md)** (M1). That was the only violation that the checker reported, in each of the first five runs. The drills ran on a build with the fix, and passed.
+
+**`peak` missed A3, and `survives` did not notice.** After 12 servers had been swapped for 12 others, there was a leader in 6 s, and puts were acknowledged from 8 to 10 s. Then none was until 26 s, and the first GET succeeded at 27 s.
+At 16 s and 18 s two of the 13 briefly stopped answering, and there was no leader for 8 s. They were probably starved, as in the last two checks. That is still open.
+`survives` counts refusals and not timeouts, and its 20 s begin only with its probe, 7 s after the fault. The generator gave up 52,337 requests, and its best round stored 245 MB/s. Rounds again overlapped after the outage, so more than the rate was offered for a while.
+
+Not exercised:
+
+- **The promise about disk.** No run kept over 0.5 GB. Four settled at 1.65 to 2.03 times their data. `peak` settled at 4.3 times its 177 MB, with 137,000 lines in the log.
+- Mixed releases and `cluster upgrade`; a rolling restart of more than five servers; old or empty disks during a move.
+- Drives, most of the aimed faults, and the other drills. So backups, the mirror, the front and `cluster recover` were not checked, with versions or without.
+- What [the list](../tests/blackbox/PROMISES.md#how-the-black-box-checker-tests-them) names as not checked, such as suspended versioning, rewinding, and quotas on versions and uploads.
