@@ -302,6 +302,7 @@ the README's [known issues](../README.md#known-issues).
 - [A backup kept a deleted bucket's versions](bug-backup-keeps-a-deleted-buckets-versions.md)
 - [A restore took one version for another with the same bytes](bug-restore-confuses-twins.md)
 - [A rewind kept the wrong tags](bug-rewind-ignores-tags.md)
+- [A voter with two lanes could stop applying for good](bug-lanes-deadlock.md)
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)
 - [The mirror skipped a value that had the MD5 of the one before](bug-mirror-trusts-md5.md)

@@ -52,10 +52,13 @@ impl Lanes {
         own: impl FnOnce() -> A,
         other: impl FnOnce() -> B + Send,
     ) -> (A, B) {
-        let (mut own, mut own_result, slot) = (Some(own), None, Mutex::new((Some(other), None)));
+        let (mut own, mut own_result) = (Some(own), None);
+        let (other, result) = (Mutex::new(Some(other)), Mutex::new(None));
         let help = || {
-            let (other, result) = &mut *slot.lock().expect("no lane panics");
-            *result = result.take().or_else(|| other.take().map(|other| other()));
+            // No lock is held while it runs: a helper that waited for that could be one that it needs.
+            let Some(other) = other.lock().expect("no lane panics").take() else { return };
+            let done = other();
+            *result.lock().expect("no lane panics") = Some(done);
         };
         let mut work = || {
             own_result = own.take().map(|own| own());
@@ -65,7 +68,7 @@ impl Lanes {
             Some(helpers) => helpers.beside(1, &help, &mut work),
             None => work(),
         }
-        own_result.zip(slot.into_inner().expect("no lane panics").1).expect("both have been done")
+        own_result.zip(result.into_inner().expect("no lane panics")).expect("both have been done")
     }
 
     /// Gives `take` the result of each job in turn, on this thread, while the lanes work on later ones.
@@ -101,5 +104,40 @@ impl Lanes {
             (Some(helpers), lanes @ 2..) => helpers.beside(lanes - 1, &help, &mut own),
             _ => own(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Barrier;
+
+    use super::*;
+
+    /// One thread, which meets the job before it helps, and again afterwards.
+    struct Late(Barrier);
+
+    impl Helpers for Late {
+        fn beside(&self, _: usize, help: &(dyn Fn() + Sync), own: &mut dyn FnMut()) {
+            std::thread::scope(|scope| {
+                scope.spawn(|| {
+                    self.0.wait();
+                    help();
+                    self.0.wait();
+                });
+                own();
+            });
+        }
+    }
+
+    #[test]
+    fn a_late_helper_is_free_for_the_job_that_the_caller_has_taken() {
+        let late = Arc::new(Late(Barrier::new(2)));
+        let lanes = Lanes { count: 2, job_bytes: 1, helpers: Some(late.clone()) };
+        let needs_the_helper = || {
+            late.0.wait();
+            late.0.wait();
+            2
+        };
+        assert_eq!(lanes.both(|| 1, needs_the_helper), (1, 2));
     }
 }
