@@ -62,15 +62,20 @@ pub(super) fn play_all<F>(
     for (servers, seed) in sizes.iter().flat_map(runs) {
         let name = format!("{servers}:{seed}");
         if chosen.as_ref().is_none_or(|chosen| *chosen == name) {
-            trace::begin(chosen.is_some());
             let play = || play(seed, sets, servers, settings.clone(), scenario);
-            if panic::catch_unwind(AssertUnwindSafe(play)).is_err() {
-                failures.push(format!("SCENARIO={name} {}", trace::last_panic()));
-            }
-            trace::finish();
+            let failure = failure_of(chosen.is_some(), play);
+            failures.extend(failure.map(|why| format!("SCENARIO={name} {why}")));
         }
     }
     assert!(failures.is_empty(), "{} runs fail:\n{}", failures.len(), failures.join("\n"));
+}
+
+/// Plays one run, and says why it failed.
+pub(super) fn failure_of(is_verbose: bool, play: impl FnOnce()) -> Option<String> {
+    trace::begin(is_verbose);
+    let outcome = panic::catch_unwind(AssertUnwindSafe(play));
+    trace::finish();
+    outcome.err().map(|_| trace::last_panic())
 }
 
 pub(super) fn run_on_sets<F>(

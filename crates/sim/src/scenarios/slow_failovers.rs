@@ -9,7 +9,7 @@ use shardwright_api::{Command, Condition, Key};
 use shardwright_node::Settings;
 use shardwright_store::births;
 
-use super::lasting::{end_disk_stalls, follower, run_on_sizes};
+use super::lasting::{end_disk_stalls, failure_of, follower, play_on_sizes, run_on_sizes};
 use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -21,39 +21,43 @@ use crate::rng::SimRng;
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    fail_over_with_megabytes(3);
+    run_on_sizes(&[(9, 3)], Settings::default(), fail_over_with_megabytes);
 }
 
+/// About one seed in eight shows the bug, so 20 would often miss it. This ends at the first that fails.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_none_of_many_failovers() {
-    let scenario = || fail_over_with_megabytes(20);
+    let scenario = || {
+        for seed in 0..100 {
+            let play = || play_on_sizes(seed, &[9], Settings::default(), fail_over_with_megabytes);
+            assert_eq!(failure_of(false, play), None, "seed {seed}");
+        }
+    };
     super::expect_failure("large-tail-slows-failover", "took no write for 20s", scenario);
 }
 
-fn fail_over_with_megabytes(seeds: u64) {
-    run_on_sizes(&[(9, seeds)], Settings::default(), async |cluster: Arc<Cluster>| {
-        check::recovers(&cluster).await;
-        end_disk_stalls(&cluster);
-        let leader = cluster.leader().expect("a leader");
-        let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
-        let mut rng = cluster.world.with_rng(SimRng::fork);
-        let deletes = join_all((0..4000).map(|_| {
-            // Random letters keep the entries from being compressed to nothing.
-            let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
-            let key = Key { bucket: PERMANENT_BUCKET.into(), key };
-            let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
-            let mut client = Client::prompt(&cluster);
-            async move { client.ask(leader, delete, Duration::from_millis(400)).await }
-        }));
-        let cut = async {
-            cluster.sleep(Duration::from_millis(1)).await;
-            cluster.network.cut(&one_way(&[leader], &behind));
-        };
-        join(deletes, cut).await;
-        cluster.stop(leader, End::Kill);
-        cluster.network.limit_links(1_000_000);
-        check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
-    });
+async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {
+    check::recovers(&cluster).await;
+    end_disk_stalls(&cluster);
+    let leader = cluster.leader().expect("a leader");
+    let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
+    let mut rng = cluster.world.with_rng(SimRng::fork);
+    let deletes = join_all((0..4000).map(|_| {
+        // Random letters keep the entries from being compressed to nothing.
+        let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        let mut client = Client::prompt(&cluster);
+        async move { client.ask(leader, delete, Duration::from_millis(400)).await }
+    }));
+    let cut = async {
+        cluster.sleep(Duration::from_millis(1)).await;
+        cluster.network.cut(&one_way(&[leader], &behind));
+    };
+    join(deletes, cut).await;
+    cluster.stop(leader, End::Kill);
+    cluster.network.limit_links(1_000_000);
+    check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
 }
 
 /// One voter's disk hangs, and the others restart. Then each leader is paused as it wins, until F
