@@ -120,7 +120,6 @@ async fn copy(cluster: &Arc<Cluster>, limit: Limit, interrupt: impl AsyncFnOnce(
     // A write that was abandoned would be missing from the history, so the last one is awaited.
     let is_over = AtomicBool::new(false);
     let scenario = async {
-        trace::begin(false);
         trace::finish();
         let tables_before: Vec<_> = (0..cluster.size()).map(|id| tables(cluster, id)).collect();
         wipe(cluster, receiver);

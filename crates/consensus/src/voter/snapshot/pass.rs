@@ -36,6 +36,9 @@ const OPENING_ATTEMPTS: u32 = 2;
 /// A source is slow if its lag is over this, and this many times that of another voter.
 const SLOW_LAG: Duration = Duration::from_millis(250);
 const SLOW_FACTOR: u32 = 10;
+/// A pass that only saves replaying the log must be this many times smaller than the one before. All
+/// such passes then add a seventh of a copy at most, whatever the source compacts.
+const SHRINK: u64 = 8;
 
 /// Why a pass did not end with a whole checkpoint. The tables that it finished are kept.
 #[derive(Clone, Copy)]
@@ -153,7 +156,7 @@ impl<'a> Pass<'a> {
         // This comes before the plan, which removes the earlier checkpoint's outdated tables.
         if let Some(earlier) = earlier {
             let new = tables.iter().filter(|table| !earlier.tables.contains(&table.id));
-            if new.map(|table| table.bytes).sum::<u64>() > earlier.fetched_bytes / 2 {
+            if new.map(|table| table.bytes).sum::<u64>() > earlier.fetched_bytes / SHRINK {
                 return Err(Failure::Costly);
             }
         }
