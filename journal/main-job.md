@@ -78,3 +78,27 @@ At higher rates on tmpfs, this is the p99 of the worst class, in ms, from runs o
 | `mix-64k`, 12,000 writes a second | 971, 1,401, 1,425 | 1,155, 1,073, 1,171 |
 
 We aimed at twice the rate, half the CPU and half the wait. Reads under load met that; the rate, the CPU and puts did not.
+
+## With versions, authors and levels, and without huge pages
+
+`dab52f9b` and `16c6663` ran in turn on an idle machine of 32 cores, three times for 8 s, on tmpfs. The first run of `16c6663` was also the first to touch that machine's memory.
+
+| load | build | the servers' cores | median put, ms | median get, ms | worst p99, ms |
+|---|---|---|---|---|---|
+| `live`, 500 MB/s | `16c6663` | 22.7 / 19.9 / 19.9 | 65 / 41 / 42 | 39 / 35 / 36 | 426 / 124 / 159 |
+| | `dab52f9b` | 18.9 / 18.1 / 18.5 | 37 / 34 / 35 | 13 / 12 / 12 | 141 / 114 / 131 |
+| `mix`, 6,000 a second | `16c6663` | 25.3 / 24.9 / 25.4 | 53 / 51 / 53 | 28 / 27 / 28 | 185 / 167 / 178 |
+| | `dab52f9b` | 26.3 / 25.7 / 25.9 | 58 / 53 / 51 | 23 / 21 / 20 | 199 / 173 / 172 |
+| `live`, 400 MB/s, 2 ms apart | `16c6663` | 19.6 / 19.2 / 19.4 | 51 / 50 / 52 | 34 / 31 / 33 | 117 / 102 / 111 |
+| | `dab52f9b` | 16.6 / 16.1 / 16.5 | 45 / 45 / 46 | 15 / 15 / 15 | 90 / 89 / 90 |
+
+**Some of the gain in CPU has gone.** On another such machine, a build that had only lost its huge pages took 0.86 times the CPU of `16c6663` for `live`, and 1.02 for `mix`. This one takes 0.93 and 1.02.
+Versions, authors in the log, levels, the voters' hand-over and rounds that ask all followers came in between. We have not measured them one by one, so it is not shown that versions cost under 2%.
+
+Behind links of 1 Gbit/s, these are single runs of 6 s, before shares got their head start. Times are the median and the p99, in ms.
+
+| `live`, MB/s | `16c6663`: put; get | `f9e80921`: put; get |
+|---|---|---|
+| 150 | 50, 203; 35, 135 | 45, 202; 20, 135 |
+| 190 | 58, 217; 42, 174 | 54, 239; 27, 179 |
+| 230 | 79, 256; 51, 191 | 71, 255; 38, 214 |
