@@ -1,6 +1,6 @@
 # With megabytes uncommitted on slow links, a failover could take over a minute
 
-**This is open again.** The test's three seeds passed by chance: of 50, six miss the 20 s at `ddca9a6`. In one that we traced, the voters lost contact with each other while tails were being sent. `megabytes_that_are_uncommitted_hold_up_none_of_many_failovers` has the expected failure.
+**This is open again.** The test's three seeds passed by chance: of 50, six miss the 20 s at `ddca9a6`. In one that we traced, the voters lost contact with each other while tails were being sent. `megabytes_that_are_uncommitted_hold_up_none_of_many_failovers` has the expected failure, and plays up to 100 seeds until one fails.
 Left to try: send no tail while a copy for the same voter is still queued.
 
 **What holds now.** A leader has at most 512 KiB uncommitted, plus what it has committed in about the last half second, plus one record (`core/src/voting/window.rs`). The bug broke the 20 s of promise 4, and lost nothing.

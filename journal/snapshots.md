@@ -71,6 +71,8 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
   Three passes that meet something unsound now end its turn. Test: `a_source_with_a_rotten_table_is_given_up`.
 - **A whole pass was spent on a checkpoint that could not be installed.** While a voter waits for room the others keep less log for it, so the log had
   moved past the checkpoint just as the copy resumed. The source then compacted half of its index, which was copied twice. A pass now ends as soon as that is known.
+- **A second pass could add half a copy,** only to save replaying a few seconds of log. The scenarios allow 0.4. Such a pass is now left out if it is over an eighth of the last one.
+  The voter then replays more log, whose cost at full size we have not measured.
 - **The receipts took room.** On the simulator's tiny disks, a copy that was 80 bytes a table larger than its original left too little for repair.
 
 ## What is left
