@@ -105,6 +105,8 @@ struct Source {
     corrupt_passes: u32,
     /// When a pass last ended because it was slow.
     slow_at: Option<Moment>,
+    /// What it has given since `useful_at`, between slow moments. That earns it no longer wait.
+    fitful_bytes: u64,
 }
 
 impl Source {
@@ -116,6 +118,7 @@ impl Source {
             last_pass_bytes: None,
             corrupt_passes: 0,
             slow_at: None,
+            fitful_bytes: 0,
         }
     }
 }
@@ -146,8 +149,10 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         // wait for it any longer.
         let is_slow_again = matches!(outcome, Err(Failure::Slow))
             && from.slow_at.replace(env.now()).is_some_and(|at| env.since(at) < STEADY);
-        if bytes > 0 && !is_slow_again {
-            from.useful_at = env.now();
+        if is_slow_again {
+            from.fitful_bytes += bytes;
+        } else if bytes > 0 {
+            (from.useful_at, from.fitful_bytes) = (env.now(), 0);
         }
         let is_unanswered = matches!(outcome, Err(Failure::Source));
         let min_timeout = match outcome {
@@ -214,7 +219,8 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
         };
         let held = staged.held().filter(|&(server, _)| server == from.server);
         let held_bytes = held.map_or(0, |(_, bytes)| bytes);
-        let timeout = snapshot::source_timeout(held_bytes, settings.snapshot_bytes_per_s);
+        let earned_bytes = held_bytes.saturating_sub(from.fitful_bytes);
+        let timeout = snapshot::source_timeout(earned_bytes, settings.snapshot_bytes_per_s);
         let is_overdue = env.since(from.useful_at) >= timeout.max(min_timeout);
         if is_overdue || from.corrupt_passes >= CORRUPT_PASSES {
             if held_bytes > 0 {
