@@ -6,6 +6,7 @@
 
 **Fix.** Of the passes that end for slowness, only one that follows a minute without any renews that wait. At first none did, and one slow moment then threw away a long copy.
 Then only the very first did, [and two such moments](bug-two-slow-moments-restart-a-snapshot.md) threw it away.
+The tables that arrive between slow moments do not lengthen the wait either. They once did, since it grows with what has been copied.
 
 **Cost.** What has been copied from such a source is copied again from another.
 

@@ -32,3 +32,16 @@ These are single runs of 8 or 12 s, in turn, on fresh clusters. Times are the me
 
 **Refusals that are repeated keep a cluster overloaded.** The first second is slow, since every connection is new, and some writes get `SlowDown`. The clients send those again, with their bodies.
 By the third second there were about ten refusals for each stored write, whose bodies filled the links, and that never ended. Those figures are one client's, times 14.
+
+## The same, at `dab52f9b`
+
+Does [the brake on resent bodies](overload.md#what-the-brake-gains) end that? These were other machines of the same kind, 3 ms apart, whose hosts took at most 0.8 cores. They are single runs of 8 s, and refused writes were repeated.
+
+| offered | `16c6663` | `dab52f9b` |
+|---|---|---|
+| 20,000 writes of 64 KB a second | about 6,700 stored, and 85,000 refusals | 17,660 stored, and 32,000 refusals; 1,114, 6,455 |
+| 28,000 | | about 13,700 stored, and 55,000 refusals |
+| `live`, 380 MB/s: put; get; a server's cores | 95, 311; 47, 261; 0.89 | 94, 238; 37, 179; 0.81 |
+| the same, while the leader is killed and returns | | 119, 272; 51, 225; 0.86; none failed, and the slowest put took 489 ms |
+
+So it stores 2.6 times as much, but more load still lowers that. No run met the limits. Questions 2 to 4 are still open.

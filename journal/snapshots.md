@@ -80,3 +80,5 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
 - The list of tables is sent in pages, but both sides hold all of it, as they hold their manifests.
 - One source serves the whole copy. At the default rate that is 2.2 hours for each TB, for which the other voters must keep the log.
 - A source does not learn that a table which it sent was rotten. Its own scrub must find that.
+- A copy that ends during an election seems to be declined, since its offer is of an old term. The next offer begins a pass that does not know of the whole checkpoint, and fetches all that has been compacted.
+  So 2 of 80 seeds of `a_copy_goes_on_through_elections_and_the_death_of_the_leader` still copy 1.4 to 1.7 times the index. Left to try: answer the next offer with that checkpoint.
