@@ -587,3 +587,16 @@ Not exercised:
 - Mixed releases and `cluster upgrade`; a rolling restart of more than five servers; old or empty disks during a move.
 - Drives, most of the aimed faults, and the other drills. So backups, the mirror, the front and `cluster recover` were not checked, with versions or without.
 - What [the list](../tests/blackbox/PROMISES.md#how-the-black-box-checker-tests-them) names as not checked, such as suspended versioning, rewinding, and quotas on versions and uploads.
+
+## Again, after the last fixes
+
+Three of those runs were repeated side by side, on the servers of `6e918a74`. No check was violated.
+
+| servers | faults | seed | requests |
+|---|---|---|---|
+| 25 | the leader killed; 12 down, and then 12 others; one holder left | 17201 | 45,555 |
+| 3, growing to 5 and 9 | half down, and then the others; no majority | 17202 | 101,300 |
+| 5 | a rolling restart; the leader paused; half down, and then the others | 17203 | 71,808 |
+
+The first ended with status 2, because it never exercised `log_filters`. The run at the highest rate was not repeated.
+The simulator passed 2,400 new seeds, from 13,000,000. The aim is 50,000.
