@@ -599,4 +599,4 @@ Three of those runs were repeated side by side, on the servers of `6e918a74`. No
 | 5 | a rolling restart; the leader paused; half down, and then the others | 17203 | 71,808 |
 
 The first ended with status 2, because it never exercised `log_filters`. The run at the highest rate was not repeated.
-The simulator passed 2,400 new seeds, from 13,000,000. The aim is 50,000.
+The simulator passed 7,000 new seeds, from 13,000,000. The aim is 50,000.
