@@ -1,8 +1,8 @@
 # Journal
 
 Each file records [a decision](#decisions), [a bug](#bugs) or [a series of runs](#runs).
-**An entry opens with what holds now.** The rest of it tells of its own time, in the words of that time, and may describe a mechanism that has since been removed.
-For the system as it is, read [the architecture](../docs/architecture.md).
+**An entry opens with what holds now,** and many end with the steps of the mechanism, under "How it works now". Keep both true when you change it. The rest of an entry tells of its own time, in the words of that time, and may describe a mechanism that has since been removed.
+For an overview of the system, read [the architecture](../docs/architecture.md) first.
 
 ## Decisions
 

@@ -6,7 +6,7 @@ The pacer of [the first design](#the-first-design-a-pacer-and-guessing-at-import
 - A gateway limits its bytes in flight to what it completes in `queue_delay_ms` plus four of the network's round trips. Live writes beyond that are shed, and bulk writes wait.
 - A write is live or bulk by its key's declaration, or else by its kind and size. Timing plays no part.
 - Bulk writes are the lower class in the link queues. For every other queue there is one rule, which knows no rate: a bulk pack that has queued, while the set has
-  live writes, makes its gateway pause and go down to one bulk pack in flight. [The architecture](../docs/design/load.md#too-much-work) has the numbers.
+  live writes, makes its gateway pause and go down to one bulk pack in flight. [The last section](#too-much-work) has the numbers.
 - None of this has a setting, apart from `queue_delay_ms`.
 
 ## Why the pacer went
@@ -155,3 +155,40 @@ Bursts of 1,000 uploads that declare 4 or 8 MiB and send one byte now get none o
 
 The unit tests of the limiter demand less than those of the backlog that it replaced. A burst of twice the load must be absorbed for two latency targets, where
 it was two and a half, and the latency under overload may reach 1.5 times the target, where it was 1.05. No promise rests on those figures.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Too much work
+
+Every queue is bounded (`node/src/admission`). A gateway limits the bytes that it has in flight to what it completes in
+250 ms. Requests beyond that queue for as long again, and then get `503 SlowDown`; while that goes on, they queue for only
+a tenth as long, until little is left in flight. A write counts until it has ended, even if its client has left. One read at a time waits on instead, since a queue of one is no overload. An upload gets memory and a place in the queue only as its bytes arrive, whatever size it declares.
+These limits know which client is asking (`api/src/fair`). They serve clients in turn, and one that takes all it can leaves room for the next.
+
+The 250 ms are in addition to the network's round trips, so distance alone is never taken for overload.
+
+A refused body has usually crossed the link already, so clients that send it again at once could keep an overload going. While a server refuses the same keys repeatedly, or over twice the bytes that it stores,
+it holds each such `SlowDown` until 750 ms after the request began (`s3/src/budget/brake.rs`). A client that waits for `100 Continue` is refused without that delay.
+
+**Every write is live or bulk.** That goes by [its key, or else by its kind and size](../docs/keys.md#live-and-bulk-keys). A value of unknown length is live until it passes that size. Timing plays no part.
+Bulk writes queue for up to 25 s with their bodies unread, so an import sees backpressure and no errors. They yield to live writes in two ways:
+
+- On a link whose rate is known, they are the lower class in the link's queue, with a guaranteed tenth. Repair and merging are in that class too, which gets half while a server of the set is `recovering`.
+  Their calls do not time out while they wait in such a queue (`runtime/src/rpc/peers/errands.rs`).
+- Disks and processors serve both classes alike, so there bulk writes must keep the queues short (`admission/backoff.rs`). A pack has queued if its cover took over
+  30 ms and two round trips. If it has, and any gateway of the set has had a live write in the last 10 s, the pack's gateway goes down to one bulk pack in flight. It
+  also pauses, for twice that excess times the number of gateways that are importing, and for 2 s at most. Each pack that does not queue makes room for about one more.
+
+An import that runs alone never pauses.
+
+A server that has been far slower than its
+peers for 0.7 s declares itself *slow* (`core/src/policy/slowness.rs`): for a while it is sent no shares and asked for
+no fragments, and it does not lead. To the cover rule it is simply absent.
+
+The leader drops proposals while 16 MiB are uncommitted, and their gateways send them again (`consensus/src/voter/driver/leading.rs`).
+
+A slow client is not work. While over half the memory for writes is taken, an upload that has been filling a pack for a
+second sends what it has as a short pack, and goes on as a large value does (`node/src/write/upload.rs`). What it cannot
+send, and the memory for XML, listings and connections, is [shared fairly](../docs/sharing.md) among clients (`s3/src/budget`).

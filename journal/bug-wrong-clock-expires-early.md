@@ -5,7 +5,7 @@ server that was 12 minutes behind went at once under a rule of 10 minutes. The s
 
 **Cause.** An object's age was the leader's clock minus its gateway's, and both were taken on trust.
 
-**Fix.** Every ping carries the sender's time of day, and [the time](../docs/design/time.md#the-time) is what F+1 clocks agree on. The leader dates each
+**Fix.** Every ping carries the sender's time of day, and [the time](lifecycle.md#the-time) is what F+1 clocks agree on. The leader dates each
 batch when it puts it in the log, and expires by readings that F+1 voters have shown. Merging by age uses the majority's time too.
 
 Two simpler designs fall short. Refusing writes at a server with a wrong clock turns a wrong clock into an outage. A replicated clock that only rises would stay

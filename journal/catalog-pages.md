@@ -37,3 +37,22 @@ On a crowded machine, through a real subscriber, 9,998 buckets were created in 6
 
 Two sets of three servers were upgraded from format 10 with 400 buckets, each with its own key. While 800 changes of 7 kB each were being made, three revocations reached all six servers in 0.2 to 0.3 s.
 After a restart, a subscriber and a voter whose index had been deleted both had every bucket's last configuration, and refused exactly the revoked keys.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Keys and configuration
+
+Issuing a key, revoking one and configuring a bucket are ordered like writes, but take no position. They change the
+catalog, so a request is authorised from its server's own copy, with no round trip. A server that is cut off cannot
+tell that it has missed a revocation. So it confirms its copy with a linearizable read every 2 s, and trusts it for
+4 s from the start of that read (`node/src/keyring.rs`). Every server has the catalog in memory, so it is bounded: 10,000 buckets,
+20,000 keys, and 24 MiB of configuration. Its maps are divided into pages by a hash of the name, and each page has a digest (`core/src/model/catalog_pages.rs`).
+A change copies one page, a checkpoint writes the pages that have changed, and a subscriber is sent those whose digests differ from its own (`consensus/src/catalog_sync.rs`).
+
+Tokens are not in it. Each carries its own rights, expiry and serial number, under a signature that any server can check (`s3/src/auth/token.rs`).
+The catalog has only the signing key, and the ranges of serial numbers that were revoked. The index has a row for each token, for listing (`core/src/state/machine/tokens.rs`).
+
+An administrative record also names the key that asked for it. Voters refuse the record if that key was revoked earlier in
+the order, and otherwise log it if it changes something (`core/src/state/machine/administration.rs`, `core/src/state/audit.rs`).

@@ -93,3 +93,25 @@ shares changes the room without any record. So a full set [looked settled](bugs.
 
 - **Count the packs that lack room as due.** A set with a disk that stays full, or with servers away, would then never settle.
 - **Have each server forget its verdict when its view of the room changes.** The status joins reports from different moments, so it could still pair one server's old verdict with another's new room.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A compaction
+
+A pack dies with its last value. Until then the pack table counts its dead bytes.
+
+1. A pack with dead bytes is *sparse*. Once a second, each server looks at its part of the sparse packs. If their dead bytes are over an
+   allowance, it picks the emptiest of those whose shares would shrink (`core/src/maintenance/compaction.rs`). Its planner keeps them
+   in order of emptiness (`core/src/maintenance/candidates.rs`). It looks at 4,096 in a round, and goes on to the next ones if most of those are not worth moving.
+   A server that has work but moves nothing for a minute says so in its pings, and the others then divide its part, of merging and draining too.
+2. It reads the table of contents at the end of each, and looks those names up in the index (`core/src/model/contents.rs`). Then it reads
+   the live values, and writes them into new packs (`node/src/maintenance/compactor`). Another server [verifies](verified-bytes.md#faulty-memory) each.
+3. The record holds *moves*, which point values at their copies and take no position. Each takes effect only if its value still lies in the old place, so an
+   overwrite always wins. A reader that finds the old pack gone looks the key up again.
+4. Each store frees the dead shares' blocks, copying what is left of a segment if need be. That may make room for another round, so a set
+   is `settled` only once a look that was taken after this has found nothing to do.
+
+A table of contents is only a hint. If the values that it leads to do not add up to the pack's live bytes, the server searches the
+whole index for the rest, a few pages each second. Appends, and values that have a pack to themselves, are named by the pack's row instead.

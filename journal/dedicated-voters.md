@@ -2,7 +2,7 @@
 
 **What holds now.** `cluster drain 0` empties the first set and leaves its servers as voters, and `--dedicated-voters` does that from the cluster's birth.
 `status`, the page and the metrics show the size of the index, the room for it and how long that lasts. An alert fires 30 days ahead.
-[The manual](../docs/sets.md#dedicated-voters) has the commands.
+[The manual](../docs/growing.md#dedicated-voters) has the commands.
 
 ## The problem
 

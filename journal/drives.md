@@ -2,7 +2,7 @@
 
 **What holds now.** A drive is one more share store, with a label. The server sees its stores as one, and a failed drive as damage to every share on it. So
 repair, retraction and taking shares back are the mechanisms that existed already. The log, the index and the other servers know nothing of drives, except for one server's room.
-[The architecture](../docs/design/storage.md#drives) has the rules.
+[The last section](#drives) has the rules.
 
 ## The problem
 
@@ -68,3 +68,34 @@ Reading a volume in larger pieces is the likely remedy, and has not been tried. 
 - Memory for shares in flight does not grow with the drives: they share the volumes' budget of 144 MiB, and at most eight scrub or copy at once.
 - A drive that is unmounted says nothing of its packs. So while a server has one out of use, `lost` counts every share that it lacks as unreachable, and not as gone. That ends with `drive remove` or `drive add`.
 - Shares are not rebalanced when a drive is added.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Drives
+
+A server may keep its volumes on drives, and only young packs, the Raft log and the index in `data_dir`, on flash. Each drive has a share store of its own, with
+its own writer, scrub and reclaiming. The rest of the server sees them as one store (`node/src/holder/stores.rs`). No other server, and nothing in the log, knows which drive has a share.
+
+- **Placement** (`core/src/policy/drives.rs`). Clients' shares go to flash, so no write waits for a drive. Large shares from merging, compaction and repair go to the drives, in proportion to
+  their free space. A drive that has a backlog is passed over. Volumes that are on flash, because they are small or came while no drive was in use, are moved later (`node/src/holder/migrate.rs`).
+- **Flash is a buffer.** Once shares take half of the flash that they could have on any server, the set merges packs when they are a second old. From three quarters on most servers, each write is delayed, by up to 400 ms.
+  When the flash is full, writes get `503 SlowDown` with that reason. If the drives are full too, they get `507`.
+- **A drive is known by its label,** a file that names the cluster and the server (`store/src/drive.rs`). Only an operator's command writes one, so an empty mount point is never used, and nor is another server's drive.
+  A server's own drives may change places.
+- **A drive that stops answering holds up no request** (`node/src/holder/drive.rs`). Once a read has taken a second, the drive's reads are refused, and readers decode from other servers. Once a write has, new shares go to the other drives.
+
+A drive *fails* if a write or a sync gives an error, 16 of its files cannot be read, a call takes twice `request_timeout_ms`, or its label goes (`node/src/holder/drives.rs`).
+
+1. The server takes the drive out of use, and treats every share on it as damaged. It keeps its incarnation, its vote and its other drives.
+2. Live packs are repaired onto the other drives, or onto flash if there is none. If the drive had a share of an uncommitted pack, the server [retracts](retractions.md#a-share-that-is-lost-before-its-pack-commits), since that pack could otherwise commit
+   on the strength of a share that is gone. The server is `recovering` until both are done.
+3. Nothing on the drive is changed, and the server keeps looking at its path. If the drive works again, its shares are held again, and those that have been repaired meanwhile are dropped from one of the two places.
+
+**One copy is dropped for another only on evidence** (`node/src/holder/copies.rs`). The copy that stays must have just been read from its device and verified, and must be of the server's own making. A segment's name says for which
+disk it was written (`store/src/shares/origin.rs`), so files that an operator has copied are recognised, and both copies stay.
+
+A starting server waits 2 s for its drives. Only repair waits longer, and a drive that hangs while it is opened fails like any other (`node/src/holder/opening.rs`).
+
+To *retire* a drive, the server copies its shares to the others, and drops each only once its copy has been read back. The drive is `retired` when every file on it has been read, and none is needed. It never counts as a failure for that.

@@ -119,3 +119,15 @@ Servers then ignored `TOKIO_WORKER_THREADS`, and so had up to 32 threads where t
 
 The profile is flat, and nearly all of it runs on cold caches: a message costs about 45 µs from end to end. With 25 servers at 90 MB/s, the kernel's sending, receiving and waiting for peers are 22%, and the links' own code 9%.
 So the lever is the number of rounds and messages. Encoding messages straight into a link's buffer, and pooling frames, could each save about 1%, and were not built.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Threads
+
+A server runs all its tasks on one event loop (`crates/loops`), since waking a thread costs more than most tasks do. More threads join, up to the setting `threads`,
+when a task has waited for a millisecond, and at once while the server needs more than one core. When the queue is long, the server's own work goes before its clients' connections, and Raft, pings and their connections before the rest.
+
+Work that may touch the disk goes to other threads, unless work from the same place in the code has lately taken under 0.3 ms. Then a loop does it, but only one loop at a time.
+If that loop is stuck, on a cold index or a hung disk, a watchdog has another thread take over within about 10 ms.

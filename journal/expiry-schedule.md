@@ -51,3 +51,15 @@ The last row includes up to 250 ms before the leader notices the rule, which is 
 The first reading is not paced, other than by waiting for a record after every 32,768 keys.
 
 Tests: `core/tests/state/schedule.rs`, and in the simulator `a_new_leader_carries_on_with_the_schedule_and_removes_it_with_its_rule`.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### An expiry
+
+1. The leader reads the keys under each lifecycle rule, in runs of about a thousand (`core/src/maintenance/expiry.rs`). The index holds a schedule
+   of when to read each run again, so a new leader reads only what is due. Writes do no work for this.
+2. It proposes what it finds and the runs' new times, in rounds whose size follows the rate of clients' writes (`core/src/maintenance/expiry_rounds.rs`), with [a time that has surely passed](lifecycle.md#the-time) (`node/src/maintenance/expiry.rs`).
+3. Every voter deletes a key only if a rule still says so, and the key still holds that write
+   (`core/src/state/machine/expiry.rs`). Each such delete takes a position.

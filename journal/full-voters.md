@@ -162,3 +162,19 @@ checkpoint. With that change alone the seed runs as before until the bound is re
 A voter that can write nothing is still left behind once the others have logged three tails beyond its checkpoint, if it then restarts.
 
 The check for room does not know the file system's block size. A snapshot that fits to within a block for each table is therefore still copied in vain, until the operator adds the room that the voter asks for.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Full voters
+
+Every voter stores every key, so the voters can fill while other sets are empty. Each reports its room in its pings, and
+relays pass on what a majority has (`core/src/voting/disk_budget.rs`). With three quarters of the reserve left, every gateway refuses
+the writes that add rows, and the leader turns those under way into refusals. Deletes go on. So that they free room, history stops growing, and the index compacts in steps
+that fit what is free. The leader lets its log run no further ahead of any voter than there is room for (`core/src/voting/pacing.rs`).
+If something else fills a disk, the Raft log takes its room from a ballast file. Deletes are refused
+once half of that is spent, and the last third is released only for elections, since reads need a leader.
+
+A voter that has fallen behind may have no room for a snapshot, or for the log. It keeps its index, and says how much room it lacks. That index
+cannot tell it which shares have died since, so it reads the pack table from another voter, and drops and prunes by that (`node/src/holder/prune_ahead.rs`).

@@ -241,3 +241,14 @@ parallel compaction. If a voter's index nears 100 TB, which is under two years o
 - A listing must step over the tombstones of the last three or four checkpoints. With one prefix being
   deleted at 190,000 keys a second, listing from its head took up to 314 ms; spread over 1,000 prefixes,
   8 ms. Range tombstones would mend it.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### The index
+
+The index is an LSM tree with no journal of its own (`store/src/index`). A checkpoint flushes the writes since the last one into a table, and
+compaction merges tables down through up to nine levels, each eight times larger than the one above. Memory holds a short summary of each
+table and caches of a fixed size, and at most 64 tables are open. The manifest holds only the recent changes to a list of the tables.
+[The journal](#a-year-of-keys) has the costs at 10^9 keys.

@@ -1,7 +1,7 @@
 # Refusing requests when cut off
 
 **What holds now.** A server that cannot reach a majority of the voters says so within a second. It then fails `health` and refuses every request at once,
-including those that were waiting. [The architecture](../docs/design/consensus.md#a-partition) has the rule.
+including those that were waiting. [The last section](#a-partition) has the rule.
 
 ## The problem
 
@@ -43,3 +43,17 @@ after a pause or a start, or with slow disks and 200 ms of delay. With real proc
 - If a server hears its peers but they do not hear it, their pings say so only after a second. The verdict then takes about two.
 - A server that has not yet passed its start-up check gives no verdict. It fails `health` at once, but keeps requests until their timeout.
 - A voter that reaches only one peer can order writes, but cannot disperse their bytes. It is not cut off by this rule, but it [fails `health`](bug-health-of-a-voter-with-one-peer.md).
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A partition
+
+A server that cannot reach a majority of the voters refuses its requests, including those that are waiting, so that their clients
+go elsewhere (`runtime/src/isolation.rs`). It judges by whom it hears, not by whether there is a leader, so requests still wait through an election.
+
+1. A voter has a sign of a majority whenever F others have pinged or answered it (`runtime/src/rpc/peers/majority.rs`).
+2. When the last sign is 350 ms old, it asks the other voters when they last had one. A subscriber asks the same while any of its requests is slow.
+   So a voter that reaches the leader through one follower is not cut off, and a subscriber whose relay is in a minority is.
+3. If 500 ms and a round trip bring no newer sign, the server is cut off until one comes. It gives no verdict for 2 s after it starts or wakes from a pause.

@@ -49,3 +49,22 @@ The profile was flat: each field that another core had written cost a cache miss
 - A checkpoint is due once its entries have taken 2 s to apply.
 - Caches grow with `memory_bytes`. So do checkpoints, open files and the rate of snapshots, up to four times. The runs in lanes above had checkpoints twice as large as that.
 - Expiry has since got [rounds of several records](expiry-rounds.md).
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Rounds and lanes
+
+With 25 voters, a round of Raft costs 76 messages and 25 syncs, whatever it carries. So after a round with eight writes or more, the leader
+waits for the *round interval* before it begins the next, so that more requests share it (`consensus/src/voter/driver/spacing.rs`). The interval is 5 ms while the leader's machine has
+processors to spare, and grows to 20 ms as its tasks come to wait for them. Under a light load nothing waits,
+and nor does a round that already has 200 writes. The leader compresses a round's entries once for all its followers (`voter/wire.rs`).
+
+A voter applies entries in *rounds*: all that has been committed since its last one. A small round stays on one thread. One of over 128 KiB is shared among *lanes*, which are three quarters of the processors, up to 12 (`core/src/state/machine/round.rs`).
+Each lane is a fork of the state machine that decides the puts, deletes, moves and expiries of its own keys, so the rules are written once, and the result is the same with any lanes. Any other entry is applied in its turn on one thread.
+Large flushes and compactions of the index are shared too, by ranges of keys.
+
+So that applying does not wait for the disk on a large index, other threads look up each entry's keys as soon as it is
+appended (`voter/apply/lookahead.rs`). They only fill the caches, so no answer depends on them. The tasks that
+serve the network read only cached rows.

@@ -88,3 +88,18 @@ wait together and could be ordered either way. A token's writes to one key now k
 [waiting read](waiting-reads.md#playlists) covers for a late segment. Content types are
 guessed from names for those writes alone, so S3 clients get exactly what they stored. The example then delivered 600 of
 600 frames through a killed leader, in each of its first three runs.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### The time
+
+No server trusts its own time of day. Every ping carries the sender's, and any F+1 clocks of a set include a right one (`core/src/clocks.rs`).
+
+- The time is no earlier than one that F+1 clocks have reached, and no later than one that F+1 have not passed. With all clocks known, both are the median.
+  If they differ, a write is dated by the later, and a signature may go by either. A token or a presigned URL that ends between them gets 503 (`s3/src/auth/expiry.rs`).
+- The monotonic clock carries readings forward, but it may leap. So a server that has heard nobody for 3 s lets its lower bound stand still.
+- A clock's last reading goes on counting if its server dies, but only if a majority agreed with it. A server that doubts its own memory, as after a suspension, takes earlier readings only as lower bounds.
+- The leader dates each batch as it puts it in the log. A key's date never goes back, even across a delete (`core/src/state/machine/dates.rs`).
+- Expiry goes by readings that F+1 voters have really shown in the last seconds, so not even the leader's monotonic clock can put it ahead.

@@ -145,3 +145,21 @@ wake-ups, copying and MD5. We tried three things against it, in single runs:
 - [Packers](packers.md) save an eighth of the CPU, and made the main job slower on separate machines.
 
 The remedy is to move fewer bytes. With [requests routed by key](load-balancers.md), a new value is read from the memory of the server that took it.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A link
+
+A server sends about eight bytes for each byte of live video, so its network link fills before its processors or its disk. Left to the kernel, fifty
+connections would share the link equally, and in a burst every request would finish late. So whatever a server sends, to peers and to clients, waits in one
+queue (`env/src/link_queue`). It lets bytes go no faster than the link carries them, and the oldest request's go first. A large request gets a head start.
+
+- The link's rate is the setting `link_mbit`. Without that, the server measures it by asking its peers for a short burst (`runtime/src/link_rate.rs`).
+  A link that seems faster than 2.6 Gbit/s is not paced.
+- A reader waits in a second queue before it asks for fragments, so that they arrive no faster than the link carries them. Uploads and shares are never held back.
+- Small messages never wait. Acknowledgements of shares and requests for fragments take the connection for ordering, so that no share holds them up (`runtime/src/rpc/peers/link.rs`).
+- A write's wait for stragglers begins only when its last share has left the queue, so a busy link is not mistaken for a slow peer.
+- Hedged reads and extra layers may add 3% to the bytes that a server moves (`runtime/src/hedges.rs`). Beyond that, a late answer is waited for.
+- A share that was merely never sent is repaired only once its pack is 30 s old, unless a server is down or the set is idle. The pack is covered without it.

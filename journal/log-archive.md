@@ -54,3 +54,20 @@ catching up took the p99 from between 14 and 36 ms to between 24 and 76.
 A voter that installs a snapshot gives up its own archive, so if it leads soon afterwards, another late voter may need a snapshot too. The time
 that a peer has been away is counted from this server's start, so restarts can lengthen the ten minutes. While an archive is too large to be cheap, the
 cluster is not `settled`.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Catching up
+
+A voter keeps only the end of the Raft log in memory and in `raft/`: at most 64 MiB, which is all that a restart reads.
+
+1. Each voter reports its last checkpoint in its pings. An entry that leaves memory is appended to the *archive*
+   (`store/src/archive.rs`) if some voter's checkpoint is older, and is dropped otherwise. Every voter does this, since any may become the leader.
+2. For a voter that is running, even one that is copying a snapshot, the archive may take a quarter of the disk. For one that is down it is
+   kept for ten minutes, and then for up to six hours while it is small beside the data (`core/src/recovery/retention.rs`).
+3. The leader reads the archive on other threads, a few pages ahead of the follower (`consensus/src/voter/driver/catch_up.rs`). The follower delays its
+   acknowledgements while its applier is behind, so neither side fills its memory. A page that fails its checksum is not sent, and costs a snapshot.
+4. A server that has not applied what a peer had applied five seconds ago *lags* (`runtime/src/lag.rs`). Until it is within one second again
+   it is `recovering`, fails `health`, and neither packs nor relays for others.

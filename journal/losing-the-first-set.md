@@ -73,3 +73,24 @@ segments, and finds them again at the next start.
   merged, its bytes are in a volume whose table of contents names it, but that volume is dropped as an orphan. Salvaging those is not built.
 - A disk that turns up after the recovery gives back its shares, but its longer history cannot be joined to the new one.
 - A report reads the whole index, to find damage before anything relies on it. Its time on a large index has not been measured.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A recovery
+
+After more than F of the voters' disks are lost, `cluster recover` founds their set anew (`core/src/recovery/disaster.rs`).
+
+1. Each stopped voter's disk is described, with its whole Raft log applied in memory. The most complete history is chosen as in an election.
+2. That voter's index gets a checkpoint that begins the next *generation* (`core/src/state/machine/disaster.rs`). All sessions are closed, every voter
+   has a new incarnation, and Raft indexes, positions, upload ids and tokens' serial numbers skip far ahead, so that none that the lost voters gave out is used again.
+   All access but the operator's is suspended (`core/src/state/machine/suspension.rs`).
+3. The other voters get empty logs, and keep their shares (`node/src/startup/refounding.rs`). They elect the survivor, and copy its index as a snapshot.
+4. Every frame names its sender's generation (`runtime/src/rpc/peers/fence.rs`). A server of an earlier one, in any set, is told so and is otherwise not heard.
+   It notes that, restarts, and rejoins with its shares (`node/src/startup/generation.rs`).
+5. That history ends at the survivor's commit index. The entries after it are only rehearsed, and each write that took effect waits as a *replay* (`core/src/state/machine/tail.rs`). The leader asks the sets
+   whether its bytes can be read, and then has it carried out at a new position, or dropped (`node/src/maintenance/replays.rs`). Until then, whatever depends on it is refused.
+6. Shares from before the recovery that are not in the pack table are kept, until an operator gives them up.
+7. The lost history may have moved values into those packs, and freed the ones that the index names. So if any pack cannot be rebuilt, the leader has each set read its kept packs (`node/src/read/kept.rs`), and
+   moves every lost value whose bytes it finds there, by their hashes, or for old values by their ETags and the tables of contents (`node/src/maintenance/rescue`). Dropping a replay and giving up the shares both wait for that search.

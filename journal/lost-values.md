@@ -32,3 +32,18 @@ We did not reuse the compactor's search, which takes a list of packs: a large lo
 
 One pass is still the cost of even a single lost pack. It has not been timed on a large index; at 10^11 keys it would take many hours, by projection. The cursor
 holds all the state, so the pass survives the loss of the server that was asked.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A pack that cannot be rebuilt
+
+This takes more than F failures. Such a pack is short on at least F+1 servers, so their repair meets it, and nothing else has to search.
+
+1. Before a server tries a failed repair again, it asks its set which level each has of those packs (`node/src/holder/inventory.rs`).
+2. If the answers cannot rebuild a pack, it is *unreachable* while any server is silent, and *gone* once
+   all have answered (`core/src/recovery/loss.rs`). The server keeps a count of each, which its pings carry to `status` and the metrics.
+3. `shardwright lost` asks each set about the packs that fewer than K servers claim to hold. If any is lost, it reads the index once for
+   their values, since their tables of contents are lost with them (`node/src/holder/lost.rs`). It leaves out those that lie wholly in plain fragments that are left.
+4. Those can be read, and the servers that lack the pack move them into a new one (`node/src/maintenance/compactor/salvage.rs`).

@@ -1,7 +1,7 @@
 # Merging old packs into volumes
 
 **What holds now.** Packs that outlive `merge_after_ms` are rewritten into volumes of about 64 MiB, by the same conditional moves that compaction uses.
-[The architecture](../docs/design/space.md#a-merge) has the steps. The rules are in `core/src/maintenance/merging.rs`, and the queues in
+[The last section](#a-merge) has the steps. The rules are in `core/src/maintenance/merging.rs`, and the queues in
 `core/src/maintenance/candidates.rs`.
 
 ## The problem
@@ -61,3 +61,24 @@ merging adds about a quarter to the CPU that the main job takes. Its profile is 
 
 - **"Recorded traffic with overwrites tests the move's condition."** With the condition removed, that test still passed: its contended keys were overwritten again
   within milliseconds, which hid the damage. It now also overwrites 1,500 keys just once, during their merge, and failed both runs without the condition.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A merge
+
+Every server keeps an entry in memory for every pack. So packs that outlive `merge_after_ms` are merged into volumes of about 64 MiB.
+
+1. Each run of 1,024 consecutive packs belongs to one server, whose planner keeps them in order of age. The leader of a large set takes none.
+2. The server waits until four volumes' worth are due, or for `merge_after_ms` once more if younger packs are on their way.
+3. It finds their live values as compaction does, and sorts them by lifetime and then by bucket (`core/src/maintenance/merging.rs`). Those that will
+   expire within `merge_after_ms` stay where they are.
+4. It writes and moves them as compaction does. A result of less than two fifths of a volume is merged again in its turn, but only into
+   a pack of twice its size.
+
+Merging goes on while servers are absent, into smaller volumes, which are joined when the servers are back. Packs from before the outage wait
+if their shares would more than double, or would grow at all because a server is full. Merging stops while fewer than K servers have room to spare. `settled` does not wait for it.
+
+With 4 of 25 absent the shares alone take 2.33 times, so every other byte counts. `settled` then waits until the outage's small packs have been merged, which begins once no client writes
+(`node/src/maintenance/compactor/tighten.rs`), and until [the index and the log have shrunk](bug-overhead-with-four-down.md).

@@ -66,3 +66,17 @@ Three writers checked each position, read each write back through any server, an
 - **What remains.** A running `backup run --every` keeps the addresses that it began with, so it makes no more heads once those servers are removed. A new run continued the backup, and restored every write.
   An old voter that was down until its set had been removed waits for its peers for ever, and does not exit.
   All three old voters, put back on disks from before the move, acknowledged writes for half a second before they were told of it. The new voters then stopped for a diverged history.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A move of the voters
+
+One Raft group ends, and that of a later set continues its history, with the same positions and sessions. `core/src/model/seat.rs` has the rules, and `node/src/succession` carries them out.
+
+1. An operator names the *heir*. Its servers copy a checkpoint, and then pull and apply committed entries (`consensus/src/voter/heir.rs`). They stay subscribers meanwhile.
+2. When all of them keep up, the leader appends the *hand-over*. The old voters commit it and never apply it. No later read index is below it, so they answer nothing more.
+3. Each heir applies it, makes its index durable, and starts on an empty Raft log as [a restarted voter](recovering-before-voting.md#a-restart). Requests that are under way are repeated in the new role (`consensus/src/order.rs`).
+4. Once the new voters have committed an entry, they say so, and the old ones become subscribers.
+5. A server that was down is told by its set, by its counterpart among the voters, or by any server that it takes for a voter (`runtime/src/rpc/peers/seat.rs`).

@@ -94,3 +94,16 @@ wider than any difference, so this rules out only a large one.
 One put in seven is made in parts, each through any server, among parts that are replaced or left out. Only its
 completion enters the history, as a put, so the model did not change. The first 1,500 seeds completed 5,273 uploads,
 left 2,441 behind to be aborted, and moved 97 parts of completed objects. None failed.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### An upload in parts
+
+A part is written like any value, into a row of its own, and stays there for as long as its object lives. So
+compaction and draining move it as they would any other. Completing the upload (`core/src/state/machine/uploads.rs`)
+gives the key a list of its parts in place of extents; a reader then looks up only the parts in its range, a page at a time
+(`node/src/read`). Parts that nobody wants are left to part GC, which the leader's `Trim` records work off
+about a thousand extents at a time, as they do trimmed appends and history (`core/src/state/machine/trim.rs`). A record that
+deletes or replaces many large values leaves most of them to part GC too, each as the one part of an upload.

@@ -95,3 +95,35 @@ figures are from its notes, and were not measured again for this entry.
 
 Also second-hand: CRaft, HRaft and Crossword meet absent servers by falling back to full copies or
 by varying the fragments per server while writing.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A prune
+
+`node/src/holder/prune.rs` follows a prune from top to bottom.
+
+Twice a second, each server whose holdings have changed proposes its watermarks: "I hold the floor of
+every pack up to here, except in these few gaps" (`core/src/prune/watermarks.rs`). Applying them lowers the
+floors, the same on every server. Each server's planner (`core/src/prune/planner/mod.rs`) then drops the layers
+above the floor by itself, and the store frees their blocks. Upper layers are kept in files of their
+own, so layer 0 is not rewritten for this. Only while packs are dying young do they share its file, and its sync.
+
+The same planner finds what is *short* of its floor. The server asks its idlest peers, as *helpers*, to decode those
+packs and send it finished shares (`node/src/repair/mod.rs`), first those that would survive the
+fewest further failures, and more slowly while clients write. Its watermarks then improve, and the others prune.
+It fetches only the level that becomes a cover once the others have done the same, and goes higher if they do not (`core/src/prune/patience.rs`).
+Servers that lack the same packs begin with different ones, and a helper invites the others to each pack that it decodes (`repair/helper.rs`). So a pack is usually read once for all of them.
+
+A share whose pack is not in the pack table is either dead, because its values were deleted, or an *orphan*, because its write never committed. It is dropped only once its batch is
+decided: the batch was applied, its gateway has given it up, or its session is closed. Until then a paused gateway could still commit it.
+
+A server may have tens of millions of packs, so nothing that it does periodically visits them all.
+
+- Short packs are grouped by the level that is held and the level that is needed, and each group keeps its totals (`core/src/prune/shortfall.rs`). Pings,
+  watermarks and the order of repair take a bounded number of searches in each group.
+- Applying watermarks changes runs of packs, never their rows, and the number of runs is bounded. When millions of floors fall,
+  the planner prunes 2,048 packs at a time, and releases its lock between those steps.
+- After a start or a snapshot the table is loaded in pages, while it changes (`consensus/src/voter/apply/table_loader.rs`). The server
+  serves meanwhile. It is `recovering`, and neither announces a pack nor drops an orphan until the last page has come.

@@ -1,7 +1,7 @@
 # Quorums that share two voters
 
 **What holds now.** An election, a round or a commit needs any F+2 voters, or all of a bare majority that the term's election has named. One voter at a time may then go back with its memory, unnoticed.
-[The architecture](../docs/design/consensus.md#a-quorum) has the steps, and [the guarantees](../docs/guarantees.md#a-voter-that-goes-back-with-its-memory) the proof and what is left.
+[The last section](#a-quorum) has the steps, and [the guarantees](../docs/guarantees.md#a-voter-that-goes-back-with-its-memory) the proof and what is left.
 
 ## The problem
 
@@ -80,3 +80,30 @@ Sets of 1, 3 and 5 took writes throughout, on a busy machine, and every acknowle
 | hung syncs, while the rest restart | 11.5 s |
 
 Slow disks on *all* servers [did not hold](bug-slow-disks-elect-nobody.md).
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A quorum
+
+Two majorities may share only one voter, which may have gone back to a snapshot with its memory. So each election also fixes the term's quorum (`core/src/model/quorum.rs`).
+An entry commits once a majority has it on disk, and the quorum has it at least in memory. The leader's own disk counts only after a round that began once it had the entry.
+
+1. If F+2 voters agree to the candidate, the quorum is *wide*: any F+2. The election waits 60 ms at most for the rest.
+2. If only F+1 do, the candidate *names* them, and needs them all. First each of them gives the others 0.8 s of notice (`core/src/recovery/canvass.rs`), and warns them in every ping.
+3. A voter that has been warned, or has been out of touch with a majority for 0.7 s, may have been left out (`attendance.rs`). If it is named itself before it knows that it has missed nothing, it waits 5 s for the others.
+4. Nobody waits for a voter whose port refuses connections, or that has already been silent for 5 s. One that has pinged for that long without hearing, or without reading its disk, gets 0.8 s.
+5. A leader stands again when its quorum has lacked a follower for 0.24 s while a majority keeps up, and when a named quorum can become wide (`core/src/voting/renewal.rs`).
+
+So a failure that leaves a bare majority, such as one of three, holds up requests for about 0.1 s if a process has died, and 1.2 s if it has frozen. It is 1.5 s if several freeze together with the leader.
+`core/src/recovery/timers.rs` has all these times, and checks their sum against promise 4.
+
+### A voter that goes back with its memory
+
+[One voter at a time may have gone back unnoticed](../docs/guarantees.md#a-voter-that-goes-back-with-its-memory), because each [quorum](#a-quorum) hears of all earlier ones. A wide quorum shares two voters with every majority, and one of them remembers.
+Two named quorums may share just the voter that went back. But then the other F members of the second were all left out of the first, and know it. At most F−1 others are faulty, so one of those F is sound, and so is one of the first quorum's other F.
+The former waits for the latter.
+
+No protocol covers several that go back unnoticed together without waiting more. If q voters may go on without waiting for the rest, two such groups may share just 2q−N. If those have gone back, the second group has the same memory, disks and messages as if the first had never acted and its other members had died.
+So covering 12 of 25 takes q = 19, and a wait at each failure from the seventh on. Twelve failovers after a restart already take up to 19.4 of the 20 s of promise 4.

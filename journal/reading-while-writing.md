@@ -1,7 +1,7 @@
 # Reading a segment while it is written
 
 **What holds now.** Under a streamed prefix, a GET that misses its key follows a put that is still arriving, through any server. It is all soft state beside the write, which is unchanged.
-[The manual](../docs/streaming.md) has the rules, and [the architecture](../docs/design/requests.md#a-read-of-an-upload) the steps.
+[The manual](../docs/streaming.md) has the rules, and [the last section](#a-read-of-an-upload) the steps.
 
 ## The problem
 
@@ -52,3 +52,17 @@ First chunks are a tenth of all, so the overall p99 is that of a linearizable re
 ## On an idle machine
 
 With 25 servers on 32 cores, 2 ms apart and beside 400 MB/s of `live`, three runs of `336eed51` gave 3.1 ms at the median, and 21.0, 18.1 and 22.9 ms at p99. A segment's first chunk took 14 to 16 ms at the median, and its end 36 to 38.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A read of an upload
+
+Under a [streamed prefix](../docs/streaming.md), a GET that misses its key follows a put that is still arriving. `node/src/stream/mod.rs` has the steps. None of them is ordered or stored, and the write goes on as any other.
+
+1. The gateway copies the bytes onto a *tape* in its memory, and announces the upload every second to F+1 voters, which the key chooses.
+2. The reader's server asks one of those for the key's uploads. While reads wait for the key, it keeps a long poll there.
+3. It fetches one replica of the tape for all its readers, with a request that always waits at the gateway. Meanwhile a linearizable read confirms that the key is absent, and that the reader still has its right.
+4. The tape ends with the write's outcome. A reader ends cleanly only if the write committed after that read, or is still the key's value.
+5. A tape's bytes are evicted 0.25 s after its end, or when memory runs out. A reader that is behind takes the rest from the committed value.

@@ -2,7 +2,7 @@
 
 **What holds now.** Any restarted voter may be running on an old copy of its disk. So it takes no part in Raft until it has
 learned what it may have forgotten, from the leader or from a majority of the voters. Elections have no special rule, apart from
-one more round trip. [The architecture](../docs/design/consensus.md#a-restart) has the steps.
+one more round trip. [The last section](#a-restart) has the steps.
 
 ## The problem
 
@@ -88,3 +88,45 @@ It now looks first, goes on looking for 5 s before it asks, and looks once more 
 
 We considered dropping the Raft id of each incarnation, since an empty disk is only the oldest of old disks and could recover in the same way. That would remove learners and joint changes.
 We kept them, because they stop two machines from voting in one seat without relying on certificates, and they keep a cluster of empty disks from starting afresh.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A restart
+
+An old copy of a disk looks healthy to its own server, so every restarted voter is treated as if it had forgotten its latest
+votes and entries. It takes no part in Raft until it has learned again all that it may have promised. The rules are state machines in
+`core/src/recovery`, with annotated runs in `core/tests/transcripts` and a model checker in `core/tests/model`.
+
+1. **If there is a leader,** the restarted voter asks it (`restart.rs`). The leader confirms with its quorum that it still leads, and
+   answers with its term and the end of its log. That takes a few round trips, and no clock.
+2. **If a majority has no leader,** each voter holds an *inquiry* for the restarted one (`inquiry.rs`). It has every voter move to an unused
+   term, which fences any earlier leader, and say how far its log goes. It waits for all of them, or until a majority has had no leader for a whole deadline:
+   5 s for a silent voter, and 10 s for one that pings. The restarted voter needs the findings of a majority, because it may be faulty, and unable
+   to hear the others itself. Some member of that majority is sound, and has heard every sound voter. A leader starts the deadline again. But once an interrupted inquiry
+   has waited for 5 s in all, the voters finish it before they elect another.
+3. Either way it fetches the *tail* of the fullest log: the entries that are not known to be committed (`tail.rs`). From then on it votes
+   for no candidate that lacks them, and hands them to any that does. A voter that fails to hand over its tail is ignored, so it has no veto.
+   But its commit index is an empty tail, and always arrives. A voter offers both while it is still loading (`consensus/src/voter/handover.rs`).
+4. Elections are Raft's, with two more round trips. A candidate asks its voters whether they still remember their votes (`election.rs`). Before it answers, each *canvasses* all the others
+   for a fuller tail or a rival (`canvass.rs`), in case one of the majority was resumed from a snapshot too briefly to notice. How long it waits depends on [the quorum](quorums.md#a-quorum).
+5. A leader sends a follower again whatever that has acknowledged and lost, so an old disk is brought up to date in place.
+6. Every Raft message carries a hash of its sender's committed history (`core/src/model/lineage.rs`). Two histories can differ only beyond the
+   fault bound. If they do, the voters halt and keep their files (`runtime/src/divergence.rs`). They also halt on meeting a server of another set that has followed another history (`consensus/src/relay.rs`).
+
+A leader that is elected without some voters' answers names those in the log. Until each is back, holders keep the shares of the batches that were under way, and it saves the writes that were dropped from its log (`node/src/maintenance/overruled`).
+
+A voter whose log was restored by copying files knows that it is old (`store/src/raft_log/births.rs`), and no deadline ends its wait for a voter that may have a disk.
+
+A machine that is resumed from a snapshot has not restarted, but it cannot have kept in contact with its peers. So after a silence of 2 s, or a change of run, two servers exchange no Raft message until each has
+had a round trip with F peers that it never lost (`continuity.rs`). One that has too few recovers as above, and retracts its acknowledgements of shares. A peer that has heard a later state of it makes it restart,
+and one that hears two machines with its id stops one.
+An append also carries checksums of the entries before it, and a voter that has others in their places halts (`driver/contents.rs`).
+Until a resumed machine notices, it may repeat what its later self has done. So a leader appends entries only after its quorum has confirmed a round that names them (`core/src/voting/confirmation.rs`), and a gateway skips a number of batch ids that depends on the time.
+
+A leader that has work, and commits nothing for 10 s, resigns if the others could replace it (`core/src/voting/headway.rs`).
+One whose index hangs, or whose state lags, hands over the lead even if it commits, since expiry and trimming are its work too.
+
+A leader needs to reach only a majority. So that the other voters can serve too, a follower passes on the messages between its leader and
+any voter that has no link to it (`runtime/src/rpc/peers/detour.rs`).

@@ -41,3 +41,28 @@ Checking what an unknown version does found one way to lose data. The directory'
 `identity`, which a server deletes when it gives up its seat, keeping its shares. An older program would then
 have rejoined and taken those shares for its own format. The version now has a note of its own as well, and
 either is enough to refuse, before anything is written.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A rejoin
+
+`node/src/startup/rejoin.rs` follows a rejoin from top to bottom.
+
+Only `format` makes a founding member. A server that finds its directory empty, or its Raft log or index missing or damaged, looks
+again twice a second. After 5 s it also asks a peer to propose a rejoin record, which gives it the next incarnation (`core/src/recovery/startup.rs`).
+It changes nothing until that record has committed and it has looked one last time, and it carries on as before if its files turn out to be valid.
+
+It keeps any shares that it has, and its index if that is valid. It takes new shares at once, and follows the log as
+a learner, which has no vote, from [a snapshot](snapshots.md#a-snapshot) if need be. When it has caught up, one joint change makes it a
+voter in place of its former self (`core/src/model/membership.rs`). It counts as `recovering` until it holds
+the floor of every earlier pack.
+
+A lost disk may be found after its successor has been admitted. Its server then goes on voting as the former incarnation
+until the other voters are a majority without it, and rejoins after that.
+
+A machine that replaces another rejoins in the same way, and announces its address in a record. Its
+certificate has a higher version, so its peers refuse the old machine from then on (`net/src/cert_versions.rs`).
+A new address also makes every other server announce its own again, and until then that is not dialled: so a copy of the cluster never finds the original (`node/src/maintenance/addresses.rs`).
+A voter that is still where it was does that for the subscribers too, so a set that was down is told where the voters have gone.

@@ -53,3 +53,20 @@ seeds of the simulator, covers were confirmed 3,956 times and a pack was read ba
   was simply tried again later. A directory that is missing now counts as empty.
 - A subscriber's old disk no longer needs to be recognised by its peers for this case. So the planted flaw `TrustOldShares` now switches
   off a subscriber's retraction at its start too.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A share that is lost before its pack commits
+
+A slow upload keeps its first packs uncommitted for minutes. A server that loses such a share cannot have it repaired, because the pack is
+not in the table yet. After a restart it cannot even tell what it has lost.
+
+1. So at every start, and whenever it finds the share of an uncommitted pack damaged, a server *retracts* its acknowledgements with a record (`node/src/holder/announce.rs`).
+   From that record on, the voters do not count it in any cover that was begun earlier.
+2. The server is `recovering` until the record is applied and it holds the floor of every pack that committed before it. It never waits for an upload.
+3. A batch whose cover no longer stands does nothing and stays undecided. Its gateway asks the set which levels it holds, and proposes the
+   batch again with new covers (`node/src/write/confirm.rs`). After an ordinary restart that is all: no byte is sent again.
+4. A pack of which too little is left for a cover is dispersed again. If its bytes have left memory, they are read back from the remaining
+   shares. If those are too few, the client gets 503.

@@ -71,3 +71,47 @@ since it is the yardstick, and since real players behave no better.
   gateway in need from asking all 39 other sets at once, since late pings make every set look unable; by itself that did not
   prevent the collapse.
 - The simulator found four stalls and a leak: see [bugs.md](bugs.md).
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Many sets
+
+```text
+               ┌───────── set 0: voters ─────────┐
+               │  leader ══ Raft ══▶ 24 others   │     one order, one index
+               └────────────▲───────────▲────────┘
+       records, lookups and │           │ each subscriber has one relay;
+       the set's pack table │           │ each voter, one subscriber from each set
+                      ┌─────┴─┐     ┌───┴───┐
+   clients ──S3──▶    │ set 1 │ ◀─▶ │ set 2 │  …   shares, pings, pruning and repair
+                      └───────┘     └───────┘      stay inside a set; values read
+                                                   through another set cross over
+```
+
+[The rest of the design](../docs/architecture.md) holds for each set by itself. Only the order is shared, and gateway, holder and reader
+reach it through one interface (`consensus/src/order.rs`), whether their server votes or not.
+
+- **A subscriber** (`consensus/src/subscriber`) sends its records and its lookups to its relay
+  (`consensus/src/relay.rs`), which gets one read index for all its subscribers' reads and its own. If the relay is
+  late with a lookup, a second voter is asked too. Four times a
+  second it pulls its set's view, and the changes to the set's pack table. A relay keeps nothing about
+  it but the keys that its reads wait for, so when one fails, becomes the leader or applies more slowly than most voters, the subscriber turns to another and sends everything again.
+  Every voter remembers a set's latest changes, and for much longer the ranges of pack ids in which there were any
+  (`consensus/src/voter/change_log.rs`). So a subscriber that was down loads only those ranges.
+- **A value of another set** is read from the gateway that wrote it if it is new, and otherwise through
+  one server of that set (`node/src/read/foreign.rs`). Connections between sets are opened on demand
+  and closed after ten idle minutes. Beyond 1,024 of them a server uses only its counterpart in each set.
+- **A gateway writes to its own set** unless that is nearly full, has five or more servers absent, or is
+  being drained (`core/src/policy/placement.rs`). Then it opens a session as a *guest* in a healthier set, and has a server
+  there disperse its packs. A set's sessions are all in its set view, so its holders can tell an orphan
+  from a pack that may yet commit without knowing anything of the other sets.
+- **A new set** is added by a record when its first server starts, and its servers announce their addresses
+  the same way (`node/src/maintenance/addresses.rs`). Nothing moves.
+- **A drain** is a compaction in which every pack is a victim, and the copies go to other sets. The
+  state machine removes the set only when its pack table is empty, and closes its sessions as it does.
+  The leader asks for that only when no upload has packs there: a gateway with such an upload keeps its batch open, and changes its session every 2 s to show that it is alive.
+  The voters' set is never removed. Once drained it holds no values, and its servers keep only the order and the index.
+
+[Scaling](../docs/scaling.md) has the measurements, and the limits.

@@ -3,10 +3,10 @@
 **What holds now.** The real server code runs in one seeded event loop of our own, with simulated disks, network and clock. It
 checks every answer against a model, and checks on the disks that every pack would survive the failures that are still allowed. It
 now runs [the real index](index.md#inside-the-simulator), and has [a stricter fault budget](aimed-faults.md). The sweeps below are
-of the commits that they name. [The simulator](../docs/simulator.md) is the guide.
+of the commits that they name. [The simulator](../crates/sim/README.md) is the guide.
 
 **Problem.** The dangerous faults are rare orders of events, such as a prune that races a lost disk. Real processes meet few
-of them, and cannot repeat one. [docs/simulator.md](../docs/simulator.md) says what the simulator does. This is why, and what came of it.
+of them, and cannot repeat one. [docs/simulator.md](../crates/sim/README.md) says what the simulator does. This is why, and what came of it.
 
 ## Choices
 

@@ -3,7 +3,7 @@
 **What holds now.** A voter that the log no longer reaches copies the table files of a follower's last checkpoint, verifies
 them, installs them with one change of its manifest, and replays the log from there. The copy survives
 elections, and restarts of either side. A source that is lost for good costs what had been copied from it.
-[The architecture](../docs/design/recovery.md#a-snapshot) has the steps.
+[The last section](#a-snapshot) has the steps.
 
 **Problem.** A snapshot was every row of the index, pulled from the leader a page at a time. Any election, timeout or restart began
 it again, and the leader had to keep all the log since its start in memory. After a pause of 8 s under load, one voter installed seven
@@ -82,3 +82,23 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
 - A source does not learn that a table which it sent was rotten. Its own scrub must find that.
 - A copy that ends during an election seems to be declined, since its offer is of an old term. The next offer begins a pass that does not know of the whole checkpoint, and fetches all that has been compacted.
   So 2 of 80 seeds of `a_copy_goes_on_through_elections_and_the_death_of_the_leader` still copy 1.4 to 1.7 times the index. Left to try: answer the next offer with that checkpoint.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A snapshot
+
+A voter that the log no longer reaches copies the index's table files (`consensus/src/voter/snapshot`).
+
+1. The leader only says that a snapshot is needed. The voter picks a *source*: a follower that keeps up, or the leader if no other will do.
+2. The source pins its last checkpoint, and lists its tables a page at a time. The voter fetches those that it lacks, in chunks of 1 MiB and at a limited rate.
+   If the checkpoint is from before the voter's incarnation joined, the voter waits for the next.
+3. Each table gets a header that names its new owner. Every checksum and row is verified, and the file is synced and marked as finished
+   (`store/src/index/transfer.rs`). Finished tables outlast an election, and a restart of either side.
+4. Such passes are repeated while they are long and shrink to an eighth or less, and each fetches only the tables that are new.
+5. If the checkpoint's history continues the voter's own, one change of the manifest installs it. The old index is kept until then.
+   The voter then replays the log, which the others have kept.
+
+The source lets go of replaced tables after an hour, when they take too much room, or when the voter has been silent for 15 s. Voters compact
+independently, so a copy must begin again if its source is lost for good.

@@ -49,3 +49,13 @@ is now off while the port is shut. Test: `a_shut_port_refuses_clients_and_cannot
 CPU for 7,500 writes of 4 KiB at 5 servers, before and after these changes and [tenures](replacing.md),
 alternately: 20.3, 20.5 and 19.8 s against 20.3, 20.1 and 22.8 s. Three earlier pairs, under heavier load, ranged
 from 9 to 19 s on both sides. No cost shows, but one of a few percent could not.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A stop
+
+Safety needs no orderly stop. But a server that is told to stop says so in its pings, and is avoided like a slow one:
+it hands over the lead, and its subscribers turn to other relays. It finishes its requests, and then has the others
+count it as down at once (`node/src/shutdown.rs`).

@@ -2,7 +2,7 @@
 
 **What holds now.** The last of a disk's room goes only to shares that replace larger ones on the same disk (`core/src/policy/room.rs`). Dispersal, repair, placement,
 merging and compaction ask one view of the set who takes shares (`core/src/policy/health/mod.rs`), and a pack is moved only if its shares shrink with
-the servers that really have room. [The architecture](../docs/design/space.md#full-disks) has the rules.
+the servers that really have room. [The last section](#full-disks) has the rules.
 
 ## The problem
 
@@ -68,3 +68,24 @@ refuses writes it now tolerates 0.5%.
 - A file system may refuse shares although it shows free space. Compaction then does without that server, and tries it again after 15 s.
 - A set with a full server does not settle, since that server lacks shares.
 - A write is admitted while any room is left above the reserve. On a disk under 64 MiB, one whole pack can therefore take the margin.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Full disks
+
+New values are refused when a disk is down to its reserve. Repair may use three eighths of that, and compaction five (`core/src/policy/room.rs`).
+A full server counts as absent, so the others' shares are larger. Dispersal, repair, placement, merging and compaction all learn who takes
+shares from one view of the set (`core/src/policy/health/mod.rs`).
+
+- **The last of a server's room is only for moves that give it back.** A server that is too full for repair still takes part in
+  compacting the packs that it holds. It is left out of moving the others, whose shares are large already. So a set gets room
+  again when scattered values are deleted, whatever the sizes of its disks.
+- **A full server owes only what the others count on.** After a restart it is `up` once the watermarks show a cover for each pack that it lacks.
+- **A move must free room.** Its level follows from the servers that have room for their shares. A pack that would not shrink at that
+  level is left alone, and on a nearly full set a move is abandoned if a refusal raises its level that far.
+- **A round must be able to finish,** since a pack may die only with its last move. The rounds of all servers together take a quarter of the
+  room for moves on the fullest server that takes part. That holds for merging too. If that is less than a volume for each server, fewer servers compact.
+- **A volume must fit in the reserve.** Its shares are kept to an eighth of the smallest reserve, which matters only for disks under 512 MiB.
+  If a quota is lowered afterwards, compaction may exceed it by one share.

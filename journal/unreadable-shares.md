@@ -66,3 +66,19 @@ The notes and the index needed no change. A draft or a table whose sync fails is
 and is written afresh. We rely on a failed sync of a *directory* being final, as it is on journalling file systems.
 
 `MemoryDisk` now keeps lost bytes in its cache as Linux does, and the simulator catches the old behaviour as `TrustCache`. Random faults took about 8,000 seeds for that. With the schedule `FailedSyncs`, 3 of 1,000 do.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A share that cannot be read
+
+An I/O error, a missing file or a wrong permission says nothing about the bytes, and may strike every server at once. So a
+layer that cannot be read, or that fails its checksum, is *quarantined* (`store/src/shares/quarantine.rs`).
+
+1. The server leaves it out of its watermarks, counts as `recovering`, and has it repaired.
+2. Meanwhile it tries the layer again about once a second, and looks for files that have come back. A layer that proves valid is
+   synced and held again (`store/src/shares/recheck.rs`).
+3. The layer's file is removed only once a replacement is durable, or the layer is no longer wanted.
+
+With I/O errors in 16 files at once, the server stops.

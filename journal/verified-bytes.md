@@ -91,3 +91,36 @@ Otherwise it logs `move_disputed`. Either way the move is abandoned, and a sound
 
 A request's bytes lie in memory before any code can sum them, if only in the kernel's buffers or as the output of TLS. If one flips there, and the client sent no digest, the server is in the very state that a PUT of the flipped bytes leaves, and it must store those.
 Likewise a response lies in memory after its last check. Moving either check narrows its window, at a pass over every byte, and cannot close it. Only the client can: by a digest with its PUT, and by comparing a whole value with its ETag or checksum.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### Checksums
+
+Every 4 KiB block has a checksum that is salted with its cluster, server, pack, layer and offset
+(`core/src/model/seal.rs`). It is made once, where the share is coded, and checked on arrival, on every
+read from disk, and by the reader. That cannot show a share that was *miscoded*: wrong before it was sealed. So each extent has a checksum of its bytes as they
+were written, and no byte is used before it has passed that (`node/src/read/verify.rs`). The first read of a short range therefore asks the extent's holders for a
+checksum of every 32 KiB. If those add up to the extent's, they check the range. Otherwise the whole extent is fetched.
+
+If intact blocks fail that check, the reader lets the shares vote, and then tries every choice of them against the checksum (`node/src/read/choices.rs`). A match may be chance, so it must also have the extent's *hash*: 128 bits of BLAKE3.
+A whole pack is judged by the hashes of its live values. A value from before format 11 is judged by its ETag, until a move gives it hashes (`node/src/read/judge.rs`).
+The reader tells the holder of the wrong share (`node/src/read/miscoded.rs`). The holder is `recovering` until it has read and verified the whole pack itself, coded its share afresh, and found its disk to agree (`node/src/maintenance/miscoded.rs`).
+
+Shares that nobody reads are *cross-checked*: one holder of each pack compares the [fingerprints](#faulty-memory) of all its shares, at half the pace of the scrub (`node/src/maintenance/cross_check.rs`).
+If no choice of shares gives an extent, a record lists it in the catalog as *damaged*, until it is read again or dies (`core/src/model/damage.rs`). The other values of its pack are moved to a new one.
+
+### Faulty memory
+
+One server codes all the shares of a pack, so one wrong bit in its memory could spoil them all. A value's CRC-32C is therefore taken once, as its bytes arrive and before the client's digests are computed.
+The checksums of extents and packs are joined from those by arithmetic, and never taken from a buffer again.
+
+| bytes | check | if it fails |
+|---|---|---|
+| any shares that are coded, for a write, a fan-out, a move or a repair | After sealing, the *fingerprints* of every layer must form a codeword, and the plain fragments must have the pack's checksum (`node/src/coding.rs`). | The pack is coded again, or joined again from its intact values. A value whose only copy has changed gets 503. |
+| the new pack of a move | Another server asks each holder for the fingerprints of its stored share, and makes the same two checks (`node/src/read/fingerprints.rs`). | The move is not proposed, and a later round reads the values again. |
+| a copy | Its checksum must be that of its source in the index. | The source is read again. |
+| a cached value | Each hit is checked, in steps of 64 KiB. | It is fetched again. |
+
+A fingerprint is 63 bytes that are linear in a layer's bytes, so the fingerprints of a codeword are a codeword too (`erasure/src/fingerprint.rs`).

@@ -1,6 +1,6 @@
 # Packs of 64 MiB on every path
 
-**What holds now.** A volume is an ordinary pack, and [the architecture](../docs/design/space.md#a-volume) says how it is written, read and repaired.
+**What holds now.** A volume is an ordinary pack, and [the last section](#a-volume) says how it is written, read and repaired.
 No share is much over 8 MiB, a reader fetches only its value's columns, and a helper has at most two volumes in memory.
 
 ## The problem
@@ -68,3 +68,20 @@ A share that was wrong before its checksums were made passes every check but tha
 
 The first commit changed `fitting`, which sized the compactor's packs, to allow a volume. The packer called it too, so a burst of
 clients' writes could make a pack of over 8 MiB, and stop the server. A burst of ten 1 MB values caught that, as in `an_import_of_small_values_yields_too`.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A volume
+
+A volume is an ordinary pack of up to 64 MiB that the compactor has written. It is covered before its record, fenced by its session
+and pruned like any other. Only its size needs care:
+
+- **Writing** (`node/src/write/volume.rs`). A share is kept to about 8 MiB, so a volume is at most K−L times that with L servers absent.
+  Each server writes one at a time, on the connections for background work. Holders give its shares a queue, a writer and
+  files of their own, so clients' shares do not wait for them.
+- **Reading.** A fragment is 5 MiB, so a 0.5 MB value lies with one server, or two. A read through another set asks the first of
+  those. Whatever has failed, only that value's columns are decoded, and only values are cached.
+- **Repair** (`node/src/read/volume.rs`). Each holder reads its fragment with one seek. A helper gathers them, verifies the volume, and codes the shares. Fragments and shares cross the network in pieces, each when its receiver's link has time for it (`node/src/pieces.rs`).
+  It has at most two volumes in memory.

@@ -2,7 +2,7 @@
 
 **What holds now.** A GET or HEAD that would get 404 or 304 can wait, by `Prefer: wait` or by a setting of its bucket. Its server
 registers a hash of the key with one voter, which announces puts only to the servers that wait for them. A wake-up is only a hint:
-the request is then authorised and read again in the ordinary way. [The architecture](../docs/design/requests.md#a-read-that-waits) has the steps.
+the request is then authorised and read again in the ordinary way. [The last section](#a-read-that-waits) has the steps.
 
 ## The problem
 
@@ -70,3 +70,20 @@ The delay runs from the put's acknowledgement to the answer's last byte, with tw
 
 While they wait, the server uses as much CPU as when it is idle: 2% of a core or less. One put to a key that all 10,000 waited for
 served them all within 0.9 s, as seen by a single Python client. HTTPS was not measured.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A read that waits
+
+A GET or HEAD that finds nothing new can [wait for a put](../docs/http.md#waiting-reads) (`s3/src/waiting.rs`). A wake-up only makes it run again as
+an ordinary request, so its answer is authorised and linearizable in the usual way.
+
+1. Its server registers a hash of the key with one voter: itself, or its relay (`node/src/read/waiting.rs`). Once the voter has confirmed that, the
+   key is read again. That read sees any put that the voter had applied by then.
+2. As the voter applies later puts, it looks their keys up among the registered ones, and tells only the servers that wait for them
+   (`consensus/src/voter/watches.rs`). While it has registrations, it asks the leader to tell it of each commit at once.
+3. After a lost message, a change of relay or a snapshot, the server registers all its keys afresh, and so reads each again.
+
+Meanwhile the request keeps only its socket and its headers, and gives up the HTTP library's buffers (`s3/src/suspension.rs`).
