@@ -1,6 +1,6 @@
 """Prints the last lines of `bench` and `slow-links`: latencies, what the measured window cost, and the figure.
 
-docs/benchmarks.md explains the figures.
+FIGURES.md explains the figures.
 """
 
 import json
@@ -104,7 +104,7 @@ def print_costs(report, servers, segments):
 
 
 def print_bytes_sent(report, sent_bytes, set_size, sets):
-    """Compares what the servers sent with the least that the workload needs. See docs/benchmarks.md."""
+    """Compares what the servers sent with the least that the workload needs. See FIGURES.md."""
     rate = lambda *names: sum(report["classes"].get(name, {}).get("mb_per_s", 0) for name in names)
     written = rate("put", "playlist") + (report["import"]["mb_per_s"] if report.get("import") else 0)
     if not written:

@@ -12,7 +12,7 @@ from launcher import LOOPBACK, run
 
 # A share of a mean segment.
 PIECE = os.urandom(48 << 10)
-# For each byte of a segment, on 25 servers (docs/benchmarks.md#what-a-run-costs).
+# For each byte of a segment, on 25 servers (FIGURES.md#what-a-run-costs).
 STORED, BETWEEN_SERVERS, WITH_CLIENTS = 2.27, 2.18 + 2.93, 1 + 3.05
 BURST = 1.75
 

@@ -172,7 +172,7 @@ The 250 ms are in addition to the network's round trips, so distance alone is ne
 A refused body has usually crossed the link already, so clients that send it again at once could keep an overload going. While a server refuses the same keys repeatedly, or over twice the bytes that it stores,
 it holds each such `SlowDown` until 750 ms after the request began (`s3/src/budget/brake.rs`). A client that waits for `100 Continue` is refused without that delay.
 
-**Every write is live or bulk.** That goes by [its key, or else by its kind and size](../docs/keys.md#live-and-bulk-keys). A value of unknown length is live until it passes that size. Timing plays no part.
+**Every write is live or bulk.** That goes by [its key, or else by its kind and size](../docs/sharing.md#live-and-bulk-writes). A value of unknown length is live until it passes that size. Timing plays no part.
 Bulk writes queue for up to 25 s with their bodies unread, so an import sees backpressure and no errors. They yield to live writes in two ways:
 
 - On a link whose rate is known, they are the lower class in the link's queue, with a guaranteed tenth. Repair and merging are in that class too, which gets half while a server of the set is `recovering`.

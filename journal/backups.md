@@ -107,3 +107,15 @@ It now looks in the log before it blames the copy.
 
 Random puts, removals, tags and holds in plain, versioned, suspended and locked buckets came back alike after four heads and a prune, and after a restore that was killed twice. A mirror kept up with them.
 [A deleted bucket](bug-backup-keeps-a-deleted-buckets-versions.md) and [versions with the same bytes](bug-restore-confuses-twins.md) were restored wrongly.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- If the log was trimmed since the last head, the run lists the whole cluster, and still copies only what is new.
+- A run with a new passphrase adds a head, even if nothing has changed.
+- A restore makes the revocations of every branch's last head, whichever head it restores.
+- A change to a version's lock makes the next `run` copy that version again.
+- A head that has lost both its manifest and its receipt looks like a run that has not finished. `verify` and `restore` warn of either.
+- `prune` first reads what the oldest remaining head has gained since the last prune, and deletes nothing if that is damaged.
+- [`format.rs`](../crates/backup/src/format.rs) describes the objects, which are JSON and plain bytes.

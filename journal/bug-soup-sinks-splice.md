@@ -25,3 +25,9 @@ Now let A end before B starts, and let B's input go on with that piece's bytes. 
 A server sees nothing but the requests, so it answers both histories alike. So every rule that refuses a splice refuses a restart, and one that refuses all splices must remember for ever each size at which a stream has stopped, in keys that are deleted too.
 
 We refuse where the earlier sink may well be alive: for a minute after its last piece, for 16 streams, and until somebody else writes or deletes the key. The expected failure sent `a`, a delete, `A` and `b`. Its twin, with `B` for `b`, must succeed, and has replaced it.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- Sinks are told apart by token and address, which `x-amz-meta-shardwright-stream` keeps a hash of, so give each its own token. Two that share both get 412 if they reach the same size within a minute, as a restarted sink may; after a longer silence, 16 newer streams, or another client's write or delete, the earlier one counts as ended, and its next piece would pass for the later one's.

@@ -45,3 +45,13 @@ permits the one address 0.0.0.0, and a cluster with only addresses permits the d
 
 Both are made by short shell scripts from one binary. `debhelper` was not used, since its scripts restart a service on every upgrade unless told otherwise, and little else of it applies to one program. The image is written directly as
 an archive, so building it needs neither an engine nor a registry, and the tests can check it anywhere. `lintian` objects to the binary's symbols, which are kept for backtraces, to the direct calls of `systemctl`, and to a copyright line with no year.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- Between servers, the handshake is `rustls`'s, and the cipher AWS-LC's. The records are laid out by `crates/net/src/records.rs`, which [saves two copies of every byte](event-loops.md#tls-records-in-place). It does not update keys: a connection is dialled afresh after 2²³ records, and no key encrypts more than 2²⁴.
+- A certificate names one server's id. A server trusts every CA in `tls/ca.pem`.
+- A server that loads a `ca.pem` without the old CA closes every connection that was made under it, and refuses new ones.
+- The CA's own date, ten years on, only raises the alert.
+- With HTTPS, the clients' port speaks only TLS 1.2 and 1.3, and resumes no session of 1.3, since [its tickets make ffmpeg lose segments](bug-tickets-cut-segments.md).

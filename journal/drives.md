@@ -99,3 +99,10 @@ disk it was written (`store/src/shares/origin.rs`), so files that an operator ha
 A starting server waits 2 s for its drives. Only repair waits longer, and a drive that hangs while it is opened fails like any other (`node/src/holder/opening.rs`).
 
 To *retire* a drive, the server copies its shares to the others, and drops each only once its copy has been read back. The drive is `retired` when every file on it has been read, and none is needed. It never counts as a failure for that.
+
+### Details that the manual leaves out
+
+- `drive add` takes back a retired drive that still has files of shares, and accepts an old copy of a drive.
+- A drive stays `retiring`, and `status` says why, while it has a file of shares that has not been read, in whichever directory, or if it is the last drive and `data_dir` has no room for its shares.
+- For an empty drive, `drive remove` waits until the server has let go, for 30 s at most.
+- A drive is not used if its `shares/`, or a numbered directory in that, is a link or a mount point, or if `data_dir` has a link into it. In `data_dir`, such a numbered directory is read, but gets no new files. Do not list a copy of a drive beside the original: they have the same label, so the server uses only whichever opens first. `format` refuses a server whose drives hold shares.

@@ -146,3 +146,52 @@ in succession each took 85% of what was left, and a third key's PUT took 21 s. Q
 - A reader of the log who may see little of it has the server scan all of it, a page at a time, in one request.
 - The index keeps every table open, so a voter with more than about 5,000 tables needs a limit on open files above 24,576.
 - The kernel's socket buffers are still outside every budget.
+
+## How it works now
+
+### All the limits
+
+[The manual](../docs/sharing.md) has those that clients are likely to meet. Whatever a
+request can hold has a limit, and each limit is shared equally at four tiers:
+
+1. among credentials, where all requests without one count as one credential;
+2. between a credential's two *principals*: the requests that its owner signs, and all of its presigned URLs together;
+3. among those URLs;
+4. among addresses (a /64 for IPv6).
+
+Three rules apply to these limits:
+
+- **Queues are served round robin** at each tier, so a client with a thousand waiting requests gets no more turns than a client with one.
+- **No principal can take the last of the capacity** for writes, or for reads in flight. It may use only a fraction of what the other principals
+  have left, so the next one need not wait for stalled requests. Once a key's URLs have a sixth of a limit, those
+  that have more than their equal share of that sixth wait, which leaves room for its other URLs.
+- **The client that holds the most is evicted first** when connections or memory run out. A principal loses its idle connections first,
+  and then those that have been silent for longest.
+
+| what | limit on each server | beyond it |
+|---|---|---|
+| client connections | 16,384, or what the limit on open files leaves | A new one takes the place of an old one. A request with a credential has a second to finish, and nothing renews that. |
+| uploads whose bodies are arriving | 3,072 | A principal's new ones get `SlowDown` once it has 80% of what the others have left. None that has begun is cut for this. |
+| other requests that wait for their clients, apart from downloads and the log's pages; waiting reads with heads over 8 KiB | 512, and those of the 3,072 that no upload has | The client with the most loses the one that has been silent for longest. Bodies that are read before their signatures can be checked count as one credential. |
+| unfinished handshakes on the peers' port | 256, or what that limit leaves | The address with the most loses its oldest. |
+| XML and JSON bodies, listings and pages of the log | 128 MiB | Requests take turns, and get `SlowDown` after 3 s. Those that have waited a second for their clients may keep half; the rest are disconnected. |
+| threads that read a voter's index | 64 for keys, 8 for listings, 8 for other pages; none of them is needed for writes | Requests wait, and leave the queue if their clients hang up. Listings take turns by bucket. |
+| status and metrics | 32 MiB | The same. |
+| bodies that are read before their signatures can be checked | 256 MiB | The same. |
+| memory for uploads: PUTs, parts, copies and appends | `write_memory_bytes` | A principal can begin no upload once it holds 67% of what the others have left, and its uploads stop growing at 85%. They wait, and then get `SlowDown`. |
+| what slow uploads cannot [spill](admission.md#too-much-work) | half of that | They are disconnected. |
+| what bulk writes hold while they queue, which is at most 18 KiB each | a third of that | A principal gets `SlowDown` once it holds 67% of what the others have left. |
+| bytes in flight, separately for reads, live writes and bulk writes | what the server [completes in time](admission.md#too-much-work) | A single principal is held to the limit, and several together may exceed it by half. The rest take turns, and then get `SlowDown`, unless they wait only because of one other principal. |
+| memory for downloads | `read_memory_bytes` | A principal waits once it holds 70% of what the others have left. The read-ahead buffers of slow clients are evicted. |
+| a bucket's configuration | 1 MiB as XML, 64 KiB as stored | 400, before anything is written to the Raft log. |
+| the configuration of all buckets | 24 MiB, of which a key that is limited to some buckets can take 128 KiB | The same. A change that makes a configuration no larger is never refused. |
+| CORS | 2,000 origins, methods and headers in a bucket's rules; 4 KiB of exposed headers in a rule; 64 headers in a preflight | 400. |
+
+A server reserves half of its limit on open files, up to 8,192, for its own files and its peers.
+So 16,384 connections need a limit of 24,576. If the limit is lower, the server logs how many connections it accepts. A request that is
+refused adds nothing to the log, except one short line at the level `debug`. The tests are in `tests/cluster/exhaustion`.
+
+### Details that the manual leaves out
+
+- A key for one bucket can have a server scan the whole log in one request.
+- An upload that spills is read back without the cache, two short packs at a time.

@@ -31,3 +31,9 @@ They halt when they meet another set, as before.
 ## Tests
 
 `voters_whose_disks_are_not_mounted_cannot_be_formatted_into_an_empty_cluster`, `either_stub_shows_that_the_ticket_is_used_and_a_start_makes_them_again` and `a_machine_that_is_installed_afresh_cannot_be_formatted_after_a_week`.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- `format` leaves an empty file, `.formatted-…`, beside the configuration and beside the data directory, wherever it may write.

@@ -72,3 +72,14 @@ At the end of its stream it does not wait for its requests, and in five runs of 
 We took the servers' order of arrival for sound, until `the_last_of_a_burst_of_playlists_is_the_one_that_stays` failed through the front. A connection that is accepted before its bytes come gets its place when the runtime reports them,
 and the accept loop can take the encoder's next connection before that. Servers had the same gap. Each accept now asks the kernel about the last 16 connections that were still silent (`s3/src/newcomers.rs`).
 On starved cores that test had failed in 2 runs of 12, and then failed in none of 44.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- When a request has taken 0.1 s, the front checks its server's health. If that fails or takes 0.5 s, a second attempt begins at a healthy server.
+- An earlier write of the key that is still arriving is waited for up to 15 s.
+- Of the segments that are still arriving, an HLS playlist waits for the ones that it names, and a DASH manifest for the ones whose bytes had begun before it.
+- Half the spool, and an eighth for playlists, are a reserve, with which one write at a time can finish. All others share the remaining three eighths: by default 192 MiB, or 80 s of a 20 Mbit/s ladder.
+- Only beyond 16,384 connections, or a quarter of its limit on open files, does the front close some, beginning with the client that has the most.
+- The front reads `cluster.json` again every second, and asks the cluster for its status every five. So it needs no reload when servers are added, drained or replaced. It prefers the servers that you listed and whose set takes values, and chooses among them by key. While none of those is healthy, it uses any that the status names.

@@ -67,3 +67,12 @@ A request takes one more read lock, a few reference counts and readings of the c
 - A limited key that reads `log/P` is judged by the line at P. If there is none yet it must be refused there and then:
   passed on, it would read whatever another bucket wrote a moment later.
 - `raft`'s `prost-codec` feature does not remove `protobuf` 2 and its advisory: the dependency is unconditional.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- The rules of access are in `crates/s3/src/auth/access.rs`. A request that matches none of them needs an admin of the whole cluster.
+- A server that does not know an id, or cannot verify a token, asks for the current state before it refuses. It makes at most 20 such reads a second, however many requests it gets with unknown credentials.
+- A server caches the signing keys that it derives from secrets, and empties that cache whenever any key changes.
+- A write that ffmpeg or GStreamer begins with no password gets a 401 where any other anonymous request gets 403.

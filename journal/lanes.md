@@ -68,3 +68,7 @@ Large flushes and compactions of the index are shared too, by ranges of keys.
 So that applying does not wait for the disk on a large index, other threads look up each entry's keys as soon as it is
 appended (`voter/apply/lookahead.rs`). They only fill the caches, so no answer depends on them. The tasks that
 serve the network read only cached rows.
+
+### Details that the manual leaves out
+
+- As `cpu_pressure` rises from 0.2 to 0.4, the interval between Raft rounds and a gateway's wait for a fuller pack grow fourfold. It is absent if the kernel has no `/proc/pressure/cpu`, and both then stay short.

@@ -60,3 +60,12 @@ no segment. Without the bounds, both programs sent all 200 requests of a crowd t
 A test of the second attempt failed once under load. With stand-in servers that fail every first attempt, HAProxy 2.6.12 made no second one for 0.2 to 3% of the requests whose client hung up within
 half a millisecond of its last byte, and logged them as `CH`. With a hang-up 20 ms later it retried all 90. One thread, `http-reuse never`, `http-buffer-request`, `independent-streams`,
 `tcp-smart-connect`, `http-no-delay` and a filter made no difference. It was a documented limit until [a second hop within HAProxy](bug-haproxy-skips-retry.md) cured it.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- Through nginx, a read of a segment or a playlist that waits in vain for its key takes 1.5 s longer.
+- A read holds one of HAProxy's buffers for as long as it waits, a transfer up to three, and an encoder's write about twice that. It also copies one for each request. A read of a segment or a playlist passes through it twice, so that a dying server cannot drop it, and costs twice what other reads do. With 16 MiB, 50 waiting reads took 680 MB, and a GET took five times the processor time that it did with 2 MiB.
+- HAProxy would make no second attempt for an encoder that hangs up just after its last byte, as ffmpeg does. So its configuration passes such a write to itself once it has all arrived, at a loopback address other than 127.0.0.1, which only Linux has by default. nginx uses such an address to count requests, and needs its module `auth_request` for that.
+- All Rust clients that route by key agree with each other on a key's server, though not with HAProxy or nginx. A client sends a server at most 1.5 times the average of its own requests in flight, or 8 if that is more, and turns to other servers after `SlowDown`.

@@ -58,3 +58,118 @@ machine was oversubscribed, so that run says nothing about the generator's own l
 The mix first took the servers in turn, as the other workloads do. A test then failed to catch a corrupt server among two:
 each read skipped the writer's server, which left the turn just before that server, so it got every write and no read.
 The mix now writes through a random server. Test: `every_workload_checks_what_it_reads`.
+
+## How it works now
+
+### The workloads exactly
+
+Sizes are in powers of 1024, and `--size 64K-4M` spreads them on a logarithmic scale. MB/s is 10^6
+bytes a second. `put`, `get` and `overwrite` run closed loop (`--concurrency N`) or open loop
+(`--rate` requests a second). Each run writes under a prefix of its own in `--bucket`, and deletes
+its objects at the end unless it is interrupted or told to `--keep` them.
+With `--keep-segments`, `live` deletes no segment while it runs either.
+
+**`put`** writes fresh keys. `--retain BYTES` deletes the oldest as it goes, so that a long run fits
+a small disk. Afterwards `--sample` values are read back.
+
+**`order`** measures consensus and the index alone. It puts empty objects, which store no pack, and once there are `--keys` of them every
+other request deletes the oldest. Each request is one mutation, and `--rate` and the figure count both kinds. Afterwards it reads
+`--sample` objects and as many deleted keys. As in every workload, a write's position must be higher than that of any write
+that its shard had seen acknowledged before sending it.
+
+**`get`** preloads `--keys`, then reads them with Zipf popularity (`--zipf 0.99`) or `--uniform`.
+
+**`overwrite`** preloads likewise and overwrites by popularity, with a read beside one write in ten.
+It runs for a time, or until it has written `--turnover` times the number of keys; then it can
+`--delete` a random fraction. It always leaves its objects, and reports their bytes, so that disk
+use can be measured:
+
+    shardwright bench overwrite --keys 4000 --size 64K-4M --turnover 5 --delete 0.67
+    shardwright status
+
+**`live`** is the main job, open loop, at `--rate` MB/s of segments.
+
+- Channels are added until the rate is reached. Each has renditions with 2 s segments of 64, 128, 256,
+  512 and 1024 KiB; every eighth also has 2 and 4 MiB. Sizes between the two ends vary by 25%. The
+  mean is about 0.5 MB.
+- All of a channel's segments are due at the same instant. Every fourth channel has its boundary in
+  the first half second of the period, when the load is therefore 1.75 times the mean; the others
+  are anywhere. So give `--duration` an even number of seconds: a window of 5 holds three bursts, and
+  about 4% more than the rate.
+- When a segment is acknowledged, its 1 KiB playlist is overwritten, and then the segment three
+  before it is deleted.
+- Each segment is read three times, through servers other than the one that took it: at once,
+  within 250 ms, and within 1 s.
+- Each playlist is read after each overwrite, and polled as often again on average, with Zipf
+  popularity over the channels. One segment in ten is also asked for within 100 ms of being due,
+  often too early, and one in ten just after its deletion.
+
+A run **meets the limits** if p99 is under 250 ms, no write takes over 2 s, and no request fails or
+is answered wrongly. The p99 must hold separately for segment PUTs (`put`), segment GETs (`get`),
+`delete`, playlist PUTs (`playlist`) and the other reads (`poll`), so cheap requests hide nothing.
+It must also hold for the PUTs and the GETs of the 4 MiB segments alone (`put_4m` and `get_4m`), which
+are counted in `put` and `get` as well.
+
+**`live-import`** runs `live` beside a bulk import under the same access key and in the same bucket.
+Each of `--import-writers` (64) writes one fresh object of `--import-size` (32M) after another, retries
+SlowDown with backoff, and waits up to 60 s for an answer. The oldest objects are deleted so as to keep
+`--import-retain` (2G), and the rest are read back at the end. The figure and the limits are those of
+the live traffic alone. The import's MB/s, its SlowDown answers and the longest that any writer went
+without a success are reported apart. The generator holds every object in flight, so 768 writers need 24 GiB.
+
+**`mix`** is open loop, at `--rate` writes a second of 64 KiB to fresh keys, and has the same limits.
+Each value goes to a random server, and is read through others: at once, within 1 s, and within
+2 s. Three values in ten are read again when they are 2 to 5 s old, which makes 3.3 reads for each
+write. A value is deleted when it is 6 s old.
+
+**`live-search`** finds the highest rate that meets the limits. From `--from` it doubles or halves,
+then bisects to `--precision` (5%). A trial is 6 s of warm-up and 10 s measured, cut short once it
+cannot meet the limits; after each, the objects are deleted and the cluster gets up to 10 s to settle. The figure
+is what the best trial delivered, or 0 if none passed. Confirm it with a longer `live`.
+**`mix-search`** does the same for `mix`.
+
+### What it verifies
+
+A value is a function of the run, the key and the version: never repeated, and incompressible. Every
+byte read is compared with that function's. A read must return a write that was not superseded when
+the read began, or one that overlapped it; 404 counts as the result of a delete, or of no write yet.
+A value that some earlier read returned supersedes older ones just as an acknowledged one does, and once
+a read has shown which of two overlapping writes won, the other may not return. Each
+attempt with an unknown outcome is a version of its own, which may land at any later time, once.
+
+A wrong answer at any stage, warm-up included, or a value that cannot be read back, makes the exit
+status 1. Missed limits and failed requests are results, not errors: look at `limits_met` and
+`failed`. Those two cover the requests due in the measured window; `failed_unmeasured` counts the
+failures before and after it.
+
+### What it times
+
+- Latency runs from when a request was due, through any waiting and retrying, to its last byte.
+  To keep the timer's coarseness out of it, a request may leave up to 2 ms early, and is then timed
+  from leaving. Histograms round up by less than 1%.
+- Latencies are those of the requests due in the measured window; throughput is that of the requests
+  that ended in it. `--warmup` comes first, then `--duration`.
+- Requests go round the endpoints. An error, or `--attempt-timeout` of silence (1 s in open loop,
+  10 s in closed), sends the request to another, and the server is left out until it answers a
+  probe. After `--patience` seconds the request has failed, and counts as having taken at least that long.
+- `503 SlowDown` is counted apart, with the time it took to come, and retried with backoff.
+  With `--no-retry-slowdown` the request is `shed` instead, which is how to measure goodput under
+  overload.
+- Bodies are sent as `UNSIGNED-PAYLOAD` unless `--sign-payloads` is given.
+
+Progress goes to standard error. Standard output has a summary, and then one line of JSON.
+`--timeline FILE` writes each second's counts and latencies as CSV, by when requests ended, with the
+Unix time so that faults can be lined up against it.
+
+### Several shards
+
+Merging adds the histograms, so the percentiles are those of the whole run. Each shard has keys of
+its own, because it must know their history: with Zipf popularity, N shards make N hottest keys.
+A search cannot be sharded; run the workload at each rate instead.
+
+With 64 servers or more, each thread keeps to a random group of at least 32, and the groups share the
+load evenly. So give every shard the same list of servers. Counts of shards and threads that have
+small divisors make the smallest groups, and so the fewest connections.
+
+`--route-by-key` chooses each request's server [by its key](../docs/load-balancers.md#without-a-balancer) instead, so reads go to the server that took
+the write, and there are no groups. Figures are for random servers unless they say otherwise.

@@ -94,3 +94,12 @@ After more than F of the voters' disks are lost, `cluster recover` founds their 
 6. Shares from before the recovery that are not in the pack table are kept, until an operator gives them up.
 7. The lost history may have moved values into those packs, and freed the ones that the index names. So if any pack cannot be rebuilt, the leader has each set read its kept packs (`node/src/read/kept.rs`), and
    moves every lost value whose bytes it finds there, by their hashes, or for old values by their ETags and the tables of contents (`node/src/maintenance/rescue`). Dropping a replay and giving up the shares both wait for that search.
+
+### Details that the manual leaves out
+
+- The key in `cluster.json` stays in force where it can be proved that it was never revoked. A server whose data directory lies beside its `node-ID.toml`, as with `cluster up`, writes each key's id to `revocations/ID` there before it revokes the key, and answers 503 if it cannot. The proof is that every server of the cluster has such a list in that directory, and none names the key. A list that was deleted proves nothing from then on.
+- After a recovery, new keys and tokens work at once, and those tokens have a new signing key. No token's serial number is used again.
+- `cluster recover` counts the voters that gave no report, or whose report is that of an empty replacement. If those are a majority, it names them and stops.
+- Values that were merged, compacted or drained since the survivor last heard are among the kept shares. The leader finds them and writes them again, into the first set unless that is drained, which takes room.
+- `give-up` is refused until the search has ended, and none of the survivor's last writes is given up.
+- If a set was drained and removed in the lost history, the survivor still knows it, and its values are restored like any that were moved.

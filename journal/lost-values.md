@@ -47,3 +47,8 @@ This takes more than F failures. Such a pack is short on at least F+1 servers, s
 3. `shardwright lost` asks each set about the packs that fewer than K servers claim to hold. If any is lost, it reads the index once for
    their values, since their tables of contents are lost with them (`node/src/holder/lost.rs`). It leaves out those that lie wholly in plain fragments that are left.
 4. Those can be read, and the servers that lack the pack move them into a new one (`node/src/maintenance/compactor/salvage.rs`).
+
+### Details that the manual leaves out
+
+- A value that lies wholly in the shares that are left is served too, is not listed by `lost`, and is moved into a new pack by itself.
+- Values with too many miscoded shares are counted in `set_damaged_values`, and stay listed through restarts until they can be read, or are overwritten or deleted. The list holds 4,096 extents, and further ones join it as those leave.

@@ -66,3 +66,25 @@ The first version remembered the source by the last line that it had read. After
 of a new and empty cluster complete. It now reads the line at the position where the listing began.
 
 MinIO does not allow a key such as `a//b`, and refuses to delete it too. So deleting that key from the source did not release the mirror's position, as the guide said it would.
+
+## How it works now
+
+### What makes it stop
+
+| what it saw | how it knows |
+|---|---|
+| The source is another cluster, or has been through [`cluster recover`](../docs/runbooks/disaster.md#the-first-set-is-lost). | Every answer [names its cluster and generation](../docs/http.md). That is checked for each key, however far behind the mirror is. A mirror without progress for a bucket stops if the source has ever been recovered and that bucket's copy is not empty. |
+| The source's disks are old copies, or its machines have been resumed from snapshots. | Its history does not continue from the mirror's [mark](../docs/ordered-log.md#marks). That is checked before each write to the copy. |
+| The state directory has gone back together with the source. | Its history does not continue from the mark [in the copy](../docs/mirror.md#the-mark-in-the-copy). |
+| The source may be a copy of the cluster, old or not. | Its log no longer has the last line that the mirror read. And either it has none of its earlier addresses, or the mark cannot decide: the state is from a version that took none, or its pin has made room for [2,048 others](../docs/ordered-log.md#marks). |
+| The destination is another cluster, has been recovered, or its disks are old copies. | In the same ways. Another kind of store must keep an address that it had. |
+| The copy has been emptied or altered. | It lacks a key that had been copied. The mirror looks at the start of each bucket when it starts, and at another 1,000 keys every five seconds. |
+
+### Details that the manual leaves out
+
+- In a destination that names no cluster, the mirror begins and aborts an upload to `.shardwright-lease`, and sees whether the source has that.
+- It copies an unanswered key again after 30 s, and P waits for that, as it does after a crash.
+- Up to 16 larger objects or parts are in transit at once.
+- If a lifecycle rule aborts the mark while the mirror is stopped, the next run lists the copy, and stops if any object is younger than the last mark that its state knows, or is missing. That can also happen to a mirror that was killed, and stayed down for longer than the rule allows.
+- If the destination refuses to begin, list or abort uploads, the mark is an empty object of that name, which is there only while the mirror runs.
+- An interrupted listing goes on where it stopped.

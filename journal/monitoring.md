@@ -48,3 +48,11 @@ larger than any difference, so this shows only that nothing gross was added.
   its runs find damage, and failed. It is back, at the debug level.
 - Servers that are down were struck through, which made their numbers hard to read in a screenshot. They are circles
   now, which also needs no colour.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- The status page's percentiles are of all servers' requests together, from buckets that are √2 apart.
+- A disk hangs if a write of shares or of the Raft log, or a read of the index, has been under way for 5 s, or the sync with which it probes its disk every 5 s.
+- `--wait-up`, `may-stop` and `cluster replace` have each server look for each disk's label, and list about a thousand files on each.

@@ -64,3 +64,26 @@ until the front tried another server. A front orders playlists itself, so now it
 
 S3's filters have no suffix. An element `<Suffix>` would be the plain way, but SDKs drop elements that they do not know. Reading the rules with boto3, adding one and writing them back would then widen the rule, and delete the init segments.
 A rule's ID survives that, as it does for `seconds:`, so the suffix is there.
+
+## Every run of the delays
+
+In `examples/low-latency/run`, hls.js and dash.js play about 1.1 s behind the encoders. Nearly all of that is the players' own buffer. Of five runs on a busy machine, four had no stall and stayed within 1.2 s, through both kills. In the fifth, hls.js stalled for 0.5 s in the seconds after the encoder's, and was up to 1.53 s behind.
+
+`benchmarks/reload-delay --dir /dev/shm` times the origin's share: from when two encoders have a part of 100 kB, through its PUT, the playlist's PUT and a blocking reload, to the part's last byte at each of 20 viewers.
+Five servers on tmpfs, the proxies and the clients shared five cores of a busy machine, with the tests' build. Each cell has every run's figure.
+
+| viewers read through | killed | median, ms | p99, ms | slowest, ms |
+|---|---|---|---|---|
+| a server |  | 31, 33, 34, 33 | 188, 186, 102, 60 | 192, 231, 105, 63 |
+| a front |  | 28, 41, 36, 37 | 80, 92, 82, 74 | 104, 144, 146, 115 |
+| HAProxy |  | 36, 50, 41, 40 | 69, 144, 69, 69 | 73, 147, 90, 76 |
+| the example cache and HAProxy |  | 52, 49, 46, 45 | 87, 74, 86, 68 | 143, 77, 119, 73 |
+| a front | the encoder that is 20 ms ahead | 53, 45, 49, 40 | 91, 79, 161, 55 | 96, 87, 165, 57 |
+| a front | the leader | 37, 32, 37, 28 | 115, 68, 77, 48 | 121, 90, 81, 52 |
+
+## How it works now
+
+### Details that the manual leaves out
+
+- nginx cannot wake the viewers that share one fetch. It looks at its cache's lock twice a second. So the example lets each viewer wait at the origin after 20 ms, and shields the origin only from those who come later.
+- An HLS playlist whose last segment is shorter than all its others may end with a stub, so it is ignored until another input has got as far, or none is publishing.

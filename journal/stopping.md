@@ -59,3 +59,8 @@ Paths are under `crates/`.
 Safety needs no orderly stop. But a server that is told to stop says so in its pings, and is avoided like a slow one:
 it hands over the lead, and its subscribers turn to other relays. It finishes its requests, and then has the others
 count it as down at once (`node/src/shutdown.rs`).
+
+### Details that the manual leaves out
+
+- A connection that is in use ends with an answer that says so. Any other is closed once it has been silent for 2 s.
+- A starting server keeps its port shut until it can serve, for 3 s at most, so that clients go elsewhere.

@@ -82,3 +82,10 @@ layer that cannot be read, or that fails its checksum, is *quarantined* (`store/
 3. The layer's file is removed only once a replacement is durable, or the layer is no longer wanted.
 
 With I/O errors in 16 files at once, the server stops.
+
+### Details that the manual leaves out
+
+- Missing files can be put back into the numbered directories in `shares/` too, but a server looks into only one full directory a second.
+- If a file is replaced while the server has it open, as rsync does, the server makes sure that the name leads to everything that it has written, and logs `file_rescued`. A version that may have other bytes is kept beside it as `NAME.displaced-1`; if it is a segment, the server then moves it to a numbered directory and reads it.
+- The `.hints` files only make a start quick, and are written again if they are lost. After the segments have been copied, or their owner or mode changed, the hints no longer apply: the next start reads the end of every segment, which on a full hard drive may take an hour.
+- While a server takes a stream of writes, a round of the scrub leaves its newest 12 files of shares to the next.
