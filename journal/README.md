@@ -25,12 +25,7 @@ In this order, they explain why the system is as it is.
 
 ### Consensus and durability
 
-- [Versions of rows and records](formats.md), and [rolling upgrades by one level](levels.md)
-- [Sets of different sizes](set-sizes.md), and [moving the voters to another](moving-the-voters.md)
-- [The catalog in pages](catalog-pages.md), and [expiry at the order's rate](expiry-rounds.md)
-- [Quotas](quotas.md), and [tags](tags.md)
 - [Watermarks go through Raft](marks-in-the-log.md)
-- [The layers of `core`, and its number types](core-layout.md)
 - [Quorums that share two voters](quorums.md), and [how long a frozen server holds writes](frozen-servers.md)
 - [The Raft library](raft-library.md), [the rules that a voter adds to it](voting-rules.md), and [the Raft log on disk](raft-log.md)
 - [Shares that are lost before their pack commits](retractions.md)
@@ -78,11 +73,12 @@ In this order, they explain why the system is as it is.
 - [Applying in lanes](lanes.md), and [remembering write ids at a high rate](write-id-pages.md)
 - [Voters that hold no values](dedicated-voters.md), and [lookups ahead of applying](lookahead.md)
 - Catching up: [from the Raft log on disk](log-archive.md), [from a snapshot](snapshots.md), and [as a subscriber](subscriber-reload.md)
+- [The catalog in pages](catalog-pages.md), and [expiry at the order's rate](expiry-rounds.md)
 - [Expiry's schedule in the index](expiry-schedule.md), and [what else grew with the keys](bounded-upkeep.md)
 
 ### S3 and its clients
 
-- [Versions and locks](versions.md)
+- [Versions and locks](versions.md), [quotas](quotas.md), and [tags](tags.md)
 - [The S3 front end](s3-front-end.md), [everyday S3](everyday-s3.md), and [multipart uploads and copies](multipart.md)
 - [Ignoring what S3 ignores](ignoring-parameters.md), and [reading XML strictly](strict-xml.md)
 - [Rotating certificates, and expiry without a clock](certificates.md)
@@ -98,15 +94,17 @@ In this order, they explain why the system is as it is.
 
 - [Monitoring](monitoring.md), and [buckets' sizes and the access log](usage-and-access-log.md)
 - [Stopping a server](stopping.md), [replacing a machine](replacing.md), and [the commands for many sets](cluster-commands.md)
+- [Versions of rows and records](formats.md), and [rolling upgrades by one level](levels.md)
+- [Sets of different sizes](set-sizes.md), and [moving the voters to another](moving-the-voters.md)
 - [Starting in containers](containers.md)
 - [Hosts, racks and zones](zones.md)
 - [Settings, and who they are for](settings.md)
-- [The layout of the server's code](layout.md)
 - [The mirror](mirror.md)
 - [Backups that never overwrite](backups.md)
 
-### Testing
+### Code and tests
 
+- [The layout of the server's code](layout.md), and [the layers of `core`](core-layout.md)
 - [The simulator's fault budget](aimed-faults.md), and [model checking restarts and elections](model-checking.md)
 - [A suite that keeps the machine busy](quick-suite.md), and [tests that fail only for a reason](steady-tests.md)
 - [Failing real servers' disks](failing-disks-in-tests.md)
