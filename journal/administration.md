@@ -40,3 +40,10 @@ The gateway used to log the issue of a key after the commit. A client that hangs
 and a gateway may die there, so the key would exist with no line. Voters now log when they apply the record. The cost is one line
 on each voter, and repeated lines after a restart, which the Raft index identifies. Servers of other sets log nothing,
 so the cost does not grow with the cluster.
+
+## How it works now
+
+### Details that the manual leaves out
+
+- A request that changes nothing succeeds, and is not logged.
+- In the audit trail, a list of prefixes or origins is cut off after 512 bytes.

@@ -80,3 +80,8 @@ One Raft group ends, and that of a later set continues its history, with the sam
 3. Each heir applies it, makes its index durable, and starts on an empty Raft log as [a restarted voter](recovering-before-voting.md#a-restart). Requests that are under way are repeated in the new role (`consensus/src/order.rs`).
 4. Once the new voters have committed an entry, they say so, and the old ones become subscribers.
 5. A server that was down is told by its set, by its counterpart among the voters, or by any server that it takes for a voter (`runtime/src/rpc/peers/seat.rs`).
+
+### Details that the manual leaves out
+
+- The old voters delete their Raft logs and indexes 30 s later.
+- A new voter that fails during the hand-over may have to restart itself once, and to copy the index again.

@@ -121,3 +121,30 @@ The leader's read index stays, for safety. The experiment asks any F peers. That
 is changing hands, since a learner's answer must not count and a joint change needs two majorities; and
 it waits for ever on an entry that a new leader truncates. Both can be mended, and with the simulator
 behind it this is the most promising next step for read latency.
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A read
+
+1. The server asks the leader for a read index, which is its commit index at that moment, in one request for all the reads that are waiting
+   (`consensus/src/voter/reads.rs`). The leader answers once its quorum has confirmed that it leads, and any entry that a quorum may already have is committed (`core/src/voting/confirmation.rs`).
+   The next entries share that round, if any are due. For reads alone the leader asks the quickest 14 of its 24 followers, and the
+   others only if those are late. Under load these rounds are 2 to 8 ms apart, and a server has up to three requests in flight.
+   A follower with few reads saves a round trip: it *polls* the leader and the rest of a wide quorum itself, and takes the highest answer (`core/src/voting/poll.rs`).
+2. When the server has applied that far, it looks the key up in its own index. Meanwhile it has begun
+   to fetch what that index said before, which is nearly always the same.
+3. It gets the bytes from the first of these that applies (`node/src/read/fetch.rs`):
+   - its own cache, which keeps a value from its second miss on;
+   - the memory of the gateway that took the value, if that is new and at most 4 MiB, or 1 MiB on links paced below 4 Gbit/s (`read/recent.rs`);
+   - the one server that caches the value for everybody, if it is small and lies in many fragments (`read/cache_owner.rs`);
+   - the servers whose fragments it lies in (`read/stripe.rs`). The code is systematic, so this needs no decoding.
+4. If one of those servers is slow or down, the reader fetches the same byte range of other fragments, and decodes. If fewer than K servers hold the
+   pack, it decodes with the help of the upper layers (`read/decode.rs`).
+5. The answer begins only when its first chunk is in hand, and is a 503 if that cannot be read. If a later chunk cannot be, the response is cut short. The first 4 MiB are fetched at once, and later chunks two at a time, or up to eight for a client that has read 16 MiB and has to wait (`read/download.rs`). With servers down, a volume that is about to be read is decoded once for all its chunks (`read/sequential.rs`).
+6. Fetched bytes wait for their client in a read-ahead buffer (`read/read_ahead.rs`). When memory runs low, the buffers that have been idle longest are evicted, and are fetched
+   again when their client gets there. So a stalled client keeps only about 14 KiB, or 28 with TLS. Downloads' lists of their extents have a budget of their own (`read/chunks.rs`).
+7. A download that lasts for over 200 ms leases the packs that it has yet to send (`read/leases.rs`). If its value dies, their holders keep them while it moves (`holder/leases.rs`).
+
+No byte is used before it has passed [its checksums](verified-bytes.md#checksums).

@@ -130,3 +130,8 @@ One whose index hangs, or whose state lags, hands over the lead even if it commi
 
 A leader needs to reach only a majority. So that the other voters can serve too, a follower passes on the messages between its leader and
 any voter that has no link to it (`runtime/src/rpc/peers/detour.rs`).
+
+### Details that the manual leaves out
+
+- The voters' wait for a silent one counts only while a majority is running. They then go on from the fullest log that they have, and log `voters_overruled`. They never go on below what a voter that they hear knows to be committed, even if it is still loading.
+- All voters stop when one with another history returns. That needs the voter to have recorded that its last writes were committed, which takes up to a tenth of a second. If it had not, nothing shows whether they were acknowledged.

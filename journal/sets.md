@@ -115,3 +115,8 @@ reach it through one interface (`consensus/src/order.rs`), whether their server 
   The voters' set is never removed. Once drained it holds no values, and its servers keep only the order and the index.
 
 [Scaling](../docs/scaling.md) has the measurements, and the limits.
+
+### Details that the manual leaves out
+
+- At the end of a drain, the set's servers close. That may take up to ten minutes, and a dead server is waited for up to 8 s.
+- If you cancel the drain meanwhile, each opens its port again once its requests have ended.

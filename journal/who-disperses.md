@@ -80,3 +80,26 @@ of 1 it uses up all there is, so that every write then waits for the slowest of 
 2**, at 9% more bytes than 1. A gateway adds up to two more while a tenth of its packs have to be sent
 further layers after a wait, and takes them off again when none do. On these machines that made no
 difference we could see (370 and 307 ms with it, 442 and 340 without).
+
+## How it works now
+
+Paths are under `crates/`.
+
+### A write
+
+1. `s3` checks the signature and [the key's rights](../docs/keys.md), and streams the body into an upload while it checks the checksums. Every request enters the server through `node/src/service.rs`.
+2. The gateway (`node/src/write`) makes a pack of the value at once. Values that arrive while that pack is being committed share the next
+   one, and wait for it at most 15 ms, or up to 60 ms while the machine is short of processors (`write/group_commit.rs`).
+   A segment of over 1.5 MiB is split into as many as four packs, whose shares leave while the rest of it is still arriving (`write/upload.rs`).
+3. The gateway codes the pack, [checks the result](verified-bytes.md#faulty-memory), and sends each server its share. The level is the number of absent servers, plus up to two for stragglers: one for every three further failures that the set could survive, and none once over half of those allowed have failed (`core/src/policy/dispersal.rs`).
+   With F servers absent, every share is as large as the pack. The gateway then sends each server only one Kth of the pack, and they fetch the rest from each other (`write/fan_out.rs`).
+4. Each holder (`node/src/holder/intake.rs`) appends whatever has arrived, syncs once, and answers.
+5. When the answers cover the pack, the gateway proposes the batch's record. If too many are late, it first raises the level, and sends the further layers (`write/disperse.rs`).
+6. The leader has [its quorum](quorums.md#a-quorum) confirm that it still leads, and appends the record. Once that is committed, every voter applies it (`core/src/state/machine`): conditions are decided, positions given out, and the
+   index and the pack table updated. The gateway reads the outcome from its own copy of the state, and answers its clients.
+
+Since a record exists only after its pack is covered, a new leader commits what it inherits as in
+plain Raft, and has nothing to gather or decode first.
+
+A record may be proposed many times, to many leaders. Its session remembers the outcome until the
+gateway releases it (`core/src/model/session.rs`), so it takes effect once.
