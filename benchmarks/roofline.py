@@ -3,6 +3,7 @@
 import hashlib
 import os
 import socket
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -34,6 +35,10 @@ def tcp() -> float:
 
 
 def cipher() -> float:
+    """An old OpenSSL lacks the vector instructions that the servers use, and would give four times their cost."""
+    if [*map(int, run("openssl", "version").split()[1].split(".")[:2])] < [3, 1]:
+        print("the roofline leaves out the cipher, since openssl is older than 3.1", file=sys.stderr)
+        return 0
     output = run(*f"openssl speed -mr -seconds 1 -bytes {len(PIECE)} -evp aes-128-gcm".split())
     return 1e9 / float(output.strip().rsplit(":", 1)[1])
 

@@ -1,48 +1,58 @@
-"""SeaweedFS with three synced copies and one filer, as a peer for `main-job`."""
+"""SeaweedFS with three copies and one filer, as a peer for `main-job`. See journal/seaweedfs.md."""
 
 import argparse
 import json
 import subprocess
-from typing import Any
+from pathlib import Path
 
-from client import Client
-from launcher import LOOPBACK, Cluster, wait_for
+from launcher import LOOPBACK, Cluster, run, wait_for
 
 KEYS = {"access_key": "bench", "secret_key": "benchbench"}
-# Without -fsync it acknowledges what is only in memory.
-CONFIGURE = "fs.configure -locationPrefix=/buckets/ -fsync -replication=002 -volumeGrowthCount=24 -apply\n"
+VOLUMES, COPIES = 24, 3
 
 
 class SeaweedFs(Cluster):
     """Takes loads, and reports its processes' usage, as a `Cluster` does. `options.weed` is its program."""
 
-    def __init__(self, options: argparse.Namespace, servers: int) -> None:
+    def __init__(self, options: argparse.Namespace, servers: int, is_synced: bool) -> None:
         super().__init__(options, servers)
+        self.is_synced = is_synced
 
     def _create(self) -> None:
         self.dir, self.file = self.scratch, KEYS
         master, filer, s3, first_volume = range(self.options.port, self.options.port + 4)
         self.nodes, self.ids = [{"endpoint": f"{LOOPBACK}:{s3}"}], range(1)
-        at_master = f"{LOOPBACK}:{master}"
-        self._launch("master", master, "-mdir=.", "-volumeSizeLimitMB=1024", "-telemetry=false")
+        at_master = f"-master={LOOPBACK}:{master}"
+        (self._home(master) / "master.toml").write_text(f"[master.volume_growth]\ncopy_{COPIES} = {VOLUMES}\n")
+        self._launch("master", master, "-mdir=.", "-peers=none", f"-defaultReplication=00{COPIES - 1}", "-telemetry=false")
         for port in range(first_volume, first_volume + self.servers):
-            self._launch("volume", port, "-dir=.", "-max=200", f"-master={at_master}")
+            data = self._home(port) / "data"
+            data.mkdir()
+            if self.is_synced:
+                # Through S3 it ignores `fs.configure -fsync`. So the file system syncs each write to a volume.
+                run("chattr", "+S", data)
+            self._launch("volume", port, f"-dir={data}", "-dir.idx=.", "-max=200", at_master)
         secret = {"accessKey": KEYS["access_key"], "secretKey": KEYS["secret_key"]}
-        identities = self.dir / "s3.json"
         identity = {"name": "bench", "credentials": [secret], "actions": ["Admin", "Read", "Write", "List"]}
-        identities.write_text(json.dumps({"identities": [identity]}))
-        self._launch("filer", filer, f"-master={at_master}", "-s3", f"-s3.port={s3}", f"-s3.config={identities}")
+        (self._home(filer) / "s3.json").write_text(json.dumps({"identities": [identity]}))
+        self._launch("filer", filer, at_master, "-s3", f"-s3.port={s3}", "-s3.port.iceberg=0", "-s3.config=s3.json")
 
-        client = Client(self.nodes[0]["endpoint"], KEYS["access_key"], KEYS["secret_key"], 30)
-        wait_for("SeaweedFS to make a bucket", lambda: client.request("PUT", "/bench").status == 200, 120)
-        shell = [self.options.weed, "shell", f"-master={at_master}", f"-filer={LOOPBACK}:{filer}"]
-        configured = subprocess.run(shell, input=CONFIGURE, text=True, stdout=subprocess.PIPE, check=True).stdout
-        assert '"fsync":true' in "".join(configured.split()), configured
-        wait_for("its first write", lambda: client.request("PUT", "/bench/first", body=b"x" * 65536).status == 200, 120)
+        # Volumes are placed once, on the servers that have joined by then.
+        wait_for("SeaweedFS's servers", lambda: self.log(master).count("added volume server") >= self.servers, 120)
+        wait_for("its bucket", lambda: self.request(0, "PUT", "/bench").status in (200, 409), 120)
+        wait_for("its volumes", self._has_volumes, 120)
 
-    def _launch(self, role: str, port: int, *arguments: Any) -> None:
-        home = self.dir / str(port)
-        home.mkdir()
-        command = [self.options.weed, role, f"-ip={LOOPBACK}", f"-port={port}", *arguments]
+    def _has_volumes(self) -> bool:
+        """A write asks for them, but a new master makes none for 15 s."""
+        is_stored = self.request(0, "PUT", "/bench/first", body=bytes(range(256)) * 4096).status == 200
+        return bool(is_stored) and len(list(self.dir.glob("*/data/bench_*.dat"))) >= VOLUMES * COPIES
+
+    def _home(self, port: int) -> Path:
+        home = Path(self.dir, str(port))
+        home.mkdir(exist_ok=True)
+        return home
+
+    def _launch(self, role: str, port: int, *arguments: str) -> None:
+        command = [self.options.weed, "-logtostderr", role, f"-ip={LOOPBACK}", f"-port={port}", *arguments]
         with open(self.dir / f"node-{port}.log", "w") as log:
-            self.processes[port] = subprocess.Popen(command, cwd=home, stdout=log, stderr=log)
+            self.processes[port] = subprocess.Popen(command, cwd=self._home(port), stdout=log, stderr=log)
