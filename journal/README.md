@@ -523,6 +523,10 @@ the README's [known issues](../README.md#known-issues).
 - Profiles: [25 small machines](small-machines.md), [CPU for each request](cpu-per-request.md), [the cost of a byte](cost-of-a-byte.md), and [memory](memory.md)
 - Earlier versions: [the baseline](baseline.md), commit `d21590e`, and [the versions up to `80c4248`](earlier-figures.md)
 
+### Compatibility
+
+- [The core of ceph/s3-tests](ceph-s3-tests.md)
+
 ### Faults
 
 - [Failing real servers under load](fault-tests.md)

@@ -67,21 +67,3 @@ a load average of 30 to 80.
 Most pairs are worse after, by more than three more header lookups can explain, and the machine was too busy to
 settle it by timing. Two profiles of GETs for each build put the front end and its header maps at 10.2% and 10.0% of
 the servers' samples before, 9.8% and 10.5% after, and the new functions at 0.15%. It should be timed again on an idle machine.
-
-## The core tests that do not pass
-
-These are the rest of [the core of ceph/s3-tests](../docs/s3.md#cephs3-tests).
-The core tests were chosen by name beforehand. A test that skips itself counts as not passed. The suite is not part of this
-repository. It ran with no retries, against two sets of one server, through the second. All its
-users had the same key.
-
-| core tests that do not pass (without `test_`) | why |
-|---|---|
-| `bucket_create_exists_nonowner`, `object_copy_not_owned_bucket`, `object_copy_not_owned_object_bucket`, `list_multipart_upload_owner` | They need a second account. Keys can be limited to buckets, but own nothing. |
-| `100_continue`, `object_anon_put_write_access` | They let anyone write, with `public-read-write`. |
-| `list_buckets_anonymous`, `object_delete_key_bucket_gone` | An unsigned request gets 403, where they expect an empty list and a 404. |
-| `bucket_create_bad_authorization_empty` and `_none`, `object_create_bad_authorization_empty` and `_none`, `object_create_bad_contentlength_none` | boto3 restores the header that they remove or empty, so the request is valid. |
-| `delete_object_if_match`, `delete_object_current_if_match` | `If-Match` on a key that holds nothing gets 404, so that of several racing deletes only one succeeds. They expect 204. |
-| `bucket_get_location` | As in S3, the location of `us-east-1` is empty. It expects the name. |
-| `object_read_unreadable` | Its key is valid UTF-8, so it gets 404. It expects 400. |
-| `object_set_get_unicode_metadata` | Metadata comes back byte for byte. boto3 sends it as UTF-8 and reads it as Latin-1. |

@@ -86,14 +86,30 @@ fn every_test_that_a_document_names_exists() {
     // Not only functions, since macros make some tests, and tests/blackbox names its faults in Python.
     let words: BTreeSet<_> = sources.split(|c: char| !c.is_alphanumeric() && c != '_').collect();
     let mut missing = Vec::new();
-    // The tests that docs/s3.md names are ceph's.
-    for path in files("md").iter().filter(|path| !path.ends_with("docs/s3.md")) {
+    // The tests that this entry names are ceph's.
+    for path in files("md").iter().filter(|path| !path.ends_with("journal/ceph-s3-tests.md")) {
         for name in Document::read(path).code {
             let is_test = name.split('_').count() >= WORDS_IN_A_TEST
                 && name.chars().all(|c| c.is_ascii_lowercase() || c == '_')
                 && !name.starts_with("shardwright_");
             if is_test && !words.contains(&*name) {
                 missing.push(format!("{}: {name}", path.display()));
+            }
+        }
+    }
+    assert!(missing.is_empty(), "{missing:#?}");
+}
+
+#[test]
+fn every_page_that_the_code_names_exists() {
+    let mut missing = Vec::new();
+    for path in files("rs") {
+        let text = fs::read_to_string(&path).unwrap();
+        let words = text.split(|c: char| !c.is_alphanumeric() && !"/.-".contains(c));
+        for word in words.map(|word| word.trim_end_matches('.')) {
+            let is_page = word.starts_with("docs/") && word.ends_with(".md");
+            if is_page && !Path::new(ROOT).join(word).exists() {
+                missing.push(format!("{}: {word}", path.display()));
             }
         }
     }

@@ -3,7 +3,7 @@
 //! That can happen only after more than F failures, and no rule can say which history should
 //! survive. So the voter halts: it exchanges nothing but pings from then on, which leaves its files
 //! as they are. It saves the evidence, so that it halts again after a restart, and sends it to the
-//! other voters, so that both sides stop. `docs/operations.md` says how an operator chooses between
+//! other voters, so that both sides stop. `docs/runbooks/old-disks.md` says how to choose between
 //! the histories.
 //!
 //! A voter that has halted runs again only if an operator has kept its history. So it also saves the
@@ -135,7 +135,7 @@ pub fn problem(context: &Context) -> Option<String> {
 }
 
 const ADVICE: &str = "both histories are kept, and an operator must choose one (see \"The history \
-    has diverged\" in docs/operations.md)";
+    has diverged\" in docs/runbooks/old-disks.md)";
 
 fn explain(divergence: &Divergence) -> String {
     let peer = divergence.peer;

@@ -6,7 +6,7 @@
 //!
 //! There are two kinds of run. In a random one, a seed picks a `plan`, in which `client`s make
 //! requests while `faults` are injected, and the `check`s hold the cluster to its promises. In one
-//! of the `scenarios`, a script reproduces a particular bug. See `docs/simulator.md`.
+//! of the `scenarios`, a script reproduces a particular bug. See the crate's `README.md`.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 

@@ -107,7 +107,7 @@ pub fn check_kept_history(config: &Config, disk: &dyn Disk) -> Result<()> {
         vet_kept_history(disk, config.identity()?.owner(), is_safe)?,
         "the cluster's history had diverged, and either side may have revoked the founding key; choose \
          a side with `shardwright cluster recover --from ID` (see \"The history has diverged\" in \
-         docs/operations.md)"
+         docs/runbooks/old-disks.md)"
     );
     Ok(())
 }

@@ -212,7 +212,7 @@ fn all_problems(set_report: &SetReport, shape: Shape, voting_set: SetId) -> Opti
         format!(
             "the set frees nothing, since these servers' shares have been used in a history that \
                  the cluster lacks: {servers}; the data directories are probably old ones (see \"An \
-                 old disk was restored\" in docs/operations.md)"
+                 old disk was restored\" in docs/runbooks/old-disks.md)"
         )
     });
     let drain = servers_that(|node| node.cannot_drain).map(|servers| {

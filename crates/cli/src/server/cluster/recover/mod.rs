@@ -31,7 +31,7 @@ use crate::server::data_dir::DataDir;
 use crate::server::drives;
 
 const PLAN_FILE: &str = "recovery.json";
-const RUNBOOK: &str = "\"The first set is lost\" in docs/operations.md";
+const RUNBOOK: &str = "\"The first set is lost\" in docs/runbooks/disaster.md";
 /// A server that has just been killed holds its directory for a moment longer.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(1);
 
