@@ -1,7 +1,7 @@
 # Quorums that share two voters
 
 **What holds now.** An election, a round or a commit needs any F+2 voters, or all of a bare majority that the term's election has named. One voter at a time may then go back with its memory, unnoticed.
-[The last section](#a-quorum) has the steps, and [the guarantees](../docs/guarantees.md#a-voter-that-goes-back-with-its-memory) the proof and what is left.
+[The last section](#a-quorum) has the steps and the proof, and [the guarantees](../docs/guarantees.md#a-voter-that-goes-back-with-its-memory) say what is left.
 
 ## The problem
 

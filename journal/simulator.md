@@ -6,7 +6,7 @@ now runs [the real index](index.md#inside-the-simulator), and has [a stricter fa
 of the commits that they name. [The simulator](../crates/sim/README.md) is the guide.
 
 **Problem.** The dangerous faults are rare orders of events, such as a prune that races a lost disk. Real processes meet few
-of them, and cannot repeat one. [docs/simulator.md](../crates/sim/README.md) says what the simulator does. This is why, and what came of it.
+of them, and cannot repeat one. [Its README](../crates/sim/README.md) says what the simulator does. This is why, and what came of it.
 
 ## Choices
 
