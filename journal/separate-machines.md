@@ -45,3 +45,25 @@ Does [the brake on resent bodies](overload.md#what-the-brake-gains) end that? Th
 | the same, while the leader is killed and returns | | 119, 272; 51, 225; 0.86; none failed, and the slowest put took 489 ms |
 
 So it stores 2.6 times as much, but more load still lowers that. No run met the limits. Questions 2 to 4 are still open.
+
+## Four sets and their voters, at `da1dde4c`
+
+There were 25 dedicated voters of 8 cores, 100 servers of 4 and 48 clients of 4, all 3 ms apart. Clients used only the 100, at random. These are single runs of 8 to 15 s after 8 s of warm-up, on fresh clusters. No answer was wrong.
+Times are the median and the p99, in ms.
+
+| offered | build | put | get | slowest write | |
+|---|---|---|---|---|---|
+| `order`, 180,000 mutations a second | `da1dde4c` | 58, 211 | | 502 | The leader took 3.8 cores and sent 69 MB/s. A follower took 2.9. |
+| the same, while the leader is killed and returns | `da1dde4c` | 55, 214 | | 422 | The second of the kill had the full rate. |
+| `order`, 180,000 | `16c6663` | | | | No client had finished 7 s after the end. The leader sent 181 MB/s. |
+| `mix`, 30,000 writes and 99,000 reads | `da1dde4c` | 322, 2,572 | 182, 1,008 | 10,158 | 75,000 refusals. One client fell behind, and 2 requests failed. |
+| the same, with `link_mbit=10000` | `da1dde4c` | 360, 2,195 | 168, 1,106 | 9,372 | 139,000 refusals |
+| `mix`, 30,000 | `16c6663` | 297, 1,073 | 155, 799 | 4,391 | 75,000 refusals |
+| `mix`, 20,000, while the leader and four of each set are killed and return | `da1dde4c` | 197, 1,925 | 104, 852 | 5,767 | 99,000 refusals |
+
+At 30,000, each server sent 190 MB/s and took 1.15 cores with either build, and its tunnel and disk took 1.6 more. We guessed that the servers paced themselves too low, since one had measured 214 MB/s. Lifting that gained nothing.
+The median client's p99 for puts was 987 ms with the new build and 922 with the old, so the difference in the table is one slow client's.
+
+So these machines are too small for question 3. That raises a fifth question, which one set can answer:
+
+5. Does a set of 8-core machines, the size that we recommend, hold its quarter of question 3's load through those failures? And what does it make of question 1?
