@@ -67,3 +67,23 @@ The median client's p99 for puts was 987 ms with the new build and 922 with the 
 So these machines are too small for question 3. That raises a fifth question, which one set can answer:
 
 5. Does a set of 8-core machines, the size that we recommend, hold its quarter of question 3's load through those failures? And what does it make of question 1?
+
+## One set of larger machines, at `da1dde4c`
+
+There were 25 servers of 8 cores and 16 clients of 4, 3 ms apart. Streaming and syncing bytes, the servers moved 170 to 393 MB/s each, and 7,613 in all. So twice the cores gave the tunnels only a seventh more.
+With the clients' bytes that allows 36,500 writes of 64 KB a second. These are single runs.
+
+| offered | build | put | get | slowest write | |
+|---|---|---|---|---|---|
+| `put`, 28,000, and a refused one is given up | `da1dde4c` | 112, 455 | | 639 | 28,044 stored a second, and 220 refused |
+| the same, with `link_mbit=10000` | `da1dde4c` | 79, 326 | | 561 | 27,950 stored, and none refused |
+| the same, with defaults | `16c6663` | 260, 659 | | 979 | 24,277 stored |
+| `put`, 30,000, and a refused one is repeated | `da1dde4c` | | | | about 12,000 stored; the clients sent 5.5 GB/s |
+| `live`, 380 MB/s | `da1dde4c` | 57, 164 | 28, 178 | 457 | 1.06 cores |
+| | `16c6663` | 65, 214 | 37, 181 | 385 | 1.23 cores |
+| `mix`, 7,500 | `da1dde4c` | 87, 510 | 40, 303 | 872 | |
+| the same, while the leader and four more are killed and return | `da1dde4c` | 913, 8,716 | 104, 1,049 | 10,945 | 90 failed |
+| the same, routed by key | `da1dde4c` | 136, 664 | 84, 553 | 2,408 | p99 about 100 until the kill |
+
+With five down, `mix` at 7,500 through random servers needs each survivor to send about 245 MB/s, which is more than six of these machines can. Routing by key takes a third of that away.
+In that last run most of the wait was for the order. The new leader was the second slowest machine, and had its share of clients too. So question 3 needs dedicated voters and routing by key on links like these.
