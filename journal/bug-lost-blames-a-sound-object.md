@@ -4,7 +4,7 @@
 
 **Cause.** Old versions were reported as objects. They were also searched first, so an object that was overwritten between two pages would be missed.
 
-**Fix.** They are a kind of their own, `version`, which no script that deletes lost objects will take for one. They are searched last.
-One that becomes current during the search can still be missed, as can an upload that is completed; the next search finds both.
+**Fix.** They are a kind of their own, `version`, which no script that deletes lost objects will take for one. Searching them last
+[was not enough](bug-searches-miss-moving-versions.md).
 
 **Test.** `a_search_for_lost_values_finds_those_that_become_old_versions_and_says_so`.

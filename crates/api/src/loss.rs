@@ -43,8 +43,8 @@ pub enum ValueName {
 /// One page of the search for lost values. A page may be empty although more follow.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LostPage {
-    /// The values found: appends, then objects by bucket and key, then parts, then old versions.
-    /// Each comes only once, unless it turns into another of these meanwhile.
+    /// The values found: appends, then parts, then objects and their old versions by bucket and key.
+    /// Each comes only once, but a part comes again as its object if its upload is completed meanwhile.
     pub values: Vec<LostValue>,
     /// What to pass to any server for the next page, unless this is the last.
     pub next: Option<String>,

@@ -14,6 +14,7 @@ use crate::model::index::{Result, Row};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::model::versions;
 use crate::state::read::State;
+use crate::state::sweep::cursor_at;
 
 /// How many extents one page of a search looks at. An empty value counts as one.
 const SEARCH_EXTENTS: usize = 4096;
@@ -124,15 +125,16 @@ impl State {
         page(values, |extent| packs.contains(&extent.pack))
     }
 
-    /// One page of the values that have a wanted extent, from the row `from` onwards.
+    /// One page of the values that have a wanted extent, from the cursor `from` onwards.
     pub fn values_with(&self, is_wanted: impl Fn(&Extent) -> bool, from: &[u8]) -> Result<Values> {
-        let tables = rows::VALUES.into_iter().filter(|&(_, end)| from < end);
+        let [kept, _versions, appends, parts, _objects] = rows::VALUES;
         let (mut found, mut seen) = (Vec::new(), 0);
-        for row in tables.flat_map(|(start, end)| self.view.scan(start.max(from), end)) {
-            let (key, row) = row?;
+        for row in self.sweep(&[kept, appends, parts], from, SEARCH_EXTENTS) {
+            let row = row?;
             if seen >= SEARCH_EXTENTS {
-                return Ok((found, Some(key.into())));
+                return Ok((found, Some(cursor_at(&row)?)));
             }
+            let (key, row) = row;
             let value: Value = rows::decode(&row)?;
             seen += value.extents.len().max(1);
             if value.extents.iter().any(&is_wanted) {

@@ -15,16 +15,16 @@ use crate::model::losses::Fallback;
 use crate::model::replays::Replay;
 use crate::model::rows::{self, Extent, Value};
 use crate::state::read::State;
+use crate::state::sweep::cursor_at;
 
 /// A page of the search ends once it has looked at this many extents, or found this many values.
 const PAGE_EXTENTS: usize = 4096;
 const PAGE_VALUES: usize = 256;
 
-/// The ranges of rows to search: appends, objects, pending uploads, replays and versions. Parts are reached
-/// through those, since a part's own row does not say which key it belongs to. Versions come last, so that
-/// an object that is overwritten between two pages is still found.
-const TABLES: [(&[u8], &[u8]); 5] =
-    [(b"a", b"b"), (b"o", b"p"), (b"u", b"v"), (b"vk", b"vl"), (b"O", b"P")];
+/// What is searched before the keys' values: replays, appends and pending uploads. Each comes before all
+/// that its values can become. Parts are reached through their uploads and objects, since a part's own
+/// row does not say which key it belongs to.
+const TABLES: [(&[u8], &[u8]); 3] = [(b"vk", b"vl"), (b"a", b"b"), (b"u", b"v")];
 
 /// A value that has bytes in some of the packs being searched for.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -45,7 +45,7 @@ enum Owner {
     Version(Key, Position),
 }
 
-/// What one page of a search has found, and the row at which the next page begins.
+/// What one page of a search has found, and the cursor of the next page.
 pub type Suspects = (Vec<Suspect>, Option<Vec<u8>>);
 
 impl Suspect {
@@ -67,21 +67,16 @@ impl Suspect {
 }
 
 impl State {
-    /// One page of the values that have bytes in a range of packs, from the row `from` on. A page
+    /// One page of the values that have bytes in a range of packs, from the cursor `from` on. A page
     /// does not end inside an upload, so it may read up to 10,000 rows more than its limit.
     pub fn values_in(&self, packs: &RangeInclusive<PackId>, from: &[u8]) -> Result<Suspects> {
         let mut search = Search { packs, found: Vec::new(), seen_extents: 0 };
-        let mut tables = TABLES;
-        let resumed = tables.iter().position(|&(start, end)| (start..end).contains(&from));
-        if let Some(number) = resumed {
-            tables[number].0 = from;
-        }
-        let tables = &tables[resumed.unwrap_or(0)..];
-        for row in tables.iter().flat_map(|(start, end)| self.view.scan(start, end)) {
-            let (key, row) = row?;
+        for row in self.sweep(&TABLES, from, PAGE_EXTENTS) {
+            let row = row?;
             if search.seen_extents >= PAGE_EXTENTS || search.found.len() >= PAGE_VALUES {
-                return Ok((search.found, Some(key.into())));
+                return Ok((search.found, Some(cursor_at(&row)?)));
             }
+            let (key, row) = row;
             match rows::pending_key_in(&key) {
                 Some(key) => self.search_upload(&mut search, &key, &rows::decode(&row)?)?,
                 None if key.starts_with(b"v") => {

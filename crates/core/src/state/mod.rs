@@ -20,6 +20,7 @@ mod parts;
 pub mod query;
 pub mod read;
 mod snapshots;
+mod sweep;
 pub mod trimmed;
 pub mod undecided;
 mod versions;

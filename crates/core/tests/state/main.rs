@@ -15,6 +15,7 @@ mod lanes;
 mod levels;
 mod lifecycle;
 mod locks;
+mod lost_values;
 mod migration;
 mod pins;
 mod planner;

@@ -6,10 +6,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    BucketSetting, Command, Condition, ListRequest, Name, Position, Refusal, ValueName,
-    VersionChange, VersionId, Versioning, VersionsRequest,
+    BucketSetting, Command, Condition, ListRequest, Name, Position, Refusal, VersionChange,
+    VersionId, Versioning, VersionsRequest,
 };
-use shardwright_core::model::ids::PackId;
 use shardwright_core::recovery::snapshot::is_valid_row;
 
 use crate::story::{Story, VALUE_BYTES, delete, key, put, put_if};
@@ -193,25 +192,4 @@ fn a_bucket_that_a_tail_has_emptied_of_versions_and_deleted_stays_deleted() {
     story.write([Command::DeleteBucket { bucket: "b".into() }])[0].unwrap();
     story.recover();
     assert_eq!((story.rows_in(b"NOcop"), story.state.usage().unwrap()), (0, vec![]));
-}
-
-#[test]
-fn a_search_for_lost_values_finds_those_that_become_old_versions_and_says_so() {
-    let mut story = Story::with_versioning(Versioning::Enabled);
-    let puts = || (0..600).map(|number| put(&number.to_string()));
-    let written = Vec::from_iter(story.write(puts()).into_iter().map(|it| it.unwrap().0));
-    let packs = PackId::FIRST..=story.live_packs().into_iter().max().unwrap();
-    let (_, mut next) = story.state.values_in(&packs, b"").unwrap();
-    story.write(puts());
-    let mut found = Vec::new();
-    while let Some(from) = next {
-        let page;
-        (page, next) = story.state.values_in(&packs, &from).unwrap();
-        found.extend(page.into_iter().map(|it| match it.name() {
-            ValueName::Version { position, .. } => position,
-            other => panic!("{other:?} is sound"),
-        }));
-    }
-    found.sort_unstable();
-    assert_eq!(found, written);
 }
