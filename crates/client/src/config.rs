@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crate::{ClusterFile, ClusterIdentity, Trust};
+use crate::{ClusterFile, ClusterIdentity, Roster, Trust};
 
 /// Credentials, and the settings of a single attempt.
 #[derive(Clone)]
@@ -23,6 +23,8 @@ pub struct Config {
     pub trust: Trust,
     /// The only cluster whose answers count. Any other gives [`Error::OtherCluster`](crate::Error).
     pub cluster: Option<ClusterIdentity>,
+    /// With this, a client that fails over uses its addresses in place of those that it was made with.
+    pub roster: Option<Roster>,
 }
 
 impl Config {
@@ -37,6 +39,7 @@ impl Config {
             https: false,
             trust: Trust::default(),
             cluster: None,
+            roster: None,
         }
     }
 

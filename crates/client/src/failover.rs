@@ -5,13 +5,13 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use hyper::Method;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::Answer;
 use crate::request::{Effect, Request, Route};
-use crate::{Endpoint, Error, KeyRouter, Result, Routed};
+use crate::{Config, Endpoint, Error, KeyRouter, Result, Routed};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -40,11 +40,18 @@ const HEALTHY_FOR: Duration = Duration::from_secs(1);
 /// second, and if there is none, the client sends a health check first.
 #[derive(Clone)]
 pub struct Failover {
-    servers: Arc<[Server]>,
-    /// The server for requests that are not routed by key.
-    current: Arc<Mutex<usize>>,
-    router: Option<Arc<KeyRouter>>,
+    servers: Arc<RwLock<Arc<Servers>>>,
+    config: Arc<Config>,
+    routes_by_key: bool,
     retries: Retries,
+}
+
+struct Servers {
+    addresses: Arc<[String]>,
+    all: Vec<Server>,
+    /// The server for requests that are not routed by key.
+    current: Mutex<usize>,
+    router: KeyRouter,
 }
 
 /// How hard a [`Failover`] tries.
@@ -92,7 +99,7 @@ impl Route for Failover {
             }
             failures += 1;
             if matches!(error, Error::Overloaded(_))
-                || failures % self.servers.len().min(MAX_ROUND) == 0
+                || failures % self.servers.read().all.len().min(MAX_ROUND) == 0
             {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
@@ -102,21 +109,19 @@ impl Route for Failover {
 }
 
 impl Failover {
-    pub(crate) fn new(mut endpoints: Vec<Endpoint>, retries: Retries) -> Result<Failover> {
-        if endpoints.is_empty() {
-            return Err(Error::Invalid("no endpoints were given".into()));
-        }
-        // Shuffle, since adjacent servers are in the same set and may well fail together.
-        endpoints.shuffle(&mut rand::rng());
-        let server =
-            |endpoint| Server { endpoint, answered: None.into(), is_suspected: false.into() };
-        let servers = endpoints.into_iter().map(server).collect();
-        Ok(Failover { servers, current: Arc::default(), router: None, retries })
+    pub(crate) fn new(
+        addresses: &[impl AsRef<str>],
+        config: &Config,
+        retries: Retries,
+    ) -> Result<Failover> {
+        let servers =
+            Servers::new(addresses.iter().map(|it| it.as_ref().into()).collect(), config)?;
+        let (servers, config) = (Arc::new(servers.into()), Arc::new(config.clone()));
+        Ok(Failover { servers, config, routes_by_key: false, retries })
     }
 
     pub(crate) fn by_key(self) -> Failover {
-        let router = KeyRouter::new(self.servers.iter().map(|server| server.endpoint.address()));
-        Failover { router: Some(Arc::new(router)), ..self }
+        Failover { routes_by_key: true, ..self }
     }
 
     pub(crate) fn giving_up_after(&self, give_up_after: Duration) -> Failover {
@@ -125,8 +130,19 @@ impl Failover {
 
     /// Moves on from a server that failed partway through a streamed answer.
     pub(crate) fn move_on(&self) {
-        let index = *self.current.lock();
-        self.leave(index);
+        let servers = self.servers.read().clone();
+        let index = *servers.current.lock();
+        self.leave(&servers, index);
+    }
+
+    /// The servers, made anew if the roster has changed.
+    fn servers(&self) -> Result<Arc<Servers>> {
+        let Some(roster) = &self.config.roster else { return Ok(self.servers.read().clone()) };
+        let (mut servers, addresses) = (self.servers.write(), roster.addresses());
+        if !Arc::ptr_eq(&servers.addresses, &addresses) {
+            *servers = Servers::new(addresses, &self.config)?;
+        }
+        Ok(servers.clone())
     }
 
     fn may_repeat(&self, request: &Request) -> bool {
@@ -138,16 +154,17 @@ impl Failover {
     }
 
     async fn attempt(&self, request: &Request) -> Result<Answer> {
-        let routed = self.route_by_key(request);
-        let index = routed.as_ref().map_or_else(|| *self.current.lock(), |routed| routed.server);
-        let Server { endpoint, answered, .. } = &self.servers[index];
+        let servers = self.servers()?;
+        let routed = self.route_by_key(&servers, request);
+        let index = routed.as_ref().map_or_else(|| *servers.current.lock(), |routed| routed.server);
+        let Server { endpoint, answered, .. } = &servers.all[index];
         let trusted = answered.lock().is_some_and(|answered| answered.elapsed() < HEALTHY_FOR);
         if !trusted && !self.may_repeat(request) {
-            check_health(endpoint).await.inspect_err(|_| self.leave(index))?;
+            check_health(endpoint).await.inspect_err(|_| self.leave(&servers, index))?;
         }
         let mut result = endpoint.exchange(request).await;
         match &result {
-            Err(error) if error.is_transient() => self.leave(index),
+            Err(error) if error.is_transient() => self.leave(&servers, index),
             _ => *answered.lock() = Some(Instant::now()),
         }
         if let Ok(answer) = &mut result {
@@ -158,34 +175,51 @@ impl Failover {
 
     /// Chooses a server by the request's key. Returns `None` if all servers are suspected, and they
     /// are then tried in turn.
-    fn route_by_key(&self, request: &Request) -> Option<Routed> {
-        let router = self.router.as_ref().filter(|_| request.is_for_object)?;
+    fn route_by_key(&self, servers: &Servers, request: &Request) -> Option<Routed> {
+        let router = (self.routes_by_key && request.is_for_object).then_some(&servers.router)?;
         router
-            .route(&request.path, |index| !self.servers[index].is_suspected.load(Ordering::Relaxed))
+            .route(&request.path, |index| !servers.all[index].is_suspected.load(Ordering::Relaxed))
     }
 
     /// Moves on from a server that has failed. If many requests fail there at once, the client
     /// still advances by only one server.
-    fn leave(&self, index: usize) {
-        let server = &self.servers[index];
+    fn leave(&self, servers: &Arc<Servers>, index: usize) {
+        let server = &servers.all[index];
         *server.answered.lock() = None;
-        if self.router.is_some() && !server.is_suspected.swap(true, Ordering::Relaxed) {
-            tokio::spawn(await_recovery(Arc::downgrade(&self.servers), index));
+        if self.routes_by_key && !server.is_suspected.swap(true, Ordering::Relaxed) {
+            tokio::spawn(await_recovery(Arc::downgrade(servers), index));
         }
-        let mut current = self.current.lock();
+        let mut current = servers.current.lock();
         if *current == index {
-            *current = (index + 1) % self.servers.len();
+            *current = (index + 1) % servers.all.len();
         }
     }
 }
 
+impl Servers {
+    fn new(addresses: Arc<[String]>, config: &Config) -> Result<Arc<Servers>> {
+        if addresses.is_empty() {
+            return Err(Error::Invalid("no endpoints were given".into()));
+        }
+        let server = |address: &String| {
+            let endpoint = Endpoint::new(address, config)?;
+            Ok(Server { endpoint, answered: None.into(), is_suspected: false.into() })
+        };
+        let mut all = addresses.iter().map(server).collect::<Result<Vec<_>>>()?;
+        // Shuffle, since adjacent servers are in the same set and may well fail together.
+        all.shuffle(&mut rand::rng());
+        let router = KeyRouter::new(all.iter().map(|server| server.endpoint.address()));
+        Ok(Arc::new(Servers { addresses, all, current: Mutex::new(0), router }))
+    }
+}
+
 /// Checks a suspected server's health until it passes, or the client has been dropped.
-async fn await_recovery(servers: Weak<[Server]>, index: usize) {
+async fn await_recovery(servers: Weak<Servers>, index: usize) {
     loop {
         sleep(HEALTHY_FOR).await;
         let Some(servers) = servers.upgrade() else { return };
-        if check_health(&servers[index].endpoint).await.is_ok() {
-            return servers[index].is_suspected.store(false, Ordering::Relaxed);
+        if check_health(&servers.all[index].endpoint).await.is_ok() {
+            return servers.all[index].is_suspected.store(false, Ordering::Relaxed);
         }
     }
 }

@@ -37,6 +37,7 @@ mod lifecycle;
 mod listing;
 mod log;
 mod lost;
+pub mod membership;
 mod metadata;
 mod multipart;
 mod objects;
@@ -44,6 +45,7 @@ mod payload;
 mod request;
 mod resume;
 mod reverting;
+mod roster;
 mod routing;
 mod sets;
 mod sign;
@@ -79,6 +81,7 @@ pub use objects::{Condition, Download, Info, Object, PutOptions, Written};
 pub use payload::Payload;
 pub use request::Route;
 pub use resume::{Reader, Tail};
+pub use roster::Roster;
 pub use routing::{KeyRouter, Routed};
 pub use trust::Trust;
 pub use version_listing::{ListedVersion, VersionListing, VersionsOptions};
@@ -119,8 +122,7 @@ impl Client {
         config: &Config,
         retries: Retries,
     ) -> Result<Client> {
-        let endpoints = addresses.iter().map(|address| Endpoint::new(address.as_ref(), config));
-        Ok(Client { route: Failover::new(endpoints.collect::<Result<_>>()?, retries)? })
+        Ok(Client { route: Failover::new(addresses, config, retries)? })
     }
 }
 

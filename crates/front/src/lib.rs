@@ -17,7 +17,6 @@ mod delivery;
 mod download;
 mod gateway;
 mod http1;
-mod membership;
 mod order;
 mod reply;
 mod servers;
@@ -29,11 +28,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_client::Config;
+use shardwright_client::membership::{self, Addresses};
 use shardwright_s3::{Https, Limits, proxying};
 use tokio::net::TcpListener;
 
 use crate::gateway::Gateway;
-pub use crate::membership::Listing;
 use crate::servers::Servers;
 pub use crate::spool::MIN_SPOOL_BYTES;
 
@@ -45,7 +44,7 @@ pub struct Options {
     /// What tells this front from those on other machines. It is one word, and outlasts a restart.
     pub name: String,
     /// The servers' addresses, as the operator lists them. It is asked again every second.
-    pub listing: Listing,
+    pub listing: Addresses,
     /// How to reach the servers. Its key is used only to ask for their status, and may be empty.
     pub config: Config,
     /// The domains under which a host's name begins with a bucket's.
@@ -68,7 +67,7 @@ pub async fn serve(
     let Options { name, listing, config, domains, spool_bytes, connections, https } = options;
     let servers = Arc::new(Servers::new(config));
     let listed = listing()?;
-    servers.replace(&listed, &[]).map_err(io::Error::other)?;
+    servers.set(&listed, &[]).map_err(io::Error::other)?;
     let following = tokio::spawn(membership::follow(servers.clone(), listing, listed));
     let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
     let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };

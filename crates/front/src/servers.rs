@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
+use shardwright_client::membership::{self, Reported};
 use shardwright_client::{Config, Endpoint, Error, KeyRouter, Routed};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -60,7 +61,7 @@ impl Servers {
     }
 
     /// Sets the addresses. A spare is used only while none of the preferred is healthy.
-    pub fn replace(&self, preferred: &[String], spares: &[String]) -> Result<(), Error> {
+    pub fn set(&self, preferred: &[String], spares: &[String]) -> Result<(), Error> {
         if preferred.is_empty() && spares.is_empty() {
             return Err(Error::Invalid("no server is listed".into()));
         }
@@ -102,6 +103,25 @@ impl Servers {
         };
         let routed = tiers.into_iter().filter(|&(health, _)| health <= worst).find_map(route)?;
         Some((servers[routed.server].1.clone(), routed))
+    }
+}
+
+impl membership::Members for Servers {
+    async fn ask(&self) -> Option<Result<Vec<Reported>, Error>> {
+        if self.config.access_key.is_empty() {
+            return None;
+        }
+        let any = rand::random::<u64>().to_string();
+        let (server, _routed) = self.choose(&any, Health::Good, |_| true)?;
+        server.watch();
+        membership::reported_by(&server.endpoint).await
+    }
+
+    fn replace(&self, preferred: &[String], spares: &[String]) -> Result<(), Error> {
+        self.set(preferred, spares)?;
+        let (preferred, spares) = (preferred.len(), spares.len());
+        tracing::info!(preferred, spares, "the list of servers has changed");
+        Ok(())
     }
 }
 

@@ -435,6 +435,9 @@ impl Mirror {
             let dates = witness.dates.lock().clone();
             self.state.known.lock().marked.extend(dates);
         }
+        if let Some(roster) = &self.options.source.config.roster {
+            self.state.known.lock().source = roster.addresses().to_vec();
+        }
         let (totals, has_leases) = (*self.totals.lock(), self.shared.leases.are_offered());
         self.state.save(Run { progress, pending_keys, totals, is_drained, has_leases }).await
     }

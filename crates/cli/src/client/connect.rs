@@ -1,12 +1,15 @@
 //! Finding the cluster: from its `cluster.json`, or from endpoints and the `AWS_*` variables.
 
-use std::env;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
+use std::{env, io};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
-use shardwright_client::{Client, ClusterFile, ClusterNode, Config, Links, Retries, Status, Trust};
+use shardwright_client::{
+    Client, ClusterFile, ClusterNode, Config, Links, Retries, Roster, Status, Trust,
+};
 
 use super::fetch_status::{fetch_checked_status, fetch_confirmed_status, fetch_status};
 use super::machines::hold_against;
@@ -45,7 +48,13 @@ impl Connect {
         })
     }
 
-    /// The same, for a command that can do without a key. That is then empty.
+    /// The same, for a command that may outlast those servers.
+    pub fn follow(&self) -> Result<(Vec<String>, Config)> {
+        let connect = self.clone();
+        following(move || connect.resolve())
+    }
+
+    /// Like [`Connect::resolve`], for a command that can do without a key. That is then empty.
     pub fn resolve_keyless(&self) -> Result<(Vec<String>, Config)> {
         self.resolve_with(|name| Ok(env::var(name).unwrap_or_default()))
     }
@@ -129,6 +138,16 @@ impl Connect {
             )
         })
     }
+}
+
+/// What `resolve` gives, for clients that follow the cluster to other servers. It needs a runtime.
+pub fn following(
+    resolve: impl Fn() -> Result<(Vec<String>, Config)> + Send + Sync + 'static,
+) -> Result<(Vec<String>, Config)> {
+    let (endpoints, config) = resolve()?;
+    let listing = Arc::new(move || Ok(resolve().map_err(io::Error::other)?.0));
+    let roster = Some(Roster::follow(&endpoints, listing, &config));
+    Ok((endpoints, Config { roster, ..config }))
 }
 
 /// Describes a failed write so that the user knows whether it may have happened anyway.

@@ -9,12 +9,13 @@ use anyhow::{Context, Result};
 use clap::Args;
 use shardwright_client::{ClusterFile, Config, Trust};
 
+use super::connect::following;
 use crate::process::raise_open_file_limit;
 
 /// The timeout of one request. It is long because the destination may be far away.
 const TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Args)]
+#[derive(Args, Clone)]
 pub struct Destination {
     /// The other store, such as https://s3.eu-west-1.amazonaws.com. Its key is taken from
     /// MIRROR_ACCESS_KEY_ID and MIRROR_SECRET_ACCESS_KEY; MIRROR_REGION and MIRROR_CA_BUNDLE are optional.
@@ -31,8 +32,16 @@ pub struct Destination {
 }
 
 impl Destination {
-    /// Its endpoints, and how to sign for it.
-    pub fn resolve(&self) -> Result<(Vec<String>, Config)> {
+    /// Its endpoints, and how to sign for it. The clients of a cluster follow that to other servers.
+    pub fn follow(&self) -> Result<(Vec<String>, Config)> {
+        let destination = self.clone();
+        match self.to_cluster {
+            Some(_) => following(move || destination.resolve()),
+            None => self.resolve(),
+        }
+    }
+
+    fn resolve(&self) -> Result<(Vec<String>, Config)> {
         let (endpoints, mut config) = match &self.to_cluster {
             Some(path) => {
                 let path = if path.is_dir() { &path.join(ClusterFile::NAME) } else { path };

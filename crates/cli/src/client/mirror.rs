@@ -56,8 +56,8 @@ pub struct Mirror {
 
 impl Mirror {
     pub fn run(self) -> Result<()> {
-        let mirror = shardwright_mirror::Mirror::open(self.options()?)?;
         run_copying(async {
+            let mirror = shardwright_mirror::Mirror::open(self.options()?)?;
             let mut signals = StopSignals::catch()?;
             // A mirror goes on if nobody reads what it prints.
             let describe = if self.fill { describe_fill } else { describe };
@@ -90,7 +90,7 @@ impl Mirror {
     }
 
     fn options(&self) -> Result<Options> {
-        let (endpoints, config) = self.connect.resolve()?;
+        let (endpoints, config) = self.connect.follow()?;
         let mut buckets = BTreeMap::new();
         for word in &self.buckets {
             let (bucket, copy) = word.split_once('=').unwrap_or((word, word));
@@ -102,7 +102,7 @@ impl Mirror {
             source: Store { endpoints, config },
             destination: self
                 .destination
-                .resolve()
+                .follow()
                 .map(|(endpoints, config)| Store { endpoints, config })?,
             buckets,
             state_dir: self.state.clone(),

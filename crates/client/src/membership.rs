@@ -2,29 +2,38 @@
 //!
 //! The operator's listing, such as `cluster.json`, has the addresses that clients are meant to use.
 //! But a copy of it goes stale, so the cluster is asked for its status too. The servers that only the
-//! status names are spares, since the front may have no route to the addresses that they know
+//! status names are spares, since a client may have no route to the addresses that they know
 //! themselves by. So are those whose set takes no values.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_client::{Phase, SingleClient, Status};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::servers::{Health, Servers};
+use crate::{Endpoint, Phase, Result, SingleClient, Status};
 
 /// Reads the servers' addresses, each `host:port`, perhaps after `http://` or `https://`.
-pub type Listing = Arc<dyn Fn() -> io::Result<Vec<String>> + Send + Sync>;
+pub type Addresses = Arc<dyn Fn() -> io::Result<Vec<String>> + Send + Sync>;
 
 const LISTING_PERIOD: Duration = Duration::from_secs(1);
 const STATUS_PERIOD: Duration = Duration::from_secs(5);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// A server's address in the status, and the phase of its set.
-type Reported = (String, Phase);
+pub type Reported = (String, Phase);
 
-pub async fn follow(servers: Arc<Servers>, listing: Listing, mut listed: Vec<String>) {
+/// A list of servers that is kept current.
+pub trait Members: Send + Sync {
+    /// Gets [`reported_by`] one of the servers.
+    fn ask(&self) -> impl Future<Output = Option<Result<Vec<Reported>>>> + Send;
+
+    /// Sets the addresses. A spare is to be used only while none of the preferred works.
+    fn replace(&self, preferred: &[String], spares: &[String]) -> Result<()>;
+}
+
+/// Keeps `servers` current for ever. They begin as `listed`.
+pub async fn follow(servers: Arc<impl Members>, listing: Addresses, mut listed: Vec<String>) {
     let mut reported = Vec::new();
     let mut status_due = Instant::now();
     let mut has_warned = false;
@@ -35,8 +44,8 @@ pub async fn follow(servers: Arc<Servers>, listing: Listing, mut listed: Vec<Str
         if let Ok(Ok(addresses)) = tokio::task::spawn_blocking(move || listing()).await {
             listed = addresses;
         }
-        if Instant::now() >= status_due && !servers.config.access_key.is_empty() {
-            match fetch_reported(&servers).await {
+        if Instant::now() >= status_due {
+            match servers.ask().await {
                 Some(Ok(found)) => {
                     reported = found;
                     status_due = Instant::now() + STATUS_PERIOD;
@@ -52,10 +61,8 @@ pub async fn follow(servers: Arc<Servers>, listing: Listing, mut listed: Vec<Str
         }
         let members = divide(&listed, &reported);
         if members != current {
-            let (preferred, spares) = (members.0.len(), members.1.len());
-            match servers.replace(&members.0, &members.1) {
-                Ok(()) => tracing::info!(preferred, spares, "the list of servers has changed"),
-                Err(error) => tracing::warn!(%error, "keeping the earlier list of servers"),
+            if let Err(error) = servers.replace(&members.0, &members.1) {
+                tracing::warn!(%error, "keeping the earlier list of servers");
             }
             current = members;
         }
@@ -63,15 +70,13 @@ pub async fn follow(servers: Arc<Servers>, listing: Listing, mut listed: Vec<Str
     }
 }
 
-async fn fetch_reported(servers: &Servers) -> Option<shardwright_client::Result<Vec<Reported>>> {
-    let any = rand::random::<u64>().to_string();
-    let (server, _routed) = servers.choose(&any, Health::Good, |_| true)?;
-    server.watch();
-    let client = SingleClient::from(server.endpoint.clone());
+/// The cluster's servers, as one of them knows them. It is `None` if that cannot tell.
+pub async fn reported_by(endpoint: &Endpoint) -> Option<Result<Vec<Reported>>> {
+    let client = SingleClient::from(endpoint.clone());
     match timeout(STATUS_TIMEOUT, client.status()).await.ok()? {
         // A server that is cut off knows nothing of the others.
         Ok(status) if status.problem.is_some() => None,
-        status => Some(status.map(|status| reported_in(&status, server.endpoint.scheme()))),
+        status => Some(status.map(|status| reported_in(&status, endpoint.scheme()))),
     }
 }
 
@@ -83,11 +88,12 @@ fn reported_in(status: &Status, scheme: &str) -> Vec<Reported> {
         .collect()
 }
 
+pub(crate) fn bare(address: &str) -> &str {
+    address.rsplit("://").next().unwrap_or(address).trim_end_matches('/')
+}
+
 /// The preferred addresses, and the spares.
 fn divide(listed: &[String], reported: &[Reported]) -> (Vec<String>, Vec<String>) {
-    fn bare(address: &str) -> &str {
-        address.rsplit("://").next().unwrap_or(address).trim_end_matches('/')
-    }
     let mut unlisted: std::collections::BTreeMap<_, _> =
         reported.iter().map(|(address, phase)| (bare(address), (address, *phase))).collect();
     let (preferred, mut spares): (Vec<_>, Vec<_>) = listed.iter().cloned().partition(|address| {
