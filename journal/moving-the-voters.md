@@ -63,9 +63,8 @@ Three writers checked each position, read each write back through any server, an
   A set that slept through two moves and the removal of both earlier sets. The steps of `docs/growing.md` from a directory of format 10, through a `front`, and then `replace`, `add-set` and `rotate-ca`.
   A recovery between two moves, a move from dedicated voters, and a raise of the level during a move. Without load, `cluster up` resumed on other ports and as a clone. Formatting all new voters again founded no empty cluster.
 - **What was mended.** [Servers restarted themselves in a loop](bug-two-saves-of-the-signpost.md). `status` pointed to `cluster recover` only for set 0. A new voter with its first file, an index and no Raft log refused to give a report.
-- **What remains.** A running `backup run --every` keeps the addresses that it began with, so it makes no more heads once those servers are removed. A new run continued the backup, and restored every write.
-  An old voter that was down until its set had been removed waits for its peers for ever, and does not exit.
-  All three old voters, put back on disks from before the move, acknowledged writes for half a second before they were told of it. The new voters then stopped for a diverged history.
+- **What was mended later.** [A running backup did not follow](bug-backup-stays-with-a-drained-set.md), and [an old voter that had been down never exited](bug-removed-voter-never-exits.md).
+- **What remains.** All three old voters, put back on disks from before the move, acknowledged writes for half a second before they were told of it. The new voters then stopped for a diverged history.
 
 ## How it works now
 

@@ -87,6 +87,7 @@ pub(crate) async fn launch(
     ));
     context.spawn_vital(succession::run(server.clone(), tap));
     context.spawn_vital(news::keep(server.clone()));
+    context.env.spawn(news::ask_around(context.clone(), server.order.clone()));
     context.env.spawn(server.reader.clone().renew_leases());
     context.env.spawn(miscoded::run(server.clone()));
     context.env.spawn(cross_check::run(server.clone()));

@@ -139,6 +139,52 @@ fn a_set_that_was_down_finds_the_voters_though_all_that_it_knew_are_gone() {
     });
 }
 
+/// Replaces set 0 without its first server, and starts that once `meanwhile` is over.
+async fn miss_the_removal(cluster: &Arc<Cluster>, meanwhile: impl Future<Output = ()>) {
+    cluster.stop(0, End::PowerCut);
+    move_to(cluster, 1).await;
+    remove(cluster, 0).await;
+    until(cluster, || (1..3).all(|id| cluster.server(id).retired)).await;
+    meanwhile.await;
+    cluster.start(0);
+    until(cluster, || cluster.server(0).retired).await;
+    conclude(cluster).await;
+}
+
+#[test]
+fn a_voter_that_was_down_until_its_set_was_removed_exits_though_the_others_have_forgotten_it() {
+    // A voter that replays its log would come across that server again.
+    let settings = Settings { checkpoint_bytes: 1, ..Settings::default() };
+    for seed in 0..3 {
+        play_on_sizes(seed, &[3, 3], settings.clone(), |cluster| async move {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            let restart = async {
+                cluster.sleep(Duration::from_secs(60)).await;
+                (3..6).for_each(|id| cluster.stop(id, End::Kill));
+                (3..6).for_each(|id| cluster.start(id));
+            };
+            miss_the_removal(&cluster, restart).await;
+        });
+    }
+}
+
+#[test]
+fn a_voter_that_was_down_until_its_set_was_removed_exits_though_it_knows_no_other_set() {
+    for seed in 0..3 {
+        let options = Options { shape: Shape::new(3).ok(), sets: Some(2), ..Options::default() };
+        let report = simulate(seed, options, async move |_, cluster| {
+            create_cluster(cluster.clone()).await;
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            cluster.stop(0, End::PowerCut);
+            cluster.members(cluster.add_set()).for_each(|id| cluster.start(id));
+            miss_the_removal(&cluster, cluster.sleep(Duration::from_secs(60))).await;
+        });
+        assert_eq!(report.failure, None, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_move_waits_for_every_heir_and_leaves_nothing_behind_if_it_is_called_off() {
     run(&[1, 3], |cluster| async move {
