@@ -62,6 +62,24 @@ async fn deleted_and_overwritten_values_come_back_but_only_to_those_who_sign() {
 }
 
 #[tokio::test]
+async fn a_value_from_before_versioning_is_copied_onto_its_key_by_its_id() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let states = [("suspended", Versioning::Suspended), ("enabled", Versioning::Enabled)];
+    for (key, _) in states {
+        client.put(BUCKET, key, "before").await.unwrap();
+    }
+    assert_eq!(refusal(client.restore_version(BUCKET, "enabled", "null").await), 400);
+    for (key, state) in states {
+        client.set_versioning(BUCKET, state).await.unwrap();
+        client.restore_version(BUCKET, key, "null").await.unwrap();
+        let all = client.list_all_versions(BUCKET, key).await.unwrap();
+        assert_eq!((all.len() > 1, &*all[all.len() - 1].version_id), (state.is_enabled(), "null"));
+        assert_eq!(client.get(BUCKET, key).await.unwrap().unwrap().bytes, "before");
+    }
+}
+
+#[tokio::test]
 async fn a_key_that_may_only_put_frees_nothing_and_only_an_admin_overrides_a_lock() {
     let cluster = Cluster::new(3).await;
     let (admin, putter) = (cluster.client(), client_with(&cluster, Right::Put).await);

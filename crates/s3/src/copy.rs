@@ -14,12 +14,13 @@ use s3s::xml::Serializer;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Attributes, Checksummed, Client, Command, Condition, Download, Error, Info, Key, Lock, Name,
-    Position, Refusal, Service, Span, Tags, VersionId, WriteClass,
+    Position, Refusal, Service, Span, Tags, VersionId, Versioning, WriteClass,
 };
 use tokio::time::timeout;
 
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
+use crate::bucket::config;
 use crate::checksum::{Algorithm, Checksums, Verified};
 use crate::date;
 use crate::document::{self, Document};
@@ -49,6 +50,17 @@ pub struct Copy {
     pub target: Key,
     /// Whether the target is a part of a multipart upload, and not an object.
     pub is_part: bool,
+}
+
+/// What a copy's target is to its source.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Relation {
+    /// Another key, or another version. Copying a named version onto its key is how S3 restores it.
+    Apart,
+    /// The source itself, so the copy must change something.
+    Itself,
+    /// The null version that it names, and replaces. It need change nothing.
+    NamedItself,
 }
 
 impl Copy {
@@ -89,7 +101,10 @@ impl Copy {
         let lock = lock::asked_by(&*service, request)?;
         let (root, target) = match slot {
             Some(slot) => ("CopyPartResult", Target::Part(slot)),
-            None => ("CopyObjectResult", self.object(&download.info, request, lock)?),
+            None => {
+                let relation = self.relation(&*service, &download.info).await?;
+                ("CopyObjectResult", self.object((&download.info, relation), request, lock)?)
+            }
         };
         let copying = Box::pin(transfer(service.clone(), caller, client, source, download, target));
         let (position, mut reply) = answer(root, limits.keep_alive_time, copying).await?;
@@ -99,10 +114,25 @@ impl Copy {
             .fold(reply, |reply, at| version::written(&*service, &bucket, at, reply)))
     }
 
-    fn object(self, source: &Info, request: &HeaderMap, lock: Option<Lock>) -> S3Result<Target> {
-        // A copy of a named version onto its key is how S3 restores that version.
-        let is_onto_itself =
-            self.source == self.target && (self.version.is_none() || source.version.is_none());
+    async fn relation(&self, service: &dyn Service, source: &Info) -> S3Result<Relation> {
+        Ok(match (self.version, source.state()) {
+            _ if self.source != self.target => Relation::Apart,
+            (None, _) => Relation::Itself,
+            (_, state) if state.id != VersionId::Null || !state.is_current() => Relation::Apart,
+            _ => match config::current(service, &self.target.bucket).await?.versioning {
+                Versioning::Off => Relation::Itself,
+                Versioning::Suspended => Relation::NamedItself,
+                Versioning::Enabled | Versioning::Locked(_) => Relation::Apart,
+            },
+        })
+    }
+
+    fn object(
+        self,
+        (source, relation): (&Info, Relation),
+        request: &HeaderMap,
+        lock: Option<Lock>,
+    ) -> S3Result<Target> {
         let kept = &source.attributes.headers;
         let asked = Algorithm::asked_by(request)?;
         let tags = tags::asked_by_copy(request)?;
@@ -110,7 +140,7 @@ impl Copy {
             asked.is_some() || tags.is_some() || request.contains_key("x-amz-storage-class");
         let headers = match header(request, "x-amz-metadata-directive")?.unwrap_or("COPY") {
             "REPLACE" => stored::encode(&with_defaults(&self.target.key, request))?,
-            "COPY" if is_onto_itself && !changes_more => {
+            "COPY" if relation == Relation::Itself && !changes_more => {
                 let hint =
                     "a copy onto itself must set the metadata, tags, checksum or storage class";
                 return Err(s3_error!(InvalidRequest, "{hint}"));
@@ -119,7 +149,8 @@ impl Copy {
             other => return Err(s3_error!(InvalidArgument, "{other:?} is not a directive")),
         };
         let condition = conditions::of_write(request)?;
-        let condition = if is_onto_itself { guarded(condition, source)? } else { condition };
+        let condition =
+            if relation == Relation::Apart { condition } else { guarded(condition, source)? };
         let algorithm = asked.or(stored::checksums(kept)?.first().map(|sum| sum.algorithm));
         let tags = tags.unwrap_or_else(|| source.attributes.tags.clone());
         Ok(Target::Object { key: self.target, headers, condition, algorithm, lock, tags })
