@@ -4,7 +4,9 @@ use std::fs;
 use std::process::Command;
 
 use anyhow::ensure;
-use shardwright_client::{IndexSpace, NodeState, NodeStatus, Phase, SetStatus, Status};
+use shardwright_client::{
+    BucketUsage, IndexSpace, NodeState, NodeStatus, Phase, SetStatus, Status,
+};
 
 use crate::aws::require;
 use crate::harness::monitoring::{ELSEWHERE, token, watch};
@@ -81,6 +83,13 @@ async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
     let index = Some(IndexSpace { seconds_left: Some(20 * 86_400), ..IndexSpace::default() });
     let mut status = Status { spare_failures: 9, index, problem, sets, nodes, ..Status::default() };
     (status.live_bytes, status.index_bytes) = (280_000_000_000, 70_000_000_000);
+    let bucket =
+        |n| BucketUsage { name: format!("b{n}"), objects: n, bytes: n * 1000, ..<_>::default() };
+    let mut buckets = Vec::from_iter((0..13).map(bucket));
+    (buckets[0].uploads, buckets[0].upload_bytes, buckets[0].quota.bytes) =
+        (2, 50_000, Some(200_000));
+    (buckets[1].versions, buckets[1].version_bytes, buckets[1].quota.objects) = (8, 80, Some(10));
+    status.buckets = Some(buckets);
 
     let cluster = Cluster::new(1).await;
     let page = watch(&cluster, 0, "").await;
@@ -94,11 +103,18 @@ async fn forty_sets_fit_and_a_page_that_cannot_refresh_says_so() {
         "holds no values",
         "full in 20 days",
         "70.0 GB (0.25×)",
+        ">b0</td><td>0</td><td>0 B</td><td>–</td><td>50.0 kB in 2</td><td><span>25% of 200.0 kB<",
+        r#">80 B in 8</td><td>–</td><td><span class="warn">90% of 10 objects<"#,
+        ">2 smaller buckets</td><td>5</td><td>5.0 kB<",
         "&lt;b&gt;not markup",
         "has not answered since",
     ]) {
         assert!(page.contains(part), "{part:?} is not in {page}");
     }
     assert_eq!(page.matches("title=\"server ").count(), 1000);
-    assert_eq!(page.matches("<tr").count(), (1 + 40) + (1 + 3), "only the unwell are listed");
+    assert_eq!(
+        page.matches("<tr").count(),
+        (1 + 40) + (1 + 12) + (1 + 3),
+        "only the unwell are listed"
+    );
 }

@@ -6,7 +6,7 @@ const HISTORY = 90; // Points in a graph.
 const FEW_SETS = 3; // Up to here, servers are drawn large enough to be numbered.
 const TIGHT = 0.85; // How full a disk may be before it is pointed out.
 const SOON_S = 30 * 86400; // An index that will be full sooner than this is pointed out.
-const LISTED = 50; // Servers in the list of those that need attention.
+const LISTED = 50; // Servers or buckets in a list of those that need attention.
 const LARGEST = 10; // Buckets in the list of the largest.
 
 const past = { writes: [], reads: [] };
@@ -211,7 +211,7 @@ function setCells(set) {
     set.problem && !set.problem.startsWith("the drain") ? el("span", "bad", set.lost_packs ? "data lost"
       : set.problem.startsWith("no majority") ? "no majority" : set.unreachable_packs ? "data unreachable" : "disks lost")
       : set.phase === "draining" ? el("span", "warn", "draining")
-      : set.phase === "voting" ? "votes, holds no values" : set.id === 0 ? "votes" : "",
+      : set.phase === "voting" ? "votes, holds no values" : set.id === latest.voting_set ? "votes" : "",
   ];
 }
 
@@ -284,15 +284,39 @@ function drawDrives(nodes) {
 
 // ---- Buckets
 
+// A quota counts old versions and unfinished uploads too.
+const allBytes = bucket => bucket.bytes + bucket.version_bytes + bucket.upload_bytes;
+const allObjects = bucket => bucket.objects + bucket.versions + bucket.uploads;
+
+// How much it has used of the limit that it is nearest to.
+function quotaCell(bucket) {
+  const limits = [[allBytes(bucket), bucket.quota.bytes, bytes], [allObjects(bucket), bucket.quota.objects, n => count(n, "object")]];
+  const shares = limits.filter(([, most]) => most !== null).map(([used, most, text]) => [most ? used / most : 1, text(most)]);
+  const [share, limit] = shares.sort((a, b) => b[0] - a[0])[0] ?? [];
+  return limit && el("span", share >= 1 ? "bad" : share > TIGHT ? "warn" : "", `${Math.floor(100 * share)}% of ${limit}`);
+}
+
 function drawBuckets(buckets) {
   if (!buckets?.length) return $("buckets").replaceChildren();
-  const largest = [...buckets].sort((a, b) => b.bytes - a.bytes), rest = largest.splice(LARGEST);
-  const cells = (name, objects, size) => [name, objects.toLocaleString("en"), bytes(size)];
+  const largest = [...buckets].sort((a, b) => allBytes(b) - allBytes(a));
+  const tight = new Set(largest.filter(bucket => quotaCell(bucket)?.className).slice(0, LISTED));
+  const isListed = (bucket, rank) => rank < LARGEST || tight.has(bucket);
+  const rest = largest.filter((bucket, rank) => !isListed(bucket, rank));
+  const amount = (number, size) => group => sum(group, number) && `${bytes(sum(group, size))} in ${sum(group, number).toLocaleString("en")}`;
+  // A column that no bucket has anything for is left out.
+  const columns = [
+    ["objects", group => sum(group, "objects").toLocaleString("en")],
+    ["size", group => bytes(sum(group, "bytes"))],
+    ["old versions", amount("versions", "version_bytes")],
+    ["unfinished uploads", amount("uploads", "upload_bytes")],
+    ["quota", group => group !== rest && quotaCell(group[0])],
+  ].filter(([, cell]) => buckets.some(bucket => cell([bucket])));
+  const cells = (name, group) => [name, ...columns.map(([, cell]) => cell(group) || "–")];
   $("buckets").replaceChildren(
     el("h2", "", "Buckets"),
-    el("table", "", rows(["<bucket", "objects", "size"], present([
-      ...largest.map(bucket => cells(bucket.name, bucket.objects, bucket.bytes)),
-      rest.length && cells(count(rest.length, "smaller bucket"), sum(rest, "objects"), sum(rest, "bytes")),
+    el("table", "", rows(["<bucket", ...columns.map(([heading]) => heading)], present([
+      ...largest.filter(isListed).map(bucket => cells(bucket.name, [bucket])),
+      rest.length && cells(count(rest.length, "smaller bucket"), rest),
     ]))));
 }
 
