@@ -67,4 +67,11 @@ With the leader's clock 40 days behind, and then ahead, no retention of a day en
 A key that may only put could not overwrite by a completion or a copy, nor change tags.
 
 That found four bugs: in [tokens](bug-token-reads-deleted-version.md), [`lost`](bug-lost-blames-a-sound-object.md), [copies](bug-refused-copy-gets-503.md) and [lost versions that are locked](bug-lost-locked-version-stays.md).
-One oddity stays: a value from before versioning that is still current cannot be copied onto itself unchanged, even by its id.
+Nor could a value from before versioning be copied onto its key by its id while it was current, since its row does not say that its bucket has versions. Such a copy now asks the bucket.
+If versioning is suspended the copy replaces its source, so it is guarded like any copy onto itself.
+
+## Earlier readers of the log
+
+The `log tail` of `16c6663` stalls at a `delete_version` or a `change_version` line. That release's manual listed the kinds of line, and said nothing of others; but it promised positions without gaps.
+So hiding the new lines would break every follower that checks for gaps, and calling them puts would tell it of writes that never were. They stay as they are, and the changelog says to upgrade readers first.
+Only a cluster that uses versions, tags or locks has them. So that this does not recur, the manual now says what to do with an unknown line, and the client library does that.

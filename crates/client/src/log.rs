@@ -77,6 +77,9 @@ pub enum LogOp {
     Recover,
     DeleteVersion,
     ChangeVersion,
+    /// A kind that a later release has added. If the line has a key, its value may have changed.
+    #[serde(other)]
+    Unknown,
 }
 
 /// Which lines to read.

@@ -221,6 +221,15 @@ async fn a_tail_resumes_after_its_last_whole_line_and_reports_a_gap() {
 }
 
 #[tokio::test]
+async fn a_tail_goes_on_through_a_kind_of_line_that_it_does_not_know() {
+    let lines = "{\"position\":5,\"op\":\"rename\",\"key\":\"k\",\"to\":1}\n{\"position\":6,\"op\":\"append\"}\n";
+    let servers = Servers::start([answer(200, lines), answer(403, "")]).await;
+    let mut tail = servers.client().tail(5, false);
+    assert_eq!(tail.next().await.unwrap().key.unwrap(), "k");
+    assert_eq!(tail.next().await.unwrap().position, 6);
+}
+
+#[tokio::test]
 async fn a_reader_resumes_the_same_value_but_never_another() {
     for (second_etag, expected) in [("a", Some("0123456789")), ("b", None)] {
         let whole = response(200, "etag: a\r\n", "0123456789");

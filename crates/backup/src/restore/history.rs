@@ -107,7 +107,9 @@ impl Relation {
         self.replays.extend(line.was.map(|was| (position, Position(was))));
         match line.op {
             LogOp::Delete => _ = self.deletes.insert(Key { bucket, key }, position),
-            LogOp::DeleteVersion => _ = self.removals.insert(Key { bucket, key }, position),
+            LogOp::DeleteVersion | LogOp::Unknown => {
+                _ = self.removals.insert(Key { bucket, key }, position)
+            }
             // New tags on an object without versions must not pass for the head's own, older write.
             LogOp::ChangeVersion if line.version_id.as_deref() == Some("null") => {
                 self.removals.insert(Key { bucket, key }, position);
