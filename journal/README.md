@@ -332,6 +332,10 @@ the README's [known issues](../README.md#known-issues).
 
 - [A refused copy onto itself got 503](bug-refused-copy-gets-503.md)
 - [`lost` named a sound object when only its old version was gone](bug-lost-blames-a-sound-object.md)
+- [Searches for lost values missed those that passed from table to table](bug-searches-miss-moving-versions.md)
+- [A lost version that was locked kept servers recovering, although a backup had it](bug-lost-locked-version-stays.md)
+- [A running backup or mirror stayed with a set that had been drained](bug-backup-stays-with-a-drained-set.md)
+- [An old voter that was down until its set had been removed never exited](bug-removed-voter-never-exits.md)
 - [Broken links between sets were not counted as failures](bug-links-between-sets-are-not-counted.md)
 - [Broken links between two sets were all blamed on one of them](bug-blame-fell-on-one-set.md)
 - [`may-stop` allowed stopping the only voter that a subscriber reached](bug-may-stop-strands-subscribers.md)
@@ -415,7 +419,6 @@ the README's [known issues](../README.md#known-issues).
 
 ### Hangs, and repair that does not end
 
-- [A lost version that is locked keeps servers recovering](bug-lost-locked-version-stays.md)
 - [A stream of slow uploads into another set failed completely](bug-live-guest-is-fenced.md)
 - [The end of a drain failed the uploads that had begun in its set](bug-drain-fails-uploads.md)
 - [An upload that outlasted a drain by a minute got 503](bug-drain-fails-long-uploads.md)

@@ -1,11 +1,21 @@
-# A lost version that is locked keeps servers recovering
+# A lost version that was locked kept servers recovering, although a backup had it
 
-**This is open.**
+**How it showed.** Two of three servers lost their shares of a version in compliance mode. Even after a restore they stayed `recovering`, `status` kept its `PROBLEM`, and `status --wait-up` did not return.
 
-**How it shows.** Two of three servers lose their shares of a version in compliance mode. They stay `recovering`, `status` keeps its `PROBLEM`, and `status --wait-up` does not return. Other values are written and read as usual once the set is reopened.
+**Cause.** A loss ends when its values are deleted, and the lock refuses that. A restore added a new version, and left the lost one.
 
-**Cause.** A loss ends when its values are deleted, and the lock refuses that. A restore adds a new version, and leaves the lost one.
+| option | against it |
+|---|---|
+| Let an admin delete a lost version. | It is a way around locks, since shares that are only hidden count as gone. |
+| A new record that gives a version new bytes, as one does for an append | It needs a new level. That record goes by size and ETag, and whoever has prepared a collision of MD5 could swap a locked value. |
+| Call a server `up` although it lacks packs that are gone. | `up` tells an operator that another server may fail, and a pack that is gone comes back if a disk is found. |
+| **Move each extent to a copy that the client sends.** | One pack for each extent, and one at a time on each server. |
 
-**What would fix it.** A restore could give the version new bytes in place, as it does for an append. Letting an admin delete a lost version would be a way around locks, since shares that are only hidden count as gone.
+**Fix.** `PUT /shardwright/backup/value/P` takes a bucket and a key too (`node/src/maintenance/mending.rs`). The server cuts the body at the version's extents, checks each against its BLAKE3 hash, and commits the move that compaction would.
+So no format changes, and the version keeps its id, date and lock. A restore does that for every lost version that its head has, before it plans. If the server refuses, as one of `da1dde4c` does, it adds a version as before.
 
-**Test.** `a_restore_mends_a_locked_version_whose_bytes_are_lost` is expected to fail.
+An extent from before format 11 has only a CRC, which anybody can forge. Such a value waits in memory until its MD5 has been checked, so it may have 64 MiB at most.
+
+**What remains.** With no copy anywhere, a version in compliance mode is reported as lost, and its servers as `recovering`, until its retention ends.
+
+**Tests.** `a_restore_mends_a_locked_version_whose_bytes_are_lost`, and `an_old_value_is_moved_from_the_shares_that_give_its_etag` for extents without a hash. Both first send other bytes that have the right CRC.

@@ -18,3 +18,8 @@ The schedule assumes that nothing can expire sooner than an object written now. 
 ## In copies
 
 A restore sends an object's tags in a header. S3's largest tags take 34 KB there if every character needs three bytes, and a request's head may have 32 KiB. So an object's tags may total 6,000 bytes, of which S3's limit needs 3,840 in ASCII.
+
+## A new bucket's tags
+
+CreateBucket at first refused tags with 501. Its record has no room for them, and another record would need a new level. So the server checks them, creates the bucket, and then sets them.
+If it dies between the two, the client's repeat finds a bucket that lacks them, and gets 409 as it would for another ACL. A 200 would hide the loss, and setting them would let CreateBucket change a bucket that exists.

@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use futures::TryStreamExt;
 use futures::future::join_all;
+use shardwright_api::checksum;
 use shardwright_client::{ClusterFile, Loss, LostValue, Status, ValueName};
 
 use crate::harness::monitoring::watch;
@@ -14,6 +15,12 @@ pub fn lose_shares(cluster: &mut Cluster, ids: &[usize]) {
     cluster.kill(ids);
     ids.iter().for_each(|&id| files::remove(cluster.data_dir(id).join("shares")));
     cluster.start(ids);
+}
+
+/// Changes the first five bytes, in a way that no CRC shows.
+pub fn forge(bytes: &mut [u8]) {
+    let unseen = [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat();
+    bytes.iter_mut().zip(unseen).for_each(|(byte, error)| *byte ^= error);
 }
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
@@ -83,8 +90,8 @@ async fn lost_values_are_a_problem_and_are_listed_until_they_are_deleted() {
     assert!(keys.is_sorted() && keys.contains(&"completed"), "{keys:?}");
     let unreadable = only_these_are_unreadable(&cluster, &doomed, &keys).await;
     assert_eq!(lost[0].name, ValueName::Append { position });
-    let last = &lost.last().unwrap().name;
-    assert!(matches!(last, ValueName::Part { key, number: 7, .. } if key == "pending"), "{last:?}");
+    let next = &lost[1].name;
+    assert!(matches!(next, ValueName::Part { key, number: 7, .. } if key == "pending"), "{next:?}");
     assert_eq!(lost.len(), unreadable + 3);
     assert!(
         run(&cluster, "lost").await.contains("gone         object     1.0 kB  test/completed\n")

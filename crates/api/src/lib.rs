@@ -251,6 +251,10 @@ pub trait Service: Send + Sync + 'static {
     /// One page of the values whose bytes cannot be rebuilt. `after` is the `next` of the last page.
     async fn lost(&self, after: Option<&str>) -> Result<LostPage>;
 
+    /// Begins to give a version its own bytes again, in place of lost ones. If it was uploaded in parts,
+    /// this is for the one with that index.
+    async fn mend(&self, key: Key, position: Position, part: usize) -> Result<Box<dyn Mending>>;
+
     /// Returns once this server has applied `position`, which may be never.
     async fn reached(&self, position: Position);
 
@@ -290,6 +294,16 @@ pub trait KeyWatch: Send {
     /// each return misses no put, so the first call returns as soon as the watch is registered. It
     /// fails if this server is cut off, and could not hear of a put.
     async fn changed(&mut self, limit: Duration) -> Result<()>;
+}
+
+/// A value's own bytes on their way back in. Any others are refused with [`Refusal::ConditionFailed`].
+#[async_trait]
+pub trait Mending: Send {
+    /// Adds the next bytes.
+    async fn push(&mut self, bytes: Bytes) -> Result<()>;
+
+    /// Succeeds if all the bytes have come, and are stored.
+    async fn finish(self: Box<Self>) -> Result<()>;
 }
 
 /// A value on its way in. Dropping it before [`Upload::finish`] stores nothing.

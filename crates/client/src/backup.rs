@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hyper::Method;
-use shardwright_api::{BackupAnswer, BackupChange, BackupQuery, Version};
+use shardwright_api::{BackupAnswer, BackupChange, BackupQuery, Key, Version};
 
 use crate::request::{Effect, Request, Route};
 use crate::{Client, Metadata, Payload, Position, Result};
@@ -52,6 +52,22 @@ impl<R: Route> Client<R> {
         headers: &Metadata,
     ) -> Result<()> {
         let request = headers.add_to(Request::new(Method::PUT, &format!("{VALUE}/{position}")));
+        self.route.exchange(&request.payload(value).effect(Effect::Idempotent)).await.map(drop)
+    }
+
+    /// Gives a key's version its own bytes again, or those of one of its parts, which count from 1.
+    /// Any other bytes get 412.
+    pub async fn mend(
+        &self,
+        key: &Key,
+        position: Position,
+        part: usize,
+        value: Payload,
+    ) -> Result<()> {
+        let request = Request::new(Method::PUT, &format!("{VALUE}/{position}"))
+            .param("bucket", &key.bucket)
+            .param("key", &key.key)
+            .param("part", part);
         self.route.exchange(&request.payload(value).effect(Effect::Idempotent)).await.map(drop)
     }
 }

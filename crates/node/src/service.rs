@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use shardwright_api::{
     Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, BucketUsage, Change, Client,
     ClusterIdentity, Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring,
-    Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Meter, Name,
+    Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Mending, Meter, Name,
     ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret,
     Select, Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing,
     UploadsRequest, VersionListing, VersionsRequest, WriteClass,
@@ -27,6 +27,7 @@ use shardwright_runtime::errors;
 use shardwright_runtime::set_report;
 
 use crate::links;
+use crate::maintenance::mending::Mender;
 use crate::maintenance::rescue;
 use crate::node::Node;
 use crate::server::Server;
@@ -287,6 +288,10 @@ impl Service for Node {
 
     async fn lost(&self, after: Option<&str>) -> Result<LostPage> {
         self.serve(async |server| server.loss_search().lost_values(after).await).await
+    }
+
+    async fn mend(&self, key: Key, position: Position, part: usize) -> Result<Box<dyn Mending>> {
+        self.serve(|server| Mender::begin(server, (key, position), part)).await
     }
 
     async fn reached(&self, position: Position) {

@@ -1,11 +1,13 @@
 //! The routes that `shardwright backup` uses. All need an admin of the whole cluster.
 
+use std::num::NonZero;
+
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde::de::DeserializeOwned;
 use shardwright_api::{
-    Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Credential, Key, Name,
-    Position, Service,
+    Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Credential, Key, Position,
+    Service,
 };
 
 use crate::auth::keys;
@@ -76,14 +78,26 @@ pub async fn place(
     Ok(reply::at(position, reply::empty(StatusCode::NO_CONTENT)))
 }
 
-/// The version that a request names.
-pub fn version(position: Position, query: &Query) -> S3Result<Name> {
-    let key = match (query.get("bucket"), query.get("key")) {
-        (Some(bucket), Some(key)) => Some(Key { bucket: bucket.into(), key: key.into() }),
-        (None, None) => None,
-        _ => return Err(s3_error!(InvalidArgument, "give both a bucket and a key, or neither")),
-    };
-    Ok(Name::Version { key, position })
+/// Gives a version, or one of its parts, its own bytes again.
+pub async fn mend(
+    service: &dyn Service,
+    (key, position): (Key, Position),
+    query: &Query<'_>,
+    payload: &mut Payload<'_>,
+) -> S3Result<Reply> {
+    let part = query.parsed("part")?.map_or(0, |part: NonZero<usize>| part.get() - 1);
+    let mending = service.mend(key, position, part).await.map_err(from_service)?;
+    payload.mend(mending).await?;
+    Ok(reply::at(position, reply::empty(StatusCode::NO_CONTENT)))
+}
+
+/// The key that a request names, unless it is about an append.
+pub fn key(query: &Query) -> S3Result<Option<Key>> {
+    match (query.get("bucket"), query.get("key")) {
+        (Some(bucket), Some(key)) => Ok(Some(Key { bucket: bucket.into(), key: key.into() })),
+        (None, None) => Ok(None),
+        _ => Err(s3_error!(InvalidArgument, "give both a bucket and a key, or neither")),
+    }
 }
 
 /// The parser's message is left out, since it could quote a secret.

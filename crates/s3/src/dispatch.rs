@@ -30,6 +30,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
+use crate::tags::OfNewBucket;
 use crate::{backup, log, object, redact, xml};
 
 /// The largest XML body. It must hold a list of 10,000 parts and their checksums.
@@ -210,6 +211,9 @@ impl Dispatcher {
             Operation::Place(position) => {
                 Box::pin(backup::place(service, position, &head.headers, payload)).await
             }
+            Operation::Mend(key, position) => {
+                Box::pin(backup::mend(service, (key, position), query, payload)).await
+            }
             Operation::Status if let Some(name) = query.get("links") => {
                 let links = [Links::Main, Links::All].into_iter().find(|it| it.name() == name);
                 let links =
@@ -252,7 +256,11 @@ async fn document(
     memory: Option<&Reservation>,
 ) -> S3Result<Bytes> {
     match operation {
-        Operation::Put(_) | Operation::PutPart(_) | Operation::Append | Operation::Place(_) => {
+        Operation::Put(_)
+        | Operation::PutPart(_)
+        | Operation::Append
+        | Operation::Place(_)
+        | Operation::Mend(..) => {
             // To HTTP such a request has no body, so whatever follows it would be stored as nothing.
             if !headers.contains_key(CONTENT_LENGTH) && !headers.contains_key(TRANSFER_ENCODING) {
                 return Err(s3_error!(MissingContentLength, "a value needs Content-Length"));
@@ -292,6 +300,8 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
         Operation::Multipart(Verb::Complete, _) => PAGE_BYTES / 2,
         Operation::Multipart(Verb::ListParts, _) | Operation::Attributes(_) => PAGE_BYTES / 8,
         Operation::AskForBackup => PAGE_BYTES,
+        // It gathers one extent at a time, which is about as large.
+        Operation::Mend(..) => PAGE_BYTES,
         Operation::Status => STATUS_BYTES,
         _ => 0,
     }
@@ -319,7 +329,12 @@ async fn delegate(
     headers.remove(CONTENT_TYPE);
     headers.insert(CONTENT_LENGTH, document.len().into());
 
+    let creates = document.starts_with(b"<CreateBucketConfiguration>");
+    let tags = creates.then(|| OfNewBucket::asked_by(&document)).transpose()?;
     let mut request = hyper::Request::new(document.into());
+    if let Some(tags) = tags {
+        request.extensions_mut().insert(tags);
+    }
     *request.method_mut() = head.method.clone();
     *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI, "the URI is too long"))?;
     *request.headers_mut() = headers;

@@ -75,6 +75,8 @@ pub enum Operation {
     ChangeForBackup,
     /// A restore's append at its old position.
     Place(Position),
+    /// The bytes of a version that has lost them.
+    Mend(Key, Position),
     Status,
     /// One page of the values that cannot be rebuilt.
     ListLost,
@@ -312,9 +314,15 @@ fn position_in(text: &str) -> S3Result<Position> {
 
 fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
     match (method, path.strip_prefix("backup/value/").map(str::parse)) {
-        ("PUT", Some(Ok(position))) => return Ok((Operation::Place(position), &[])),
+        ("PUT", Some(Ok(position))) => {
+            return Ok(match backup::key(query)? {
+                Some(key) => (Operation::Mend(key, position), &["bucket", "key", "part"]),
+                None => (Operation::Place(position), &[]),
+            });
+        }
         ("GET" | "HEAD", Some(Ok(position))) => {
-            return Ok((Operation::Read(backup::version(position, query)?), &["bucket", "key"]));
+            let name = Name::Version { key: backup::key(query)?, position };
+            return Ok((Operation::Read(name), &["bucket", "key"]));
         }
         _ => {}
     }

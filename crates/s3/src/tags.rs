@@ -1,7 +1,8 @@
 //! The tags of objects and buckets, as headers and as documents, within S3's limits.
 
 use hyper::HeaderMap;
-use s3s::dto::Tag;
+use s3s::dto::{Tag, Tagging};
+use s3s::xml::{Deserialize, Deserializer};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{TAG_COUNT_HEADER, TAGS_HEADER, Tags};
 
@@ -20,6 +21,23 @@ const MEAN_BYTES: usize = 600;
 /// The tags of the object that an answer is about, which its expiry may depend on.
 #[derive(Clone)]
 struct OfObject(Tags);
+
+/// The tags that CreateBucket asks for. `s3s` passes over them, so they go beside the request.
+#[derive(Clone)]
+pub struct OfNewBucket(pub Tags);
+
+impl OfNewBucket {
+    /// Those of a [canonical](crate::xml::canonical) document.
+    pub fn asked_by(document: &[u8]) -> S3Result<OfNewBucket> {
+        let text = str::from_utf8(document).unwrap_or_default();
+        let inside = text.split_once("<Tags>").and_then(|(_, rest)| rest.rsplit_once("</Tags>"));
+        let Some((tags, _)) = inside else { return Ok(OfNewBucket(Tags::new())) };
+        let document = format!("<Tagging><TagSet>{tags}</TagSet></Tagging>");
+        let tagging = Tagging::deserialize(&mut Deserializer::new(document.as_bytes()));
+        let tagging = tagging.map_err(|_| s3_error!(MalformedXML, "expected one list of tags"))?;
+        from_xml(tagging.tag_set, MOST_ON_BUCKET).map(OfNewBucket)
+    }
+}
 
 /// The tags that a new object is to have from its start.
 pub fn asked_by(request: &HeaderMap) -> S3Result<Tags> {

@@ -132,10 +132,6 @@ pub fn canonical(document: &[u8]) -> S3Result<Bytes> {
         let why: String = why.to_string().chars().take(MAX_MESSAGE_CHARS).collect();
         s3_error!(MalformedXML, "{why}")
     })?;
-    // `s3s` does not know of a new bucket's tags, so CreateBucket cannot see them to refuse them.
-    if canonical.contains("<Tags><Tag>") {
-        return Err(s3_error!(NotImplemented, "create the bucket first, and then put its tags"));
-    }
     Ok(canonical.into())
 }
 

@@ -4,6 +4,7 @@ mod appended;
 mod credentials;
 mod expiry;
 mod faults;
+mod growing;
 mod histories;
 mod pruning;
 mod versions;

@@ -2,13 +2,14 @@
 
 use futures::TryStreamExt;
 use shardwright_api::{
-    DefaultRetention, Lock, Period, Retention, RetentionMode, TAGS_HEADER, Versioning,
+    DefaultRetention, Key, Lock, Period, Retention, RetentionMode, TAGS_HEADER, Versioning,
+    checksum,
 };
 
 use super::{objects, ok, refused};
 use crate::harness::backup::{PLACE, empty_cluster};
-use crate::harness::{BUCKET, Cluster, KIB, Value, eventually, expect_failure};
-use crate::lost_values::{listed_as_gone, lose_shares};
+use crate::harness::{BUCKET, Cluster, MIB, Value, refusal};
+use crate::lost_values::{forge, listed_as_gone, lose_shares};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, put_in_one_part};
 use crate::rewind::put_tagged;
 
@@ -133,22 +134,36 @@ async fn no_old_version_passes_for_a_damaged_one_and_a_suspended_bucket_gets_the
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_restore_mends_a_locked_version_whose_bytes_are_lost() {
     let (mut source, store) = (Cluster::uncached(3).await, Cluster::new(1).await);
-    let (client, value) = (source.client(), Value::fresh(KIB).bytes());
+    let (client, value) = (source.client(), Value::fresh(9 * MIB).bytes());
+    put(&source, "k", "from before the locks").await;
     let default = DefaultRetention { mode: RetentionMode::Compliance, period: Period::Years(1) };
     client.set_versioning(BUCKET, Versioning::Locked(Some(default))).await.unwrap();
-    client.put(BUCKET, "k", value.clone()).await.unwrap();
+    put_in_one_part(&source, "k", "in parts").await;
+    let position = client.put(BUCKET, "k", value.clone()).await.unwrap().position.unwrap();
     ok(&source, &store, "run").await;
     source.settled().await;
+    let (ids, locks) =
+        (client.list_all_versions(BUCKET, "").await.unwrap(), versions(&source).await);
     lose_shares(&mut source, &[0, 1]);
     source.reopen(0).await;
     listed_as_gone(&source).await;
 
-    ok(&source, &store, "restore").await;
-    assert_eq!(client.get(BUCKET, "k").await.unwrap().unwrap().bytes, value);
-    let lost: Vec<_> =
-        eventually("a list", async || Ok(client.lost_values().try_collect().await?)).await;
-    let verdict = lost.first().map_or(Ok(()), |it| Err(anyhow::anyhow!("{it:?} is still lost")));
-    expect_failure("lost-locked-version-stays", "is still lost", verdict);
+    let mut forged = value.to_vec();
+    forge(&mut forged[9 * MIB - 5..]);
+    assert_eq!(checksum(&forged), checksum(&value));
+    let key = Key { bucket: BUCKET.into(), key: "k".into() };
+    for other in [forged.into(), value.slice(..9 * MIB - 1)] {
+        assert_eq!(refusal(client.mend(&key, position, 1, other.into()).await), 412);
+    }
+
+    assert!(ok(&source, &store, "restore").await.contains("lost versions their bytes again"));
+    assert!(client.get(BUCKET, "k").await.unwrap().unwrap().bytes == value);
+    assert_eq!(source.settled().await.lost_packs, 0);
+    assert_eq!(client.lost_values().try_collect::<Vec<_>>().await.unwrap(), []);
+    assert_eq!(
+        (client.list_all_versions(BUCKET, "").await.unwrap(), versions(&source).await),
+        (ids, locks)
+    );
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

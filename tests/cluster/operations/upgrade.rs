@@ -6,11 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use serde::Deserialize;
+use shardwright_api::Key;
 use shardwright_client::{Client, Config, LogOp, LogQuery};
-use shardwright_core::model::seal::checksum;
 use shardwright_store::{OsDisk, note};
 
-use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Values, files};
+use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Values, files, refusal};
+use crate::lost_values::forge;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const BUCKETS: [&str; 2] = ["indexed", "logged"];
@@ -61,8 +62,9 @@ struct Answer {
     body: String,
 }
 
-async fn check_answers(cluster: &Cluster, id: usize) {
-    for line in fs::read_to_string(format!("{FIXTURES}/version-10/answers.jsonl")).unwrap().lines()
+async fn check_answers(cluster: &Cluster, version: u8, id: usize) {
+    for line in
+        fs::read_to_string(format!("{FIXTURES}/version-{version}/answers.jsonl")).unwrap().lines()
     {
         let Answer { who, path, status, body } = serde_json::from_str(line).unwrap();
         let request = Request::get(&format!("http://{}{path}", cluster.endpoint(id)));
@@ -84,8 +86,8 @@ async fn check_answers(cluster: &Cluster, id: usize) {
 
 /// Voter 2 lacks the second bucket, which the others have only in their Raft logs. It is sent those
 /// old entries, or else a snapshot that has rows of both formats.
-async fn lagging_voter_catches_up(by_snapshot: bool) {
-    let mut cluster = on_old_directories(10).await;
+async fn lagging_voter_catches_up(version: u8, by_snapshot: bool) -> Cluster {
+    let mut cluster = on_old_directories(version).await;
     if by_snapshot {
         cluster.tune(&cluster.all(), &[("log_keep_bytes", 1), ("checkpoint_bytes", 1)]);
         cluster.start(&cluster.all_but(&[2]));
@@ -100,19 +102,49 @@ async fn lagging_voter_catches_up(by_snapshot: bool) {
     }
     assert_eq!(cluster.settled().await.nodes[2].incarnation, 1);
     for id in cluster.all() {
-        check_answers(&cluster, id).await;
+        check_answers(&cluster, version, id).await;
     }
     assert_eq!(cluster.log(2).contains("installed a snapshot"), by_snapshot);
+    cluster
 }
 
 #[tokio::test]
 async fn a_voter_that_was_behind_at_the_upgrade_answers_as_before_once_it_has_the_old_entries() {
-    lagging_voter_catches_up(false).await;
+    lagging_voter_catches_up(10, false).await;
 }
 
 #[tokio::test]
 async fn a_voter_that_was_behind_at_the_upgrade_answers_as_before_once_it_has_a_snapshot() {
-    lagging_voter_catches_up(true).await;
+    lagging_voter_catches_up(10, true).await;
+}
+
+#[tokio::test]
+async fn versions_locks_tags_and_quotas_of_format_11_are_all_there_and_still_bind() {
+    let cluster = lagging_voter_catches_up(11, false).await;
+    let client = cluster.client();
+    for bucket in &BUCKETS.map(|bucket| format!("{bucket}-archive")) {
+        assert!(client.put(bucket, "more", "").await.unwrap_err().has_code("QuotaExceeded"));
+        for key in ["film", "held"] {
+            let versions = client.list_all_versions(bucket, key).await.unwrap();
+            let id = &versions.iter().find(|it| !it.is_marker).unwrap().version_id;
+            assert_eq!(refusal(client.delete_version(bucket, key, id, true).await), 403);
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_directories_of_the_first_release_with_levels_are_adopted_with_all_that_they_hold() {
+    let cluster = directories_are_adopted(11).await;
+    for bucket in &BUCKETS.map(|bucket| format!("{bucket}-archive")) {
+        let mut values = Vec::new();
+        for it in cluster.client().list_all_versions(bucket, "").await.unwrap() {
+            if !it.is_marker {
+                let object = cluster.client().get_version(bucket, &it.key, &it.version_id).await;
+                values.push(object.unwrap().unwrap().bytes);
+            }
+        }
+        assert_eq!(values, ["complying", "unlocked", "null", "held"]);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -145,7 +177,7 @@ async fn a_recovery_that_the_previous_release_began_is_finished() {
     assert_eq!(cluster.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "doubtful");
 }
 
-async fn directories_are_adopted(version: u8) {
+async fn directories_are_adopted(version: u8) -> Cluster {
     let mut cluster = on_old_directories(version).await;
     cluster.start(&cluster.all());
     let status = cluster.settled().await;
@@ -169,13 +201,13 @@ async fn directories_are_adopted(version: u8) {
     cluster.kill(&[1, 4]);
     check_old_data(&cluster.client(), version).await;
     values.check(&cluster.client()).await;
+    cluster
 }
 
 /// Such a value has no hash. One of its shares is changed in a way that no checksum shows.
 #[tokio::test]
 async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {
     let mut cluster = on_old_directories(10).await;
-    let unseen = [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat();
     let start = "key-3-20000\n".repeat(10);
     let mut changed = 0;
     for (path, mut bytes) in files::contents(&cluster.data_dir(5).join("shares")) {
@@ -183,7 +215,7 @@ async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {
         while let Some(at) =
             bytes[from..].windows(start.len()).position(|it| it == start.as_bytes())
         {
-            bytes[from + at..].iter_mut().zip(&unseen).for_each(|(byte, error)| *byte ^= error);
+            forge(&mut bytes[from + at..]);
             from = bytes.len().min(from + at + 10_000);
             changed += 1;
         }
@@ -192,6 +224,16 @@ async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {
     assert!(changed > 0);
     cluster.start(&cluster.all());
     cluster.recovered().await;
+
+    // Nor does a restore get such bytes into one.
+    let (client, key) =
+        (cluster.client(), Key { bucket: "logged".into(), key: "key-0-20000".into() });
+    let object = client.get(&key.bucket, &key.key).await.unwrap().unwrap();
+    let (position, mut forged) = (object.info.position.unwrap(), object.bytes.to_vec());
+    forge(&mut forged);
+    assert_eq!(refusal(client.mend(&key, position, 1, forged.into()).await), 412);
+    client.mend(&key, position, 1, object.bytes.into()).await.unwrap();
+
     cluster.client_of(&[0]).drain_set(1).await.unwrap();
     for mut server in cluster.release(&cluster.set(1)) {
         assert!(server.exit().await.success());

@@ -8,6 +8,7 @@
 mod archive;
 mod credentials;
 mod history;
+mod mending;
 mod plan;
 mod values;
 mod versions;
@@ -73,6 +74,8 @@ pub struct Restored {
     pub conflicts: Vec<String>,
     /// The values that it has written.
     pub written: Amount,
+    /// How many lost versions it has given their bytes again. It does that in spite of conflicts.
+    pub mended: usize,
     /// How many objects it has deleted.
     pub deleted: usize,
     /// How many appends have got new positions.
@@ -131,7 +134,7 @@ pub async fn restore(
     let restore = Restore { writer: Arc::new(writer), options, head };
     let restored = holding(client, Wanted::default(), stop, async |held| {
         let relation = Relation::find((client, held), (store, &mut catalog), name).await?;
-        let (cluster, archive) = restore.survey(held, relation, &mut values).await?;
+        let (cluster, archive, mended) = restore.survey(held, relation, &mut values).await?;
         let plan = plan::plan(&restore.head, (values, archive), &cluster, options);
         if plan.deletes.iter().any(|(key, _)| store.covers(key)) {
             ensure!(
@@ -141,28 +144,35 @@ pub async fn restore(
         }
         held.confirm().await?;
         if !plan.conflicts.is_empty() {
-            return Ok(Restored { conflicts: plan.conflicts, kept: plan.kept, ..<_>::default() });
+            return Ok(Restored {
+                conflicts: plan.conflicts,
+                kept: plan.kept,
+                mended,
+                ..<_>::default()
+            });
         }
-        restore.carry_out(held, &cluster, plan, credentials).await
+        Ok(Restored { mended, ..restore.carry_out(held, &cluster, plan, credentials).await? })
     });
     Ok((name, restored.await?))
 }
 
 impl Restore<'_> {
     /// Lists the cluster, and finds which of the head's values it has. An ETag alone proves nothing.
+    /// It also says how many lost versions it has [mended](mending) first.
     async fn survey<'a>(
         &self,
         held: &'a Held<'_>,
         mut relation: Relation,
         entries: &mut BTreeMap<Slot, Entry>,
-    ) -> Result<(Cluster<'a>, Archive)> {
+    ) -> Result<(Cluster<'a>, Archive, usize)> {
         let Writer { client, progress, .. } = &*self.writer;
         let mut values = values_of(held, progress).await?;
         let resumed_at =
             (held.snapshot.restoring == Some(self.head.point)).then_some(held.snapshot.skipped.end);
         let mut archive =
             archive::extract(&self.head, (entries, &mut values), resumed_at, &mut relation);
-        let lost = snapshot::lost(client).await?;
+        let mut lost = snapshot::lost(client).await?;
+        let mended = self.writer.mend_all(&archive, &mut lost).await?;
         self.writer.describe_twins(&mut archive, &lost).await?;
         let (mut same, mut alike) = (BTreeSet::new(), Vec::new());
         for (slot, own) in &values {
@@ -186,7 +196,7 @@ impl Restore<'_> {
             same.extend(slot);
         }
         drop(compared);
-        Ok((Cluster { snapshot: &held.snapshot, relation, values, same, lost }, archive))
+        Ok((Cluster { snapshot: &held.snapshot, relation, values, same, lost }, archive, mended))
     }
 
     async fn carry_out(

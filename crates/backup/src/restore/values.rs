@@ -36,13 +36,13 @@ pub struct Writer {
 }
 
 /// A value's verified bytes, on their way from the backup.
-struct Source {
+pub struct Source {
     pieces: BoxStream<'static, Result<Bytes>>,
     rest: Bytes,
 }
 
 impl Source {
-    fn new(store: &Store, pieces: Vec<Piece>) -> Source {
+    pub fn new(store: &Store, pieces: Vec<Piece>) -> Source {
         let store = store.clone();
         let read = move |piece| {
             let store = store.clone();
@@ -59,7 +59,7 @@ impl Source {
         Ok(self.rest.split_to(most.min(self.rest.len() as u64) as usize))
     }
 
-    async fn take(&mut self, mut len: u64) -> Result<Payload> {
+    pub async fn take(&mut self, mut len: u64) -> Result<Payload> {
         let mut chunks = Vec::new();
         let spool = (len > MEMORY_BYTES).then(tempfile::tempfile).transpose();
         let mut spool = spool.context("cannot make a file in TMPDIR")?.map(tokio::fs::File::from);

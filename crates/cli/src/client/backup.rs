@@ -147,7 +147,7 @@ impl Backup {
 
 impl Place {
     fn store(&self) -> Result<Store> {
-        let (endpoints, config) = self.destination.resolve()?;
+        let (endpoints, config) = self.destination.follow()?;
         let retries = Retries { repeat_overwrites: true, ..Retries::default() };
         let client = Client::with_retries(&endpoints, &config, retries)?;
         Ok(Store::new(client.routing_by_key(), &self.bucket))
@@ -155,7 +155,7 @@ impl Place {
 
     /// A client of the cluster, and the id of its key.
     fn cluster(&self) -> Result<(Client, String)> {
-        let (endpoints, config) = self.connect.resolve()?;
+        let (endpoints, config) = self.connect.follow()?;
         Ok((Client::new(&endpoints, &config)?.routing_by_key(), config.access_key))
     }
 }
@@ -269,6 +269,9 @@ impl Restore {
         let stop = stopped(&mut signals);
         let restored = shardwright_backup::restore(&client, &store, &options, &progress, stop);
         let (name, restored) = showing(&progress, restored).await?;
+        if restored.mended > 0 {
+            say!("gave {} lost versions their bytes again", restored.mended);
+        }
         print_all("kept", &restored.kept);
         print_all("conflict", &restored.conflicts);
         print_all("missing", &restored.missing);

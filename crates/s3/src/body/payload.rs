@@ -1,8 +1,7 @@
 //! A request's content: its body, decoded and checked against everything that the client declared.
 //!
-//! The length, signatures and checksums can be checked only at the end. So both ways to consume a
-//! payload, `upload` and `document`, read all of it, and return a result only if every check
-//! passed.
+//! The length, signatures and checksums can be checked only at the end. So each way to consume a
+//! payload reads all of it, and returns a result only if every check passed.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -13,7 +12,8 @@ use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::{
-    Checksummed, Command, Grantee, Service, StreamedPut, Streams, Upload, WriteClass, WriteId,
+    Checksummed, Command, Grantee, Mending, Service, StreamedPut, Streams, Upload, WriteClass,
+    WriteId,
 };
 use tokio::time::{Instant, sleep};
 
@@ -146,6 +146,17 @@ impl<'a> Payload<'a> {
             upload.push_checksummed(bytes).await.map_err(from_service)?;
         }
         Ok((upload, self.verify()?))
+    }
+
+    /// Streams the content to the service as the bytes of a value that has lost them.
+    pub async fn mend(&mut self, mut mending: Box<dyn Mending>) -> S3Result<()> {
+        self.check_size()?;
+        self.raw_body.admit_as_upload()?;
+        while let Some(Checksummed { bytes, .. }) = self.next().await? {
+            mending.push(bytes).await.map_err(from_service)?;
+        }
+        self.verify()?;
+        mending.finish().await.map_err(from_service)
     }
 
     /// Reads a body that is not a value, such as XML, into memory. `memory` grows only as bytes

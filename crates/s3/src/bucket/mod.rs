@@ -19,8 +19,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use s3s::dto::*;
-use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{Command, Error, Key, Name, Position, Refusal, Service, VersionChange};
+use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use shardwright_api::{
+    BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service, VersionChange,
+};
 
 use self::listing::{check_bucket, from_token, token};
 use self::owner::owner;
@@ -28,6 +30,7 @@ use crate::auth::caller::Caller;
 use crate::auth::tenure;
 use crate::object::lock::{self, Subject};
 use crate::reply::error::from_service;
+use crate::tags::OfNewBucket;
 use crate::{reply, tags, version};
 
 /// S3's first region. Clients rely on its special cases, such as an empty location constraint.
@@ -45,6 +48,8 @@ impl S3 for Buckets {
         request: S3Request<CreateBucketInput>,
     ) -> S3Result<S3Response<CreateBucketOutput>> {
         let author = Caller::of(&request).author()?;
+        let tags =
+            request.extensions.get().map(|OfNewBucket(tags)| tags.clone()).unwrap_or_default();
         let CreateBucketInput {
             bucket,
             create_bucket_configuration,
@@ -60,19 +65,30 @@ impl S3 for Buckets {
         let is_public =
             acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
         let create = match object_lock_enabled_for_bucket {
-            Some(true) => Command::CreateLockedBucket { bucket, is_public },
-            _ => Command::CreateBucket { bucket, is_public },
+            Some(true) => Command::CreateLockedBucket { bucket: bucket.clone(), is_public },
+            _ => Command::CreateBucket { bucket: bucket.clone(), is_public },
         };
         // Clients routinely create a bucket that exists, and S3 answers success in `us-east-1`.
-        // Such a request changes nothing, so it must fail if it names an ACL that the bucket lacks.
+        // Such a request changes nothing, so it must fail if it names an ACL or tags that the bucket lacks.
         let is_repeat = |refusal| match refusal {
             Refusal::BucketExists => true,
             Refusal::BucketHasOtherAcl => acl.is_none(),
             _ => false,
         };
-        match self.service.administer(author, create).await {
-            Ok(position) => Ok(at(position, output)),
+        match self.service.administer(author.clone(), create).await {
+            Ok(position) if tags.is_empty() => Ok(at(position, output)),
+            Ok(position) => {
+                let change = Change::Configure { bucket, setting: BucketSetting::Tags(tags) };
+                self.service.change(author, change).await.map_err(without_tags)?;
+                Ok(at(position, output))
+            }
             Err(Error::Refused(refusal)) if self.region == CLASSIC_REGION && is_repeat(refusal) => {
+                if !tags.is_empty() && config::current(&*self.service, &bucket).await?.tags != tags
+                {
+                    let hint =
+                        "the bucket exists without these tags; put them with PutBucketTagging";
+                    return Err(s3_error!(BucketAlreadyOwnedByYou, "{hint}"));
+                }
                 Ok(S3Response::new(output))
             }
             Err(error) => Err(from_service(error)),
@@ -293,6 +309,13 @@ impl Buckets {
             _ => Ok(()),
         }
     }
+}
+
+fn without_tags(error: Error) -> S3Error {
+    let mut error = from_service(error);
+    let why = error.message().unwrap_or_default();
+    error.set_message(format!("the bucket was created, but may lack its tags: {why}"));
+    error
 }
 
 fn at<T>(position: Position, output: T) -> S3Response<T> {

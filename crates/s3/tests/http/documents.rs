@@ -226,13 +226,24 @@ fn numbers_and_dates_in_queries_and_headers_are_read_whole_or_refused() {
 }
 
 #[test]
-fn a_new_buckets_tags_are_refused_and_not_dropped() {
+fn a_new_bucket_gets_its_tags_and_one_that_exists_keeps_its_own() {
     let server = Server::start();
     let create = |tags: &str| {
         let tags = format!("<Tags>\n{tags}</Tags>");
         let document = format!("<CreateBucketConfiguration>{tags}</CreateBucketConfiguration>");
         request("PUT /tub").body(document)
     };
-    server.refuses(create("<Tag><Key>k</Key><Value>v</Value></Tag>"), 501, "NotImplemented");
-    server.send(create("")).expect(200);
+    let tag = |key: &str| format!("<Tag><Key>{key}</Key><Value>v</Value></Tag>");
+    server.refuses(create(&tag("aws:k")), 400, "InvalidTag");
+    server.refuses(create(&tag("k").repeat(2)), 400, "InvalidTag");
+    server.refuses(create("<Tag><Key>k</Key></Tag>"), 400, "MalformedXML");
+    server.refuses(create(&[tag("j"), tag("k")].join("</Tags><Tags>")), 400, "MalformedXML");
+    server.send(request("HEAD /tub")).expect(404);
+
+    let both = tag("j") + &tag("k");
+    for tags in [&both, &both, ""] {
+        server.send(create(tags)).expect(200);
+    }
+    server.refuses(create(&tag("other")), 409, "BucketAlreadyOwnedByYou");
+    assert_eq!(server.send(request("GET /tub?tagging")).expect(200).elements("Key"), ["j", "k"]);
 }

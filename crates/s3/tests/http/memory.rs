@@ -339,6 +339,15 @@ impl Service for Memory {
         Ok(Default::default())
     }
 
+    async fn mend(
+        &self,
+        _: Key,
+        _: Position,
+        _: usize,
+    ) -> Result<Box<dyn shardwright_api::Mending>> {
+        Err(Refusal::NoSuchVersion.into())
+    }
+
     fn watch(&self, _: &Key) -> Result<Box<dyn KeyWatch>> {
         let mut position = self.position.subscribe();
         position.mark_changed();
