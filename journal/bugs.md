@@ -605,7 +605,7 @@ destructor, and aborted in none of 166 such starts. The audit's `replacement` ch
   `urls_that_the_javascript_sdk_presigns_work`, `urls_that_the_go_sdk_presigns_work`.
 - **`mc anonymous set download` got 501,** because its policy also allows listing. Test: `mc_opens_a_prefix_or_a_bucket_for_download_and_closes_it`.
 - **CreateBucket dropped its tags,** and once XML was read strictly it called them malformed. They now get 501. Test:
-  `a_new_buckets_tags_are_refused_and_not_dropped`.
+  `a_new_bucket_gets_its_tags_and_one_that_exists_keeps_its_own`.
 - **A lifecycle rule's `Prefix` read back as a `Filter`.** Test: `boto3_configures_buckets_through_servers_of_any_set`.
 - **`examples/transcoder` called itself for ever** unless `SHARDWRIGHT` was set, since a shell function had the program's name. Its test
   always set that variable, and now does not: `a_transcoder_that_is_killed_goes_on_from_its_last_position`.
