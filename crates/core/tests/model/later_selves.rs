@@ -154,7 +154,7 @@ fn recent<T: Copy>(sent: &[T], random: &mut StdRng) -> T {
 
 /// What goes wrong in many runs, with a wide quorum or a named one.
 pub fn mishaps(servers: u16, is_named: bool) -> impl Iterator<Item = Mishap> {
-    (0..10_000).flat_map(move |seed| {
+    (0..20_000).flat_map(move |seed| {
         let random = &mut StdRng::seed_from_u64(seed);
         let mut set = Set::new(servers, is_named);
         set.run(100, random);
