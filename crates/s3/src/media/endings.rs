@@ -64,7 +64,7 @@ impl Endings {
         if self.watched.lock().insert(entry.clone()) {
             tokio::spawn(async move {
                 for _ in 0..OFFERS {
-                    if !endings.stays(&entry.0, end, last.is_some()).await
+                    if !stays(end, last.is_some(), |ms| endings.note_after(&entry.0, ms)).await
                         || endings.offer(&entry.0, end, last.as_ref()).await.is_some()
                     {
                         break;
@@ -76,18 +76,9 @@ impl Endings {
         }
     }
 
-    /// Waits until the other inputs count as gone, and says whether the end is still owed.
-    async fn stays(&self, key: &Key, end: IgnoredEnd, has_text: bool) -> bool {
-        let mut silent_ms = 0;
-        while silent_ms < end.patience_ms + if has_text { 0 } else { DEFERENCE_MS } {
-            tokio::time::sleep(Duration::from_millis(LOOK_EVERY_MS)).await;
-            match self.read(key, 0).await {
-                Ok(held) if held.ignored_end == Some(end) => silent_ms += LOOK_EVERY_MS,
-                Ok(_) | Err(Error::Refused(_)) => return false,
-                Err(_) => silent_ms = 0,
-            }
-        }
-        true
+    async fn note_after(&self, key: &Key, pause_ms: u64) -> Result<Option<IgnoredEnd>> {
+        tokio::time::sleep(Duration::from_millis(pause_ms)).await;
+        Ok(self.read(key, 0).await?.ignored_end)
     }
 
     async fn offer(&self, key: &Key, end: IgnoredEnd, last: Option<&LastPlaylist>) -> Option<()> {
@@ -118,5 +109,55 @@ impl Endings {
     async fn read(&self, key: &Key, most_bytes: u64) -> Result<Download> {
         let select = |info: &Info| 0..if info.size <= most_bytes { info.size } else { 0 };
         self.service.get_selected(Client::default(), &Name::Key(key.clone()), &select).await
+    }
+}
+
+/// Waits until the other inputs count as gone, and says whether the end is still owed.
+async fn stays<F>(end: IgnoredEnd, has_text: bool, mut note_after: impl FnMut(u64) -> F) -> bool
+where
+    F: Future<Output = Result<Option<IgnoredEnd>>>,
+{
+    let mut silent_ms = 0;
+    while silent_ms < end.patience_ms + if has_text { 0 } else { DEFERENCE_MS } {
+        match note_after(LOOK_EVERY_MS).await {
+            Ok(note) if note == Some(end) => silent_ms += LOOK_EVERY_MS,
+            Ok(_) | Err(Error::Refused(_)) => return false,
+            Err(_) => silent_ms = 0,
+        }
+    }
+    true
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    /// That of a stream with segments of 2 s.
+    const END: IgnoredEnd = IgnoredEnd { input: 1, at_ms: 0, patience_ms: 5000 };
+
+    /// When the end is offered, given what a read finds at each time.
+    fn offered_ms(has_text: bool, note_at: fn(u64) -> Result<Option<IgnoredEnd>>) -> Option<u64> {
+        let mut now_ms = 0;
+        let is_owed = stays(END, has_text, |pause_ms| {
+            now_ms += pause_ms;
+            std::future::ready(note_at(now_ms))
+        });
+        is_owed.now_or_never().unwrap().then_some(now_ms)
+    }
+
+    #[test]
+    fn an_end_is_offered_as_soon_as_the_other_input_counts_as_gone() {
+        assert_eq!(offered_ms(true, |_| Ok(Some(END))), Some(5000));
+        assert_eq!(offered_ms(false, |_| Ok(Some(END))), Some(6000));
+    }
+
+    #[test]
+    fn an_outage_is_no_silence_and_an_input_that_goes_on_cancels_the_end() {
+        let outage =
+            |ms| if ms == 3000 { Err(Error::Unavailable("".into())) } else { Ok(Some(END)) };
+        assert_eq!(offered_ms(true, outage), Some(8000));
+        assert_eq!(offered_ms(true, |ms| Ok((ms < 5000).then_some(END))), None);
     }
 }
