@@ -210,7 +210,7 @@ pub struct Common {
     #[arg(long, default_value = "4096", value_parser = count)]
     pub max_in_flight: usize,
     /// Requests in flight in this shard while it preloads, deletes and reads back.
-    #[arg(long, alias = "chore-concurrency", default_value = "128", value_parser = count)]
+    #[arg(long, default_value = "128", value_parser = count)]
     pub untimed_concurrency: usize,
     /// Threads in this shard [default: one for each core, up to 8].
     #[arg(long, value_parser = count)]

@@ -330,7 +330,7 @@ fn shards_of_live_video_that_ran_for_different_times_are_not_merged() {
 fn routing_by_key_reads_each_key_where_it_was_written() {
     let arguments = "overwrite --keys 50 --size 1K --turnover 1 --concurrency 2";
     let store = Store::start(&[KnowsOnlyItsOwn; 3]);
-    let report = run(&store, &format!("{arguments} --route-by-key --chore-concurrency 2"));
+    let report = run(&store, &format!("{arguments} --route-by-key --untimed-concurrency 2"));
     assert!(report.is_correct() && report.read_back > 0, "{report}");
     assert_accused(&run(&store, arguments), "false 404");
 }
