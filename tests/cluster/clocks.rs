@@ -16,6 +16,17 @@ async fn start(sets: usize) -> (Cluster, Clocks) {
     (cluster, clocks)
 }
 
+/// Setting server 0's time moves its monotonic clock too.
+async fn start_with_both_clocks_settable() -> (Cluster, Clocks) {
+    let (mut cluster, clocks) = start(1).await;
+    cluster.kill(&[0]);
+    let mut command = cluster.command("node", 0);
+    clocks.give(0, &mut command);
+    cluster.start_with(0, command.env("SHIM_STEADY", "1"));
+    cluster.recovered().await;
+    (cluster, clocks)
+}
+
 fn new_token(expires_in_s: Option<u32>) -> NewCredential {
     let grant = Grant {
         right: Right::Write,
@@ -177,12 +188,7 @@ async fn no_token_or_url_outlasts_its_time_or_ends_early_while_no_majority_of_cl
 
 #[tokio::test]
 async fn a_leap_of_one_servers_clocks_gets_no_good_request_refused() {
-    let (mut cluster, clocks) = start(1).await;
-    cluster.kill(&[0]);
-    let mut command = cluster.command("node", 0);
-    clocks.give(0, &mut command);
-    cluster.start_with(0, command.env("SHIM_STEADY", "1"));
-    cluster.recovered().await;
+    let (mut cluster, clocks) = start_with_both_clocks_settable().await;
     let token = issue_token(&cluster, 0, 1800).await;
     // So that no ping puts the time right before the requests come.
     cluster.pause(&[1, 2]);
@@ -248,12 +254,7 @@ async fn a_server_that_died_with_a_slow_clock_does_not_side_with_the_next_slow_o
 #[tokio::test]
 async fn a_machine_that_was_suspended_beside_a_dead_server_does_not_outvote_the_right_clock() {
     const SUSPENDED_S: u64 = 6;
-    let (mut cluster, clocks) = start(1).await;
-    cluster.kill(&[0]);
-    let mut command = cluster.command("node", 0);
-    clocks.give(0, &mut command);
-    cluster.start_with(0, command.env("SHIM_STEADY", "1"));
-    cluster.recovered().await;
+    let (mut cluster, clocks) = start_with_both_clocks_settable().await;
     cluster.kill(&[2]);
     cluster.pause(&[0]);
     sleep(Duration::from_secs(SUSPENDED_S + 1)).await;

@@ -10,7 +10,7 @@ use tokio::time::timeout;
 
 use super::still::Still;
 use super::{add, unmount};
-use crate::harness::{files, succeeds};
+use crate::harness::succeeds;
 
 /// Restarts the server with its drive and `other` exchanged, as mounting or unmounting would.
 fn exchange(still: &mut Still, other: &Path) {
@@ -38,12 +38,7 @@ async fn in_its_place(still: &mut Still) -> DriveStatus {
 #[tokio::test]
 async fn an_old_copy_of_a_drive_is_not_retired_and_the_real_one_counts_as_absent() {
     let mut still = Still::empty(1).await;
-    still.up_with(0, &[Up]).await;
-    let (drive, old) = (still.cluster.drive(0, 0), still.cluster.site.path("old"));
-    still.cluster.kill(&[0]);
-    files::copy(&drive, &old);
-    still.cluster.start(&[0]);
-    still.up_with(0, &[Up]).await;
+    let (drive, old) = still.copy_drive().await;
     still.fill().await;
 
     exchange(&mut still, &old);

@@ -155,15 +155,7 @@ async fn a_drive_that_returns_damaged_does_not_displace_the_shares_that_replaced
 #[tokio::test]
 async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_drives() {
     let mut still = Still::empty(1).await;
-    let (real, away) = (still.cluster.data_dir(0).to_owned(), still.cluster.site.path("away"));
-    still.cluster.kill(&[0]);
-    still.cluster.back_up(0);
-    still.cluster.start(&[0]);
-    still.cluster.recovered().await;
-    still.fill().await;
-    still.cluster.kill(&[0]);
-    fs::rename(&real, &away).unwrap();
-    fs::rename(still.cluster.backup_dir(0), &real).unwrap();
+    let (real, away) = still.fill_and_outdate_directory().await;
     still.cluster.start(&[0]);
     still.cluster.serving().await;
     // A session's id is an index. So the old history takes the real one's shares for orphans, and
@@ -232,16 +224,8 @@ async fn a_drive_knows_an_old_data_directory_although_it_has_taken_no_share_sinc
 #[tokio::test]
 async fn a_drive_of_another_history_keeps_the_shares_that_have_been_copied_off_it() {
     let mut still = Still::empty(1).await;
-    let (real, away) = (still.cluster.data_dir(0).to_owned(), still.cluster.site.path("away"));
+    let (real, away) = still.fill_and_outdate_directory().await;
     let drive = still.cluster.drive(0, 0);
-    still.cluster.kill(&[0]);
-    still.cluster.back_up(0);
-    still.cluster.start(&[0]);
-    still.cluster.recovered().await;
-    still.fill().await;
-    still.cluster.kill(&[0]);
-    fs::rename(&real, &away).unwrap();
-    fs::rename(still.cluster.backup_dir(0), &real).unwrap();
     for file in files::segments(&drive) {
         fs::copy(&file, real.join("shares").join(file.file_name().unwrap())).unwrap();
     }

@@ -176,12 +176,7 @@ async fn a_drive_is_not_retired_into_the_mount_point_of_a_disk_that_is_late() {
 #[tokio::test]
 async fn an_old_copy_beneath_the_mount_point_of_a_drive_takes_no_shares_until_it_is_added() {
     let mut still = Still::empty(1).await;
-    still.up_with(0, &[Up]).await;
-    let (drive, old) = (still.cluster.drive(0, 0), still.cluster.site.path("old"));
-    still.cluster.kill(&[0]);
-    files::copy(&drive, &old);
-    still.cluster.start(&[0]);
-    still.up_with(0, &[Up]).await;
+    let (drive, old) = still.copy_drive().await;
 
     still.cluster.kill(&[0]);
     fs::rename(&drive, still.cluster.site.path("real")).unwrap();

@@ -1,9 +1,12 @@
 //! A cluster with no load and no scrub, so that nothing reads a share unless the test does.
 
+use std::fs;
+use std::path::PathBuf;
+
 use shardwright_client::{DriveState, NodeState, Status};
 
 use super::{SEGMENT_BYTES, SMALL_VOLUMES, add, states_of};
-use crate::harness::{Cluster, KIB, UNCACHED, Values};
+use crate::harness::{Cluster, KIB, UNCACHED, Values, files};
 
 pub struct Still {
     pub cluster: Cluster,
@@ -43,6 +46,32 @@ impl Still {
         let is_merged = |status: &Status| status.nodes[0].drives[0].disk_bytes > 512 * KIB as u64;
         self.cluster.until(0, "volumes on the drive", is_merged).await;
         self.cluster.settled().await;
+    }
+
+    /// Restarts server 0, and copies its drive meanwhile. Returns the drive and the copy.
+    pub async fn copy_drive(&mut self) -> (PathBuf, PathBuf) {
+        self.up_with(0, &[DriveState::Up]).await;
+        let (drive, old) = (self.cluster.drive(0, 0), self.cluster.site.path("old"));
+        self.cluster.kill(&[0]);
+        files::copy(&drive, &old);
+        self.cluster.start(&[0]);
+        self.up_with(0, &[DriveState::Up]).await;
+        (drive, old)
+    }
+
+    /// Leaves server 0 stopped, with a full drive and a data directory from before it was filled.
+    /// Returns that directory's place, and where the real one is now.
+    pub async fn fill_and_outdate_directory(&mut self) -> (PathBuf, PathBuf) {
+        let (real, away) = (self.cluster.data_dir(0).to_owned(), self.cluster.site.path("away"));
+        self.cluster.kill(&[0]);
+        self.cluster.back_up(0);
+        self.cluster.start(&[0]);
+        self.cluster.recovered().await;
+        self.fill().await;
+        self.cluster.kill(&[0]);
+        fs::rename(&real, &away).unwrap();
+        fs::rename(self.cluster.backup_dir(0), &real).unwrap();
+        (real, away)
     }
 
     pub async fn with_drives(&mut self, id: usize, states: &[DriveState]) {
