@@ -4,6 +4,7 @@ import argparse
 import contextlib
 import json
 import os
+import random
 import signal
 import sys
 import tempfile
@@ -238,4 +239,7 @@ def add_run_options(command):
 
 if __name__ == "__main__":
     arguments = parser().parse_args()
+    if "seed" in arguments:
+        print(f"--seed {arguments.seed}", file=sys.stderr)
+        random.seed(arguments.seed)
     sys.exit(arguments.command(arguments))

@@ -68,6 +68,7 @@ def send_what_cannot_be_honoured(drill):
         locks = [{"x-amz-object-lock-legal-hold": "ON"}, {"x-amz-object-lock-mode": "COMPLIANCE"}]
         cases += [("locks that cannot be placed", 400, "PUT", "/full/key", None, headers, "new") for headers in locks]
         cases += [("malformed bodies", 400, "PUT", "/full/key", name, {}, "new") for name in ("tagging", "retention", "legal-hold")]
+        cases += [("malformed bodies", 400, "PUT", "/new", name, {}, "") for name in ("versioning", "object-lock")]
         for kind, status, method, path, name, headers, body in cases:
             answer = drill.call(drill.everyone, method, path, query={name: ""} if name else {}, headers=headers, body=body.encode("latin-1"))
             after = _state(drill)
