@@ -57,7 +57,7 @@ def parser_of_changes(command: str, base: str) -> argparse.ArgumentParser:
 
 def run_quick(arguments: list[str]) -> bool:
     base = parser_of_changes("quick", "HEAD").parse_args(arguments).base
-    plan = Plan([])
+    plan = Plan([], is_quick=True)
     return carry_out(plan, plan.quick_jobs(base))
 
 

@@ -12,6 +12,13 @@ from pathlib import Path
 from jobs import CORES, ROOT, Job
 
 WEIGHING_LIMIT_S = 600
+QUICK_PROFILE = {"opt-level": 1, "debug": 0, "incremental": True}
+QUICK_EXCEPTIONS = {
+    "shardwright": {"opt-level": 0},
+    # Rust 1.95 has crashed on an incremental build of it.
+    "shardwright-cli": {"incremental": False},
+    "shardwright-erasure": {"opt-level": 3},
+}
 
 
 @dataclass(frozen=True)
@@ -48,6 +55,15 @@ def suites() -> list[Suite]:
 def selecting(names: Iterable[str]) -> list[str]:
     # Without `--workspace`, dependencies would get other features, and be built again.
     return ["--workspace", *(f"--test={name}" for name in sorted(set(names)))]
+
+
+def hurrying(packages: Iterable[str]) -> list[str]:
+    """Cargo's options for building these soon after a small change. Dependencies stay as they are."""
+    return [
+        f"--config=profile.test.package.{package}.{key}={json.dumps(value)}"
+        for package in packages
+        for key, value in (QUICK_PROFILE | QUICK_EXCEPTIONS.get(package, {})).items()
+    ]
 
 
 def build(job: Job, selection: Sequence[str]) -> dict[Test, Path]:

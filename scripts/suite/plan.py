@@ -45,9 +45,9 @@ def unit_tests(directory: str) -> Job:
 
 
 class Plan:
-    def __init__(self, steps: Sequence[str]) -> None:
+    def __init__(self, steps: Sequence[str], is_quick: bool = False) -> None:
         self.results: list[nextest.Result] = []
-        self._steps = steps
+        self._steps, self._is_quick = steps, is_quick
         self._selection: list[str] = []
         self._tests: dict[Test, Path] = {}
         self._binaries = Path()
@@ -97,6 +97,8 @@ class Plan:
             if target["kind"] == ["test"] and not target.get("required-features")
         ]
         self._selection = [*binaries.selecting(names), "--lib", "--bins"]
+        if self._is_quick:
+            self._selection += binaries.hurrying(package["name"] for package in packages)
         self._tests = binaries.build(job, self._selection)
 
     def _list(self, job: Job) -> None:
