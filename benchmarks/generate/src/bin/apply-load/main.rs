@@ -1,13 +1,15 @@
 //! Feeds one voter's state machine and index the records of 1,000 gateways, as fast as it takes them.
-//! There is no Raft and no network. It prints a line of JSON for each stretch of the run.
+//! There is no Raft and no network. It prints a line of JSON for each stretch of the run, one for the
+//! whole run, and one for a restart after a kill.
 
 mod aged;
 mod live;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::path::PathBuf;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, mpsc};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, Weak, mpsc};
+use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
@@ -30,6 +32,9 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The leader proposes about one trim for this many mutations.
 const MUTATIONS_PER_TRIM: u64 = 10_000;
+/// A voter takes no more entries while this much of its log is in no durable checkpoint.
+const UNFLUSHED_BYTES: u64 = 192 << 20;
+const LOOKUP_THREADS: u64 = 4;
 
 #[derive(Parser)]
 struct Options {
@@ -40,6 +45,9 @@ struct Options {
     /// How many mutations to apply.
     #[arg(long, default_value_t = 10_000_000)]
     mutations: u64,
+    /// Apply for this long instead.
+    #[arg(long, conflicts_with = "mutations")]
+    seconds: Option<u64>,
     /// How many make a stretch.
     #[arg(long, default_value_t = 1_000_000)]
     stretch: u64,
@@ -70,8 +78,14 @@ struct Round {
     position: u64,
 }
 
-fn spawn(name: &str, work: impl FnOnce() + Send + 'static) {
-    thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started");
+impl Round {
+    fn bytes(&self) -> u64 {
+        self.entries.iter().map(|entry| entry.data.len() as u64).sum()
+    }
+}
+
+fn spawn(name: &str, work: impl FnOnce() + Send + 'static) -> JoinHandle<()> {
+    thread::Builder::new().name(name.into()).spawn(work).expect("a thread can be started")
 }
 
 /// The processor time so far in nanoseconds, by the threads' names without their numbers.
@@ -114,28 +128,87 @@ fn generate(options: &Options, shape: Shape) -> mpsc::Receiver<Round> {
     rounds
 }
 
-/// Starts the flusher and the compactor. Sending asks for a flush.
-fn maintain(index: &Arc<LsmIndex>) -> mpsc::SyncSender<()> {
-    let ((ask, asked), (wake, woken)) = (mpsc::sync_channel(0), mpsc::channel());
-    let (flusher, compactor) = (index.clone(), index.clone());
-    spawn("flush", move || {
-        for () in asked {
-            assert_eq!(flusher.flush(), Ok(true));
-            let _ = wake.send(());
+/// Applies rounds and makes checkpoints as a voter does.
+struct Voter {
+    machine: Machine,
+    checkpoint_bytes: u64,
+    /// The log since the last checkpoint, and that of each checkpoint which is not durable yet.
+    dirty_bytes: u64,
+    sealed_bytes: VecDeque<u64>,
+    flush: mpsc::Sender<()>,
+    flushed: mpsc::Receiver<()>,
+    is_killed: Arc<AtomicBool>,
+    compactor: JoinHandle<()>,
+}
+
+impl Voter {
+    fn start(index: &Arc<LsmIndex>, shape: Shape, memory_gib: u64) -> Result<Voter> {
+        let [(flush, asked), (tell, flushed), (wake, woken)] = [(); 3].map(|()| mpsc::channel());
+        let is_killed = Arc::new(AtomicBool::new(false));
+        let (flusher, compactor, stops) = (index.clone(), index.clone(), is_killed.clone());
+        spawn("flush", move || {
+            for () in asked {
+                assert_eq!(flusher.flush(), Ok(true));
+                let _ = (tell.send(()), wake.send(()));
+            }
+        });
+        let compactor = spawn("compact", move || {
+            for () in woken {
+                while !stops.load(Ordering::Relaxed) && compactor.compact().expect("it works") {}
+            }
+        });
+        Ok(Voter {
+            machine: Machine::open(index.clone(), shape)?,
+            checkpoint_bytes: memory_gib.min(4) << 23,
+            dirty_bytes: 0,
+            sealed_bytes: VecDeque::new(),
+            flush,
+            flushed,
+            is_killed,
+            compactor,
+        })
+    }
+
+    fn apply(&mut self, round: &Round) -> Result<State> {
+        self.dirty_bytes += round.bytes();
+        self.machine.apply_round(&round.entries, |_| {})?;
+        let (state, _) = self.machine.publish();
+        ensure!(state.meta.position.0 == round.position, "a write was refused");
+        while self.flushed.try_recv().is_ok()
+            || self.dirty_bytes + self.sealed_bytes.iter().sum::<u64>() > UNFLUSHED_BYTES
+                && self.flushed.recv().is_ok()
+        {
+            self.sealed_bytes.pop_front();
         }
-    });
-    spawn("compact", move || {
-        woken.iter().for_each(|()| while compactor.compact().expect("the disk works") {})
-    });
-    ask
+        if self.dirty_bytes >= self.checkpoint_bytes && self.sealed_bytes.len() < 2 {
+            self.checkpoint()?;
+        }
+        Ok(state)
+    }
+
+    fn checkpoint(&mut self) -> Result<()> {
+        self.machine.checkpoint();
+        self.sealed_bytes.push_back(std::mem::take(&mut self.dirty_bytes));
+        Ok(self.flush.send(())?)
+    }
+
+    /// Ends at a checkpoint, and leaves undone whatever compaction is behind with.
+    fn kill(mut self) -> Result<()> {
+        self.checkpoint()?;
+        self.is_killed.store(true, Ordering::Relaxed);
+        drop(self.flush);
+        self.compactor.join().expect("a panic ends the process");
+        Ok(())
+    }
 }
 
 /// Looks up random segments among the newer half of those that are kept.
-fn look_up(load: Load, per_s: u64, published: &Mutex<(State, u64)>) {
+fn look_up(load: Load, per_s: u64, thread: u64, published: &Weak<Mutex<(State, u64)>>) {
     let began = Instant::now();
-    for first in (0..).step_by(100) {
+    for first in (100 * thread..).step_by(100 * LOOKUP_THREADS as usize) {
         let due = Duration::from_secs_f64(first as f64 / per_s as f64);
         thread::sleep(due.saturating_sub(began.elapsed()));
+        let Some(published) = published.upgrade() else { return };
         let (state, turns) = published.lock().expect("nothing panics").clone();
         for number in (first..first + 100).filter(|_| turns > 0) {
             let turn = turns - 1 - mix(number) % turns.min(load.streams * load.window / 2);
@@ -143,7 +216,7 @@ fn look_up(load: Load, per_s: u64, published: &Mutex<(State, u64)>) {
             let found = found.map(|value| value.map(|value| value.info.attributes));
             assert_eq!(found, Ok(Ok(attributes(turn, false))));
         }
-        LOOKUPS.store(first + 100, Ordering::Relaxed);
+        LOOKUPS.fetch_add(100, Ordering::Relaxed);
     }
 }
 
@@ -153,6 +226,8 @@ fn main() -> Result<()> {
         report_panic(panic);
         std::process::exit(1)
     }));
+    // As in the server.
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, 30_000);
     let options = Options::parse();
     fs::create_dir_all(&options.dir)?;
     ensure!(fs::read_dir(&options.dir)?.next().is_none(), "the directory is not empty");
@@ -163,55 +238,61 @@ fn main() -> Result<()> {
         ..IndexSizes::for_memory(options.memory_gib << 30)
     };
     let disk = Arc::new(OsDisk::open(&options.dir)?);
-    let index = Arc::new(LsmIndex::create(disk, owner, sizes)?);
+    let index = Arc::new(LsmIndex::create(disk.clone(), owner, sizes)?);
     if options.aged > 0 {
         aged::import(&index, options.load, options.aged, options.lanes)?;
     }
-    let mut machine = Machine::open(index.clone(), shape)?;
-    let flushes = maintain(&index);
-    let published = Arc::new(Mutex::new((machine.publish().0, 0)));
+    let mut voter = Voter::start(&index, shape, options.memory_gib)?;
+    let published = Arc::new(Mutex::new((voter.machine.publish().0, 0)));
     if let Options { load, lookups: per_s @ 1.., .. } = options {
-        let published = published.clone();
-        spawn("look-up", move || look_up(load, per_s, &published));
+        for thread in 0..LOOKUP_THREADS {
+            let published = Arc::downgrade(&published);
+            spawn("look-up", move || look_up(load, per_s, thread, &published));
+        }
     }
 
-    let mut stretch = Stretch::begin(0, &machine, &index);
-    let mut dirty_bytes = 0;
+    let whole = Stretch::begin(0, &voter.machine, &index);
+    let mut stretch = whole.clone();
     let rounds = generate(&options, shape);
-    for Round { entries, turns, position } in &rounds {
-        dirty_bytes += entries.iter().map(|entry| entry.data.len()).sum::<usize>();
-        machine.apply_round(&entries, |_| {})?;
-        let (state, _) = machine.publish();
-        ensure!(state.meta.position.0 == position, "a write was refused");
-        *published.lock().expect("nothing panics") = (state, turns);
-        if dirty_bytes as u64 >= options.memory_gib.min(4) << 23 {
-            machine.checkpoint();
-            flushes.send(())?;
-            dirty_bytes = 0;
-        }
-        if position >= stretch.position + options.stretch {
-            let next = Stretch::begin(position, &machine, &index);
+    for round in &rounds {
+        let state = voter.apply(&round)?;
+        *published.lock().expect("nothing panics") = (state, round.turns);
+        if round.position >= stretch.position + options.stretch {
+            let next = Stretch::begin(round.position, &voter.machine, &index);
             std::mem::replace(&mut stretch, next).report(&stretch, &index);
-            if position >= options.mutations {
+            let is_over = |seconds| whole.began.elapsed().as_secs() >= seconds;
+            if options.seconds.map_or(round.position >= options.mutations, is_over) {
                 break;
             }
         }
     }
+    whole.report(&stretch, &index);
 
-    // After a restart, the first round has to load the write ids.
-    machine.checkpoint();
-    let (began, ids) = (Instant::now(), machine.publish().0.meta.write_ids.clone().count());
-    Machine::open(index, shape)?.apply_round(&rounds.recv()?.entries, |_| {})?;
-    println!(
-        "{}",
-        serde_json::json!({ "write_ids": ids, "reopen_ms": began.elapsed().as_millis() })
-    );
+    // At worst, a restart replays all the log that may be unflushed. First it loads the write ids.
+    let ids = voter.machine.publish().0.meta.write_ids.clone().count();
+    drop((published, index));
+    voter.kill()?;
+    let began = Instant::now();
+    let index = Arc::new(LsmIndex::open(disk, owner, sizes)?);
+    let mut voter = Voter::start(&index, shape, options.memory_gib)?;
+    let (mut replayed_bytes, mut reopen_ms) = (0, None);
+    while replayed_bytes < UNFLUSHED_BYTES {
+        let round = rounds.recv()?;
+        voter.apply(&round)?;
+        replayed_bytes += round.bytes();
+        reopen_ms.get_or_insert(began.elapsed().as_millis());
+    }
+    let restart_ms = began.elapsed().as_millis();
+    let line =
+        serde_json::json!({ "write_ids": ids, "reopen_ms": reopen_ms, "restart_ms": restart_ms });
+    println!("{line}");
     Ok(())
 }
 
 static LOOKUPS: AtomicU64 = AtomicU64::new(0);
 
 /// The counters at the start of a stretch.
+#[derive(Clone)]
 struct Stretch {
     began: Instant,
     position: u64,
