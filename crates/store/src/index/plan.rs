@@ -13,8 +13,6 @@ use super::table::Table;
 use super::tree::{LEVELS, Tree};
 
 const BOTTOM: usize = LEVELS - 1;
-/// This many fresh runs are merged, however small they are.
-const FRESH_RUNS: usize = 4;
 /// Up to 8 bytes are rewritten to free 1 deleted byte. That is generous because tombstones also
 /// slow listings.
 const REWRITE_PER_HIDDEN_BYTE: u64 = 8;
@@ -109,7 +107,7 @@ fn fresh_pressure(tree: &Tree, sizes: &IndexSizes) -> f64 {
     let allowance_bytes = levels.weight_bytes() as f64 / 4.0 + sizes.slack_bytes as f64;
     let by_weight = fresh.weight_bytes() as f64 / allowance_bytes;
     let by_tombstones = fresh.tombstones as f64 / (2 * sizes.table_tombstones) as f64;
-    (tree.fresh.len() as f64 / FRESH_RUNS as f64).max(by_weight).max(by_tombstones)
+    (tree.fresh.len() as f64 / sizes.fresh_runs as f64).max(by_weight).max(by_tombstones)
 }
 
 /// A compaction that would move tombstones one level down, with the bytes that they delete and the

@@ -29,6 +29,7 @@ const TINY: IndexSizes = IndexSizes {
     level_bytes: 300,
     level_ratio: 8,
     slack_bytes: 200,
+    fresh_runs: 4,
     max_fresh_runs: 24,
     manifest_edits: 12,
     open_files: 4,
