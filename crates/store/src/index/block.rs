@@ -28,7 +28,7 @@ pub struct BlockBuilder {
 
 impl BlockBuilder {
     pub fn add(&mut self, key: &[u8], value: Option<&[u8]>) {
-        let shared = key.iter().zip(&self.last_key).take_while(|(a, b)| a == b).count();
+        let shared = shared_bytes(key, &self.last_key);
         let rest = &key[shared..];
         let encoded = (shared, rest, value.map(<[u8]>::len));
         postcard::to_io(&encoded, &mut self.keys).expect("a vector takes any bytes");
@@ -65,15 +65,28 @@ impl BlockBuilder {
     }
 }
 
-/// Where an entry lies in its block.
+/// How many bytes two keys have in common at their start.
+fn shared_bytes(a: &[u8], b: &[u8]) -> usize {
+    fn equal<T: PartialEq>(a: &[T], b: &[T]) -> usize {
+        a.iter().zip(b).take_while(|(a, b)| a == b).count()
+    }
+    let in_words = 8 * equal(a.as_chunks::<8>().0, b.as_chunks().0);
+    in_words + equal(&a[in_words..], &b[in_words..])
+}
+
+/// Where an entry lies in its block. It starts where the one before it ends.
 struct Span {
-    key: Range<u32>,
-    value: Option<Range<u32>>,
+    key_end: u32,
+    end: u32,
+    /// Where its key first differs from the one before it, and its byte there.
+    fork: u32,
+    byte: u8,
+    has_value: bool,
 }
 
 /// A block, ready to search.
 pub struct Block {
-    /// The values, and then the keys in full.
+    /// Each key in full, and then its value.
     raw: Bytes,
     spans: Box<[Span]>,
 }
@@ -82,25 +95,27 @@ impl Block {
     /// Decodes bytes whose checksum has been verified.
     pub fn decode(stored: &[u8]) -> Option<Block> {
         let encoded = lz4_flex::decompress_size_prepended(stored).ok()?;
-        let (mut keys, values): (&[u8], _) = postcard::take_from_bytes(&encoded).ok()?;
+        let (mut keys, mut values): (&[u8], _) = postcard::take_from_bytes(&encoded).ok()?;
         let mut raw = Vec::with_capacity(encoded.len() * 2);
-        raw.extend_from_slice(values);
         let mut spans = Vec::with_capacity(64);
-        let mut key = 0..0;
-        let mut value_end = 0usize;
+        let mut last = 0..0;
         while !keys.is_empty() {
             let (shared, rest, value_bytes): (usize, &[u8], Option<usize>);
             ((shared, rest, value_bytes), keys) = postcard::take_from_bytes(keys).ok()?;
-            let (key_start, value_start) = (raw.len(), value_end);
-            value_end = value_end.checked_add(value_bytes.unwrap_or(0))?;
-            if shared > key.len() || value_end > values.len() {
-                return None;
-            }
-            raw.extend_from_within(key.start..key.start + shared);
+            // Another server may have built it, so `shared` is not trusted to be all that they share.
+            let more = shared_bytes(raw[last.clone()].get(shared..)?, rest);
+            let start = raw.len();
+            raw.extend_from_within(last.start..last.start + shared);
             raw.extend_from_slice(rest);
-            key = key_start..raw.len();
-            let value = value_bytes.map(|_| value_start as u32..value_end as u32);
-            spans.push(Span { key: key.start as u32..u32::try_from(key.end).ok()?, value });
+            last = start..raw.len();
+            raw.extend_from_slice(values.split_off(..value_bytes.unwrap_or(0))?);
+            spans.push(Span {
+                key_end: last.end as u32,
+                end: u32::try_from(raw.len()).ok()?,
+                fork: (shared + more) as u32,
+                byte: rest.get(more).copied().unwrap_or(0),
+                has_value: value_bytes.is_some(),
+            });
         }
         Some(Block { raw: Bytes::copy_from_slice(&raw), spans: spans.into() })
     }
@@ -114,29 +129,99 @@ impl Block {
     }
 
     /// The index of the first entry whose key is not below `key`.
+    ///
+    /// A cached block is seldom in the processor's cache, so a binary search would wait for memory at each
+    /// step. This fetches one key. The forks then show where `key` lies among that one's neighbours.
     pub fn seek(&self, key: &[u8]) -> usize {
-        self.spans.partition_point(|span| &self.raw[widen(&span.key)] < key)
+        let at = self.most_alike(key);
+        let Some(alike) = self.key(at) else { return 0 };
+        let fork = shared_bytes(key, alike);
+        let (byte, other, fork) = (key.get(fork), alike.get(fork), fork as u32);
+        if byte <= other {
+            return self.spans[..=at].iter().rposition(|span| span.fork <= fork).unwrap_or(0);
+        }
+        let is_below =
+            |span: &&Span| span.fork > fork || span.fork == fork && Some(&span.byte) < byte;
+        at + 1 + self.spans[at + 1..].iter().take_while(is_below).count()
+    }
+
+    /// An entry whose key starts with as much of `key` as any does. The forks make a tree, and this takes
+    /// at each node the branch with `key`'s byte, or else the first.
+    fn most_alike(&self, key: &[u8]) -> usize {
+        let (mut found, mut passed_fork) = (0, u32::MAX);
+        for (at, span) in self.spans.iter().enumerate().skip(1) {
+            if span.fork <= passed_fork {
+                let is_taken = key.get(span.fork as usize) == Some(&span.byte);
+                (found, passed_fork) = if is_taken { (at, u32::MAX) } else { (found, span.fork) };
+            }
+        }
+        found
     }
 
     pub fn key(&self, at: usize) -> Option<&[u8]> {
-        self.spans.get(at).map(|span| &self.raw[widen(&span.key)])
+        (at < self.len()).then(|| &self.raw[self.key_range(at)])
     }
 
-    pub fn value(&self, at: usize) -> Option<Bytes> {
-        self.spans[at].value.as_ref().map(|value| self.raw.slice(widen(value)))
+    pub fn value(&self, at: usize) -> Option<&[u8]> {
+        self.value_range(at).map(|range| &self.raw[range])
+    }
+
+    /// The key's value or tombstone, if it has one here. A copy costs less than sharing the block's bytes
+    /// with other threads.
+    pub fn get(&self, key: &[u8]) -> Option<Option<Bytes>> {
+        let at = self.most_alike(key);
+        (self.key(at) == Some(key)).then(|| self.value(at).map(Bytes::copy_from_slice))
     }
 
     /// Decodes the value of an entry that [`BlockBuilder::list`] added. Returns `None` if there is
     /// no such entry, or its value does not decode.
     pub fn listed<T: DeserializeOwned>(&self, at: usize) -> Option<T> {
-        postcard::from_bytes(&self.raw[widen(self.spans.get(at)?.value.as_ref()?)]).ok()
+        postcard::from_bytes(self.value(at)?).ok()
     }
 
     pub fn entry(&self, at: usize) -> Entry {
-        (self.raw.slice(widen(&self.spans[at].key)), self.value(at))
+        (self.raw.slice(self.key_range(at)), self.value_range(at).map(|it| self.raw.slice(it)))
+    }
+
+    fn key_range(&self, at: usize) -> Range<usize> {
+        let start = self.spans[..at].last().map_or(0, |before| before.end);
+        start as usize..self.spans[at].key_end as usize
+    }
+
+    fn value_range(&self, at: usize) -> Option<Range<usize>> {
+        let span = self.spans.get(at).filter(|span| span.has_value)?;
+        Some(span.key_end as usize..span.end as usize)
     }
 }
 
-fn widen(range: &Range<u32>) -> Range<usize> {
-    range.start as usize..range.end as usize
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    #[test]
+    fn a_search_by_forks_finds_what_a_binary_search_does() {
+        const PIECES: [&[u8]; 6] = [b"\0", b"a", b"b", b"\xff", b"aaaaaaa", b"aaaaaaaab"];
+        let rng = &mut SmallRng::seed_from_u64(0);
+        let mut key = || -> Vec<u8> {
+            let pieces = 0..rng.random_range(0..6);
+            pieces.flat_map(|_| PIECES[rng.random_range(0..PIECES.len())]).copied().collect()
+        };
+        for len in (0..3000).map(|round| round % 60) {
+            let keys = Vec::from_iter(BTreeSet::from_iter((0..len).map(|_| key())));
+            let value = |key: &[u8]| (key.len() % 3 < 2).then(|| Bytes::copy_from_slice(key));
+            let mut builder = BlockBuilder::default();
+            keys.iter().for_each(|key| builder.add(key, value(key).as_deref()));
+            let block = Block::decode(&builder.finish()).unwrap();
+            for sought in keys.iter().cloned().chain((0..100).map(|_| key())) {
+                let place = keys.binary_search(&sought);
+                assert_eq!(block.seek(&sought), place.unwrap_or_else(|at| at), "{sought:?} {keys:?}");
+                assert_eq!(block.get(&sought), place.ok().map(|_| value(&sought)));
+            }
+        }
+    }
 }

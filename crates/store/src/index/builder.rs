@@ -166,7 +166,7 @@ impl RunBuilder {
         if let (Some(table), Some(last_key)) = (self.open.take(), &self.last_key) {
             let table = self.table_dir.open(table.finish(last_key)?)?;
             if let Some(keys) = &mut self.sieved {
-                table.add_sieve(keys);
+                table.add_sieve(keys)?;
                 keys.clear();
             }
             self.ended_bytes += table.file_bytes();

@@ -12,6 +12,9 @@ use crate::Result;
 /// About this many keys are sampled for each range.
 const SAMPLES: usize = 128;
 
+/// The [start](start_of) of a key, the key, the age of its memtable, and its value.
+type Unsorted<'a> = ([u64; 3], &'a [u8], usize, Option<&'a [u8]>);
+
 pub fn write_sealed(basis: &Basis, table_dir: &TableDir, lanes: &Lanes) -> Result<RunBuilder> {
     let bytes: u64 = basis.sealed.iter().map(|sealed| sealed.bytes()).sum();
     let ranges = (2 * bytes / table_dir.sizes.table_bytes).clamp(1, lanes.count as u64) as usize;
@@ -22,16 +25,17 @@ pub fn write_sealed(basis: &Basis, table_dir: &TableDir, lanes: &Lanes) -> Resul
     let mut samples = Vec::from_iter(keys.filter(|key| xxh3_64(key).is_multiple_of(one_in)));
     let ranges = ranges.min(samples.len()).max(1);
     samples.sort_unstable();
-    let cut = |range: usize| samples.get(range * samples.len() / ranges).filter(|_| range > 0);
-
-    let write_range = |range| {
-        let (from, to) = (cut(range), cut(range + 1));
-        let is_inside = |key| from.is_none_or(|&it| it <= key) && to.is_none_or(|&it| key < it);
-        let mut entries = Vec::new();
-        for (age, memtable) in sealed.iter().enumerate() {
-            let inside = memtable.latest().filter(|&(key, _)| is_inside(key));
-            entries.extend(inside.map(|(key, value)| (start_of(key), key, age, value)));
+    let cut = |range| samples[range * samples.len() / ranges];
+    let cuts = Vec::from_iter((1..ranges).map(cut).map(|key| (start_of(key), key)));
+    let mut ranges = vec![Vec::new(); ranges];
+    for (age, memtable) in sealed.iter().enumerate() {
+        for (key, value) in memtable.latest() {
+            let start = start_of(key);
+            ranges[cuts.partition_point(|&cut| cut <= (start, key))].push((start, key, age, value));
         }
+    }
+
+    let write_range = |mut entries: Vec<Unsorted>| {
         entries.sort_unstable_by(|a, b| (a.0, a.1, a.2).cmp(&(b.0, b.1, b.2)));
         entries.dedup_by_key(|&mut (start, key, ..)| (start, key));
         let mut builder = RunBuilder::new(table_dir);
@@ -41,7 +45,7 @@ pub fn write_sealed(basis: &Basis, table_dir: &TableDir, lanes: &Lanes) -> Resul
         builder.end_table().map(|()| builder)
     };
     let mut run = RunBuilder::new(table_dir);
-    for builder in lanes.map(0..ranges, write_range) {
+    for builder in lanes.map(ranges, write_range) {
         run.append(builder?)?;
     }
     Ok(run)

@@ -10,8 +10,8 @@
 //! group, a section lists [`BlockGroup`]s, and the root lists the sections. A table with few groups
 //! has no sections, and its root lists the groups.
 //!
-//! Only the [`Contents`] and the last key stay in memory, however large the table is. Everything
-//! else, including the open file, goes through the [`Caches`].
+//! Only the [`Contents`] and the last key stay in memory, however large the table is, unless it is
+//! [`Young`]. Everything else, including the open file, goes through the [`Caches`].
 
 use std::iter;
 use std::sync::{Arc, OnceLock};
@@ -81,12 +81,27 @@ pub struct Table {
     pub contents: Contents,
     last_key: Bytes,
     caches: Arc<Caches>,
-    sieve: OnceLock<Sieve>,
+    young: OnceLock<Young>,
+}
+
+/// What a young table keeps in memory. Most lookups end in such tables, and all lanes would contend for
+/// their few sections in the cache. Those take about a tenth of what the sieve does.
+struct Young {
+    sieve: Sieve,
+    sections: Vec<Arc<Block>>,
+}
+
+impl Young {
+    fn group_for(&self, key: &[u8]) -> Option<BlockGroup> {
+        let is_before = |it: &Arc<Block>| it.key(it.len().saturating_sub(1)) < Some(key);
+        let section = self.sections.get(self.sections.partition_point(is_before))?;
+        section.listed(section.seek(key))
+    }
 }
 
 impl Table {
     pub fn new((table_ref, contents, last_key): Summary, caches: Arc<Caches>) -> Table {
-        Table { table_ref, contents, last_key, caches, sieve: OnceLock::new() }
+        Table { table_ref, contents, last_key, caches, young: OnceLock::new() }
     }
 
     pub fn open(table_ref: TableRef, caches: Arc<Caches>) -> Result<Table> {
@@ -99,13 +114,17 @@ impl Table {
     }
 
     /// Gives it a sieve of these keys, which are all that it has, if there is memory for one.
-    pub fn add_sieve(&self, keys: &[KeyHash]) {
-        Sieve::new(keys, &self.caches.sieve_budget).map(|sieve| self.sieve.set(sieve));
+    pub fn add_sieve(&self, keys: &[KeyHash]) -> Result<()> {
+        if let Some(sieve) = Sieve::new(keys, &self.caches.sieve_budget) {
+            let sections = self.sections(&Bytes::new(), CachePolicy::Bypass).collect::<Result<_>>()?;
+            self.young.get_or_init(|| Young { sieve, sections });
+        }
+        Ok(())
     }
 
     /// Whether what is in memory shows that it lacks a key.
     fn rules_out(&self, key: &[u8], hash: KeyHash) -> bool {
-        self.sieve.get().is_some_and(|sieve| !sieve.may_hold(hash))
+        self.young.get().is_some_and(|young| !young.sieve.may_hold(hash))
             || key < self.first_key()
             || key > self.last_key()
     }
@@ -142,15 +161,15 @@ impl Table {
         if self.rules_out(key, hash) {
             return Ok(None);
         }
+        if let Some(young) = self.young.get() {
+            return young.group_for(key).map(Some).ok_or_else(|| self.malformed());
+        }
         let mut section = self.root(CachePolicy::Cached)?;
         if self.contents.has_sections {
             section =
                 self.section(self.listed(&section, section.seek(key))?, CachePolicy::Cached)?;
         }
         let group: BlockGroup = self.listed(&section, section.seek(key))?;
-        if self.sieve.get().is_some() {
-            return Ok(Some(group));
-        }
         let load = || self.read(group.filter).map(Arc::from);
         let filter = self.fetch(&self.caches.filters, group.filter, CachePolicy::Cached, load)?;
         Ok(filter::may_hold(&filter, hash).then_some(group))
@@ -162,8 +181,7 @@ impl Table {
         let directory = self.block(group.directory, CachePolicy::Cached)?;
         let block =
             self.block(self.listed(&directory, directory.seek(key))?, CachePolicy::Cached)?;
-        let at = block.seek(key);
-        Ok((block.key(at) == Some(key)).then(|| block.value(at)))
+        Ok(block.get(key))
     }
 
     /// What [`Table::get`] would find, or `None` if that needs a part that is not cached.
@@ -174,20 +192,22 @@ impl Table {
         let Caches { sections, filters, blocks, .. } = &*self.caches;
         let place = |pointer: Pointer| (self.id(), pointer.offset);
         let below = |listing: &Block| listing.listed(listing.seek(key)).map(place);
-        let mut section = sections.get(&place(self.table_ref.contents))?;
-        if self.contents.has_sections {
-            section = sections.get(&below(&section)?)?;
-        }
-        let group: BlockGroup = section.listed(section.seek(key))?;
-        if self.sieve.get().is_none()
-            && !filter::may_hold(&filters.get(&place(group.filter))?, hash)
-        {
-            return Some(None);
-        }
+        let group = match self.young.get() {
+            Some(young) => young.group_for(key)?,
+            None => {
+                let mut section = sections.get(&place(self.table_ref.contents))?;
+                if self.contents.has_sections {
+                    section = sections.get(&below(&section)?)?;
+                }
+                let group: BlockGroup = section.listed(section.seek(key))?;
+                if !filter::may_hold(&filters.get(&place(group.filter))?, hash) {
+                    return Some(None);
+                }
+                group
+            }
+        };
         let directory = blocks.get(&place(group.directory))?;
-        let block = blocks.get(&below(&directory)?)?;
-        let at = block.seek(key);
-        Some((block.key(at) == Some(key)).then(|| block.value(at)))
+        Some(blocks.get(&below(&directory)?)?.get(key))
     }
 
     /// The entries from `from` on.
