@@ -19,6 +19,7 @@ use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::state::query::{AnyQuery, Reach};
 use shardwright_core::state::read::State;
+use shardwright_env::Lane;
 use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{
@@ -46,6 +47,9 @@ const CATCH_UP: Duration = Duration::from_millis(250);
 /// How long a voter may take to apply what most voters have applied, before it tells a subscriber
 /// that it is busy.
 const KEEP_PACE: Duration = Duration::from_millis(100);
+
+/// How long a voter waits for a record that another has proposed.
+const SECOND_WAIT: Duration = Duration::from_millis(500);
 
 /// Serves subscribers' requests from one voter's state.
 pub struct Relay {
@@ -79,13 +83,13 @@ impl Relay {
         };
         self.context.counters.relay_requests.inc();
         let relay = self.clone();
-        let asker = responder.asker;
+        let Responder { asker, lane, .. } = responder;
         if let Some(followed) = request.followed() {
             self.check_for_fork(asker, followed);
         }
         let limit = self.context.settings.request_timeout();
         self.context.env.spawn(async move {
-            let done = relay.context.env.timeout(limit, relay.perform(asker, request)).await;
+            let done = relay.context.env.timeout(limit, relay.perform(asker, lane, request)).await;
             responder.reply(done.flatten().map_or(Reply::Refused, Reply::Relay));
             drop(permit);
         });
@@ -121,7 +125,12 @@ impl Relay {
         (relation == Relation::Consistent).then_some(state)
     }
 
-    async fn perform(&self, asker: ServerId, request: RelayRequest) -> Option<RelayReply> {
+    async fn perform(
+        &self,
+        asker: ServerId,
+        lane: Lane,
+        request: RelayRequest,
+    ) -> Option<RelayReply> {
         Some(match request {
             RelayRequest::Probe { followed, stale } => {
                 self.catch_up(followed.last_index()).await?;
@@ -130,7 +139,13 @@ impl Relay {
             RelayRequest::Propose(record) => {
                 let bytes = postcard::experimental::serialized_size(&record).ok()?;
                 let _memory = self.records.try_reserve(bytes as u64)?;
-                let effect = self.voter.decide(Arc::new(record)).await;
+                let effect = if lane == Lane::Order {
+                    self.voter.decide(Arc::new(record)).await
+                } else {
+                    // The asker's relay is late. If that is the leader's doing, a copy would make it worse.
+                    let shown = self.voter.wait(|meta| record.effect(meta));
+                    self.context.env.timeout(SECOND_WAIT, shown).await?
+                };
                 RelayReply::Propose(effect, self.voter.peek_catalog(|catalog| catalog.changed_at))
             }
             RelayRequest::Ask(queries, followed) => {

@@ -6,6 +6,7 @@
 
 mod feed;
 mod lookups;
+mod proposals;
 mod uplink;
 
 use std::collections::BTreeMap;
@@ -35,6 +36,7 @@ use tokio::sync::oneshot;
 
 use self::feed::Feed;
 use self::lookups::Waiting;
+use self::proposals::Proposals;
 use self::uplink::Uplink;
 use crate::pack_table::PackTableObserver;
 use crate::turns;
@@ -50,6 +52,7 @@ pub struct Subscriber {
     context: Arc<Context>,
     crew: Crew,
     uplink: Arc<Uplink>,
+    proposals: Proposals,
     set_view: Watch<SetView>,
     sizes: Mutex<BTreeMap<SetId, Size>>,
     /// The callers that are waiting for a linearizable set view.
@@ -75,6 +78,7 @@ impl Subscriber {
             context: context.clone(),
             crew,
             uplink,
+            proposals: Proposals::new(context.env.clone()),
             set_view: Watch::new(set_view),
             sizes: Mutex::new(feed.sizes.clone()),
             urgent: Waiting::default(),
@@ -161,11 +165,7 @@ impl Subscriber {
     }
 
     pub(crate) async fn propose(&self, record: &Record) -> Effect {
-        // The relay repeats the proposal by itself, so this timeout only has to make up for a lost
-        // message.
-        let timeout = self.uplink.timeout() * 2;
-        match self.uplink.send(Lane::Order, || RelayRequest::Propose(record.clone()), timeout).await
-        {
+        match self.proposals.send(&self.uplink, record).await {
             RelayReply::Propose(effect, changed_at) => {
                 // The answer to a write depends on its bucket's versioning.
                 if matches!(effect, Effect::Decided(_))

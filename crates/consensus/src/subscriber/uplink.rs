@@ -29,8 +29,8 @@ use tokio::sync::Notify;
 /// The bounds on how long a short request may take before it is sent again.
 const MIN_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_TIMEOUT: Duration = Duration::from_secs(4);
-/// The least time that lookups wait for the relay before another voter is asked too.
-const MIN_HEDGE: Duration = Duration::from_millis(50);
+/// The least time that a request waits for the relay before another voter is asked too.
+pub(super) const MIN_HEDGE: Duration = Duration::from_millis(50);
 const REFUSAL_WAIT: Duration = Duration::from_millis(50);
 /// How many voters one search probes.
 const PROBES: usize = 4;
@@ -158,9 +158,14 @@ impl Uplink {
     pub(super) async fn hedge(&self, request: impl FnOnce() -> RelayRequest) -> Option<RelayReply> {
         let late = MIN_HEDGE.max(self.usual_wait.get() * 4);
         self.context.env.sleep(late).await;
+        self.ask_second(Lane::Order, request()).await
+    }
+
+    /// Sends a request once, to a voter other than the relay.
+    pub(super) async fn ask_second(&self, lane: Lane, request: RelayRequest) -> Option<RelayReply> {
         let voter = *self.others(self.relay.get(), None, 0).first()?;
         tracing::debug!("a relay is late, so a second voter is asked too");
-        match self.context.peers.call(voter, Lane::Order, Request::Relay(request())).await {
+        match self.context.peers.call(voter, lane, Request::Relay(request)).await {
             Reply::Relay(reply) => Some(reply),
             _ => None,
         }

@@ -48,13 +48,16 @@ fn relays(cluster: &Cluster, subscribers: &[usize]) -> Vec<usize> {
     subscribers.iter().map(relay).collect()
 }
 
+fn delete() -> Request {
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: "absent".into() };
+    Request::Write(Command::Delete { key, condition: Condition::Always })
+}
+
 async fn among_writes(cluster: &Arc<Cluster>, part: impl Future<Output = ()>) {
     let leader = cluster.leader().expect("a leader");
-    let key = Key { bucket: PERMANENT_BUCKET.into(), key: "absent".into() };
-    let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
     let write = async {
         loop {
-            Client::new(cluster).retry(leader, || delete.clone()).await;
+            Client::new(cluster).retry(leader, delete).await;
             cluster.sleep(Duration::from_millis(50)).await;
         }
     };
@@ -83,6 +86,30 @@ fn subscribers_soon_leave_a_relay_that_applies_slowly_and_spread_out_and_stay_aw
             }
             slow_down(&cluster, slow, Duration::ZERO);
             until(&cluster, || relays().iter().all(|&relay| relay == slow)).await;
+        })
+        .await;
+    });
+}
+
+#[test]
+fn a_write_does_not_wait_for_a_relay_that_stalls() {
+    run_on_sets(SETS, SERVERS, Settings::default(), |cluster| async move {
+        let (slow, subscribers) = usual_relay(&cluster).await;
+        end_disk_stalls(&cluster);
+        let write = async || {
+            let started = cluster.world.now();
+            Client::new(&cluster).retry(subscribers[0], delete).await;
+            cluster.world.now() - started
+        };
+        among_writes(&cluster, async {
+            write().await;
+            let usual = write().await;
+            slow_down(&cluster, slow, SLOW_ROUND);
+            let waited = write().await;
+            assert!(
+                waited < usual + Duration::from_millis(150),
+                "{waited:?}, and {usual:?} before"
+            );
         })
         .await;
     });

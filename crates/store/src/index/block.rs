@@ -219,7 +219,11 @@ mod tests {
             let block = Block::decode(&builder.finish()).unwrap();
             for sought in keys.iter().cloned().chain((0..100).map(|_| key())) {
                 let place = keys.binary_search(&sought);
-                assert_eq!(block.seek(&sought), place.unwrap_or_else(|at| at), "{sought:?} {keys:?}");
+                assert_eq!(
+                    block.seek(&sought),
+                    place.unwrap_or_else(|at| at),
+                    "{sought:?} {keys:?}"
+                );
                 assert_eq!(block.get(&sought), place.ok().map(|_| value(&sought)));
             }
         }

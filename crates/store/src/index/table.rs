@@ -116,7 +116,8 @@ impl Table {
     /// Gives it a sieve of these keys, which are all that it has, if there is memory for one.
     pub fn add_sieve(&self, keys: &[KeyHash]) -> Result<()> {
         if let Some(sieve) = Sieve::new(keys, &self.caches.sieve_budget) {
-            let sections = self.sections(&Bytes::new(), CachePolicy::Bypass).collect::<Result<_>>()?;
+            let sections =
+                self.sections(&Bytes::new(), CachePolicy::Bypass).collect::<Result<_>>()?;
             self.young.get_or_init(|| Young { sieve, sections });
         }
         Ok(())

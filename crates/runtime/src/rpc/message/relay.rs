@@ -25,7 +25,7 @@ pub type Changes = Vec<(PackId, Option<Pack>)>;
 pub enum RelayRequest {
     /// Would this voter be a good relay for a server that has followed this history?
     Probe { followed: Lineage, stale: Option<StaleRows> },
-    /// Propose this record until it has taken effect.
+    /// Propose this record until it has taken effect. Off the ordering lane: only watch for that.
     Propose(Record),
     /// Answer these queries linearizably, from a state that continues this history.
     Ask(Vec<AnyQuery>, Lineage),
