@@ -66,6 +66,20 @@ Three writers checked each position, read each write back through any server, an
 - **What was mended later.** [A running backup did not follow](bug-backup-stays-with-a-drained-set.md), and [an old voter that had been down never exited](bug-removed-voter-never-exits.md).
 - **What remains.** All three old voters, put back on disks from before the move, acknowledged writes for half a second before they were told of it. The new voters then stopped for a diverged history.
 
+## From 3 servers to 25
+
+`benchmarks/growth` has the black-box checker replace the set three times, under live video and the checker's own clients. It kills the leader twice before each step, and F of both sets, or all, during each move and each drain.
+
+These are single runs of seed 1 at 5 MB/s, on tmpfs and on four cores that others were using too, at a load of 90 to 320. The last step runs 34 servers, and the checker's crowds of downloads weigh far more than the video.
+
+| run | moves | drains | verdict |
+|---|---|---|---|
+| 3, 5, 9, 25 with `da1dde4c`, and the checker's tiny logs and checkpoints | 7, 6 and 10 s | 16, 52 and 56 s | No loss or wrong answer in 102,195 requests. But 31 slow downloads were cut with no fault to explain it, all in 25 s during which running servers kept losing contact. |
+| the same with a later build | 3, 7 and 14 s | 14, 23 and over 120 s | It broke off in the last drain, in which servers again lost contact. |
+| 3, 5, 9 with the default settings, which the benchmark now uses | 4 and 10 s | 11 and 24 s | No violation in 66,951 requests. The slowest write took 11 s. |
+
+We take the first two for starvation, which is a known issue. In the third, the video gave up 87 requests, 80 of them in the first step. There the old set could be gone before a round ended that knew only its addresses, so the drain now waits for that round.
+
 ## How it works now
 
 Paths are under `crates/`.

@@ -4,6 +4,7 @@ import time
 from collections.abc import Callable
 
 import readback
+import video
 from cluster import exit_status
 from faults import Faults
 from operations import DRAIN_S
@@ -18,6 +19,7 @@ def grow(faults: Faults, size: int) -> None:
     print(f"growing from {len(old)} servers to {size}", flush=True)
     faults.everyone, faults.sets = old + new, [old, new]
     faults.tell_clients()
+    told = time.monotonic()
     faults.await_recovery(new)
     readback.write_through(faults.target, faults.directory, list(map(faults.endpoint, new)), list(map(faults.endpoint, old)), phase="added")
 
@@ -38,6 +40,8 @@ def grow(faults: Faults, size: int) -> None:
     faults.heal()
     note(faults.directory, "outcome", what="leaders after a move", case=size, got=faults.leader(), documented=new)
 
+    # Clients must have the new addresses before the drain, and a round of video keeps those that it began with.
+    time.sleep(max(0, told + video.ROUND_S - time.monotonic()))
     began, held_bytes = time.monotonic(), faults.set_status(old_set).get("live_bytes", 0)
     _carry_out(faults, crash, "drain", old_set)
     faults.await_exits("drained", old)
@@ -58,6 +62,6 @@ def _carry_out(faults: Faults, crash: Callable[[], None], *words: object) -> Non
     if status := exit_status(command, began + DRAIN_S):
         status = exit_status(faults.cluster.spawn("cluster", *arguments), began + DRAIN_S)
     print(f"{'':8}  {words[0]} ended with {status} after {time.monotonic() - began:.0f} s", flush=True)
-    note(faults.directory, "outcome", what="commands of growth", case=words, got=status, documented=[0])
+    note(faults.directory, "outcome", what="commands of growth", case=words, got=status, documented=[0], took_s=time.monotonic() - began)
     if status != 0:
         raise SystemExit(f"{words} did not succeed; see {faults.cluster.logs}")
