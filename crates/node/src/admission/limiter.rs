@@ -24,13 +24,15 @@ use shardwright_api::{Client, Error, Result};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
+use super::turnstile::Turn;
+
 /// The fixed cost of a request, in addition to its bytes.
 const REQUEST_BYTES: u64 = 16 << 10;
 /// The limit is never lower, since this much keeps the disks and links busy.
 pub(super) const MIN_BYTES: u64 = 4 << 20;
 /// A write takes this many round trips: to be covered, to be proposed, to be replicated, and to be
 /// applied. A read takes fewer.
-const ROUND_TRIPS: u32 = 4;
+pub(super) const ROUND_TRIPS: u32 = 4;
 /// A principal waits while it holds this many times the capacity that is still free.
 const THRESHOLD: f64 = 2.0;
 /// The link must be able to carry the limit this many times within a request's timeout.
@@ -60,6 +62,7 @@ pub(crate) struct Permit {
     place: fair::Permit,
     /// When it was started, and how much had been delivered by then.
     start: Option<(Moment, u64)>,
+    pub(super) turn: Option<Turn>,
 }
 
 impl Limiter {
@@ -161,7 +164,12 @@ impl Limiter {
     }
 
     fn empty(self: &Arc<Self>, client: Client) -> Permit {
-        Permit { limiter: self.clone(), place: self.in_flight.permit(client), start: None }
+        Permit {
+            limiter: self.clone(),
+            place: self.in_flight.permit(client),
+            start: None,
+            turn: None,
+        }
     }
 }
 

@@ -7,6 +7,7 @@
 //!   takes, with their bodies unread, so that their clients see backpressure and no errors.
 //! - Bulk writes go last in the link queue. Where they fill other queues, such as a disk's, while
 //!   the set has live writes, they [back off](backoff).
+//! - While many servers are down, live writes also wait at a [`turnstile`] for the links.
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
@@ -15,6 +16,7 @@
 mod backoff;
 mod buffer;
 mod limiter;
+mod turnstile;
 
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -32,6 +34,7 @@ use shardwright_runtime::rpc::message::WriteClasses;
 
 pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
 pub(crate) use self::limiter::{Limiter, Permit};
+use self::turnstile::Turnstile;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
 const SCARCE_PERCENT: u64 = 50;
@@ -50,6 +53,8 @@ const BULK_TIMEOUT: Duration = Duration::from_secs(25);
 /// A gateway counts as having writes of a class for this long after the last one. That spans the
 /// gap between two segments of a video stream.
 const LATELY: Duration = Duration::from_secs(10);
+/// The links carry up to this many bytes for each that is written, unless many servers are down.
+const USUAL_COST: f64 = 3.0;
 
 /// Admission control for one gateway's values.
 pub(crate) struct WriteAdmission {
@@ -60,6 +65,7 @@ pub(crate) struct WriteAdmission {
     /// Bounds the memory of the queued bulk writes, which cannot be spilled as that of slow uploads
     /// can.
     bulk_queue_memory: Arc<Semaphore>,
+    turnstile: Arc<Turnstile>,
 }
 
 /// The writes of one class.
@@ -92,11 +98,25 @@ impl WriteAdmission {
             live: queue(memory_bytes / 2),
             bulk: queue(memory_bytes / 3),
             bulk_queue_memory: Semaphore::new(memory_bytes / 3, Sharing::SoftThreshold(2.0)),
+            turnstile: Turnstile::new(&context.env, &context.settings),
         })
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
         self.memory.used_bytes()
+    }
+
+    /// Notes that so many `links` now carry `cost` bytes for each that is written. If that is unusually
+    /// many, the gateways that have writes divide what those links carry in `queue_delay_ms`.
+    pub(crate) fn fit_cost(&self, cost: f64, links: usize) {
+        let Context { peers, settings, .. } = &*self.context;
+        let window_bytes = |rate| {
+            let gateways = peers.write_classes().iter().filter(|it| it.live).count().max(1);
+            let time = settings.queue_delay() + limiter::ROUND_TRIPS * peers.least_round_trip();
+            (rate as f64 * time.as_secs_f64() * links as f64 / cost) as u64 / gateways as u64
+        };
+        let rate = peers.outbound.bytes_per_s().filter(|_| cost > USUAL_COST);
+        self.turnstile.set_window(rate.map(window_bytes));
     }
 
     /// The classes of write that this gateway has had lately.

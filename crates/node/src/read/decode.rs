@@ -7,17 +7,22 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
+use futures::stream::{FuturesUnordered, SelectAll};
 use futures::{FutureExt, Stream, StreamExt};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::{Extent, MAX_PACK_BYTES};
+use shardwright_core::policy::health::Work;
 use shardwright_env::Lane;
 use shardwright_erasure::{Code, CodeRow, Level};
+use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
 use super::fetch::transfer_time;
 use super::stripe::Stripe;
+
+/// More servers are asked for their shares when none has come for this part of a request's time.
+const WAIT_DIVISOR: u32 = 32;
 
 /// A row of the code, and the needed columns of its layers from 0 on.
 pub(super) type Share = (CodeRow, Vec<Bytes>);
@@ -37,21 +42,51 @@ impl Reader {
         let decoded_bytes = (stripe.columns.len() * shape.threshold()) as u64;
         let bytes = decoded_bytes.max(extent.pack_len.min(MAX_PACK_BYTES).into()) * 4;
         let _memory = self.decodes.reserve(bytes).await.ok()?;
-        let mut arrivals =
-            self.ask_for_shares(self.context.identity.servers(), extent, &stripe.columns, lane);
-        let gather = async move {
-            let (mut shares, mut levels) = (Vec::new(), Vec::new());
-            while shape.rebuild_level(&levels).is_none() {
-                let share = arrivals.next().await?;
-                levels.push(Some((share.1.len() - 1) as Level));
-                shares.push(share);
-            }
-            Some(shares)
-        };
-        let shares = gather.await?;
+        let shares = self.gather_shares(extent, &stripe.columns, lane).await?;
         let (context, pack_len, stripe) = (self.context.clone(), extent.pack_len, stripe.clone());
         let decode = move || decode_stripe(&context.code, pack_len, &stripe, &shares);
         self.compute(pack_len, decode).await.map(Bytes::from)
+    }
+
+    /// Gets enough shares to decode some columns. This server's own comes first, and shows the level. At
+    /// a high one, a few are enough, whereas all would be up to K times the pack. A reader that is here
+    /// because its link is full would then keep it full.
+    async fn gather_shares(
+        &self,
+        extent: &Extent,
+        columns: &Range<usize>,
+        lane: Lane,
+    ) -> Option<Vec<Share>> {
+        let Context { env, identity, peers, settings, .. } = &*self.context;
+        let (shape, me) = (identity.shape, identity.me);
+        let mut servers = Vec::from_iter(identity.servers());
+        servers.sort_by_cached_key(|&it| (it != me, !peers.can_do(it, Work::Optional), it < me));
+        let mut unasked = servers.into_iter();
+        let (mut arrivals, mut shares, mut levels) = (SelectAll::new(), Vec::new(), Vec::new());
+        let (mut more, mut step) = (1, shape.servers());
+        while shape.rebuild_level(&levels).is_none() {
+            let asked = Vec::from_iter(unasked.by_ref().take(std::mem::take(&mut more)));
+            arrivals.push(self.ask_for_shares(asked, extent, columns, lane));
+            match env.timeout(settings.request_timeout() / WAIT_DIVISOR, arrivals.next()).await {
+                Some(Some(share)) => {
+                    let level = (share.1.len() - 1) as Level;
+                    if shares.is_empty() {
+                        if level > shape.faults() / 2 {
+                            step = shape.threshold() - usize::from(level);
+                        }
+                        more = step;
+                    }
+                    levels.push(Some(level));
+                    shares.push(share);
+                }
+                Some(None) if unasked.len() == 0 => return None,
+                Some(None) | None => {
+                    step = shape.servers().min(step * 2);
+                    more = step;
+                }
+            }
+        }
+        Some(shares)
     }
 
     /// How long to wait for every share. Together they are about twice the size of the pack.

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use super::recent::RECENT;
 
 pub(crate) struct Recent {
     limit_bytes: u64,
+    kept_for: Duration,
     packs: Mutex<Packs>,
 }
 
@@ -28,7 +30,11 @@ struct Packs {
 
 impl Recent {
     pub(crate) fn new(limit_bytes: u64) -> Recent {
-        Recent { limit_bytes, packs: Mutex::default() }
+        Recent::lasting(limit_bytes, RECENT)
+    }
+
+    pub(crate) fn lasting(limit_bytes: u64, kept_for: Duration) -> Recent {
+        Recent { limit_bytes, kept_for, packs: Mutex::default() }
     }
 
     /// Caches a range of a pack, in place of any that starts at the same offset.
@@ -40,7 +46,7 @@ impl Recent {
             None => by_age.push_back(((id, start), now)),
         }
         while let Some((old, _)) =
-            by_age.pop_front_if(|(_, at)| *bytes > self.limit_bytes || *at + RECENT < now)
+            by_age.pop_front_if(|(_, at)| *bytes > self.limit_bytes || *at + self.kept_for < now)
         {
             *bytes -= by_id.remove(&old).map_or(0, |run| run.len() as u64);
         }

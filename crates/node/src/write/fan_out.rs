@@ -10,6 +10,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -18,12 +19,12 @@ use shardwright_core::bit_flips::Site;
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::policy::dispersal::Dispersal;
-use shardwright_env::Lane;
+use shardwright_env::{Lane, Rank};
 use shardwright_erasure::Level;
-use shardwright_runtime::rpc::message::{FanOutPlan, Reply, Request};
+use shardwright_runtime::rpc::message::{FanOutPlan, Priority, Reply, Request};
 use shardwright_store::Delivery;
 
-use super::Gateway;
+use super::{Gateway, ORDERING_ALLOWANCE};
 use crate::coding;
 
 /// The memory for the parts that gateways have sent this server.
@@ -42,13 +43,24 @@ impl Gateway {
         level + 1 >= faults && saved_bytes >= self.context.settings.fan_out_bytes
     }
 
+    /// How many bytes cross the links for each byte of a full pack.
+    pub(super) fn cost_of(&self, dispersal: &Dispersal) -> f64 {
+        let pack_bytes = self.context.settings.pack_bytes;
+        match self.is_worth_fanning_out(pack_bytes, dispersal.level()) {
+            true => dispersal.present().count() as f64,
+            false => dispersal.share_bytes(pack_bytes) as f64 / pack_bytes as f64,
+        }
+    }
+
     /// Sends each server its part of a pack. Returns the plan for gathering the parts, or `None` if
-    /// fan-out is not worthwhile or a server has refused its part.
+    /// fan-out is not worthwhile or a server has not taken its part.
     pub(super) async fn fan_out(
         &self,
         pack: PackId,
         &Checksummed { ref bytes, checksum }: &Checksummed,
         dispersal: &Dispersal,
+        rank: Rank,
+        limit: Duration,
     ) -> Option<FanOutPlan> {
         let context = &self.context;
         let level = dispersal.level();
@@ -61,9 +73,19 @@ impl Gateway {
         self.reader.recent.add(pack, 0, bytes.clone(), context.env.now());
         let send_part = |(source, Range { start, end })| {
             let bytes = bytes.slice(start as usize..end as usize);
-            context.peers.call(source, Lane::Write, Request::FanOutPart { pack, start, bytes })
+            let part = Request::FanOutPart { pack, start, bytes };
+            context.peers.call_ranked(source, Lane::Write, Some(rank), part)
         };
-        let replies = join_all(plan.runs().map(send_part)).await;
+        let replies = join_all(plan.runs().map(send_part));
+        let is_late = async {
+            context.peers.outbound.passed(rank).await;
+            context.env.sleep(limit).await;
+        };
+        let replies = tokio::select! {
+            biased;
+            replies = replies => replies,
+            () = is_late => return None,
+        };
         replies.iter().all(|reply| matches!(reply, Reply::FanOutPart)).then_some(plan)
     }
 
@@ -106,8 +128,11 @@ impl Gateway {
         // Reserve three times the pack: for the parts, the assembled pack and the share.
         let memory = self.gather_memory.wait_for(is_sane.then_some(u64::from(plan.len) * 3)?);
         let _memory = context.env.timeout(context.settings.request_timeout() / 2, memory).await?;
-        let runs =
-            try_join_all(plan.runs().map(|(source, run)| self.fetch_part(pack, source, run)));
+        // The parts rank as the write's shares would, had it only just begun.
+        let priority = Priority { age_ms: ORDERING_ALLOWANCE.as_millis() as u16, bytes: plan.len };
+        let runs = try_join_all(
+            plan.runs().map(|(source, run)| self.fetch_part(pack, source, run, priority)),
+        );
         let runs = context.env.timeout(context.settings.request_timeout(), runs).await?.ok()?;
         let mut whole = Checksummed { bytes: runs.concat().into(), checksum: plan.checksum };
         if whole.bytes.len() != plan.len as usize || !whole.is_intact() {
@@ -125,12 +150,12 @@ impl Gateway {
         pack: PackId,
         source: ServerId,
         run: Range<u32>,
+        priority: Priority,
     ) -> Result<Bytes, ()> {
         if let Some(bytes) = self.recent(pack, run.clone()) {
             return Ok(bytes);
         }
-        let request =
-            Request::Recent { pack, start: run.start, end: run.end, priority: Default::default() };
+        let request = Request::Recent { pack, start: run.start, end: run.end, priority };
         match self.context.peers.call(source, Lane::Write, request).await {
             Reply::Recent(bytes) => Ok(bytes),
             _ => Err(()),

@@ -1,0 +1,301 @@
+//! The line for the links, while so many servers are down that each byte crosses them many times.
+//!
+//! Even the limiter's minimum is then seconds of work, and what is late is sent again. So only a
+//! *window* of values is dispersed at once. The others wait here, where they cost the links nothing,
+//! even if their clients leave. A burst therefore only waits, however small the window is.
+//!
+//! Once the line is long and late, or a client has left it, the newest value goes first, since its
+//! client will still be there for the answer. Only a value that has been passed over for seconds, in
+//! a line that is still long, is refused. That wait also keeps its body from coming again at once.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_api::fair::Tier;
+use shardwright_api::{Client, Error, Result};
+use shardwright_env::{Env, Moment};
+use shardwright_runtime::settings::Settings;
+use tokio::sync::oneshot;
+
+use super::limiter::MIN_BYTES;
+
+/// Smaller values, such as playlists, do not wait. The limiter bounds them by their fixed cost.
+const SMALL_BYTES: u64 = 16 << 10;
+/// A line is long if it has more windows than this, or more than the limiter takes for load.
+const LONG_WINDOWS: u64 = 8;
+
+/// The path to a principal in the tree of clients.
+type Principal = Vec<u64>;
+
+pub(super) struct Turnstile {
+    env: Env,
+    state: Mutex<State>,
+}
+
+/// A value's place in the line, and then in the window, until this is dropped.
+pub(super) struct Turn {
+    turnstile: Arc<Turnstile>,
+    client: Client,
+    number: u64,
+}
+
+struct State {
+    /// `None` while bytes cost no more than usual.
+    window_bytes: Option<u64>,
+    late_after: Duration,
+    patience: Duration,
+    lines: BTreeMap<Principal, Line>,
+    newest_first_since: Option<Moment>,
+    /// Numbers the arrivals and the admissions.
+    events: u64,
+}
+
+/// The values of one principal.
+#[derive(Default)]
+struct Line {
+    waiting: VecDeque<Waiter>,
+    /// The bytes in the window, by the numbers of their turns.
+    admitted: BTreeMap<u64, u64>,
+    last_admission: u64,
+}
+
+struct Waiter {
+    number: u64,
+    bytes: u64,
+    since: Moment,
+    /// A refusal of a later pack would waste the value's earlier ones, so it goes before all others.
+    is_first_pack: bool,
+    admit: oneshot::Sender<()>,
+}
+
+impl Turnstile {
+    pub(super) fn new(env: &Env, settings: &Settings) -> Arc<Turnstile> {
+        Arc::new(Turnstile { env: env.clone(), state: Mutex::new(State::new(settings)) })
+    }
+
+    /// Without a window, nothing waits.
+    pub(super) fn set_window(&self, bytes: Option<u64>) {
+        let mut state = self.state.lock();
+        if std::mem::replace(&mut state.window_bytes, bytes) != bytes {
+            state.advance(self.env.now());
+        }
+    }
+
+    /// Joins the line with a pack that has arrived, unless it need not.
+    pub(super) fn join(
+        self: &Arc<Self>,
+        client: Client,
+        bytes: u64,
+        is_first_pack: bool,
+    ) -> Option<impl Future<Output = Result<Turn>> + use<>> {
+        let mut state = self.state.lock();
+        state.window_bytes.filter(|_| bytes > SMALL_BYTES)?;
+        let (number, admitted) = state.join(client, bytes, is_first_pack, self.env.now());
+        let turn = Turn { turnstile: self.clone(), client, number };
+        Some(async { admitted.await.map(|()| turn).map_err(|_| Error::Overloaded) })
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let Turnstile { env, state } = &*self.turnstile;
+        state.lock().leave(self.client, self.number, env.now());
+    }
+}
+
+impl Line {
+    fn admitted_bytes(&self) -> u64 {
+        self.admitted.values().sum()
+    }
+}
+
+impl State {
+    fn new(settings: &Settings) -> State {
+        State {
+            window_bytes: None,
+            late_after: settings.queue_delay(),
+            patience: settings.request_timeout() * 3 / 8,
+            lines: BTreeMap::new(),
+            newest_first_since: None,
+            events: 0,
+        }
+    }
+
+    /// Returns the turn's number, and a channel that is closed if the value is refused.
+    fn join(
+        &mut self,
+        client: Client,
+        bytes: u64,
+        is_first_pack: bool,
+        now: Moment,
+    ) -> (u64, oneshot::Receiver<()>) {
+        self.events += 1;
+        let (number, (admit, admitted)) = (self.events, oneshot::channel());
+        let waiter = Waiter { number, bytes, since: now, is_first_pack, admit };
+        self.lines
+            .entry(client.group(Tier::Principal).into())
+            .or_default()
+            .waiting
+            .push_back(waiter);
+        self.advance(now);
+        (number, admitted)
+    }
+
+    fn leave(&mut self, client: Client, number: u64, now: Moment) {
+        let principal = client.group(Tier::Principal);
+        let Some(line) = self.lines.get_mut(principal) else { return };
+        line.admitted.remove(&number);
+        if let Ok(at) = line.waiting.binary_search_by_key(&number, |it| it.number) {
+            line.waiting.remove(at);
+            self.newest_first_since.get_or_insert(now);
+        }
+        if line.admitted.is_empty() && line.waiting.is_empty() {
+            self.lines.remove(principal);
+        }
+        self.advance(now);
+    }
+
+    /// Admits values until the window is full. The last may overfill it, so none is too large.
+    fn advance(&mut self, now: Moment) {
+        let window_bytes = self.window_bytes.unwrap_or(u64::MAX);
+        while self.lines.values().map(Line::admitted_bytes).sum::<u64>() <= window_bytes
+            && self.decide_one(now).is_some()
+        {}
+    }
+
+    /// Admits or refuses a value of the principal that has least in the window, if any waits.
+    fn decide_one(&mut self, now: Moment) -> Option<()> {
+        let waiting = || self.lines.values().flat_map(|line| &line.waiting);
+        let is_late = waiting().any(|it| now > it.since + self.late_after);
+        let is_long = self.window_bytes.is_some_and(|window| {
+            waiting().map(|it| it.bytes).sum::<u64>() > (window * LONG_WINDOWS).min(2 * MIN_BYTES)
+        });
+        let reversed_at = self.newest_first_since.or(is_long.then_some(now)).filter(|_| is_late);
+        self.newest_first_since = reversed_at;
+        let lines = self.lines.values_mut().filter(|line| !line.waiting.is_empty());
+        let line = lines.min_by_key(|line| (line.admitted_bytes(), line.last_admission))?;
+        let is_overdue = |at: Moment| now > at.max(line.waiting[0].since) + self.patience;
+        let next = match (line.waiting.iter().position(|it| !it.is_first_pack), reversed_at) {
+            (Some(begun), _) => begun,
+            (None, Some(at)) if !is_overdue(at) => line.waiting.len() - 1,
+            (None, Some(_)) if is_long => return line.waiting.pop_front().map(drop),
+            (None, _) => 0,
+        };
+        let waiter = line.waiting.remove(next)?;
+        self.events += 1;
+        line.last_admission = self.events;
+        line.admitted.insert(waiter.number, waiter.bytes);
+        _ = waiter.admit.send(());
+        Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::sync::oneshot::error::TryRecvError;
+
+    use super::*;
+
+    /// The window has one value of 1 MB, and takes a step of 100 ms for it.
+    struct Links {
+        state: State,
+        now: Moment,
+        waiting: Vec<(Client, Moment, u64, oneshot::Receiver<()>)>,
+        /// Whose values were admitted, and how many steps each had waited.
+        served: Vec<(Client, u128)>,
+        refused: usize,
+    }
+
+    impl Links {
+        fn new() -> Links {
+            let state = State { window_bytes: Some(900_000), ..State::new(&Settings::default()) };
+            Links { state, now: Moment::ZERO, waiting: Vec::new(), served: Vec::new(), refused: 0 }
+        }
+
+        fn offer(&mut self, client: Client, count: usize, is_first_pack: bool) {
+            for _ in 0..count {
+                let (number, admitted) =
+                    self.state.join(client, 1_000_000, is_first_pack, self.now);
+                self.waiting.push((client, self.now, number, admitted));
+            }
+        }
+
+        /// In each step, the default client offers so many values.
+        fn run(&mut self, steps: usize, offered: usize) {
+            for _ in 0..steps {
+                self.offer(Client::default(), offered, true);
+                let mut admitted = Vec::new();
+                self.waiting.retain_mut(|(client, since, number, outcome)| {
+                    match outcome.try_recv() {
+                        Ok(()) => admitted.push((*client, self.now - *since, *number)),
+                        Err(TryRecvError::Closed) => self.refused += 1,
+                        Err(TryRecvError::Empty) => return true,
+                    }
+                    false
+                });
+                self.now += Duration::from_millis(100);
+                for (client, waited, number) in admitted {
+                    self.served.push((client, waited.as_millis() / 100));
+                    self.state.leave(client, number, self.now);
+                }
+            }
+        }
+
+        fn waits(&self, client: Client) -> Vec<u128> {
+            self.served.iter().filter(|it| it.0 == client).map(|it| it.1).collect()
+        }
+    }
+
+    #[test]
+    fn a_short_line_is_served_in_order() {
+        let mut links = Links::new();
+        links.offer(Client::default(), 6, true);
+        links.run(100, 1);
+        assert_eq!(links.waits(Client::default())[6..], [6; 94]);
+    }
+
+    #[test]
+    fn a_burst_is_not_refused_even_after_a_stall() {
+        let mut links = Links::new();
+        links.offer(Client::default(), 35, true);
+        links.now += Duration::from_secs(5);
+        links.run(35, 0);
+        assert_eq!(links.served.len(), 35);
+        assert!(links.state.lines.is_empty());
+    }
+
+    #[test]
+    fn under_overload_the_newest_are_served_and_the_line_stays_bounded() {
+        let mut links = Links::new();
+        links.run(100, 3);
+        assert_eq!(links.waits(Client::default())[10..], [1; 90]);
+        assert!(links.waiting.len() < 70 && links.refused > 130, "{}", links.refused);
+        links.run(40, 0);
+        assert!(links.state.lines.is_empty() && links.state.newest_first_since.is_none());
+    }
+
+    #[test]
+    fn once_a_client_has_left_a_late_line_the_newest_goes_first() {
+        let mut links = Links::new();
+        links.offer(Client::default(), 6, true);
+        links.run(10, 1);
+        let (client, _, number, _) = links.waiting.remove(1);
+        links.state.leave(client, number, links.now);
+        links.run(5, 1);
+        assert_eq!(links.waits(client)[11..], [1; 4]);
+        links.run(100, 1);
+        assert_eq!(links.refused, 0);
+    }
+
+    #[test]
+    fn neither_a_later_pack_nor_a_modest_principal_is_refused_for_a_flood() {
+        let (mut links, modest) = (Links::new(), Client::default().with(Some("modest"), None));
+        links.offer(Client::default(), 100, false);
+        links.run(50, 0);
+        links.offer(modest, 2, true);
+        links.run(52, 0);
+        assert_eq!((links.waits(modest), links.served.len()), (vec![1, 3], 102));
+    }
+}
