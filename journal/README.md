@@ -66,6 +66,7 @@ In this order, they explain why the system is as it is.
 - [Repairing a wiped server](healing.md)
 - [Repair through every helper, with one decoding for all](repair-by-helper.md)
 - [Writes and cold reads while many servers are down](degraded-service.md)
+- [Waiting for the links while many servers are down](turnstile.md)
 
 ### Keeping a year of data
 

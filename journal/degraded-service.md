@@ -23,7 +23,7 @@ With twelve down, 10 MB/s were held before and after. **At 30 MB/s, which is mor
 
 ## Overload with twelve down
 
-**The causes are known, but the changes in this section were [withdrawn](#why-they-were-withdrawn),** so the collapse remains. They are kept as [a patch](degraded-service-tried.patch).
+**The changes in this section were [withdrawn](#why-they-were-withdrawn),** and [the turnstile](turnstile.md) has since ended the collapse. They are kept as [a patch](degraded-service-tried.patch).
 
 Sampling each link's bytes, in both directions, showed what reading had not. There were three causes, each hidden by the one before. The links have 250 Mbit/s, 30 MB/s are offered for 16 s, and clients repeat a request for 40 s.
 These are single runs on six crowded cores. A segment needs about 17.8 bytes sent for each: 12 for its shares, and the rest for three reads.

@@ -21,7 +21,7 @@ use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::policy::dispersal::Dispersal;
 use shardwright_env::{Lane, Rank};
 use shardwright_erasure::Level;
-use shardwright_runtime::rpc::message::{FanOutPlan, Priority, Reply, Request};
+use shardwright_runtime::rpc::message::{FanOutPlan, Reply, Request};
 use shardwright_store::Delivery;
 
 use super::{Gateway, ORDERING_ALLOWANCE};
@@ -129,10 +129,10 @@ impl Gateway {
         let memory = self.gather_memory.wait_for(is_sane.then_some(u64::from(plan.len) * 3)?);
         let _memory = context.env.timeout(context.settings.request_timeout() / 2, memory).await?;
         // The parts rank as the write's shares would, had it only just begun.
-        let priority = Priority { age_ms: ORDERING_ALLOWANCE.as_millis() as u16, bytes: plan.len };
-        let runs = try_join_all(
-            plan.runs().map(|(source, run)| self.fetch_part(pack, source, run, priority)),
-        );
+        let began = context.env.now().saturating_sub(ORDERING_ALLOWANCE);
+        let rank = Rank { began, ..context.peers.rank(Lane::Write, plan.len.into()) };
+        let runs =
+            try_join_all(plan.runs().map(|(source, run)| self.fetch_part(pack, source, run, rank)));
         let runs = context.env.timeout(context.settings.request_timeout(), runs).await?.ok()?;
         let mut whole = Checksummed { bytes: runs.concat().into(), checksum: plan.checksum };
         if whole.bytes.len() != plan.len as usize || !whole.is_intact() {
@@ -150,11 +150,14 @@ impl Gateway {
         pack: PackId,
         source: ServerId,
         run: Range<u32>,
-        priority: Priority,
+        rank: Rank,
     ) -> Result<Bytes, ()> {
         if let Some(bytes) = self.recent(pack, run.clone()) {
             return Ok(bytes);
         }
+        // All the parts at once would come at K times the link's rate, and the switch would drop some.
+        self.context.peers.turn_to_receive(source, rank, run.len() as u64).await;
+        let priority = self.context.peers.priority(rank);
         let request = Request::Recent { pack, start: run.start, end: run.end, priority };
         match self.context.peers.call(source, Lane::Write, request).await {
             Reply::Recent(bytes) => Ok(bytes),

@@ -57,9 +57,9 @@ impl Peers {
 
     /// Counts a frame that has arrived. A reader has counted its bytes already, when it asked for
     /// them.
-    pub(super) fn count_arrival(&self, lane: Lane, body: &Body, bytes: u64) {
+    pub(super) fn count_arrival(&self, body: &Body, bytes: u64) {
         self.received_bytes.fetch_add(bytes, Ordering::Relaxed);
-        if bytes < SMALL_BYTES || lane == Lane::Write || !body.is_for_reader() {
+        if bytes < SMALL_BYTES || !body.is_for_reader() {
             self.inbound.charge(bytes);
         }
     }

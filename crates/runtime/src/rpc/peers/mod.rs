@@ -240,7 +240,7 @@ impl Peers {
             tracing::warn!(%from, "dropped a malformed frame");
             return;
         };
-        self.count_arrival(lane, &body, frame.len() as u64);
+        self.count_arrival(&body, frame.len() as u64);
         if generation != self.generation() {
             return self.fence(from, generation, &body);
         }
