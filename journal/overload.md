@@ -154,7 +154,7 @@ slow disk could do, since what was admitted at the old rate takes longer than cl
 
 Nine servers on eight cores were offered `live` at 500 MB/s and stored 285, but the p99 of their refusals was 778 ms. So [the quicker second gate](request-path.md#overload) is back, with both of its faults mended.
 
-- Shedding ends once less than a quarter of the limit is in flight, so it cannot renew itself from burst to burst.
+- Shedding ends once less than a quarter of the limit is in flight, so it cannot renew itself from burst to burst. That waits until 25 ms after the last refusal: the end of one large batch used to pass for an idle gateway, in 6 seeds of 40.
 - A write whose body has begun is refused quickly only if late requests have lowered the limit. Stalled uploads cannot do that, since a request is timed only once its body has arrived.
 
 Neither refuses anything until some request has waited the whole time, so a starved server under a light load is as patient as before.

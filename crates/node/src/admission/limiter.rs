@@ -210,7 +210,7 @@ impl Drop for Permit {
         let left_bytes = self.limiter.in_flight.used_bytes() - self.place.bytes();
         self.limiter.update(|state| {
             state.adjust(self.place.bytes(), latency, round_trip, delivered_before);
-            state.note_in_flight(left_bytes);
+            state.note_in_flight(left_bytes, started_at + latency);
         });
     }
 }
@@ -260,9 +260,11 @@ impl State {
     }
 
     /// Ends the shedding once the gateway has nearly run out of work. Otherwise each short wait
-    /// would shed a part of the next burst, and so renew itself.
-    fn note_in_flight(&mut self, bytes: u64) {
-        if bytes < self.limit_bytes / 4 {
+    /// would shed a part of the next burst, and so renew itself. But if requests were being shed until
+    /// this moment, it is only that a large batch has ended.
+    fn note_in_flight(&mut self, bytes: u64, now: Moment) {
+        let has_just_shed = self.last_shed.is_some_and(|(at, _)| now < at + self.target / 10);
+        if bytes < self.limit_bytes / 4 && !has_just_shed {
             (self.last_shed, self.other_shed_at) = (None, None);
         }
     }
