@@ -71,6 +71,7 @@ mod streams;
 mod unequal_disks;
 #[cfg(target_os = "linux")]
 mod unreadable_shares;
+mod version_ids;
 mod versions;
 #[cfg(target_os = "linux")]
 mod waiting;

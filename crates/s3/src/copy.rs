@@ -95,7 +95,8 @@ impl Copy {
             tenure::confirm(&*service, &grantee, &self.source.bucket, found).await?;
         }
         let download = download?;
-        let (source, bucket) = (source.lasting(&download.info), self.target.bucket.clone());
+        let (source, key) = (source.lasting(&download.info), self.target.clone());
+        let before = version::Before::write_to(&*service, &key.bucket);
         let mut headers = HeaderMap::new();
         version::announce(&download.info, version::SOURCE_ID, &mut headers);
         let lock = lock::asked_by(&*service, request)?;
@@ -109,9 +110,10 @@ impl Copy {
         let copying = Box::pin(transfer(service.clone(), caller, client, source, download, target));
         let (position, mut reply) = answer(root, limits.keep_alive_time, copying).await?;
         reply.headers_mut().extend(headers);
-        Ok(position
-            .into_iter()
-            .fold(reply, |reply, at| version::written(&*service, &bucket, at, reply)))
+        match position {
+            Some(position) => before.written(&*service, (&key, position), reply).await,
+            None => Ok(reply),
+        }
     }
 
     async fn relation(&self, service: &dyn Service, source: &Info) -> S3Result<Relation> {

@@ -1,9 +1,13 @@
 //! The ids of versions, in requests and in answers.
 
+use std::sync::Arc;
+
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Error, Info, Key, Name, Position, Refusal, Service, VersionId, Versioning};
+use shardwright_api::{
+    BucketConfig, Error, Info, Key, Name, Position, Refusal, Service, VersionId, Versioning,
+};
 
 use crate::query::Query;
 use crate::reply::error::from_service;
@@ -27,12 +31,52 @@ pub fn of_bucket(service: &dyn Service, bucket: &str) -> Versioning {
     service.bucket(bucket).map_or(Versioning::Off, |config| config.versioning)
 }
 
-/// Tells which position and which id a new object has been given.
-pub fn written(service: &dyn Service, bucket: &str, position: Position, mut reply: Reply) -> Reply {
-    if of_bucket(service, bucket).is_enabled() {
-        reply.headers_mut().insert(ID, reply::text(VersionId::Value(position).to_string()));
+/// A bucket's configuration before a write. An outcome is only a position, so the write's id follows from
+/// the configuration, unless that has changed meanwhile.
+pub struct Before(Option<Arc<BucketConfig>>);
+
+impl Before {
+    pub fn write_to(service: &dyn Service, bucket: &str) -> Before {
+        Before(service.bucket(bucket))
     }
-    reply::at(position, reply)
+
+    /// The id of the value or the marker that the write at this position has added.
+    pub async fn id_at(
+        &self,
+        service: &dyn Service,
+        (key, position): (&Key, Position),
+        is_delete: bool,
+    ) -> S3Result<Option<VersionId>> {
+        let now = service.bucket(&key.bucket).filter(|it| it.versioning != Versioning::Off);
+        let Some(now) = now else { return Ok(None) };
+        if self.0.as_ref().is_some_and(|before| Arc::ptr_eq(before, &now)) {
+            return Ok(now.versioning.id_at(position, is_delete));
+        }
+        let id = Versioning::Enabled.id_at(position, is_delete);
+        match service.head(&Name::Versioned { key: key.clone(), id }).await {
+            Ok(info) => Ok(Some(info.state().id)),
+            Err(Error::Refused(Refusal::DeleteMarker { id })) => Ok(Some(id)),
+            // Nothing has that id: the write had none, or has been removed already.
+            Err(Error::Refused(_)) => {
+                let before = self.0.as_ref().map_or(Versioning::Off, |it| it.versioning);
+                Ok((before != Versioning::Off).then_some(VersionId::Null))
+            }
+            Err(error) => Err(s3_error!(ServiceUnavailable, "the write's id is unknown: {error}")),
+        }
+    }
+
+    /// Tells which position and which id a new object has been given.
+    pub async fn written(
+        &self,
+        service: &dyn Service,
+        (key, position): (&Key, Position),
+        mut reply: Reply,
+    ) -> S3Result<Reply> {
+        if let Some(id @ VersionId::Value(_)) = self.id_at(service, (key, position), false).await? {
+            reply.headers_mut().insert(ID, reply::text(id.to_string()));
+        }
+        Ok(reply::at(position, reply))
+    }
 }
 
 /// Gives a value's id in this header, if its bucket has versions.

@@ -1,6 +1,6 @@
 //! DeleteObjects: many deletes that share one record, each with its own condition and result.
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use s3s::dto::{self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ObjectIdentifier};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Condition, Grantee, Key, Position, Refusal, Service};
@@ -47,9 +47,11 @@ pub async fn delete_objects(
         return Err(from_service(Refusal::NoSuchBucket.into()));
     }
     let last = results.iter().flatten().max().copied();
-    let versioning = version::of_bucket(service, &bucket);
-    for ((object, deletion), result) in asked.into_iter().zip(deletions).zip(results) {
-        let marker = deletion.marker(versioning, result.ok());
+    let markers =
+        deletions.iter().zip(&results).map(|(it, result)| it.marker(service, result.ok()));
+    let markers = try_join_all(Vec::from_iter(markers)).await?;
+    let outcomes = results.into_iter().zip(markers);
+    for ((object, deletion), (result, marker)) in asked.into_iter().zip(deletions).zip(outcomes) {
         match result {
             Err(refusal) if !deletion.forgives(refusal) => {
                 errors.push(failed(object, &from_service(refusal.into())));

@@ -44,11 +44,12 @@ pub async fn complete(
 ) -> S3Result<Reply> {
     let wanted = parse(document)?;
     let condition = conditions::of_write(request)?;
-    let etag = etag_of(&wanted);
+    let (etag, before) = (etag_of(&wanted), version::Before::write_to(service, &key.bucket));
     for _ in 0..ATTEMPTS {
         let (pending, held) = match list(service, &key, upload).await {
             Err(Error::Refused(Refusal::NoSuchUpload)) => {
-                return repeat(service, by, &key, upload, etag).await;
+                let (position, reply) = repeat(service, by, &key, upload, etag).await?;
+                return before.written(service, (&key, position), reply).await;
             }
             listed => listed.map_err(from_service)?,
         };
@@ -64,7 +65,9 @@ pub async fn complete(
         let step = Step::Complete { layout, replaced, attributes, condition };
         match perform(service, by.clone(), &key, step).await {
             Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
-            position => return Ok(answer(service, &key, position?, etag, sum)),
+            position => {
+                return before.written(service, (&key, position?), answer(&key, etag, sum)).await;
+            }
         }
     }
     Err(from_service(Refusal::PartsChanged.into()))
@@ -77,7 +80,7 @@ async fn repeat(
     key: &Key,
     upload: UploadId,
     etag: Etag,
-) -> S3Result<Reply> {
+) -> S3Result<(Position, Reply)> {
     let layout = Layout::new(upload, []);
     let attributes = Attributes { etag, ..Attributes::default() };
     let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
@@ -88,26 +91,15 @@ async fn repeat(
         Ok(_) | Err(Error::Refused(_)) => None,
         Err(error) => return Err(from_service(error)),
     };
-    Ok(answer(service, key, position, etag, sum))
+    Ok((position, answer(key, etag, sum)))
 }
 
-fn answer(
-    service: &dyn Service,
-    key: &Key,
-    position: Position,
-    etag: Etag,
-    sum: Option<Checksum>,
-) -> Reply {
+fn answer(key: &Key, etag: Etag, sum: Option<Checksum>) -> Reply {
     let location = format!("/{}/{}", key.bucket, utf8_percent_encode(&key.key, ESCAPED_IN_PATH));
     let document = document_for(key).text("Location", location).text("ETag", format!("\"{etag}\""));
     let document =
         document.checksums(sum.as_slice()).text_if("ChecksumType", sum.map(|sum| sum.kind()));
-    version::written(
-        service,
-        &key.bucket,
-        position,
-        document.reply("CompleteMultipartUploadResult"),
-    )
+    document.reply("CompleteMultipartUploadResult")
 }
 
 /// A client that has sent a part twice may list it twice. As with the part, the later one counts.

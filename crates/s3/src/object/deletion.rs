@@ -1,7 +1,8 @@
 //! What DeleteObject and DeleteObjects share: a delete's command, and what to tell its client.
 
+use s3s::S3Result;
 use shardwright_api::{
-    Command, Condition, Key, Position, Refusal, Service, VersionChange, VersionId, Versioning,
+    Command, Condition, Key, Position, Refusal, Service, VersionChange, VersionId,
 };
 
 use super::conditions;
@@ -9,6 +10,8 @@ use crate::version;
 
 /// A delete of a key, or of one of its versions.
 pub struct Deletion {
+    key: Key,
+    before: version::Before,
     id: Option<VersionId>,
     /// That id again, if it is a marker's.
     marker: Option<VersionId>,
@@ -28,6 +31,8 @@ impl Deletion {
             _ => id.filter(|id| matches!(id, VersionId::Marker(_))),
         };
         let allows_missing_key = conditions::allows_missing_key(&condition);
+        let before = version::Before::write_to(service, &key.bucket);
+        let deletion = Deletion { key: key.clone(), before, id, marker, allows_missing_key };
         let command = match id {
             Some(_) => Command::Version {
                 key,
@@ -36,7 +41,7 @@ impl Deletion {
             },
             None => Command::Delete { key, condition },
         };
-        (Deletion { id, marker, allows_missing_key }, command)
+        (deletion, command)
     }
 
     /// Whether this refusal only means that nothing was there to delete.
@@ -46,7 +51,14 @@ impl Deletion {
     }
 
     /// The marker that it has added or removed, given its position if it took one.
-    pub fn marker(&self, versioning: Versioning, position: Option<Position>) -> Option<VersionId> {
-        if self.id.is_some() { self.marker } else { versioning.id_at(position?, true) }
+    pub async fn marker(
+        &self,
+        service: &dyn Service,
+        position: Option<Position>,
+    ) -> S3Result<Option<VersionId>> {
+        match position.filter(|_| self.id.is_none()) {
+            Some(position) => self.before.id_at(service, (&self.key, position), true).await,
+            None => Ok(self.marker),
+        }
     }
 }

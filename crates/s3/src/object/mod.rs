@@ -40,7 +40,7 @@ pub async fn put(
 ) -> S3Result<Reply> {
     let condition = conditions::of_write(request)?;
     let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
-    let (lock, bucket) = (lock::asked_by(service, request)?, key.bucket.clone());
+    let lock = lock::asked_by(service, request)?;
     let tags = tags::asked_by(request)?;
     // Nobody should follow such a segment, and a sound rival must not wait for it.
     if !request.contains_key(DEFECT) {
@@ -49,10 +49,11 @@ pub async fn put(
     let (upload, verified) = payload.upload(service).await?;
     let attributes =
         Attributes { lock, tags: tags.clone(), ..stored::attributes(headers, &verified) };
-    let put = Command::Put { key, attributes, condition };
+    let before = version::Before::write_to(service, &key.bucket);
+    let put = Command::Put { key: key.clone(), attributes, condition };
     let position = upload.finish(payload.attribute(put)).await.map_err(from_service)?;
 
-    let mut reply = version::written(service, &bucket, position, reply::empty(StatusCode::OK));
+    let mut reply = before.written(service, (&key, position), reply::empty(StatusCode::OK)).await?;
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
     tags::attach(tags, &mut reply);
     checksum::announce(&verified.checksums, reply.headers_mut());
@@ -75,7 +76,7 @@ pub async fn delete(
     };
     let mut done = reply::empty(StatusCode::NO_CONTENT);
     done.headers_mut().extend(id.map(|id| (version::ID, reply::text(id.to_string()))));
-    if let Some(marker) = deletion.marker(version::of_bucket(service, bucket), position) {
+    if let Some(marker) = deletion.marker(service, position).await? {
         version::announce_marker(marker, done.headers_mut());
     }
     Ok(position.into_iter().fold(done, |done, position| reply::at(position, done)))
