@@ -1,6 +1,6 @@
 //! What becomes of one request: it is answered here, spooled, or passed on.
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
@@ -34,6 +34,8 @@ pub type Awaited = BoxFuture<'static, Reply<Pieces>>;
 pub struct Gateway {
     pub domains: Vec<String>,
     pub order: Arc<Order>,
+    /// Whether it has been told to stop. Its port closes a little later.
+    pub is_leaving: AtomicBool,
     pub stopped_at: OnceLock<Instant>,
     servers: Arc<Servers>,
     spool: Arc<Spool>,
@@ -62,6 +64,7 @@ impl Gateway {
         Gateway {
             domains,
             order: Arc::default(),
+            is_leaving: AtomicBool::new(false),
             stopped_at: OnceLock::new(),
             servers,
             spool: Spool::new(spool_bytes),
@@ -86,6 +89,9 @@ impl Gateway {
         match head.uri.path() {
             _ if !head.method.is_safe() => None,
             "/shardwright/front" => Some(self.report()),
+            "/shardwright/health" if self.is_leaving.load(Ordering::Relaxed) => {
+                Some(Reply::unavailable("the front is stopping"))
+            }
             "/shardwright/health" if self.spool.held_back() > 0 => {
                 Some(Reply::unavailable("the spool is full"))
             }

@@ -25,6 +25,7 @@ mod tape;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_client::Config;
@@ -38,6 +39,8 @@ pub use crate::spool::MIN_SPOOL_BYTES;
 
 /// At a stop, a connection stays open for another request until it has been silent for this long.
 const LAST_REQUEST_WAIT: Duration = Duration::from_millis(500);
+/// Before that, it fails its health checks for this long, so that no balancer finds its port closed.
+const STOP_NOTICE: Duration = Duration::from_millis(500);
 
 /// The settings of a front.
 pub struct Options {
@@ -72,8 +75,49 @@ pub async fn serve(
     let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
     let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };
     let host = Arc::new(conversation::Conversations(gateway.clone()));
+    let stop = async {
+        stop.await;
+        gateway.is_leaving.store(true, Ordering::Relaxed);
+        tokio::time::sleep(STOP_NOTICE).await;
+    };
     let served = proxying::accept(listener, host, https, limits, stop).await;
     gateway.finish().await;
     following.abort();
     served
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpStream;
+
+    use super::*;
+
+    /// The clock stands still while the blocking task runs.
+    #[tokio::test(start_paused = true)]
+    async fn health_checks_fail_before_the_port_closes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let [address, listed] = [&listener, &server].map(|it| it.local_addr().unwrap());
+        let ask = move |path| {
+            let mut stream = TcpStream::connect(address).unwrap();
+            let head = format!("GET {path} HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n");
+            stream.write_all(head.as_bytes()).unwrap();
+            io::read_to_string(stream).unwrap()
+        };
+        let paths = ["/shardwright/front", "/shardwright/health"];
+        let answers = tokio::task::spawn_blocking(move || paths.map(ask));
+        let options = Options {
+            name: "front".into(),
+            listing: Arc::new(move || Ok(vec![listed.to_string()])),
+            config: Config::new("", ""),
+            domains: Vec::new(),
+            spool_bytes: MIN_SPOOL_BYTES,
+            connections: 100,
+            https: None,
+        };
+        serve(listener, options, async {}).await.unwrap();
+        let [_, health] = answers.await.unwrap();
+        assert!(health.starts_with("HTTP/1.1 503") && health.contains("stopping"), "{health}");
+    }
 }

@@ -1,10 +1,10 @@
 //! Segments that are read while they are being put, with a balancer on both paths.
 
 use anyhow::Context;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
 use super::{Balancer, Program, with_each_program};
-use crate::harness::front::{Front, send_to};
+use crate::harness::front::{Front, ffmpegs_put, send_to};
 use crate::harness::streams::{Broadcast, Viewer};
 use crate::harness::{BUCKET, Cluster, Request, eventually, shardwright, succeeds};
 
@@ -107,6 +107,12 @@ async fn a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one() {
                     Ok(cluster.client().get(BUCKET, &key).await?.context("it is missing")?.bytes)
                 };
                 assert_eq!(eventually("the segment", read).await, "onetwo");
+            }
+            // ffmpeg would not see that its connection has been closed, and would lose its next segment.
+            let put = ffmpegs_put(token.trim(), "persistent.m4s", b"one");
+            let mut answer = BufReader::new(send_to(&balancer.address, &put).await).lines();
+            while let Some(line) = answer.next_line().await.unwrap().filter(|it| !it.is_empty()) {
+                assert_ne!(line.to_lowercase(), "connection: close");
             }
         }
     }
