@@ -1,5 +1,7 @@
 //! What viewers get while all goes well.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 
 use super::Origin;
@@ -7,7 +9,10 @@ use crate::faults::allow_open_files;
 use crate::harness::front::Front;
 use crate::harness::monitoring::total;
 use crate::harness::streams::{Broadcast, Viewer};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Request, Value};
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, Request, Value, eventually, shardwright, succeeds,
+};
+use crate::mirror::proxy::refusing;
 
 const KEY: &str = "live/1.m4s";
 
@@ -144,4 +149,26 @@ async fn a_growing_segment_holds_up_no_playlist_directly_or_through_a_front() {
         assert_eq!(put.finish().await, 200);
         viewer.ends_with(b"").await;
     }
+}
+
+#[tokio::test]
+async fn every_server_is_told_of_a_new_mode_before_the_command_ends() {
+    let cluster = Cluster::new(1).await;
+    let (sender, mut asked) = tokio::sync::mpsc::unbounded_channel();
+    let mut endpoints = Vec::new();
+    for number in 0..3 {
+        let sender = sender.clone();
+        let note = move |head: &str| head.contains("?modes") && sender.send(number).is_err();
+        endpoints.push(refusing(&cluster, 503, note).await);
+    }
+    let mut command = shardwright(&format!("bucket stream {BUCKET} live/ --endpoints"));
+    command.arg(endpoints.join(",")).arg("--cluster").arg(cluster.site.dir());
+    // A command that stalls gives a server up.
+    eventually("all to be asked", async || {
+        succeeds(&mut command).await;
+        let asked = BTreeSet::from_iter(std::iter::from_fn(|| asked.try_recv().ok()));
+        anyhow::ensure!(asked.len() == 3, "only {asked:?} were");
+        Ok(())
+    })
+    .await;
 }

@@ -66,6 +66,13 @@ pub enum Action {
 impl Bucket {
     pub async fn run(self) -> Result<()> {
         let client = self.connect.client()?;
+        let to_spread = match &self.action {
+            Action::Open { bucket, .. }
+            | Action::Wait(Wait { bucket, .. })
+            | Action::Stream(Switch { bucket, .. })
+            | Action::Ingest(Ingest { switch: Switch { bucket, .. }, .. }) => Some(bucket.clone()),
+            _ => None,
+        };
         let done = match self.action {
             Action::Create { bucket } => {
                 client.create_bucket(&bucket).await.map(|_| format!("created {bucket}"))
@@ -95,6 +102,10 @@ impl Bucket {
             Action::Ingest(ingest) => ingest.switch.run(&client, Mode::Redundant).await,
             Action::Modes { bucket } => Ok(modes::show(&client, &bucket).await?),
         };
-        Ok(writeln!(io::stdout(), "{}", done.map_err(write_failed)?)?)
+        let done = done.map_err(write_failed)?;
+        if let Some(bucket) = to_spread {
+            modes::spread(&self.connect, &bucket).await?;
+        }
+        Ok(writeln!(io::stdout(), "{done}")?)
     }
 }

@@ -1,16 +1,23 @@
 //! `bucket stream`, `bucket ingest`, `bucket wait` and `bucket modes`.
 
+use std::time::Duration;
+
 use clap::{ArgGroup, Args};
+use futures::{StreamExt, stream};
 use shardwright_api::BucketConfig;
 use shardwright_client::{Client, Error, Mode, Modes, Result};
 
+use super::connect::Connect;
 use super::expiry::check_prefix;
 use crate::terminal::printable;
+
+const SERVERS_AT_ONCE: usize = 256;
+const SPREAD_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Args)]
 pub struct Switch {
     /// The bucket's name.
-    bucket: String,
+    pub bucket: String,
     /// What the keys start with, such as live/. An empty one means all keys.
     #[arg(value_parser = parse_prefix)]
     prefix: String,
@@ -32,7 +39,7 @@ pub struct Ingest {
 #[derive(Args)]
 pub struct Wait {
     /// The bucket's name.
-    bucket: String,
+    pub bucket: String,
     /// The longest wait, such as 5s. 0s turns waiting off, and `default` removes the setting.
     #[arg(value_name = "TIME", value_parser = parse_wait)]
     wait: Mode,
@@ -72,6 +79,16 @@ impl Wait {
         client.set_wait(bucket, wait_s).await?;
         Ok(describe_wait(bucket, wait_s))
     }
+}
+
+/// Has each server read a bucket's configuration, so that the very next request meets it wherever it goes.
+/// One that does not answer hears of it by itself.
+pub async fn spread(connect: &Connect, bucket: &str) -> anyhow::Result<()> {
+    let (endpoints, config) = connect.resolve()?;
+    let config = config.with_timeout(SPREAD_TIMEOUT);
+    let ask = async |endpoint: &String| Client::single(endpoint, &config)?.modes(bucket).await;
+    stream::iter(&endpoints).map(ask).buffer_unordered(SERVERS_AT_ONCE).count().await;
+    Ok(())
 }
 
 /// A line for the bucket's wait, and one for each mode of each prefix.
