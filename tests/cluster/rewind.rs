@@ -1,5 +1,6 @@
 //! Undoing a mistake with the commands: `bucket rewind`, and single versions.
 
+use std::convert::identity;
 use std::process::Command;
 
 use md5::{Digest, Md5};
@@ -7,6 +8,7 @@ use shardwright_api::TAGS_HEADER;
 use shardwright_client::{Condition, LogQuery, Position, Versioning};
 
 use crate::harness::{BUCKET, Cluster, MIB, Value, fails, run, shardwright, succeeds};
+use crate::mirror::proxy::withholding;
 use crate::mirror::{assert_holds, put};
 
 /// In the arguments, `B` stands for the bucket.
@@ -106,15 +108,45 @@ async fn no_older_version_passes_for_one_that_was_not_kept() {
 }
 
 #[tokio::test]
-async fn a_version_can_be_made_current_in_parts() {
-    let cluster = Cluster::new(1).await;
-    let (client, value) = (cluster.client(), Value::fresh(5 * MIB + 1).bytes());
+async fn a_key_that_was_deleted_while_versioning_was_suspended_holds_up_no_rewind() {
+    let cluster = &Cluster::new(1).await;
+    let client = cluster.client();
+    put(cluster, "a/early a/late a/other", "0").await;
+    client.set_versioning(BUCKET, Versioning::Suspended).await.unwrap();
+    let position = client.delete(BUCKET, "a/early").await.unwrap().unwrap();
+    client.delete(BUCKET, "a/late").await.unwrap();
     client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
-    let id = client.put(BUCKET, "film", value.clone()).await.unwrap().version_id.unwrap();
-    client.delete(BUCKET, "film").await.unwrap();
-    client.restore_version_in_parts(BUCKET, "film", &id, 5 * MIB as u64).await.unwrap();
-    let copy = client.get(BUCKET, "film").await.unwrap().unwrap();
-    assert!(copy.bytes == value && copy.info.etag.ends_with("-2"));
+    put(cluster, "a/early a/late a/other", "1").await;
+
+    let said = succeeds(&mut rewind(cluster, position, "--yes --allow-missing")).await;
+    assert!(said.contains("a/late: its version") && !said.contains("a/early"), "{said}");
+    assert_holds(cluster, "a/early a/late=1 a/other=0").await;
+
+    client.trim(client.log_end().await.unwrap() + 1).await.unwrap();
+    succeeds(&mut rewind(cluster, position, "--yes --allow-missing")).await;
+    assert_holds(cluster, "a/early a/late=1 a/other=0").await;
+}
+
+#[tokio::test]
+async fn an_upload_in_parts_comes_back_with_its_etag_and_tags_and_is_copied_once() {
+    let cluster = &Cluster::new(1).await;
+    let (client, value) = (cluster.client(), Value::fresh(10 * MIB + 1).bytes());
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    let tags = serde_json::from_value(serde_json::json!({ TAGS_HEADER: ["keep=yes"] })).unwrap();
+    let upload = client.begin_upload_with_metadata(BUCKET, "a/film", &tags).await.unwrap();
+    let mut parts = Vec::new();
+    for (range, number) in [0..5 * MIB + 1, 5 * MIB + 1..value.len(), 0..0].into_iter().zip(1..) {
+        parts.push(client.put_part(&upload, 2 * number, value.slice(range)).await.unwrap());
+    }
+    let written = client.complete_upload(&upload, &parts, Condition::Always).await.unwrap();
+    client.delete(BUCKET, "a/film").await.unwrap();
+
+    let mut rewind = rewind(cluster, written.position.unwrap(), "--yes");
+    succeeds(&mut rewind).await;
+    assert!(client.get(BUCKET, "a/film").await.unwrap().unwrap().bytes == value);
+    let (info, headers) = client.head_with_metadata(BUCKET, "a/film").await.unwrap().unwrap();
+    assert_eq!((info.etag, headers.get(TAGS_HEADER)), (written.etag, Some("keep=yes")));
+    assert!(succeeds(&mut rewind).await.contains("restored 0 objects"));
 }
 
 #[tokio::test]
@@ -129,6 +161,24 @@ async fn a_version_comes_back_with_its_tags_even_if_nothing_else_differs() {
 
     succeeds(&mut rewind(cluster, id.parse().unwrap(), "--yes")).await;
     assert_eq!(headers().await.get(TAGS_HEADER), Some("keep=yes"));
-    client.restore_version_in_parts(BUCKET, "a/1", &id, 5 * MIB as u64).await.unwrap();
-    assert_eq!(headers().await.get(TAGS_HEADER), Some("keep=yes"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rewind_outlasts_an_unanswered_write_which_then_replaces_nothing() {
+    let cluster = &Cluster::new(1).await;
+    cluster.client().set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    put(cluster, "a/changed", "1").await;
+    let position = cluster.client().log_end().await.unwrap();
+    for method in ["PUT", "DELETE"] {
+        put(cluster, "a/changed a/new", "2").await;
+        let (proxy, mut withheld) = withholding(cluster, method.into(), identity).await;
+        let mut rewind = rewind(cluster, position, &format!("--yes --endpoints {proxy}"));
+        let unanswered = async { withheld.recv().await.unwrap().request };
+        let (_, late) = tokio::join!(succeeds(&mut rewind), unanswered);
+        assert_holds(cluster, "a/changed=1 a/new").await;
+
+        put(cluster, "a/changed a/new", "3").await;
+        late.send(cluster.endpoint(0)).await;
+        assert_holds(cluster, "a/changed=3 a/new=3").await;
+    }
 }

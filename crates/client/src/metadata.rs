@@ -129,8 +129,12 @@ impl<R: Route> Client<R> {
 
     /// The length of one of the parts that an object was uploaded in.
     pub async fn part_size(&self, bucket: &str, key: &str, part: u16) -> Result<u64> {
-        let request = without_waiting(Method::HEAD, bucket, key)?.param("partNumber", part);
-        let size = self.route.exchange(&request).await?.header("content-length");
+        self.size_of_part(without_waiting(Method::HEAD, bucket, key)?, part).await
+    }
+
+    pub(crate) async fn size_of_part(&self, head: Request, part: u16) -> Result<u64> {
+        let size =
+            self.route.exchange(&head.param("partNumber", part)).await?.header("content-length");
         size.ok_or_else(|| Error::malformed("it does not give the part's size"))
     }
 

@@ -9,8 +9,6 @@ use crate::request::Route;
 use crate::versions::version;
 use crate::{Client, Condition, Info, Metadata, Part, Result};
 
-const PART_BYTES: u64 = 1 << 30;
-
 #[derive(Deserialize)]
 struct CopiedXml {
     #[serde(rename = "ETag")]
@@ -30,41 +28,47 @@ impl Client {
         Ok((describe(&answer)?, answer.metadata()))
     }
 
-    /// Like [`Client::restore_version`], but one that is too large for that is copied in parts.
-    pub async fn make_current(&self, bucket: &str, key: &str, id: &str) -> Result<()> {
-        match self.restore_version(bucket, key, id).await {
-            Err(error) if error.has_code("InvalidRequest") => {
-                self.restore_version_in_parts(bucket, key, id, PART_BYTES).await
-            }
-            copied => copied.map(drop),
-        }
-    }
-
-    /// Copies a version onto its key in parts of this size, within the store. The copy has another ETag.
-    pub async fn restore_version_in_parts(
+    /// Like [`Client::restore_version`], but one that was uploaded in parts is copied in those. So it may
+    /// have any size, and keeps its ETag.
+    pub async fn make_current(
         &self,
         bucket: &str,
         key: &str,
         id: &str,
-        part_bytes: u64,
+        condition: Condition,
     ) -> Result<()> {
-        let (Info { size, .. }, metadata) = self.version_with_metadata(bucket, key, id).await?;
+        let head = version(Method::HEAD, bucket, key, id)?;
+        let head = head.header_if("x-amz-checksum-mode", Some("ENABLED"));
+        let mut answer = self.route.exchange(&head).await?;
+        let Some(count) = answer.etag().split_once('-').and_then(|(_, count)| count.parse().ok())
+        else {
+            return self.restore_version_if(bucket, key, id, condition).await.map(drop);
+        };
+        self.add_tags(bucket, key, Some(id), &mut answer).await?;
+        let metadata = answer.metadata_with_checksums().for_upload();
         let source = version(Method::GET, bucket, key, id)?.uri();
-        let part_bytes = part_bytes.max(size / 10_000 + 1);
         let upload = self.begin_upload_with_metadata(bucket, key, &metadata).await?;
         let copied = async {
-            let mut parts = Vec::new();
-            for (start, number) in (0..size).step_by(part_bytes as usize).zip(1..) {
-                let range =
-                    format!("bytes={start}-{}", size.min(start.saturating_add(part_bytes)) - 1);
+            let (mut parts, mut start) = (Vec::new(), 0);
+            for number in 1..=count {
+                let part = version(Method::HEAD, bucket, key, id)?;
+                let end = start + self.size_of_part(part, number).await?;
+                if end == start {
+                    parts.push(self.put_part(&upload, number, "").await?);
+                    continue;
+                }
                 let request = (upload.request(Method::PUT)?.param("partNumber", number))
                     .header_if("x-amz-copy-source", Some(&source))
-                    .header_if("x-amz-copy-source-range", Some(range));
+                    .header_if(
+                        "x-amz-copy-source-range",
+                        Some(format!("bytes={start}-{}", end - 1)),
+                    );
                 let CopiedXml { etag } =
                     self.route.exchange(&request.effect(Effect::Idempotent)).await?.xml()?;
                 parts.push(Part { number, etag: etag.trim_matches('"').into() });
+                start = end;
             }
-            self.complete_upload(&upload, &parts, Condition::Always).await.map(drop)
+            self.complete_upload(&upload, &parts, condition).await.map(drop)
         };
         let copied = copied.await;
         if copied.is_err() {

@@ -1,15 +1,18 @@
 //! Versions and Object Lock, in plain S3. Ids are text, since every store has its own.
 
 use hyper::Method;
+use percent_encoding::percent_decode_str;
+use quick_xml::escape::escape;
 use serde::Deserialize;
 use shardwright_api::{DefaultRetention, Lock, Period, Retention, RetentionMode, Versioning};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
 use crate::answer::Answer;
+use crate::objects::conditional;
 use crate::objects::{describe, into_object, reading};
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Download, Error, Info, Object, Position, Result, Span};
+use crate::{Client, Condition, Download, Error, Info, Object, Position, Result, Span};
 
 const BYPASS: &str = "x-amz-bypass-governance-retention";
 
@@ -110,8 +113,18 @@ impl<R: Route> Client<R> {
         key: &str,
         id: &str,
     ) -> Result<Option<Position>> {
+        self.restore_version_if(bucket, key, id, Condition::Always).await
+    }
+
+    pub(crate) async fn restore_version_if(
+        &self,
+        bucket: &str,
+        key: &str,
+        id: &str,
+        condition: Condition,
+    ) -> Result<Option<Position>> {
         let source = version(Method::GET, bucket, key, id)?.uri();
-        let request = Request::object(Method::PUT, bucket, key)?.effect(Effect::Overwrite);
+        let request = conditional(Request::object(Method::PUT, bucket, key)?, condition);
         let answer =
             self.route.exchange(&request.header_if("x-amz-copy-source", Some(source))).await?;
         match String::from_utf8_lossy(&answer.bytes) {
@@ -171,6 +184,18 @@ impl<R: Route> Client<R> {
         let request = version(Method::PUT, bucket, key, id)?.param("legal-hold", "");
         let status = element("Status", if is_on { "ON" } else { "OFF" });
         self.put_document(request, element("LegalHold", status)).await
+    }
+
+    /// Replaces a version's tags with these, which are written as in `x-amz-tagging`.
+    pub async fn set_tags(&self, bucket: &str, key: &str, id: &str, tags: &str) -> Result<()> {
+        let text = |name, text: &str| {
+            let text = text.replace('+', " ");
+            element(name, escape(percent_decode_str(&text).decode_utf8_lossy()))
+        };
+        let tag = |(key, value)| element("Tag", text("Key", key) + &text("Value", value));
+        let tags = String::from_iter(tags.split('&').filter_map(|it| it.split_once('=')).map(tag));
+        let request = version(Method::PUT, bucket, key, id)?.param("tagging", "");
+        self.put_document(request, element("Tagging", element("TagSet", tags))).await
     }
 
     async fn put_document(&self, request: Request, document: String) -> Result<()> {

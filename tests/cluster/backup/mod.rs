@@ -1,6 +1,7 @@
 //! `shardwright backup`, with another cluster as its store.
 
 mod appended;
+mod changed_versions;
 mod credentials;
 mod expiry;
 mod faults;

@@ -28,7 +28,13 @@ pub struct Stack {
     restored: BTreeSet<Position>,
     /// Those of the cluster's that the head's history has removed.
     pub removed: Vec<Version>,
+    /// Those that the head has with other tags or another lock, and their indexes there.
+    pub changed: BTreeMap<Position, usize>,
+    /// Those that get the head's tags.
+    pub retagged: Vec<(Version, String)>,
     pub steps: VecDeque<Step>,
+    /// The step to take if a lock keeps a removed version that is newer than this position.
+    pub cover: Option<(Position, Step)>,
 }
 
 pub enum Step {
@@ -80,6 +86,13 @@ pub fn extract(
         let restored = recent.filter(|it| it.is_marker() || tags.contains(&it.etag));
         stack.restored = restored.map(|it| it.position).collect();
 
+        let changed = stack.own.iter().filter_map(|own| {
+            let origin = relation.origin(own.position)?;
+            let at = stack.head.binary_search_by_key(&origin, |it| it.version.position).ok()?;
+            (stack.head[at].version.fingerprint != own.fingerprint).then_some((own.position, at))
+        });
+        stack.changed = changed.collect();
+
         if relation.deletes.get(key).is_some_and(|at| stack.restored.contains(at)) {
             relation.deletes.remove(key);
         }
@@ -98,7 +111,13 @@ pub fn extract(
                 .last()
                 .and_then(|it| Some(Entry { version: plain(&it.version)?, ..it.clone() }));
             entries.extend(entry.map(|entry| (slot.clone(), entry)));
-            values.extend(stack.latest().and_then(plain).map(|version| (slot, version)));
+            if let Some(mut own) = stack.latest().and_then(plain) {
+                // Other tags do not make it another value. They are decided on apart.
+                if let Some(&at) = stack.changed.get(&own.position) {
+                    own.fingerprint = stack.head[at].version.fingerprint;
+                }
+                values.insert(slot, own);
+            }
         }
     }
     archive
@@ -128,14 +147,17 @@ impl Stack {
         }
     }
 
-    /// The cluster's versions whose ETags the head has with more than one set of headers.
+    /// The cluster's versions whose ETags the head has with more than one set of headers, or that have
+    /// [changed](Stack::changed).
     pub fn twins(&self) -> impl Iterator<Item = &Version> {
         let mut last = BTreeMap::new();
         let differing = self.head.iter().filter(|it| {
             last.insert(&it.version.etag, &it.headers).is_some_and(|other| *other != it.headers)
         });
         let etags = BTreeSet::from_iter(differing.map(|it| &it.version.etag));
-        self.own.iter().filter(move |it| etags.contains(&it.etag))
+        self.own
+            .iter()
+            .filter(move |it| etags.contains(&it.etag) || self.changed.contains_key(&it.position))
     }
 
     /// For each of the head's versions, the index of the cluster's that is the same write or a copy of it.
@@ -216,6 +238,13 @@ impl Stack {
             .then_some(Step::Copy(kept)),
             (Decision::Delete | Decision::Leave, _) => (!is_absent).then_some(Step::Delete),
         };
+        let cover = match decision {
+            _ if added.is_some() || last.is_some() => None,
+            Decision::Write | Decision::Same => Some(Step::Add(self.head.len() - 1)),
+            Decision::Delete => Some(Step::Delete),
+            Decision::Leave => kept.is_none().then_some(Step::Delete),
+        };
+        self.cover = cover.map(|step| (top.map(|it| it.position).unwrap_or_default(), step));
         self.steps = missing.into_iter().map(Step::Add).chain(last).collect();
     }
 }

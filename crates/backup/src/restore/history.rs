@@ -23,6 +23,8 @@ pub struct Relation {
     pub deletes: BTreeMap<Key, Position>,
     /// The same for the keys of which it has removed a version. That may have changed their current values.
     pub removals: BTreeMap<Key, Position>,
+    /// The same for the versions whose tags or locks it has changed, by their keys and ids.
+    pub changes: BTreeMap<(Key, String), Position>,
     pub created_buckets: BTreeSet<String>,
     pub deleted_buckets: BTreeSet<String>,
     /// Whether it may have done more since the fork than create buckets.
@@ -110,14 +112,18 @@ impl Relation {
             LogOp::DeleteVersion | LogOp::Unknown => {
                 _ = self.removals.insert(Key { bucket, key }, position)
             }
-            // New tags on an object without versions must not pass for the head's own, older write.
-            LogOp::ChangeVersion if line.version_id.as_deref() == Some("null") => {
-                self.removals.insert(Key { bucket, key }, position);
+            LogOp::ChangeVersion => {
+                let (key, id) = (Key { bucket, key }, line.version_id.unwrap_or_default());
+                // New tags on an object without versions must not pass for the head's own, older write.
+                if id == "null" {
+                    self.removals.insert(key.clone(), position);
+                }
+                self.changes.insert((key, id), position);
             }
             LogOp::CreateBucket => _ = self.created_buckets.insert(bucket),
             LogOp::DeleteBucket => _ = self.deleted_buckets.insert(bucket),
             LogOp::Recover => self.recovered_at = Some(position),
-            LogOp::Put | LogOp::Append | LogOp::Trim | LogOp::ChangeVersion => {}
+            LogOp::Put | LogOp::Append | LogOp::Trim => {}
         }
     }
 
@@ -129,6 +135,11 @@ impl Relation {
     /// Whether the head's history has the cluster's write at this position, perhaps under another.
     pub fn is_known(&self, position: Position) -> bool {
         self.is_shared(position) || self.shared_replays.contains_key(&position)
+    }
+
+    /// Where the head's history has the cluster's write at this position.
+    pub fn origin(&self, position: Position) -> Option<Position> {
+        self.is_known(position).then(|| self.replays.get(&position).copied().unwrap_or(position))
     }
 
     /// Whether the cluster has had the head's write at this position, perhaps under another.

@@ -36,6 +36,7 @@ use crate::snapshot::{self, Held, Wanted, holding};
 use crate::store::{OBJECTS_IN_FLIGHT, Store};
 use crate::tasks::spawned;
 
+const BUCKETS_AT_ONCE: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Which side wins where the cluster's own writes differ from the head.
@@ -208,20 +209,23 @@ impl Restore<'_> {
     ) -> Result<Restored> {
         let (Writer { client, progress, .. }, head) = (&*self.writer, self.head.point);
         // After a skip, a resumed restore may no longer know that these are only behind.
-        for bucket in &plan.configured {
-            self.configure(bucket).await?;
-        }
+        for_each(&plan.configured, async |bucket| self.configure(bucket).await).await?;
         let begun = client
             .change_for_backup(&BackupChange::Begin { head, skip_from: plan.skip_from })
             .await;
         begun.context("cannot begin the restore: are the writers kept out?")?;
-        for bucket in &plan.new_buckets {
+        // Tags come first, since the head's rules may expire a version for its old ones.
+        self.writer.retag(&plan.archive).await?;
+        progress.begin("creating buckets", plan.new_buckets.iter().map(|_| 0).sum());
+        let create = async |bucket: &str| {
             client
                 .create_bucket(bucket)
                 .await
                 .with_context(|| format!("cannot create {bucket}"))?;
-            self.configure(bucket).await?;
-        }
+            progress.advance(1, 0);
+            self.configure(bucket).await
+        };
+        for_each(&plan.new_buckets, create).await?;
 
         let entries = plan.writes.iter().map(|(entry, _)| entry);
         let tags = entries.clone().map(|it| (Slot::of(&it.version), Some(it.version.etag.clone())));
@@ -236,14 +240,13 @@ impl Restore<'_> {
         progress.begin("restoring", sizes.sum());
         let mut damaged = self.writer.write_all(plan.writes).await?;
         damaged.extend(self.writer.append_all(&plan.appends, self.options.allows_missing).await?);
-        for bucket in &plan.interim {
-            self.configure_as(bucket, plan::interim(&self.head.buckets[bucket])).await?;
-        }
-        plan.kept.extend(self.writer.remove_versions(&plan.archive).await?);
+        let loosen = async |bucket: &str| {
+            self.configure_as(bucket, plan::interim(&self.head.buckets[bucket])).await
+        };
+        for_each(&plan.interim, loosen).await?;
+        plan.kept.extend(self.writer.remove_versions(&mut plan.archive).await?);
         damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
-        for bucket in &plan.interim {
-            self.configure(bucket).await?;
-        }
+        for_each(&plan.interim, async |bucket| self.configure(bucket).await).await?;
         let mut restored = Restored {
             written: progress.report().done,
             deleted: plan.deletes.len(),
@@ -359,4 +362,11 @@ impl Restore<'_> {
 async fn values_of(held: &Held<'_>, progress: &Progress) -> Result<BTreeMap<Slot, Version>> {
     let versions = held.versions(None, progress).await?;
     Ok(versions.into_iter().filter_map(|(slot, version)| Some((slot, version?))).collect())
+}
+
+async fn for_each(
+    buckets: impl IntoIterator<Item = &String>,
+    change: impl AsyncFn(&str) -> Result<()>,
+) -> Result<()> {
+    stream::iter(buckets).map(|it| change(it)).buffer_unordered(BUCKETS_AT_ONCE).try_collect().await
 }

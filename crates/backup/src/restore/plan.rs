@@ -7,10 +7,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shardwright_api::{BucketConfig, Key, Position, Snapshot, Version, Versioning};
+use shardwright_api::{BucketConfig, Key, Position, Snapshot, TAGS_HEADER, Version, Versioning};
 use shardwright_client::Condition;
 
-use super::archive::{Archive, Decision};
+use super::archive::{Archive, Decision, Stack};
 use super::history::Relation;
 use super::{Resolution, RestoreOptions};
 use crate::format::{Entry, Manifest, Slot};
@@ -284,11 +284,32 @@ impl Planner<'_> {
                 let what = || format!("{} was removed in the cluster", Slot::of(version));
                 keeps_versions && version.kept.is_some() && self.replaces(standing, what)
             });
-            if !stack.steps.is_empty() && keeps_versions && config.is_some() {
+            self.plan_tags(key, stack);
+            let may_add = !(stack.steps.is_empty() && stack.removed.is_empty());
+            if may_add && keeps_versions && config.is_some() {
                 self.plan.interim.insert(key.bucket.clone());
             }
         }
         self.plan.archive = archive;
+    }
+
+    /// Decides on the tags of the versions that both sides have.
+    fn plan_tags(&mut self, key: &Key, stack: &mut Stack) {
+        let relation = &self.cluster.relation;
+        for own in &stack.own {
+            let pair = stack.changed.get(&own.position).zip(stack.headers.get(&own.position));
+            let Some((&at, headers)) = pair else { continue };
+            let tags = stack.head[at].headers.get(TAGS_HEADER);
+            let id = own.kept.unwrap_or_default().id.to_string();
+            let change = relation.changes.get(&(key.clone(), id));
+            let is_behind =
+                relation.knows_deletes && change.is_none_or(|&at| relation.is_known(at));
+            let standing = if is_behind { Standing::Behind } else { self.own_change() };
+            let what = || format!("{} has other tags in the cluster", Slot::of(own));
+            if tags != headers.get(TAGS_HEADER) && self.replaces(standing, what) {
+                stack.retagged.push((own.clone(), tags.unwrap_or_default().into()));
+            }
+        }
     }
 
     fn plan_buckets(&mut self, archive: &Archive) {

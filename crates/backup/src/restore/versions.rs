@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Key, Lock, Position, Version, VersionId};
+use shardwright_api::{Key, Lock, Position, Retention, RetentionMode, Version, VersionId};
 use shardwright_client::{Condition, Error};
 
 use super::archive::{Archive, Stack, Step};
@@ -41,15 +41,35 @@ impl Writer {
     }
 
     /// Removes the versions that the head's history has removed. Returns those that a lock has kept.
-    pub async fn remove_versions(&self, archive: &Archive) -> Result<Vec<String>> {
+    pub async fn remove_versions(&self, archive: &mut Archive) -> Result<Vec<String>> {
         let remove = async |(key, version): (&Key, &Version)| {
             let id = version.kept.unwrap_or_default().id.to_string();
             let removed = self.client.delete_version(&key.bucket, &key.key, &id, false).await;
-            unless_locked(version, removed.map(drop))
+            let note = unless_locked(version, removed.map(drop))?;
+            Ok(note.map(|note| (key.clone(), version.position, note)))
         };
         let all =
             archive.iter().flat_map(|(key, stack)| stack.removed.iter().map(move |it| (key, it)));
-        self.collect(all.map(remove)).await
+        let mut notes = Vec::new();
+        for (key, position, note) in self.collect(all.map(remove)).await? {
+            let stack = archive.entry(key).or_default();
+            let cover = stack.cover.take_if(|(top, _)| position > *top);
+            stack.steps.extend(cover.map(|(_, step)| step));
+            notes.push(note);
+        }
+        Ok(notes)
+    }
+
+    /// Gives the head's tags to the versions that both sides have.
+    pub async fn retag(&self, archive: &Archive) -> Result<()> {
+        let retag = async |(Key { bucket, key }, (version, tags)): (&Key, &(Version, String))| {
+            let id = version.kept.unwrap_or_default().id.to_string();
+            let set = self.client.set_tags(bucket, key, &id, tags).await;
+            set.map(Some).with_context(|| format!("cannot tag {}", Slot::of(version)))
+        };
+        let all =
+            archive.iter().flat_map(|(key, stack)| stack.retagged.iter().map(move |it| (key, it)));
+        self.collect(all.map(retag)).await.map(drop)
     }
 
     /// Takes every key's first step, then every key's second, and so on.
@@ -113,7 +133,10 @@ impl Writer {
     }
 
     async fn copy(&self, key: &Key, id: VersionId) -> Result<Option<String>> {
-        let copied = self.client.make_current(&key.bucket, &key.key, &id.to_string()).await;
+        let copied = self
+            .client
+            .make_current(&key.bucket, &key.key, &id.to_string(), Condition::Always)
+            .await;
         copied.with_context(|| format!("cannot keep {}", Slot::Version(key.clone(), id)))?;
         Ok(None)
     }
@@ -134,12 +157,15 @@ impl Writer {
         if let Some(is_on) = wanted.legal_hold.filter(|&it| Some(it) > own.legal_hold) {
             self.client.set_legal_hold(bucket, key, &id, is_on).await?;
         }
-        let own_until_ms = own.retention.map(|it| it.until_ms);
-        let Some(retention) = wanted.retention.filter(|it| Some(it.until_ms) > own_until_ms) else {
+        let strength = |it: Retention| (it.until_ms, it.mode == RetentionMode::Compliance);
+        let is_stronger = wanted.retention.map(strength) > own.retention.map(strength);
+        let Some(retention) = wanted.retention.filter(|_| is_stronger) else {
             return Ok(());
         };
         let until = SystemTime::UNIX_EPOCH + Duration::from_millis(retention.until_ms);
-        match self.client.set_retention(bucket, key, &id, Some(retention), false).await {
+        // Even a stricter mode takes the bypass.
+        let bypasses = retention.mode == RetentionMode::Compliance;
+        match self.client.set_retention(bucket, key, &id, Some(retention), bypasses).await {
             // The cluster takes no date that has passed.
             Err(error) if error.status() == Some(400) && until < SystemTime::now() + CLOCK_SKEW => {
                 Ok(())
@@ -148,10 +174,10 @@ impl Writer {
         }
     }
 
-    async fn collect(
+    async fn collect<T>(
         &self,
-        work: impl Iterator<Item = impl Future<Output = Result<Option<String>>>>,
-    ) -> Result<Vec<String>> {
+        work: impl Iterator<Item = impl Future<Output = Result<Option<T>>>>,
+    ) -> Result<Vec<T>> {
         let done = stream::iter(work).buffer_unordered(self.turns.available_permits());
         done.try_filter_map(async |note| Ok(note)).try_collect().await
     }

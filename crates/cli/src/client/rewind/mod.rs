@@ -11,7 +11,7 @@ use std::io::{self, Write};
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_client::{Client, Position};
+use shardwright_client::{Client, Condition, Error, Position};
 use time::OffsetDateTime;
 
 use self::plan::{Change, Plan};
@@ -22,6 +22,8 @@ use crate::progress::bar;
 use crate::terminal::printable;
 
 const WRITES_AT_ONCE: usize = 32;
+/// How often a key is written, if servers fail or somebody else changes it.
+const ATTEMPTS: usize = 8;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("to").required(true)))]
@@ -78,7 +80,7 @@ impl Rewind {
         let (restored, deleted) = (restored.len(), changes.len() - restored.len());
         let is_allowed = self.allow_missing || missing.is_empty() && is_checked;
         if !self.yes {
-            for Change { key, version } in &changes {
+            for Change { key, version, .. } in &changes {
                 match version {
                     Some(it) => writeln!(
                         out,
@@ -102,11 +104,8 @@ impl Rewind {
         writeln!(out, "to undo this, rewind to position {end}")?;
         let bar = bar("{pos} of {len} objects, {eta} left", changes.len() as u64)
             .with_prefix("Rewinding");
-        let make = async |Change { key, version }: &Change| {
-            let made = match version {
-                Some(version) => client.make_current(bucket, key, &version.version_id).await,
-                None => client.delete(bucket, key).await.map(drop),
-            };
+        let make = async |change @ Change { key, .. }: &Change| {
+            let made = make(client, bucket, change).await;
             made.map(|()| bar.inc(1)).map_err(write_failed).with_context(|| {
                 format!(
                     "cannot rewind {}; to go on, repeat this with --to-position {position}",
@@ -123,4 +122,26 @@ impl Rewind {
             "rewound {name} to position {position}: restored {restored} objects ({bytes}) and deleted {deleted}"
         ))
     }
+}
+
+/// Each attempt has a condition, so an unanswered one that lands late does not replace another value.
+async fn make(client: &Client, bucket: &str, change: &Change) -> Result<(), Error> {
+    let Change { key, version, replaced } = change;
+    let mut held = replaced.clone();
+    for attempt in 1.. {
+        let unchanged = held.map_or(Condition::Absent, Condition::Matches);
+        let made = match version {
+            Some(it) => client.make_current(bucket, key, &it.version_id, unchanged).await,
+            None => client.delete_if(bucket, key, unchanged).await.map(drop),
+        };
+        let is_open = |it: &Error| it.may_have_happened() || matches!(it.status(), Some(404 | 412));
+        if attempt == ATTEMPTS || !made.as_ref().is_err_and(is_open) {
+            return made;
+        }
+        held = client.head_with_metadata(bucket, key).await?.map(|(info, _)| info.etag);
+        if held != *replaced && held.as_ref() == version.as_ref().map(|it| &it.etag) {
+            break;
+        }
+    }
+    Ok(())
 }

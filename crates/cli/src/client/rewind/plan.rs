@@ -26,6 +26,8 @@ pub struct Change {
     pub key: String,
     /// What becomes current. If there is none, the key is deleted.
     pub version: Option<ListedVersion>,
+    /// The ETag of the value that is current now.
+    pub replaced: Option<String>,
 }
 
 /// What the log says of a key since the position.
@@ -41,7 +43,7 @@ struct Since {
 struct Found {
     latest: ListedVersion,
     later: i64,
-    /// Whether a later version is the null one, which may have replaced another.
+    /// Whether the null version may be a later one, which may have replaced another.
     has_later_null: bool,
     /// Its newest earlier version, and the least that its position can be.
     earlier: Option<(ListedVersion, Position)>,
@@ -80,6 +82,11 @@ impl Plan {
                     _ if found.earlier.is_some() => continue,
                     Some(at) => at,
                     None if plan.is_checked && !log.contains_key(&version.key) => 0,
+                    // A marker cannot be asked for its position. If it is later, the log has a line too many.
+                    None if version.is_marker => {
+                        found.has_later_null = !plan.is_checked;
+                        0
+                    }
                     None => {
                         let (info, _) =
                             client.version_with_metadata(bucket, &version.key, "null").await?;
@@ -131,7 +138,8 @@ impl Plan {
                     && headers(it).await?.1 == headers(&latest).await?.1
             }
         };
-        self.changes.extend((!is_right).then_some(Change { key: latest.key, version }));
+        let replaced = (!latest.is_marker).then_some(latest.etag);
+        self.changes.extend((!is_right).then_some(Change { key: latest.key, version, replaced }));
         Ok(())
     }
 }
