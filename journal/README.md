@@ -301,6 +301,10 @@ the README's [known issues](../README.md#known-issues).
 - [A backup kept a deleted bucket's versions](bug-backup-keeps-a-deleted-buckets-versions.md)
 - [A restore took one version for another with the same bytes](bug-restore-confuses-twins.md)
 - [A rewind kept the wrong tags](bug-rewind-ignores-tags.md)
+- [A restore mistook versions whose tags or locks had changed](bug-restore-mistakes-changed-versions.md)
+- [A restore of many buckets seemed to hang](bug-restore-creates-buckets-in-turn.md)
+- [A rewind failed on a null marker or a dead server, and changed ETags](bug-rewind-gives-up.md)
+- [A write that raced with a change of versioning told the wrong id](bug-write-tells-wrong-version-id.md)
 - [A voter with two lanes could stop applying for good](bug-lanes-deadlock.md)
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)
@@ -494,6 +498,8 @@ the README's [known issues](../README.md#known-issues).
 ### Low latency and redundant encoders
 
 - [A streamed upload through a balancer was lost if its server died](bug-streamed-put-has-one-attempt.md)
+- [nginx lost segments when its front was stopped](bug-nginx-loses-segments-without-its-front.md)
+- [An upload just after `bucket stream` was not streamed](bug-new-mode-misses-first-upload.md)
 - [A stream got no end if one encoder died just before the other stopped](bug-stream-without-an-end.md)
 - [A stub whose frames could not be counted was never replaced](bug-opaque-stub-stays.md)
 - [A cache could keep a stub that was then replaced](bug-cache-keeps-a-stub.md)

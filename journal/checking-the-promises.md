@@ -600,3 +600,24 @@ Three of those runs were repeated side by side, on the servers of `6e918a74`. No
 
 The first ended with status 2, because it never exercised `log_filters`. The run at the highest rate was not repeated.
 The simulator passed 7,000 new seeds, from 13,000,000. The aim is 50,000.
+
+## Attacks on `da1dde4c`
+
+Throw-away scripts drove real clusters of 3 and 5 with boto3, curl, ffmpeg, the AWS CLI and rclone, on six shared cores. None lost or altered an acknowledged value, or removed a locked version.
+
+| what was tried | what held | what did not |
+|---|---|---|
+| Random requests against a model, on 14 odd keys in plain, versioned, suspended and locked buckets: puts, uploads, copies, conditions, deletes, tags, holds and paged listings; 8 seeds | Reads, listings, refusals and each bucket's usage. | [Ids, while versioning changes.](bug-write-tells-wrong-version-id.md) |
+| Backups of those histories, restored into new clusters, after a prune, twice, with some 20 kills of the command, and with the leader killed and frozen | Every version, header, checksum and lock. | A killed restore leaves unfinished uploads. |
+| The same onto old disks, onto a cluster that had gone on, and after a move, a drain and `cluster recover` | The bytes. | [Tags and locks that had changed.](bug-restore-mistakes-changed-versions.md) |
+| Rewinds of those histories | Those that exited with 0 were right. | [Three faults.](bug-rewind-gives-up.md) |
+| HAProxy and nginx with `--front`: 90 uploads, their viewers and three ffmpegs, for each of a killed leader, a frozen leader, a stopped front and a frozen front | No cut upload was stored, and no viewer ended cleanly with other bytes. | [nginx with a stopped front.](bug-nginx-loses-segments-without-its-front.md) |
+| 20 forms of POST and PUT, through a server, a front and both balancers | All four answered alike, except that `curl --anyauth` is challenged only by nginx. | |
+| Two lanes, on three cores, with 434,000 writes, bulk deletes, a quota, and random pauses for 50 s | No voter stuck. The logs were equal, and the quota was met exactly. | |
+| Streams on two sets: 500 viewers, 13 ranges, markers, rivals, a quota; 20 blocking reloads; redundant inputs with versions and after a restore | All. | [The first upload after the command.](bug-new-mode-misses-first-upload.md) |
+| 10,000 buckets, each with a key, a policy, CORS and eight rules | They fit. | [Their restore.](bug-restore-creates-buckets-in-turn.md) |
+
+**ffmpeg with `-http_persistent` still loses segments through both balancers,** as [their page](../docs/load-balancers.md) says, when a frozen front holds its writes until it has exited.
+In one run through HAProxy it stored 3 objects of 10 under each of the four faults. Three further runs, and 24 more encoders, showed that only with the frozen front. The first run had no log, so its cause is unknown.
+
+Left as they are: a change of tags that names no version is answered with no id, where S3 gives one. `bucket rewind B/ch1` covers `ch10/`, unlike `rm -r`. And a cluster that holds only a restored head takes a later one only with `--overwrite --delete-extra`.
