@@ -1,4 +1,4 @@
-"""A cluster of 25 on one machine, with each server behind a link of its own. Needs root."""
+"""A cluster on one machine, with each server behind a link of its own. Needs root."""
 
 import argparse
 import os
@@ -11,7 +11,7 @@ from pathlib import Path
 from launcher import Cluster, run, wait_for
 from metered import die, variable
 
-SERVERS = 25
+SERVERS = int(variable("SERVERS", 25))
 PACKAGES = {"ip": "iproute2", "tc": "iproute2", "unshare": "util-linux", "nsenter": "util-linux"}
 # Unless they are told its rate, the servers probe their links this often in their first few seconds.
 PROBES, PROBING_S = 3, 8
