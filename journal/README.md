@@ -51,6 +51,7 @@ In this order, they explain why the system is as it is.
 ### Overload
 
 - [Admission control, and imports beside live video](admission.md)
+- [Keeping refused bodies off the link](swamped-links.md)
 - [Slow clients](slow-clients.md), and [clients that try to exhaust a server](exhaustion.md)
 - [What bounds each kind of request](bounded-requests.md)
 - [Refusing requests when cut off](isolation.md)

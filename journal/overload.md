@@ -183,8 +183,8 @@ These are the MB/s stored in the seconds after that, in one run each.
 | **and the brake** | 31 to 40 | 0 | 0 |
 | and [3 s for a repeat while next to nothing is stored](overload-long-hold.patch) | | 0 to 9 | |
 
-**So enough such clients still cause a collapse.** 1,200 bodies in 750 ms fill those links, and a longer hold only turns refusals into timeouts. With clients that waited 5 s, it stored 13 MB/s where the plain brake stored 16.
-What is left to try is to keep refused bodies off the link, by giving new connections a tiny TCP window until their upload is admitted.
+**So enough such clients still caused a collapse.** 1,200 bodies in 750 ms fill those links, and a longer hold only turns refusals into timeouts. With clients that waited 5 s, it stored 13 MB/s where the plain brake stored 16.
+What ended it was [keeping refused bodies off the link](swamped-links.md).
 
 ### What quick refusals gain
 
@@ -206,3 +206,16 @@ Shorter queues in the servers would free those places, so we tried [half the tar
 
 That costs 4 to 19% of what is stored, for a gain that showed in one run of two. On the machine of 32 cores, the whole target, a half and a third left the cluster unwell for 14, 13 and 13 s in the runs that the host did not disturb.
 So it was not adopted. The generator shares the saturated cores there, and recovery has yet to be timed with clients on other machines.
+
+### The queue was the generator's
+
+Five servers and the generator shared four cores, with a flood that was to end after 9 s. One run each:
+
+| the generator | offered, MB/s | its last segment was stored in second | the light load's last slow second |
+|---|---|---|---|
+| at the servers' priority, with 800 places | 500 | 20 | 17, when it ended |
+| at a higher priority | 500 | 13 | 13 |
+| and with 8,000 places | 400 | 10 | 10 |
+
+Inside the servers the mean read took under 100 ms in all three, and in the first they refused nothing for seconds on end. A generator that lacks processor time or places is a closed loop with a queue of 10 s in front of it.
+So `benchmarks/main-job overload` now gives it both, and prints how long the flood overran. The time to be well again is still counted from the planned end.

@@ -114,3 +114,5 @@ Those runs stored only 57 to 153 MB/s, and reads took seconds. Refused bodies ar
 
 Once the allocator kept freed memory for 30 s, a smaller cache no longer made a smaller process. So beyond 7/8 of the setting, freed memory is now returned at once.
 With that, and without huge pages, three servers on eight cores were offered 700 MB/s by clients that send again. They peaked at 803 MiB of 1 GiB, and at 508 of 512, and stored 282 and 286 MB/s.
+With up to 15,000 requests of `mix` in flight on four cores they peaked at 764 and 484 MiB, and with 8,000 places of `live` at 583 and 484.
+So overload stays within the setting, although the pools for documents and held bodies, and the queues of links and disks, do not follow it.

@@ -13,4 +13,5 @@ mod log;
 mod memory;
 mod objects;
 mod queries;
+mod swamping;
 mod waiting;
