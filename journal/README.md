@@ -187,6 +187,7 @@ the README's [known issues](../README.md#known-issues).
 - [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)
 - [Servers that woke together refused each other's shares](bug-woken-servers-refuse-shares.md)
+- [Starved of CPU, a bare majority lost contact and ordered nothing](bug-starved-voters-stall-the-order.md)
 - [If every disk was slow, nobody was elected](bug-slow-disks-elect-nobody.md)
 - [A relay that was refusing one lane passed its probes](bug-half-reachable-relay-kept.md)
 - [A leader counted on a dead incarnation, and stood again and again](bug-dead-incarnation-widens-quorum.md)
@@ -456,7 +457,7 @@ the README's [known issues](../README.md#known-issues).
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [HAProxy drops a read whose server freezes and then dies](bug-haproxy-drops-a-read.md)
-- [With megabytes uncommitted on slow links, a failover could take over a minute](bug-large-tail-slows-failover.md) (open)
+- [With megabytes uncommitted on slow links, a failover could take over a minute](bug-large-tail-slows-failover.md)
 - [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bug-paused-leaders-after-a-restart.md)
 - [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)
 - [A copied voter was called up before a restart would trust it, and waited for empty voters](bug-copy-called-up-too-soon.md)

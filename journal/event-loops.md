@@ -21,7 +21,7 @@ With 25 servers at 39 MB/s, a segment cost 535 context switches, and over half o
 
 - Another thread is called when a job has waited 1 ms. If the loops worked for 85% of the last 100 ms, that is 30 µs, or a few clients who each wait for their answer would get one core.
 - Each place that calls `Env::blocking` is timed. If its mean is under 0.3 ms a loop does the work, but only one loop at a time, and a spare thread stands ready.
-- A watchdog looks every 8 ms whether the loops are stuck. On an idle server it looks every 100 ms, and no disk work is done on a loop.
+- A watchdog looks every 8 ms whether the loops are stuck. On an idle server it looks every 100 ms, and no disk work is done on a loop. If all are busy, it [runs the urgent jobs](bug-starved-voters-stall-the-order.md).
 - Raft's task gives up [its own thread](lookahead.md), and instead waits behind at most 32 other jobs, or fewer if those are long. [So do pings](bug-woken-servers-refuse-shares.md).
 - Beyond 0.5 ms, the server's own jobs wait only an eighth as long as its clients' connections.
 

@@ -57,3 +57,16 @@ The scenario in `quick_failovers.rs` kills the leader under 330 PUTs a second, w
 
 A real connection keeps its order, so there this needs a second connection or a detour, and we have not seen it. Eight kills of the leader of 25 real servers, before the change, gave a new one in 32 to 65 ms.
 On that starved machine the slowest writes took from 46 ms to 1.7 s. In that last run the new leader was itself replaced. The 2.43 s above may have been such a second election, but no seed has repeated it.
+
+## Where the time goes on 25 servers
+
+They shared four crowded cores, and took 40 PUTs of 100 kB a second, which lasted up to 43 ms before the fault. Each figure is one fault, in ms.
+
+| the leader is | a new one after | the slowest write |
+|---|---|---|
+| killed | 43, 64, 65, 66, 72 | 60, 76, 92, 101, 104 |
+| frozen | 654, 655, 662, 663, 681 | 679, 683, 696, 702, 732 |
+
+Each took one election, and the slowest write began within 7 ms of the fault. So the targets of 150 and 850 ms hold at this load. The 2.43 s did not recur.
+`benchmarks/failures failover`, which runs `live` at 30 MB/s behind 1 Gbit/s, missed both on the same cores: 428 and 938 ms with `da1dde4c`, and 303 and 881 with [Raft's tasks urgent](bug-starved-voters-stall-the-order.md), in one run each.
+Standing without waiting for the next tick, and without jitter, would save 20 ms on average, by arithmetic. We left that, since it would not close the gap, and the jitter keeps candidates apart.

@@ -32,7 +32,7 @@ pub(crate) enum Role {
 }
 
 pub(crate) enum Job {
-    Task(Runnable),
+    Task(Urgency, Runnable),
     DiskWork(Box<dyn FnOnce() + Send>),
 }
 
@@ -119,6 +119,16 @@ impl State {
         self.threads + 1 - self.sleepers.len()
     }
 
+    /// Whether as many threads are awake as may be.
+    fn is_full(&self) -> bool {
+        self.awake() >= self.threads + usize::from(self.has_disk_work)
+    }
+
+    /// Whether they are all running jobs.
+    pub fn are_all_busy(&self) -> bool {
+        self.is_full() && !self.is_polled
+    }
+
     pub fn patience(&self) -> Duration {
         if self.load.is_heavy() { BUSY_PATIENCE } else { PATIENCE }
     }
@@ -131,7 +141,7 @@ pub(crate) fn call_for_help(mut state: MutexGuard<State>) {
         drop(state);
         poller.into_iter().for_each(Waker::wake);
     } else if !state.is_help_coming
-        && state.awake() < state.threads + usize::from(state.has_disk_work)
+        && !state.is_full()
         && let Some(sleeper) = state.sleepers.pop()
     {
         state.is_help_coming = true;

@@ -20,7 +20,7 @@ mod watchdog;
 mod worker;
 
 use std::any::TypeId;
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::io;
 use std::num::NonZero;
 use std::pin::Pin;
@@ -38,6 +38,8 @@ type Hosted<T> = Pin<Box<dyn Future<Output = T> + Send>>;
 
 thread_local! {
     static CURRENT: RefCell<Option<Loops>> = const { RefCell::new(None) };
+    /// The urgency of the disk work that this thread's task asks for.
+    static DISK_URGENCY: Cell<Urgency> = const { Cell::new(Urgency::Usual) };
 }
 
 /// The threads that run a server's tasks. They last as long as the process.
@@ -52,7 +54,7 @@ struct Shared {
 }
 
 impl Loops {
-    /// Starts loops that run at most `threads` tasks at once.
+    /// Starts loops that run at most `threads` tasks at once, and one urgent one.
     pub fn start(threads: NonZero<usize>) -> io::Result<Loops> {
         let crew = Arc::new(Crew::new(threads.get()));
         let hook = || {
@@ -62,16 +64,19 @@ impl Loops {
         let mut reactor = Builder::new_current_thread();
         reactor.enable_all().thread_name("disk").on_thread_park(hook()).on_thread_unpark(hook());
         let (reactor, forecast) = (reactor.build()?, Forecast::default());
-        let loops = Loops(Arc::new(Shared { crew: crew.clone(), reactor, forecast }));
+        let loops = Loops(Arc::new(Shared { crew, reactor, forecast }));
+        let start = |name: &str, run: fn(&Shared) -> !| {
+            let loops = loops.clone();
+            thread::Builder::new().name(name.into()).spawn(move || {
+                CURRENT.set(Some(loops.clone()));
+                run(&loops.0)
+            })
+        };
         // The extra thread stands in for one that is doing disk work.
         for _ in 0..=threads.get() {
-            let loops = loops.clone();
-            thread::Builder::new().name("loop".into()).spawn(move || {
-                CURRENT.set(Some(loops.clone()));
-                worker::run(&loops.0)
-            })?;
+            start("loop", worker::run)?;
         }
-        thread::Builder::new().name("watchdog".into()).spawn(move || watchdog::run(&crew))?;
+        start("watchdog", watchdog::run)?;
         Ok(loops)
     }
 
@@ -93,7 +98,7 @@ impl Loops {
         self.begin(Urgency::Usual, task).detach();
     }
 
-    /// The same, for a task that must not wait behind a long queue.
+    /// The same, for a task that must not wait behind a long queue. Nor does its disk work.
     pub fn spawn_urgent(&self, task: impl Future<Output = ()> + Send + 'static) {
         self.begin(Urgency::Urgent, task).detach();
     }
@@ -104,7 +109,7 @@ impl Loops {
         let shared = self.0.clone();
         let work = move || shared.forecast.time(kind, work);
         if self.0.forecast.is_short(kind) {
-            self.0.crew.push(Urgency::Usual, Job::DiskWork(Box::new(work)));
+            self.0.crew.push(DISK_URGENCY.get(), Job::DiskWork(Box::new(work)));
         } else {
             self.0.reactor.spawn_blocking(work);
         }
@@ -115,7 +120,7 @@ impl Loops {
         F: Future<Output: Send> + Send + 'static,
     {
         let crew = self.0.crew.clone();
-        let schedule = move |task| crew.push(urgency, Job::Task(task));
+        let schedule = move |task| crew.push(urgency, Job::Task(urgency, task));
         let (runnable, task) = async_task::spawn(future, schedule);
         runnable.schedule();
         task

@@ -17,7 +17,7 @@ const WAIT_FACTOR: u32 = 8;
 /// An urgent task waits for at most this many of the server's others. It waits at all so that it finds a batch.
 const URGENT_PLACE: u64 = 32;
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Urgency {
     Client,
     Usual,
@@ -49,6 +49,15 @@ impl<J> Queue<J> {
             Urgency::Usual => self.own.push_back((now, job)),
             Urgency::Urgent => self.urgent.push_back((now, (self.turns, job))),
         }
+    }
+
+    /// When the oldest urgent job was queued.
+    pub fn urgent_since(&self) -> Option<Instant> {
+        self.urgent.front().map(|&(queued_at, _)| queued_at)
+    }
+
+    pub fn pop_urgent(&mut self) -> Option<J> {
+        self.urgent.pop_front().map(|(_, (_, job))| job)
     }
 
     pub fn pop(&mut self, now: Instant) -> Option<(Instant, J)> {

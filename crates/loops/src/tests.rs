@@ -1,4 +1,4 @@
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::sync::{Barrier, mpsc};
 use std::time::Duration;
 
@@ -76,20 +76,26 @@ fn timers_fire_beside_a_task_that_is_always_ready() {
 }
 
 #[test]
-fn an_urgent_task_passes_a_long_queue() {
-    let (loops, done) = (start(1), Arc::new(AtomicUsize::new(0)));
-    // The thread that stands in for disk work starts awake, and would take tasks too.
-    while loops.0.crew.state.lock().sleepers.is_empty() {
-        thread::yield_now();
+fn an_urgent_task_gets_its_timers_and_disk_work_while_every_loop_is_stuck() {
+    let (loops, kind) = (start(1), TypeId::of::<()>());
+    while !loops.0.forecast.is_short(kind) {
+        loops.0.forecast.time(kind, || ());
     }
-    let (seen, passed) = mpsc::channel();
-    loops.clone().spawn(async move {
-        for done in std::iter::repeat_n(done.clone(), 1000) {
-            loops.spawn(async move { _ = done.fetch_add(1, SeqCst) });
+    // The thread that stands in for disk work starts awake, and may take one of these too.
+    for _ in 0..1000 {
+        loops.spawn(async { _ = Barrier::new(2).wait() });
+    }
+    let (finish, finished) = mpsc::channel();
+    loops.clone().spawn_urgent(async move {
+        for _ in 0..3 {
+            sleep(Duration::from_millis(1)).await;
+            let (done, is_done) = oneshot::channel();
+            loops.spawn_blocking(kind, move || done.send(()).unwrap());
+            is_done.await.unwrap();
         }
-        loops.spawn_urgent(async move { seen.send(done.load(SeqCst)).unwrap() });
+        finish.send(()).unwrap();
     });
-    assert!(passed.recv().unwrap() <= 32);
+    finished.recv().unwrap();
 }
 
 #[test]

@@ -1,11 +1,13 @@
-//! Calls for another thread when those that are awake are stuck in long jobs.
+//! Calls for another thread when those that are awake are stuck in long jobs. If there is none, it runs
+//! the urgent jobs itself. On a starved machine one job can take a second, and no ping may wait so long.
 //!
 //! Watching closely costs wake-ups, so an idle server is watched only from afar. Its loop does no disk
 //! work meanwhile.
 
 use std::time::{Duration, Instant};
 
-use crate::crew::{Crew, PATIENCE, call_for_help};
+use crate::crew::{PATIENCE, call_for_help};
+use crate::{Shared, worker};
 
 const CLOSE_INTERVAL: Duration = Duration::from_millis(8);
 const DISTANT_INTERVAL: Duration = Duration::from_millis(100);
@@ -17,13 +19,16 @@ const WORTH_WATCHING: Duration = Duration::from_millis(4);
 /// One that works this long needs more than one core.
 const HEAVY: Duration = Duration::from_millis(85);
 
-pub(crate) fn run(crew: &Crew) -> ! {
+pub(crate) fn run(shared: &Shared) -> ! {
+    let crew = &shared.crew;
     loop {
         let mut state = crew.state.lock();
         let is_alert = state.has_disk_work || state.load.is_worth_watching(Instant::now());
         crew.alarm.wait_for(&mut state, if is_alert { CLOSE_INTERVAL } else { DISTANT_INTERVAL });
         let has_work = !state.is_polled || !state.queue.is_empty();
-        if has_work && state.turned_at.elapsed() > PATIENCE {
+        if state.are_all_busy() {
+            worker::stand_in(shared, state, CLOSE_INTERVAL);
+        } else if has_work && state.turned_at.elapsed() > PATIENCE {
             call_for_help(state);
         }
     }

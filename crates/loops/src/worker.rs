@@ -6,11 +6,14 @@ use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, MutexGuard};
 
-use crate::Shared;
 use crate::crew::{Job, ROLE, Role, State, call_for_help};
+use crate::queue::Urgency;
+use crate::{DISK_URGENCY, Shared};
 
 /// While there are jobs, sockets and timers are looked at this often.
 const POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// The watchdog stands in once sockets, timers or urgent jobs have waited this long.
+const NEGLECT: Duration = Duration::from_millis(5);
 
 pub(crate) fn run(shared: &Shared) -> ! {
     ROLE.set(Role::Running);
@@ -20,7 +23,8 @@ pub(crate) fn run(shared: &Shared) -> ! {
     loop {
         state.turned_at = state.turned_at.max(now);
         if !state.is_polled && (state.queue.is_empty() || now > state.polled_at + POLL_INTERVAL) {
-            now = poll(shared, &mut state);
+            let may_wait = state.queue.is_empty();
+            now = poll(shared, &mut state, may_wait);
         } else if let Some((queued_at, job)) = state.queue.pop(now) {
             let is_late = now > queued_at + state.patience() && !state.queue.is_empty();
             let is_unwatched = state.load.is_heavy()
@@ -37,9 +41,27 @@ pub(crate) fn run(shared: &Shared) -> ! {
     }
 }
 
-/// Lets the reactor wake tasks, and waits for one if there is no job. Returns the time.
-fn poll(shared: &Shared, state: &mut MutexGuard<State>) -> Instant {
-    let may_wait = state.queue.is_empty();
+/// Runs the urgent jobs for about this long, if the loops are neglecting them.
+pub(crate) fn stand_in(shared: &Shared, mut state: MutexGuard<State>, time: Duration) {
+    let since = state.queue.urgent_since().map_or(state.polled_at, |at| at.min(state.polled_at));
+    if since.elapsed() < NEGLECT {
+        return;
+    }
+    poll(shared, &mut state, false);
+    // The loops may have gone to sleep while this thread had the reactor.
+    call_for_help(state);
+    let next = || shared.crew.state.lock().queue.pop_urgent();
+    let until = Instant::now() + time;
+    while let Some(job) = next() {
+        carry_out(shared, job, false);
+        if Instant::now() > until {
+            break;
+        }
+    }
+}
+
+/// Lets the reactor wake tasks, and perhaps waits for one. Returns the time.
+fn poll(shared: &Shared, state: &mut MutexGuard<State>, may_wait: bool) -> Instant {
     state.is_polled = true;
     let now = MutexGuard::unlocked(state, || {
         ROLE.set(Role::Polling);
@@ -70,15 +92,7 @@ fn do_job<'a>(
     } else {
         drop(state)
     }
-    match job {
-        // This gives the task Tokio's context, and its budget, without which it might never yield.
-        Job::Task(task) => _ = shared.reactor.handle().block_on(async { task.run() }),
-        Job::DiskWork(work) if may_block => {
-            let _context = shared.reactor.enter();
-            work()
-        }
-        Job::DiskWork(work) => drop(shared.reactor.spawn_blocking(work)),
-    }
+    carry_out(shared, job, may_block);
     let now = Instant::now();
     let mut state = shared.crew.state.lock();
     state.has_disk_work &= !may_block;
@@ -86,4 +100,19 @@ fn do_job<'a>(
         shared.crew.alarm.notify_one();
     }
     (state, now)
+}
+
+fn carry_out(shared: &Shared, job: Job, may_block: bool) {
+    match job {
+        // This gives the task Tokio's context, and its budget, without which it might never yield.
+        Job::Task(urgency, task) => {
+            DISK_URGENCY.set(urgency.max(Urgency::Usual));
+            shared.reactor.handle().block_on(async { task.run() });
+        }
+        Job::DiskWork(work) if may_block => {
+            let _context = shared.reactor.enter();
+            work()
+        }
+        Job::DiskWork(work) => drop(shared.reactor.spawn_blocking(work)),
+    }
 }

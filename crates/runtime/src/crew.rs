@@ -42,6 +42,11 @@ impl Crew {
         self.spawn(self.context.vital(task));
     }
 
+    /// Runs a task that commits and reads wait for. On a starved server it passes the work on shares.
+    pub fn spawn_urgent(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.context.env.spawn_urgent(Box::pin(self.enlist(task)));
+    }
+
     /// Ends each task where it next waits. Work that it has given to a blocking thread goes on.
     pub fn dismiss(&self) {
         self.tasks.lock().take().iter().flatten().for_each(AbortHandle::abort);

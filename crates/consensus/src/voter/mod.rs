@@ -123,14 +123,14 @@ impl Voter {
         let id = raft_id(context.identity.me, incarnation);
         let driver = Driver::new(&shared, id, recovered, archived, writes, applies, &lookahead);
         let crew = &shared.crew;
-        context.env.spawn_urgent(Box::pin(crew.enlist(context.vital(driver.run(inbox)))));
+        crew.spawn_urgent(context.vital(driver.run(inbox)));
         crew.spawn_vital(snapshot::run(shared.clone(), reads.clone()));
         crew.spawn_vital(copied::run(shared.clone()));
         crew.spawn_vital(snapshot_source.clone().run());
         crew.spawn(shared.disk_budget.clone().run());
         crew.spawn(lookahead.run());
         crew.spawn(proposers.clone().run());
-        crew.spawn(reads.clone().run());
+        crew.spawn_urgent(reads.clone().run());
         crew.spawn(watches.clone().run());
         let threads = QueryThreads::new(&context.env);
         Arc::new(Voter { shared, proposers, reads, watches, snapshot_source, threads })

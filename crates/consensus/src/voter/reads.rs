@@ -99,7 +99,7 @@ impl Reads {
             let gap = spacing::read_period(context);
             let next = self.queue.lock().next(env.now(), gap, |read| !read.is_closed());
             match next {
-                Next::Send(request) => env.spawn(self.clone().request(request)),
+                Next::Send(request) => env.spawn_urgent(Box::pin(self.clone().request(request))),
                 Next::Wait(time) => _ = env.timeout(time, self.changed.notified()).await,
                 Next::Rest => self.changed.notified().await,
             }

@@ -46,7 +46,8 @@ pub(super) fn start(
     let (jobs, queue) = mpsc::unbounded_channel();
     let log = Arc::new(Mutex::new(log));
     let (removals, dead) = mpsc::channel(QUEUED_REMOVALS);
-    shared.crew.spawn_vital(write(shared.clone(), log.clone(), owed, queue, removals));
+    let writing = write(shared.clone(), log.clone(), owed, queue, removals);
+    shared.crew.spawn_urgent(shared.context.vital(writing));
     shared.crew.spawn(remove(shared.clone(), dead));
     shared.crew.spawn_vital(scrub(shared.clone(), log));
     jobs

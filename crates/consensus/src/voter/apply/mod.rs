@@ -103,7 +103,7 @@ pub(super) fn start(
         sealed,
         checkpoints,
     };
-    shared.crew.spawn_vital(run(Box::new(applier), queue));
+    shared.crew.spawn_urgent(shared.context.vital(run(Box::new(applier), queue)));
     shared.crew.spawn_vital(flush(shared.clone(), metas, lookahead.clone()));
     shared.crew.spawn_vital(compact(shared.clone(), applies.clone()));
     shared.crew.spawn_vital(remove_replaced(shared.clone(), incarnation));
