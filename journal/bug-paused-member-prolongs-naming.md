@@ -10,6 +10,6 @@
 
 **Test.** `f_servers_that_are_mostly_paused_do_not_prolong_a_naming`. Of 80 seeds, four failed without the fix, and none with it.
 
-**By argument only.** A dropped canvass gives no agreement, and the voter that drops it still checks its own log and any rival before its vote stands. So we see no way to lose a write.
+**Why it is safe.** A dropped canvass gives no agreement, and the voter that drops it still checks its own log and any rival before its vote stands. [The model checker agrees](model-checking.md#two-later-changes-of-timing).
 A slow member ignores requests for votes while it canvasses, so a bare majority cannot raise its own term meanwhile. But an overdue candidate may stand again, and lose its bid.
 That costs another naming, which is short once the pings show who is absent or deaf. It could repeat beside a voter that pings soundly and answers no canvass, if a member also counts time a quarter too slowly. That has no test.

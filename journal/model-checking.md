@@ -116,6 +116,17 @@ We also removed other mechanisms by hand, one at a time. That was before an inte
 The check of progress has no faulty server that wins elections and dies before it commits. `sick_leaders.rs` has one, beside a second faulty server, and showed [two](bug-abstaining-blocks-elections.md)
 [bugs](bug-brief-leader-doubles-the-wait.md).
 
+## Two later changes of timing
+
+- **[An overdue naming](bug-paused-member-prolongs-naming.md).** The search did not allow this: a sound member's canvass always reached every sound voter before it ended. The step `EndOverdueCanvass` now ends one that its fellow members have ignored, at any moment.
+  All searches in `unnoticed.rs` hold with it; the largest has 235,352 states. Progress beside a slow clock is still checked only by the simulator.
+- **[The shorter wait of new voters](moving-the-voters.md#wrong-guesses).** The search already allows it. A deadline there has no length: it may pass as soon as the sound voters have answered.
+  The wait is shortened only for a voter that is `Deaf`, and `a_voter_that_is_late_by_less_than_the_silence_limit_is_never_deaf` shows that a sound one is not.
+  `new_voters_go_on_sooner_without_a_loading_holder_and_still_keep_its_write` plays it beyond the fault bound.
+
+The new step shifted the random runs, and one found two leaders in a term without using it. The fault was the model's. It numbered a server's runs in order, so one that was resumed and then restarted had the run of its lost future again,
+and recovered by findings meant for that. Real runs are 64 random bits. The model now repeats none.
+
 ## Wrong guesses
 
 - **That the check of progress could be careless about time.** Its new leader first sent its entries only at the next tick, and so lost a race with a crash loop that the real one does not have.

@@ -22,6 +22,8 @@ enum Holder {
     /// It is heard, but its tail is too large to arrive.
     Slow,
     Heard,
+    /// It is heard, but gets only the shorter wait of new voters.
+    Hurried,
 }
 
 impl Adversary for Holder {
@@ -35,6 +37,10 @@ impl Adversary for Holder {
 
     fn lets_stand(&self, _: usize) -> bool {
         true
+    }
+
+    fn has_had_its_time(&self, server: usize) -> bool {
+        *self == Holder::Hurried && server == HOLDER
     }
 }
 
@@ -76,6 +82,23 @@ pub fn loses_the_write_to_a_slow_start(knows_of_commit: bool) -> bool {
 fn a_loading_holder_is_not_overruled() {
     assert!(!loses_the_write_to_a_slow_start(true));
     assert!(!loses_the_write_to_a_slow_start(false));
+}
+
+#[test]
+fn new_voters_go_on_sooner_without_a_loading_holder_and_still_keep_its_write() {
+    let outage_ticks = |holder: Holder| {
+        let mut run = with_an_old_disk();
+        let loading = &mut run.world.machine_mut(HOLDER).server;
+        loading.is_loading = true;
+        loading.disk.commit -= 1;
+        while run.now < LIMIT_TICKS && run.world.machine(OLD).server.disk.commit < run.goal {
+            run.tick(&holder);
+        }
+        assert_eq!(run.world.violation, None);
+        run.now
+    };
+    assert!((100..LIMIT_TICKS).contains(&outage_ticks(Holder::Heard)));
+    assert!(outage_ticks(Holder::Hurried) + 40 < outage_ticks(Holder::Heard));
 }
 
 /// The two running servers are in the same state at every tick, whether one disk is old and the

@@ -37,6 +37,11 @@ pub trait Adversary {
     fn favours(&self, _server: usize) -> bool {
         false
     }
+
+    /// Whether an inquiry takes this server for unheard although it pings, as one among new voters may.
+    fn has_had_its_time(&self, _server: usize) -> bool {
+        false
+    }
 }
 
 pub struct TimedRun {
@@ -92,8 +97,10 @@ impl TimedRun {
                 let is_absent =
                     |peer: usize| TICK * (self.now - self.pinged_at[me][peer]) as u32 >= DEADLINE;
                 let stage_of = |peer| is_heard(peer).then(|| stages[peer]);
+                let stage_for_inquiry =
+                    |peer| stage_of(peer).filter(|_| !adversary.has_had_its_time(peer));
                 self.world.act(me, &mut self.io, |server, io| {
-                    server.tick(TICK, stage_of, io);
+                    server.tick(TICK, stage_for_inquiry, io);
                     server.tick_canvass(TICK, is_absent, io);
                     server.repeat_checks(io);
                     renew(server, &mut self.renewals[me], stage_of, io);

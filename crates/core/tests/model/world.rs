@@ -64,6 +64,8 @@ pub struct Machine {
     pub damage: Damage,
     /// It has gone back with its memory, unnoticed.
     pub has_been_resumed: bool,
+    /// The last run that it has gone back from. Real runs are random, so no later one repeats it.
+    pub undone_run: Option<Run>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -100,6 +102,7 @@ impl World {
                 retirement_delay: Duration::ZERO,
                 damage: Damage::default(),
                 has_been_resumed: false,
+                undone_run: None,
             })
         };
         let machines = (0..servers).map(machine).collect();
@@ -260,9 +263,10 @@ impl World {
     }
 
     fn reboot(&mut self, me: usize, is_superseded: bool) {
-        let Machine { server, boot, .. } = self.machine_mut(me);
+        let Machine { server, boot, undone_run, .. } = self.machine_mut(me);
+        let Run(last_run) = undone_run.take().map_or(server.run, |run| run.max(server.run));
         let is_lax = server.is_lax;
-        *server = Server::start(server.servers, Run(server.run.0 + 1), server.disk.clone());
+        *server = Server::start(server.servers, Run(last_run + 1), server.disk.clone());
         server.is_lax = is_lax;
         let (startup, next) =
             Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);

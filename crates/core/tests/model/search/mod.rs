@@ -217,6 +217,7 @@ impl State {
             let peers = self.peers(me).filter(|_| bounds.servers == 3 || is_for_witnesses);
             steps.extend(peers.map(|peer| Step::Canvass { canvasser: me, peer }));
             steps.push(Step::EndCanvass(me));
+            steps.extend((bid.quorum != Quorum::Wide).then_some(Step::EndOverdueCanvass(me)));
             let needs_only_notice = bid.quorum != Quorum::Wide && !server.is_wary();
             steps.extend((needs_only_notice && !bounds.is_prompt).then_some(Step::GiveNotice(me)));
         }

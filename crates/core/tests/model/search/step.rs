@@ -53,6 +53,9 @@ pub enum Step {
     /// A server's canvass runs out of time. If it is sound and the quorum is named, it first reaches
     /// all who are.
     EndCanvass(usize),
+    /// The same, but the other members of its named quorum ignore it although they are sound, as they do
+    /// once a naming is overdue.
+    EndOverdueCanvass(usize),
     /// A server reaches the rest of a named quorum, and its notice to the others passes unanswered.
     /// They then know that they may have been left out, as [`left_out`](crate::left_out) shows.
     GiveNotice(usize),

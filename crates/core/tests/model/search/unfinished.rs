@@ -72,7 +72,8 @@ impl Unfinished<'_> {
             Step::Canvass { canvasser, peer } => {
                 self.tick_canvass(canvasser, Duration::ZERO, |to| to == peer)
             }
-            Step::EndCanvass(me) => self.end_canvass(me),
+            Step::EndCanvass(me) => self.end_canvass(me, false),
+            Step::EndOverdueCanvass(me) => self.end_canvass(me, true),
             Step::GiveNotice(me) => self.give_notice(me),
             Step::Arrive(number) => {
                 let envelope = state.late.remove(number);
@@ -102,6 +103,8 @@ impl Unfinished<'_> {
                 if !self.bounds.is_unnoticed && resuming::is_noticed(machine.server.servers) {
                     // The run is of no use until it notices, and no later one may repeat it.
                     (machine.server.run, machine.server.is_unaware) = (later_run, true);
+                } else if later_run != machine.server.run {
+                    machine.undone_run = machine.undone_run.max(Some(later_run));
                 }
             }
             Step::Notice(me) => {
@@ -191,11 +194,13 @@ impl Unfinished<'_> {
     }
 
     /// Has a sound server ask the other sound ones and fetch from each, and then lets its time pass.
-    fn end_canvass(&mut self, me: usize) {
+    fn end_canvass(&mut self, me: usize, is_overdue: bool) {
         let faulty = self.state.faulty(self.bounds);
         let bid = self.state.world.machine(me).server.recovery.canvassing();
         let waits = self.bounds.is_prompt || bid.is_some_and(|bid| bid.quorum != Quorum::Wide);
-        self.canvass(me, |server| waits && !faulty.contains(&server), DEADLINE);
+        let is_member = |server| bid.is_some_and(|bid| bid.quorum.names(ServerId(server as u16)));
+        let ignores = |server| is_overdue && server != me && is_member(server);
+        self.canvass(me, |server| waits && !faulty.contains(&server) && !ignores(server), DEADLINE);
     }
 
     fn give_notice(&mut self, me: usize) {
