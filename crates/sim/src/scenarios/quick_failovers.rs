@@ -1,12 +1,14 @@
-//! How long writes wait when the leader is killed under load.
+//! What becomes of writes when the leader is killed under load.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use shardwright_api::Name;
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, run_on_sizes};
+use super::snapshots::put;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -41,5 +43,37 @@ fn a_killed_leader_holds_no_write_for_long_whoever_lacks_its_last_entries() {
         let slowest = join(puts, kill).await.0.into_iter().max();
         // Four followers may take their turns in vain, but none may wait for its election timeout.
         assert!(slowest < Some(ms(300)), "a write took {slowest:?}");
+    });
+}
+
+/// The disks of the leader and F others hang. All but one of those then die, so a successor needs the
+/// vote of every survivor. The writes came through the dead, and nobody can propose them again.
+#[test]
+fn a_new_leader_commits_every_one_of_5000_writes_that_it_inherits() {
+    const WRITES: usize = 5000;
+    run_on_sizes(&[(5, 2), (25, 1)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("it has recovered");
+        let ids = Vec::from_iter(cluster.ids().map(|id| (leader + id) % cluster.size()));
+        let (victims, survivors) = ids.split_at(cluster.shape.faults().into());
+        for &id in victims {
+            Client::prompt(&cluster).retry(id, || check::put(&cluster)).await;
+        }
+        for &id in &ids[..=victims.len()] {
+            cluster.server(id).timing.lock().disk_delay = Duration::from_secs(1);
+        }
+        let answers = join_all((0..WRITES).map(async |number| {
+            let (gateway, put) =
+                (victims[number % victims.len()], put(&cluster, format!("t/{number}")));
+            Client::prompt(&cluster).ask(gateway, put, Duration::from_millis(200)).await
+        }));
+        assert!(!answers.await.iter().any(|it| it.is_definite()), "answered without a majority");
+        victims.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        cluster.server(survivors[0]).timing.lock().disk_delay = Duration::ZERO;
+        check::writes_within(&cluster, &survivors[..1], check::MAJORITY_LIMIT).await;
+        let oracle = cluster.oracle.lock();
+        let is_inherited = |name: &Name| matches!(name, Name::Key(it) if it.key.starts_with("t/"));
+        assert_eq!(oracle.contents.live().filter(|(name, _)| is_inherited(name)).count(), WRITES);
     });
 }
