@@ -34,7 +34,7 @@ Those who know of a canvass do not stand for 0.9 s, since a voter that pings and
 
 On 25, each leader that is paused as it wins adds 1.0 s. After a slow restart, eleven of those [break promise 4](bug-paused-leaders-after-a-restart.md).
 An election of 25 takes up to 1,200 more small messages, of three new kinds. No stored format has changed. A write that reached only a minority before its leader died now usually takes effect; it always might.
-The new leader must then send it to all. With megabytes of such writes, on nine servers with links of 1 MB/s, a failover in the simulator took a median of 4 to 13 s instead of 1 to 3, and up to a minute instead of 24 s. At 3 MB/s neither took 5 s. [That is open](bug-large-tail-slows-failover.md).
+The new leader must then send it to all. With megabytes of such writes, on nine servers with links of 1 MB/s, a failover in the simulator took a median of 4 to 13 s instead of 1 to 3, and up to a minute instead of 24 s. At 3 MB/s neither took 5 s. [That has been mended](bug-large-tail-slows-failover.md).
 
 **Test.** `a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing`. The model has `a_follower_that_is_resumed_unnoticed` and `no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed`.
 All catch the flaw `SkipCanvass`. The model's checks of progress have a new ailment, a voter that never agrees.

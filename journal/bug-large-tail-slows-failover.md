@@ -1,9 +1,7 @@
 # With megabytes uncommitted on slow links, a failover could take over a minute
 
-**This is open again.** The test's three seeds passed by chance: of 50, six miss the 20 s at `ddca9a6`. In one that we traced, the voters lost contact with each other while tails were being sent. `megabytes_that_are_uncommitted_hold_up_none_of_many_failovers` has the expected failure, and plays up to 100 seeds until one fails.
-Left to try: send no tail while a copy for the same voter is still queued.
-
-**What holds now.** A leader has at most 512 KiB uncommitted, plus what it has committed in about the last half second, plus one record (`core/src/voting/window.rs`). The bug broke the 20 s of promise 4, and lost nothing.
+**What holds now.** A leader has at most 512 KiB uncommitted, plus what it has committed in about the last half second, plus one record (`core/src/voting/window.rs`).
+A new leader sends older entries no faster than its link carries them, and a voter sends one tail at a time: see [the second fix](#the-second-fix). The bug broke the 20 s of promise 4, and lost nothing.
 
 **How it shows.** In the simulator, the leader of nine dies during a burst of deletes with keys of 1,000 bytes, which reach only one follower. Each server's link then carries 1 MB/s.
 The table has the seconds until the next write, for six seeds. A run was ended after a minute.
@@ -31,3 +29,32 @@ So the limit grows with what the links have just carried, as TCP's window does.
 
 **The test.** `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`. On real servers, `the_leaders_log_stays_bounded_while_a_majority_cannot_write` now finds up to 0.8 MB in the log, so its limit went from 20 MiB to 4.
 The 16 MiB now bound what waits in memory, which `waiting_proposals_and_uncommitted_entries_together_stop_at_16_mib` checks.
+
+## The second fix
+
+The test's three seeds had passed by chance. Its links are unlimited until the leader dies, so the window is open, and followers lack up to 4 MB. Printing every large frame with its link's queue showed three kinds of waste.
+
+1. A holder sent its tail again each second, behind the last copy.
+2. A voter fetched from every holder, 100 ms apart. One was sent seven copies, and the inquiries waited for it.
+3. A new leader sent up to 1 MB to each follower at once. Its heartbeats waited 6 s, it was deposed, and its successor did the same. What arrived then was of an old term, and was dropped.
+
+No message has changed. A sender learns that a connection is clear from `Request::Echo`, sent behind the bytes.
+
+| each row adds to the last | seeds | over 20 s | median of the rest, s | their 90th percentile |
+|---|---|---|---|---|
+| `da1dde4c` | 100 | 17 | 9.1 | 15 |
+| no second copy while one is on its way | 400 | 14 | 7.8 | 13.8 |
+| a request is ignored once, if an echo is slow | 160 | 1 | 5.5 | 12.2 |
+| one tail at a time, and a request is ignored twice | 200 | 2 | 0.8 | 7.0 |
+| a new leader rations its older entries | 400 | 0 | 0.8 | 4.3 |
+| **it finishes one follower before the next** | 500 | 0 | not measured | |
+
+- The second row passed its first 100 seeds, which nearly passed for a fix.
+- Ignoring requests for as long as the links are busy passed 160 seeds without rationing. It is unsafe: faulty askers could keep a tail from a sound voter until its deadline. Now the third request is always served, after about 2 s of the 5.
+  A tail under 32 KiB is never put off, nor is any with a silence limit of 2 s or less.
+- Appends of 128 KiB without rationing were worse than the third row: 6 of 160. Raft sends 64 of them at once.
+- Sharing the ration evenly took up to 17.5 s. Seven followers were fed where four were needed, and the leader resigned after 10 s without a commit.
+
+**Cost.** A new leader whose followers lack over 256 KiB in all waits one round trip before it sends the rest. One that lacks under 16 KiB is not rationed, and nor are pages of the archive.
+
+**Tests.** The first now plays 12 seeds. `a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links` is for the rationing alone.

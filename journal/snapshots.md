@@ -73,6 +73,8 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
   moved past the checkpoint just as the copy resumed. The source then compacted half of its index, which was copied twice. A pass now ends as soon as that is known.
 - **A second pass could add half a copy,** only to save replaying a few seconds of log. The scenarios allow 0.4. Such a pass is now left out if it is over an eighth of the last one.
   The voter then replays more log, whose cost at full size we have not measured.
+- **A copy that ended during an election was declined,** since its offer was of an old term. The next offer began a pass that fetched all that had been compacted since.
+  So seeds 20 and 51 of `a_copy_goes_on_through_elections_and_the_death_of_the_leader` copied 1.44 and 1.69 times the index. That checkpoint now answers the next offer.
 - **The receipts took room.** On the simulator's tiny disks, a copy that was 80 bytes a table larger than its original left too little for repair.
 
 ## What is left
@@ -80,8 +82,6 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
 - The list of tables is sent in pages, but both sides hold all of it, as they hold their manifests.
 - One source serves the whole copy. At the default rate that is 2.2 hours for each TB, for which the other voters must keep the log.
 - A source does not learn that a table which it sent was rotten. Its own scrub must find that.
-- A copy that ends during an election seems to be declined, since its offer is of an old term. The next offer begins a pass that does not know of the whole checkpoint, and fetches all that has been compacted.
-  So 2 of 80 seeds of `a_copy_goes_on_through_elections_and_the_death_of_the_leader` still copy 1.4 to 1.7 times the index. Left to try: answer the next offer with that checkpoint.
 
 ## How it works now
 

@@ -1,6 +1,7 @@
 //! What the peers and the voter's other tasks tell the driver.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use raft::eraftpb::Message;
@@ -62,8 +63,11 @@ pub(super) enum Event {
     Archived(Box<Archived>),
     /// Archived entries have been read for a follower.
     Page(Box<Page>),
-    /// A snapshot has arrived. The sender is told when Raft has taken it or declined it.
-    Fetched(Box<Fetched>, oneshot::Sender<()>),
+    /// A rationed append has arrived, or is lost.
+    Landed(Flight),
+    /// A snapshot has arrived. Once Raft has taken it or declined it, the sender is told whether its
+    /// offer was of an earlier term.
+    Fetched(Box<Fetched>, oneshot::Sender<bool>),
 }
 
 /// A record that is not in the log yet.
@@ -93,6 +97,15 @@ pub(super) struct Page {
     pub(super) first: u64,
     pub(super) entries: Result<Vec<Entry>, StoreError>,
     pub(super) bookmark: Bookmark,
+}
+
+/// How long an append was on its way.
+pub(super) struct Flight {
+    pub(super) to: ServerId,
+    pub(super) bytes: u64,
+    /// The same, with all that was in flight before it.
+    pub(super) queued_bytes: u64,
+    pub(super) took: Duration,
 }
 
 /// A snapshot that has been copied, and the message with which to give it to Raft.

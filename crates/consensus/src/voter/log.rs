@@ -1,6 +1,7 @@
 //! The Raft log as Raft sees it: a tail in memory, and before that the names of the archive's
 //! files. Raft never waits for a disk to read it; see `driver/catch_up.rs`.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 
 use raft::eraftpb;
@@ -14,6 +15,8 @@ use super::wire;
 
 /// What an entry costs in memory beyond its data, roughly.
 pub(super) const ENTRY_OVERHEAD_BYTES: u64 = 96;
+/// A follower that lacks no more than this is sent it at once.
+const UNRATIONED_BYTES: u64 = 16 << 10;
 
 pub(super) struct Log {
     initial: RaftState,
@@ -21,12 +24,22 @@ pub(super) struct Log {
     pub(super) archive: Archive,
     /// Archived entries that have been read for the append that Raft is making.
     pub(super) page: Vec<Entry>,
+    pub(super) ration: Cell<Ration>,
     /// The last entry before the tail.
     base: Base,
     /// The entries after `base`.
     entries: VecDeque<Kept>,
     /// A running total of the entries' cost, up to the last of them.
     end_bytes: u64,
+}
+
+/// How much Raft may send of the entries up to an index; see `driver/rationing.rs`.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Ration {
+    pub(super) through: u64,
+    pub(super) room_bytes: u64,
+    /// None of it is in use, so any one entry may be sent.
+    pub(super) is_whole: bool,
 }
 
 /// An entry in the tail.
@@ -96,6 +109,7 @@ impl Log {
             initial,
             archive: Archive::default(),
             page: Vec::new(),
+            ration: Cell::default(),
             base: recovered.base,
             entries: VecDeque::new(),
             end_bytes: 0,
@@ -124,6 +138,13 @@ impl Log {
     pub(super) fn bytes_after(&self, index: u64) -> u64 {
         let next = self.entries.get(index.saturating_sub(self.base.index) as usize);
         next.map_or(0, |next| self.end_bytes - next.start_bytes)
+    }
+
+    /// Whether an append that begins with this entry counts against the [`Ration`].
+    pub(super) fn is_rationed(&self, first: u64) -> bool {
+        let through = self.ration.get().through;
+        (self.base.index + 1..=through).contains(&first)
+            && self.bytes_after(first - 1) - self.bytes_after(through) > UNRATIONED_BYTES
     }
 
     /// The entries after `after`, up to and including `last`.
@@ -202,7 +223,7 @@ impl Storage for Log {
         low: u64,
         high: u64,
         max_bytes: impl Into<Option<u64>>,
-        _: GetEntriesContext,
+        context: GetEntriesContext,
     ) -> raft::Result<Vec<eraftpb::Entry>> {
         if low <= self.base().index {
             return Err(StorageError::Compacted.into());
@@ -214,6 +235,13 @@ impl Storage for Log {
             return Ok(self.page.iter().cloned().map(wire::raft_entry).collect());
         }
         let mut room = max_bytes.into().unwrap_or(u64::MAX);
+        let ration = (context.can_async() && self.is_rationed(low)).then(|| self.ration.get());
+        if let Some(Ration { room_bytes, is_whole, .. }) = ration {
+            if !is_whole && self.bytes_after(low - 1) - self.bytes_after(low) > room_bytes {
+                return Err(StorageError::LogTemporarilyUnavailable.into());
+            }
+            room = room.min(room_bytes);
+        }
         let mut entries = Vec::new();
         for Kept { entry, .. } in self.entries.range(self.offset(low)..self.offset(high)) {
             match room.checked_sub(cost(&entry.data)) {
@@ -221,6 +249,11 @@ impl Storage for Log {
                 left => room = left.unwrap_or(0),
             }
             entries.push(wire::raft_entry(entry.clone()));
+        }
+        if let Some(ration) = ration {
+            let bytes = entries.iter().map(|entry| cost(&entry.data)).sum();
+            let room_bytes = ration.room_bytes.saturating_sub(bytes);
+            self.ration.set(Ration { room_bytes, is_whole: false, ..ration });
         }
         Ok(entries)
     }

@@ -46,7 +46,7 @@ use crate::model::numbering::Span;
 use crate::model::quorum::Quorum;
 
 /// A tail may be megabytes, so each peer is asked for its tail at most this often.
-const FETCH_INTERVAL: Duration = Duration::from_secs(1);
+pub const FETCH_INTERVAL: Duration = Duration::from_secs(1);
 /// A voter may delay its answer to an inquiry by a fifth of the deadline, to let an election
 /// finish. The time in which that election's canvass is awaited does not count.
 const DEFERRAL_DIVISOR: u32 = 5;

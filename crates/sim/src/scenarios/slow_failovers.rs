@@ -9,7 +9,7 @@ use shardwright_api::{Command, Condition, Key};
 use shardwright_node::Settings;
 use shardwright_store::births;
 
-use super::lasting::{end_disk_stalls, failure_of, follower, play_on_sizes, run_on_sizes};
+use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -17,23 +17,50 @@ use crate::cluster::{Cluster, End};
 use crate::history::Request;
 use crate::network::one_way;
 use crate::rng::SimRng;
+use crate::trace::counted;
+
+const DOUBTS: &str = "server: this voter has been out of contact, and recovers as after a restart";
 
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    run_on_sizes(&[(9, 3)], Settings::default(), fail_over_with_megabytes);
+    run_on_sizes(&[(9, 12)], Settings::default(), fail_over_with_megabytes);
 }
 
-/// About one seed in eight shows the bug, so 20 would often miss it. This ends at the first that fails.
+/// Three followers lack 1 MB each, all of it committed.
 #[test]
-fn megabytes_that_are_uncommitted_hold_up_none_of_many_failovers() {
-    let scenario = || {
-        for seed in 0..100 {
-            let play = || play_on_sizes(seed, &[9], Settings::default(), fail_over_with_megabytes);
-            assert_eq!(failure_of(false, play), None, "seed {seed}");
-        }
-    };
-    super::expect_failure("large-tail-slows-failover", "took no write for 20s", scenario);
+fn a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links() {
+    run_on_sizes(&[(9, 4)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let others = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+        let (behind, current) = others.split_at(3);
+        behind.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        delete_long_keys(&cluster, leader, 1000).await;
+        cluster.network.cut(&one_way(&[leader], &others));
+        behind.iter().for_each(|&id| cluster.start(id));
+        cluster.sleep(Duration::from_millis(200)).await;
+        cluster.stop(leader, End::Kill);
+        cluster.network.limit_links(1_000_000);
+        until(&cluster, || cluster.leader().is_some()).await;
+        let doubts = counted(DOUBTS);
+        check::writes_within(&cluster, &[behind, &current[..1]].concat(), MAJORITY_LIMIT).await;
+        assert_eq!(counted(DOUBTS), doubts, "voters have lost contact");
+    });
+}
+
+async fn delete_long_keys(cluster: &Arc<Cluster>, gateway: usize, keys: usize) {
+    let mut rng = cluster.world.with_rng(SimRng::fork);
+    join_all((0..keys).map(|_| {
+        // Random letters keep the entries from being compressed to nothing.
+        let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        let mut client = Client::prompt(cluster);
+        async move { client.ask(gateway, delete, Duration::from_millis(400)).await }
+    }))
+    .await;
 }
 
 async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {
@@ -41,15 +68,7 @@ async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {
     end_disk_stalls(&cluster);
     let leader = cluster.leader().expect("a leader");
     let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
-    let mut rng = cluster.world.with_rng(SimRng::fork);
-    let deletes = join_all((0..4000).map(|_| {
-        // Random letters keep the entries from being compressed to nothing.
-        let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
-        let key = Key { bucket: PERMANENT_BUCKET.into(), key };
-        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
-        let mut client = Client::prompt(&cluster);
-        async move { client.ask(leader, delete, Duration::from_millis(400)).await }
-    }));
+    let deletes = delete_long_keys(&cluster, leader, 4000);
     let cut = async {
         cluster.sleep(Duration::from_millis(1)).await;
         cluster.network.cut(&one_way(&[leader], &behind));

@@ -16,6 +16,7 @@ mod overruling;
 mod persistence;
 mod polling;
 mod quorum;
+mod rationing;
 mod recovery;
 mod retention;
 pub(super) mod spacing;
@@ -60,6 +61,7 @@ use self::handoff::Handoff;
 use self::history::History;
 use self::leading::Leading;
 use self::persistence::Persistence;
+use self::rationing::Rationing;
 use self::retention::Retention;
 use self::unpersisted::Held;
 use self::votes::Votes;
@@ -101,6 +103,7 @@ pub(super) struct Driver {
     pacing: Pacing,
     retention: Retention,
     feeder: Feeder,
+    rationing: Rationing,
     throttle: Throttle,
     handoff: Handoff,
     persistence: Persistence,
@@ -162,6 +165,7 @@ impl Driver {
             pacing: Pacing::default(),
             retention: Retention::default(),
             feeder: Feeder::default(),
+            rationing: Rationing::default(),
             throttle: Throttle::default(),
             handoff: Handoff::new(applies, meta.applied),
             persistence,
@@ -179,7 +183,7 @@ impl Driver {
     pub(super) async fn run(mut self, mut inbox: mpsc::Receiver<Event>) -> Result<(), Stop> {
         let ticker = self.shared.clone();
         let is_tick_pending = self.is_tick_pending.clone();
-        self.shared.crew.spawn(async move {
+        self.shared.crew.spawn_urgent(async move {
             let (env, mut pause) = (&ticker.context.env, TICK);
             loop {
                 let due = env.now() + pause;
@@ -276,10 +280,12 @@ impl Driver {
                     self.retention.forget_through(self.raft.log_mut(), lost);
                 }
             }
+            Event::Landed(flight) => self.rationing.note_landed(&self.shared, flight),
             Event::Fetched(fetched, done) => {
                 self.shared.offered.set(None);
+                let is_outdated = fetched.message.term < self.raft.term();
                 self.install(*fetched)?;
-                let _ = done.send(());
+                let _ = done.send(is_outdated);
             }
         }
         Ok(())
@@ -579,6 +585,9 @@ impl Driver {
             );
             self.answer_restarted();
             if !self.raft.has_ready() {
+                self.rationing.feed(&self.shared, &mut self.raft);
+            }
+            if !self.raft.has_ready() {
                 break;
             }
             self.history.follow(&self.raft);
@@ -681,7 +690,7 @@ impl Driver {
             if message.msg_type == MessageType::MsgHeartbeat {
                 recovery::name_commit_term(&self.raft, &mut message);
             }
-            let to = message.to;
+            let (to, rationed_bytes) = (message.to, Rationing::bytes_of(&self.raft, &message));
             let history = self.history.summary_for(&message);
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
             let run = is_vote.then(|| self.recovery.run());
@@ -692,6 +701,7 @@ impl Driver {
             if !self.shared.context.peers.notify(server_of(to), notice) {
                 self.raft.report_unreachable(to);
             }
+            self.rationing.note_sent(&self.shared, server_of(to), rationed_bytes);
         }
     }
 

@@ -55,6 +55,7 @@ const ROOM_WAIT: Duration = Duration::from_secs(2);
 pub(super) async fn run(shared: Arc<Shared>, reads: Arc<Reads>) -> Result<(), Stop> {
     let env = &shared.context.env;
     let offered = || shared.offered.wait(|offer| offer.as_ref().map(drop));
+    let mut kept: Option<Copied> = None;
     loop {
         // Tables that an earlier run copied are kept until a linearizable read shows that this
         // voter needs no snapshot.
@@ -64,20 +65,29 @@ pub(super) async fn run(shared: Arc<Shared>, reads: Arc<Reads>) -> Result<(), St
             _ = reads.current() => true,
         };
         if is_current {
+            kept = None;
             discard_copies(&shared).await;
             offered().await;
         }
-        let fetched = fetch(&shared).await?;
+        let answer = match kept.take().and_then(|copied| answer_offer(&shared, copied)) {
+            None => fetch(&shared).await?,
+            answer => answer,
+        };
         shared.copying.set(None);
-        let Some(fetched) = fetched else {
+        let Some((message, copied)) = answer else {
             shared.offered.set(None);
             continue;
         };
+        let Copied { source, meta, staged } = &copied;
+        let (source, history, staged) = (*source, meta.lineage.clone(), staged.clone());
         // The next pass waits for Raft's decision, so that a declined snapshot's tables are free
         // for it to reuse.
-        let (done, decided) = oneshot::channel();
-        shared.tell(Event::Fetched(Box::new(fetched), done)).await;
-        let _ = decided.await;
+        let (done, was_outdated) = oneshot::channel();
+        shared
+            .tell(Event::Fetched(Box::new(Fetched { message, source, history, staged }), done))
+            .await;
+        // An election has overtaken the offer. Another pass would fetch all that has been compacted since.
+        kept = (was_outdated.await == Ok(true)).then_some(copied);
         env.sleep(RETRY_WAIT).await;
     }
 }
@@ -90,6 +100,13 @@ async fn stage(shared: &Shared) -> Arc<dyn Staged> {
 async fn discard_copies(shared: &Shared) {
     let index = shared.index.clone();
     shared.context.env.blocking(move || index.discard_copies()).await;
+}
+
+/// A checkpoint whose tables are all here.
+struct Copied {
+    source: ServerId,
+    meta: ClusterMeta,
+    staged: Arc<dyn Staged>,
 }
 
 /// The peer that is being copied from.
@@ -124,7 +141,7 @@ impl Source {
 }
 
 /// Makes passes until one meets the latest offer, or no snapshot is needed any more.
-async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
+async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> {
     let (env, settings) = (&shared.context.env, &shared.context.settings);
     let mut staged = stage(shared).await;
     let mut source = staged.held().map(|(server, _)| Source::new(server, 0, env.now()));
@@ -155,6 +172,7 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
             (from.useful_at, from.fitful_bytes) = (env.now(), 0);
         }
         let is_unanswered = matches!(outcome, Err(Failure::Source));
+        let copied = |meta| Copied { source: from.server, meta, staged: staged.clone() };
         let min_timeout = match outcome {
             Ok(meta) => {
                 let took = env.since(began);
@@ -165,13 +183,13 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
                     whole = Some(Whole { meta, tables: pass.tables, fetched_bytes: bytes });
                     continue;
                 }
-                match answer_offer(shared, from.server, meta, &staged) {
+                match answer_offer(shared, copied(meta)) {
                     None => CHECKPOINT_WAIT,
                     fetched => return Ok(fetched),
                 }
             }
             Err(Failure::Costly) => {
-                match earlier.and_then(|it| answer_offer(shared, from.server, it.meta, &staged)) {
+                match earlier.and_then(|it| answer_offer(shared, copied(it.meta))) {
                     None => continue,
                     fetched => return Ok(fetched),
                 }
@@ -237,25 +255,13 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<Fetched>, Stop> {
     Ok(None)
 }
 
-/// The checkpoint that has been copied, if it meets the latest offer.
-fn answer_offer(
-    shared: &Shared,
-    source: ServerId,
-    meta: ClusterMeta,
-    staged: &Arc<dyn Staged>,
-) -> Option<Fetched> {
-    let message = accept(shared.unmet_offer()?, &meta)?;
-    Some(Fetched { message, source, history: meta.lineage, staged: staged.clone() })
-}
-
-/// The message that gives Raft a state as the snapshot of an offer, if the state meets the offer.
-fn accept(mut offer: Message, meta: &ClusterMeta) -> Option<Message> {
+/// Adds the message that gives Raft a checkpoint as the snapshot of the latest offer, if it meets that.
+fn answer_offer(shared: &Shared, copied: Copied) -> Option<(Message, Copied)> {
+    let (mut offer, meta) = (shared.unmet_offer()?, &copied.meta);
     let Message { to, term, index, .. } = offer;
-    Offer { to, term, index }.is_met_by(meta).then(|| {
-        let base = Base { index: meta.applied, term: meta.term };
-        offer.set_snapshot(wire::snapshot(base, &meta.membership));
-        offer
-    })
+    let base = Base { index: meta.applied, term: meta.term };
+    offer.set_snapshot(wire::snapshot(base, &meta.membership));
+    Offer { to, term, index }.is_met_by(meta).then_some((offer, copied))
 }
 
 /// Picks the voter to copy from: preferably a follower that keeps up and has time and space to

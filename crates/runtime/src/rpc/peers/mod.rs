@@ -125,6 +125,7 @@ pub struct Peers {
     handler: OnceLock<Weak<dyn Handler>>,
     /// While a voter is loading, the end of its Raft log and its committed history.
     loaded_tail: Mutex<Option<(Tail, Lineage)>>,
+    tails: restarts::Tails,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
     /// What this voter says in its pings of an operator's choice between two histories.
@@ -189,6 +190,7 @@ impl Peers {
             errands: Errands::default(),
             handler: OnceLock::new(),
             loaded_tail: Mutex::new(None),
+            tails: restarts::Tails::new(settings.silence_limit()),
             divergence: Watch::new(None),
             choice: Mutex::new(None),
             halted_peer: Mutex::new(None),
@@ -270,12 +272,22 @@ impl Peers {
             Body::PassOn { to, frame } => self.pass_on(from, to, frame),
             Body::PassedOn { from, .. } if !self.accepts_detour(from) => {}
             Body::PassedOn { from, frame } => match Envelope::decode(&frame).map(|it| it.body) {
-                Some(Body::Request(id, request)) => self.request(from, lane, id, request),
-                Some(body) => self.deliver(from, body),
+                Some(body) => self.dispatch(from, lane, body),
                 None => tracing::warn!(%from, "dropped a malformed frame"),
             },
+            Body::Request(..) | Body::Notice(_) | Body::Reply(..) => {
+                self.dispatch(from, lane, body)
+            }
+        }
+    }
+
+    fn dispatch(self: &Arc<Self>, from: ServerId, lane: Lane, body: Body) {
+        match body {
             Body::Request(id, request) => self.request(from, lane, id, request),
-            Body::Notice(_) | Body::Reply(..) => self.deliver(from, body),
+            Body::Notice(Notice::Recovery(asked, _)) if self.handler().is_none() => {
+                self.hand_over(from, &asked)
+            }
+            body => self.deliver(from, body),
         }
     }
 
@@ -350,7 +362,6 @@ impl Peers {
             (Body::Reply(_, Reply::MajorityAge(age)), _) => self.note_majority_age(age),
             (Body::Reply(id, reply), _) => self.calls.complete(from, id, reply),
             (Body::Notice(notice), Some(handler)) => handler.notice(from, notice),
-            (Body::Notice(Notice::Recovery(asked, _)), None) => self.hand_over(from, &asked),
             _ => {}
         }
     }

@@ -1,0 +1,103 @@
+//! Sending a new leader's older entries no faster than its link carries them.
+//!
+//! Raft would send megabytes at once to every follower that lacks them. On a slow link the heartbeats
+//! would wait behind those, the leader would be deposed, and its successor would do the same. So only
+//! as much is in flight as the link has just carried in half an election timeout. On a fast link that
+//! is no limit after the first round trip.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use raft::eraftpb::Message;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::membership::server_of;
+use shardwright_core::recovery::timers::ELECTION_TIMEOUT;
+use shardwright_core::voting::raft::{RaftView, Replica};
+use shardwright_env::Lane;
+
+use crate::voter::event::{Event, Flight};
+use crate::voter::library::RaftNode;
+use crate::voter::log::{Ration, cost};
+use crate::voter::shared::Shared;
+
+/// The limit while nothing is known of the link. One entry may always be in flight, however large.
+const LEAST_BYTES: u64 = 256 << 10;
+/// An append that takes longer is presumed lost.
+const LONGEST_FLIGHT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub(super) struct Rationing {
+    /// The last term that this voter has led, and the end of its log as it took office.
+    term: u64,
+    through: u64,
+    limit_bytes: u64,
+    flying_bytes: u64,
+    /// How long the last append to each follower took.
+    took: BTreeMap<ServerId, Duration>,
+}
+
+impl Rationing {
+    /// Has a leader send what there is room for. Call this when all of Raft's messages have left.
+    pub(super) fn feed(&mut self, shared: &Shared, raft: &mut RaftNode) {
+        if !raft.is_leader() {
+            return;
+        }
+        if std::mem::replace(&mut self.term, raft.term()) != raft.term() {
+            (self.through, self.limit_bytes) = (raft.last_index(), LEAST_BYTES);
+            self.took.clear();
+        }
+        let room_bytes = self.limit_bytes.saturating_sub(self.flying_bytes);
+        let ration = Ration { through: self.through, room_bytes, is_whole: self.flying_bytes == 0 };
+        raft.log().ration.set(ration);
+        let waits = |it: &Replica| {
+            it.id != raft.id()
+                && !it.is_paused
+                && raft.log().is_rationed(it.next)
+                && is_alive(shared, server_of(it.id))
+        };
+        let mut waiting = Vec::from_iter(raft.replicas().filter(waits));
+        // A quorum is had soonest by finishing one follower after another, unless its own link is slow.
+        let took = |it: &Replica| self.took.get(&server_of(it.id)).copied().unwrap_or_default();
+        let quickest = waiting.iter().map(took).min().unwrap_or_default();
+        waiting.sort_by_key(|it| (took(it) > 2 * quickest, Reverse(it.next)));
+        waiting.into_iter().for_each(|follower| raft.send_append(follower.id));
+    }
+
+    /// How much of an outgoing message is rationed.
+    pub(super) fn bytes_of(raft: &RaftNode, message: &Message) -> u64 {
+        let is_rationed =
+            message.entries.first().is_some_and(|it| raft.log().is_rationed(it.index));
+        if is_rationed { message.entries.iter().map(|entry| cost(&entry.data)).sum() } else { 0 }
+    }
+
+    /// Counts bytes that have just been sent, until the link has carried them. Raft's own answer would
+    /// wait for the follower's disk, and might never come.
+    pub(super) fn note_sent(&mut self, shared: &Arc<Shared>, to: ServerId, bytes: u64) {
+        if bytes == 0 || !is_alive(shared, to) {
+            return;
+        }
+        self.flying_bytes += bytes;
+        let (task, queued_bytes, sent_at) =
+            (shared.clone(), self.flying_bytes, shared.context.env.now());
+        shared.crew.spawn_urgent(async move {
+            let (env, peers) = (&task.context.env, &task.context.peers);
+            env.timeout(LONGEST_FLIGHT, peers.flush(to, Lane::Order)).await;
+            let flight = Flight { to, bytes, queued_bytes, took: env.since(sent_at) };
+            task.tell(Event::Landed(flight)).await;
+        });
+    }
+
+    pub(super) fn note_landed(&mut self, shared: &Shared, flight: Flight) {
+        let allowed = ELECTION_TIMEOUT / 2 + 2 * shared.context.peers.least_round_trip();
+        let bytes = flight.queued_bytes as f64 * allowed.div_duration_f64(flight.took);
+        self.limit_bytes = LEAST_BYTES.max(bytes as u64);
+        self.flying_bytes -= flight.bytes;
+        self.took.insert(flight.to, flight.took);
+    }
+}
+
+fn is_alive(shared: &Shared, peer: ServerId) -> bool {
+    shared.context.peers.stage_of(peer).is_some()
+}
