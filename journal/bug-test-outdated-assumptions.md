@@ -5,7 +5,7 @@
 | test | what it assumed | now |
 |---|---|---|
 | `a_new_leader_inherits_a_long_uncommitted_tail` | 5,000 writes fit into a leader's uncommitted tail. That has since been [limited](bug-large-tail-slows-failover.md) to 512 KiB, of which they take 410 KB at best. Copies of writes that are proposed again filled the rest: one run stopped at 4,634. | The tail grows until it has all the writes, or its leader has gone. Every write in it must be inherited. It must have 100, and the test runs among the last. The exact 5,000 are now in the simulator, where speed cannot matter: `a_new_leader_commits_every_one_of_5000_writes_that_it_inherits`. |
-| `an_urgent_task_passes_a_long_queue` | Loops of one thread have one thread awake. The spare one starts awake too. | It waits until that one sleeps. |
+| a test of urgent tasks, since replaced | Loops of one thread have one thread awake. The spare one starts awake too. | It waits until that one sleeps. |
 | `the_scrub_finds_a_single_flipped_bit` | The middle of the file is live. After a slow server, it is the start of a dead layer. | It flips a bit of layer 0. |
 | `a_killed_voter_is_recovering_until_it_has_caught_up_though_the_leader_dies_halfway` | A voter that has applied a tenth of what it missed can still be stopped halfway. Its leader counted it as keeping up 0.3 s after its start, so the stall came too late. | Before the voter returns, the shim is set to hold the first sync that has a key of the second half. |
 

@@ -235,6 +235,15 @@ impl World {
         }
     }
 
+    /// Notes that a server has been resumed from before its runs up to `last`. Like any resumed
+    /// candidate it may then win a term again, as long as that loses nothing.
+    pub fn undo_runs(&mut self, me: usize, last: Run) {
+        let machine = self.machine_mut(me);
+        machine.undone_run = machine.undone_run.max(Some(last));
+        let run = machine.server.run;
+        self.winners.values_mut().filter(|it| (run..=last).contains(it)).for_each(|it| *it = run);
+    }
+
     /// Kills a server and starts it again. Being down for a while is the same as not being heard.
     pub fn restart(&mut self, server: usize) {
         self.reboot(server, false);

@@ -104,7 +104,7 @@ impl Unfinished<'_> {
                     // The run is of no use until it notices, and no later one may repeat it.
                     (machine.server.run, machine.server.is_unaware) = (later_run, true);
                 } else if later_run != machine.server.run {
-                    machine.undone_run = machine.undone_run.max(Some(later_run));
+                    world.undo_runs(me, later_run);
                 }
             }
             Step::Notice(me) => {
