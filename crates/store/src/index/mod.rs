@@ -151,15 +151,13 @@ impl Default for IndexSizes {
 impl IndexSizes {
     /// The sizes for a server that may use this much memory. The defaults suit 1 GiB.
     ///
-    /// More memory holds the sieves of more young tables. Those are then merged less often, and into a level
-    /// that is large enough for short-lived rows to die in it.
+    /// More memory holds the sieves of more young tables. Those are then merged less often.
     pub fn for_memory(memory_bytes: u64) -> IndexSizes {
         let usual = IndexSizes::default();
         let scaled = |bytes: u64| (bytes >> 10) * (memory_bytes >> 20);
         let gib = (memory_bytes >> 30).clamp(1, 16);
         IndexSizes {
             fresh_runs: usual.fresh_runs.max(gib.min(8) as usize),
-            level_bytes: usual.level_bytes * gib,
             table_tombstones: usual.table_tombstones * gib,
             open_files: usual.open_files * gib.min(4) as usize,
             section_cache_bytes: scaled(usual.section_cache_bytes),

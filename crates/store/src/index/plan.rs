@@ -59,7 +59,7 @@ pub fn next(tree: &Tree, sizes: &IndexSizes, free_bytes: u64) -> Option<Job> {
     match levels.chain([fresh]).max_by(|a, b| a.0.total_cmp(&b.0))? {
         (..1.0, _) if garbage_bytes(tree) > max_garbage_bytes => any_deletes(tree, sizes),
         (..1.0, _) => deletes(tree, sizes),
-        (_, None) => Some(push_down_fresh(tree, sizes)),
+        (_, None) => Some(push_down_fresh(tree, sizes, BOTTOM)),
         (_, Some(level)) => {
             let costs = tree.levels[level].iter().map(|table| {
                 let below = Totals::of_tables(below(tree, level, table));
@@ -74,13 +74,13 @@ pub fn next(tree: &Tree, sizes: &IndexSizes, free_bytes: u64) -> Option<Job> {
 pub fn thorough(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
     let (fresh, levels) = (Totals::of_runs(&tree.fresh), Totals::of_runs(&tree.levels));
     (fresh.weight_bytes() > levels.weight_bytes() / THOROUGH_DIVISOR)
-        .then(|| push_down_fresh(tree, sizes))
+        .then(|| push_down_fresh(tree, sizes, BOTTOM))
 }
 
 /// A compaction of the fresh runs, if one is due and would touch neither of the levels of `long`.
 pub fn meanwhile(tree: &Tree, sizes: &IndexSizes, long: &Job) -> Option<Job> {
-    let is_apart = long.source.is_some_and(|source| top_level(tree, sizes) < source);
-    (is_apart && fresh_pressure(tree, sizes) >= 1.0).then(|| push_down_fresh(tree, sizes))
+    let source = long.source.filter(|&source| top_level(tree, sizes) < source)?;
+    (fresh_pressure(tree, sizes) >= 1.0).then(|| push_down_fresh(tree, sizes, source - 1))
 }
 
 /// The target size of a level above the bottom, or 0 if the level would be too small to be useful.
@@ -158,7 +158,7 @@ fn any_deletes(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
     match candidates(tree).max_by(|a, b| worth(a).total_cmp(&worth(b))) {
         Some(deletes) => Some(deletes.job),
         None if tree.fresh.is_empty() => None,
-        None => Some(push_down_fresh(tree, sizes)),
+        None => Some(push_down_fresh(tree, sizes, BOTTOM)),
     }
 }
 
@@ -184,6 +184,15 @@ fn push_down(tree: &Tree, level: usize, table: &Arc<Table>) -> Job {
     Job { upper: vec![Run::new(tables)], level: level + 1, source: Some(level) }
 }
 
-fn push_down_fresh(tree: &Tree, sizes: &IndexSizes) -> Job {
-    Job { upper: tree.fresh.clone(), level: top_level(tree, sizes), source: None }
+/// A level that is smaller than the fresh runs, and is meant to be, is merged along with them, into
+/// `lowest` at most. Otherwise they would be written there only to be pushed on at once.
+fn push_down_fresh(tree: &Tree, sizes: &IndexSizes, lowest: usize) -> Job {
+    let (top, fresh_bytes) = (top_level(tree, sizes), Totals::of_runs(&tree.fresh).raw_bytes);
+    let holds_them = |&level: &usize| {
+        let held_bytes = tree.levels[level].totals().raw_bytes;
+        allowance_bytes(tree, level, sizes).max(held_bytes) >= fresh_bytes
+    };
+    let level = (top..lowest).find(holds_them).unwrap_or(lowest);
+    let passed = tree.levels[top..level].iter().filter(|run| !run.is_empty());
+    Job { upper: tree.fresh.iter().chain(passed).cloned().collect(), level, source: None }
 }
