@@ -46,6 +46,7 @@ In this order, they explain why the system is as it is.
 - [Avoiding a slow server](strain.md), [giving up on stragglers sooner](stragglers.md), and [a budget for hedged requests](hedge-budget.md)
 - [Writing with twelve servers down](lending.md)
 - [The network between servers](network.md), and [what ten sets cost beyond one](ten-sets.md)
+- [What grows with the number of sets](forty-sets.md), and [a write whose relay is late](late-relay.md)
 - [One event loop, and more only while work waits](event-loops.md)
 
 ### Overload
@@ -73,6 +74,7 @@ In this order, they explain why the system is as it is.
 
 - [Packs of 64 MiB](volumes.md), [20 million packs in memory](pack-ledger.md), and [a share store with 1.5 million files](many-segments.md)
 - [Applying in lanes](lanes.md), and [remembering write ids at a high rate](write-id-pages.md)
+- [The index's processor time at 300,000 mutations a second](index-cpu.md)
 - [Voters that hold no values](dedicated-voters.md), and [lookups ahead of applying](lookahead.md)
 - Catching up: [from the Raft log on disk](log-archive.md), [from a snapshot](snapshots.md), and [as a subscriber](subscriber-reload.md)
 - [The catalog in pages](catalog-pages.md), and [expiry at the order's rate](expiry-rounds.md)

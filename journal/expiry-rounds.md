@@ -19,4 +19,11 @@ These are calculations, not measurements.
 One scan gives several records, for disjoint ranges. The state remembers only the last nonce, and a lost record of a small bucket would delay its keys by a whole lifetime.
 So the nonces of a round are linked: each is noted only right after the one before. If the last has not shown after a second, the records are proposed again, one by one.
 
-`core/tests/state/expiry_rounds.rs` shows 2,048 keys a round without writes, and 18,432 after 9,000 writes. The rate with real servers at 90,000 writes a second has not been measured.
+`core/tests/state/expiry_rounds.rs` shows 2,048 keys a round without writes, and 18,432 after 9,000 writes.
+
+## Measured
+
+`benchmarks/expiry --rate 30000` ran once on three servers of `da1dde4c`, on six shared cores. They took 29,974 puts a second, and expired 29,812, at most 1.3 s late.
+Offered 60,000, the machine served 33,379, and expiry kept up with 32,907, at most 1.4 s late.
+
+Those keys are in the order of their age, so each is read about twice. Among 60,000 streams each is read ten times, which makes 300,000 rows a second for one thread of the leader. That has not been measured.
