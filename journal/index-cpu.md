@@ -22,7 +22,8 @@ These are µs a mutation, from single runs on six shared cores of a machine with
 - **Young tables** keep their sections beside their sieves, which saves two of a lookup's four visits to the caches. This and the search were measured only together.
 - **A flush** divides its keys among the ranges once. Each range used to compare all keys with its bounds.
 - **A wrong first try: a top level of at least 256 MiB.** It gains as much, but by calculation a light load of scattered keys would rewrite up to 2 GiB every 40 s, and not 128 MiB every 20.
-  So the size of the fresh runs decides. With 1 GiB that rule is neutral: compaction took 10.7 µs against 11.2, and wrote 1,536 bytes against 1,473.
+  So the size of the fresh runs decides. With 1 GiB that gained nothing: compaction took 10.7 µs against 11.2, and wrote 1,536 bytes against 1,473.
+  After these runs we therefore limited it to levels of up to 16 MiB for each further GiB.
 
 ## Versions, quotas and stamps
 

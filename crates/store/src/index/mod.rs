@@ -92,6 +92,8 @@ pub struct IndexSizes {
     pub table_tombstones: u64,
     /// A level stays empty if its target size would be below this.
     pub level_bytes: u64,
+    /// Fresh runs pass a level that is smaller than this, if they are larger than it.
+    pub passed_level_bytes: u64,
     /// Each level is kept this many times smaller than the one below it.
     pub level_ratio: u64,
     /// This much garbage is not worth a compaction.
@@ -131,6 +133,7 @@ impl Default for IndexSizes {
             table_growth: 16,
             table_tombstones: 32 << 10,
             level_bytes: 16 << 20,
+            passed_level_bytes: 0,
             level_ratio: 8,
             slack_bytes: 512 << 10,
             fresh_runs: 4,
@@ -158,6 +161,7 @@ impl IndexSizes {
         let gib = (memory_bytes >> 30).clamp(1, 16);
         IndexSizes {
             fresh_runs: usual.fresh_runs.max(gib.min(8) as usize),
+            passed_level_bytes: usual.level_bytes * (gib - 1),
             table_tombstones: usual.table_tombstones * gib,
             open_files: usual.open_files * gib.min(4) as usize,
             section_cache_bytes: scaled(usual.section_cache_bytes),

@@ -190,7 +190,8 @@ fn push_down_fresh(tree: &Tree, sizes: &IndexSizes, lowest: usize) -> Job {
     let (top, fresh_bytes) = (top_level(tree, sizes), Totals::of_runs(&tree.fresh).raw_bytes);
     let holds_them = |&level: &usize| {
         let held_bytes = tree.levels[level].totals().raw_bytes;
-        allowance_bytes(tree, level, sizes).max(held_bytes) >= fresh_bytes
+        allowance_bytes(tree, level, sizes).max(held_bytes)
+            >= fresh_bytes.min(sizes.passed_level_bytes)
     };
     let level = (top..lowest).find(holds_them).unwrap_or(lowest);
     let passed = tree.levels[top..level].iter().filter(|run| !run.is_empty());

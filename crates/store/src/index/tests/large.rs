@@ -247,7 +247,8 @@ fn fresh_runs_are_compacted_in_the_pauses_of_a_long_compaction() {
 
 #[test]
 fn fresh_runs_pass_the_levels_that_are_smaller_than_they_and_no_others() {
-    let index = create(&MemoryDisk::new(0));
+    let (disk, sizes) = (MemoryDisk::new(0), IndexSizes { passed_level_bytes: u64::MAX, ..TINY });
+    let index = LsmIndex::create(disk.shared(), TEST_OWNER, sizes).unwrap();
     let mut model =
         Model::from_iter((0..8000).map(|number| (key(number).into(), vec![0; 9].into())));
     fill(&index, &model);
@@ -263,6 +264,7 @@ fn fresh_runs_pass_the_levels_that_are_smaller_than_they_and_no_others() {
         }
         while !index.shared.state.lock().tree.fresh.is_empty() {
             assert_eq!(index.compact(), Ok(true));
+            assert!(stored(&disk.durable_copy()).as_ref() == Ok(&model));
         }
         assert!(super::rows(&*index.view()).as_ref() == Ok(&model));
         let [.., small, larger, _] = index.shared.state.lock().tree.levels.clone();
