@@ -61,9 +61,21 @@ Servers alone do not tell the load: two tests of three servers took 0 and 113 pr
 
 ## `quick`
 
-It builds only the tests, and runs those that took under 5 s: 1,170 of 1,770, which need 480 processor seconds. The build is the larger part.
-A change to a test with real servers costs 120 s of processor time, and one to `core` about 2,700. So three minutes hold for any change only with some 20 cores or more, by projection.
-Incremental builds would help a small machine, but Rust 1.95 crashed on one of `cli`.
+It builds only the tests, and runs those that took under 5 s: about 1,510 of 2,290, which need 860 processor seconds.
+
+At first it used the whole suite's build, and we projected three minutes from processor time alone. That was wrong: the crates form a chain, and `node` alone needs 60 s on one thread.
+Beside the release build, rebuilding the tests took 183 to 260 s on 32 cores. So `quick` now builds the workspace's crates incrementally, at `opt-level` 1. It shares the dependencies with the whole suite.
+
+| build | processor seconds |
+|---|---|
+| as the whole suite does, after any change to `core` | 2,700 to 3,300 |
+| `quick`, with nothing to reuse, or after 51 files have changed | 1,420 |
+| `quick`, after a constant in `core` has changed | 274 |
+
+These are single runs on a crowded machine, where the last took 127 s. Of its 274, `cli` takes 175: it is built whole, since Rust 1.95 crashed on an incremental build of it.
+By the times of the compiler's threads, its chain needs about 65 s. With the tests, that projects to two minutes on 32 idle cores. The first run after a clone takes longer.
+
+The table of costs had also gone stale, and let in 27 newer tests. They took 470 processor seconds, and one of them 74 s on one thread.
 
 ## A full run
 

@@ -44,3 +44,26 @@ Both tests of snapshots passed 8 of 8 runs under stress. The benchmark's repeate
   In nearly all failed runs a server had also been silent for over a second. We blamed the queue's limit of 250 ms, but with 5 s it failed in 4 of 36.
   That leaves the fixed wait of 1 s for memory, which fetches hold while they are under way.
 - **`files_that_vanish_from_every_server_are_taken_back_when_they_return`** once never saw all five servers recovering together. It passed 8 of 8 runs under stress, and the cause is unknown.
+
+## Second readings
+
+Somebody who had not made these changes compared each test with its former self.
+
+| change | verdict |
+|---|---|
+| The late voter's log stalls at an entry, not at a moment | As strict. Both assertions about its position are kept, and the log is half as long again. |
+| The bucket that Prometheus watches has a quota and an upload | Stricter. Two more metrics must appear, and no check was removed. |
+| The drill of refusals expects 400 for locks | As strict for those. But it no longer checked that `?versioning` and `?object-lock` create no bucket. **Both are back.** |
+| A tail must ask for `from=6&heartbeat=2` | As strict. It still pins the position and the end of the query. |
+| The end of a stream is awaited without its bound of 7 s | Stricter about the bytes and a restart, but an end after a minute would have passed. **A test without a clock now demands 5 s,** or 6 at a server that lacks the text. |
+| A resumed leader may contradict itself in no run, but in 10,000 seeds and not 20,000 | The assertion is stricter, and the runs are longer. **It has 20,000 again.** |
+| `live_bytes` in `bounds.rs` | The same comparison, with its type spelled out. The wait for it in `mirror/restore.rs` went with the mirror's restore. |
+| `contents::decode` | As strict. The simulator also demands that a table gives its origins. |
+| The slow failover is sought in 100 seeds, not 20 | Stricter, with the same symptom. |
+
+The tests in Rust draw only from the printed seed or from fixed ones, but for the choice of free ports. The black-box checker made some draws from Python's unseeded generator, which now gets `--seed` too.
+
+## Stopping one process
+
+We ran 38 tests with real servers, mostly those of versions, tags, quotas, growth and upgrades, twelve times each at a load average of over 100. In 399 of the runs, a server, a command or the test itself was stopped for 5 s at a random moment. None failed.
+Their only sleep paces the load of the rolling upgrade.
