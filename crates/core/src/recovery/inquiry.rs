@@ -46,6 +46,8 @@ pub struct Inquiry {
     pub run: Run,
     /// The term and the end of the log of each voter that has answered.
     answers: BTreeMap<ServerId, (u64, LogEnd)>,
+    /// The highest of those terms. Each tick compares it with every answer of every inquiry.
+    term: u64,
     deadline: Duration,
     /// Whether even those that are known to be absent get until then.
     awaits_absent: bool,
@@ -68,6 +70,7 @@ impl Inquiry {
         Inquiry {
             run,
             answers: BTreeMap::new(),
+            term: 0,
             deadline,
             awaits_absent,
             waited: Duration::ZERO,
@@ -82,6 +85,7 @@ impl Inquiry {
     pub fn record(&mut self, voter: ServerId, term: u64, end: LogEnd) {
         let answer = self.answers.entry(voter).or_insert((term, end));
         *answer = (term, end).max(*answer);
+        self.term = self.term.max(term);
     }
 
     /// Notes that time has passed in which a majority had no leader. `abstains` says that some
@@ -135,7 +139,7 @@ impl Inquiry {
 
     /// The term that every voter must enter.
     pub fn term(&self) -> u64 {
-        self.answers.values().map(|&(term, _)| term).max().unwrap_or(0)
+        self.term
     }
 
     /// Whether a voter has yet to answer in [`Inquiry::term`], or to hand over a tail that goes
