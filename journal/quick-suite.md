@@ -92,3 +92,13 @@ From a fresh clone of `f9ea86b2`, on 32 cores, the 2,013 tests took **939 s**, w
 | the build with flaws, and its tests | 317 | 939 | 2,375 |
 
 That is 680 s of all 32 cores. The build with flaws ends last: it gets only idle cores, so its longest crates compile in turn when all else has finished. Starting it beside the other builds is the next thing to try.
+
+## Four cores, and a user who is not root
+
+From a fresh clone of `da1dde4c`, on four cores of a machine whose other cores were overloaded, the builds took 27 minutes. The run had not ended when this was written. Two tests are known to fail there.
+
+- **`a_hundred_and_one_servers_survive_the_loss_of_fifty` is not mended.** Its servers took 98% of the cores, and kept losing contact with each other. They send 40,000 pings a second even when idle.
+  One function had 12% of the profile: each inquiry looked for its highest term again for every voter, which is a million steps in a tick. The inquiry now keeps that term.
+  That was not enough, and the rest of the profile is flat. On eight shared cores the test then passed in 27 s. `16c6663` had not finished on four after 70 s either.
+  Rarer pings in large sets would probably mend it, but the silence that counts as a break derives from their interval.
+- **`s3fs_renames_a_file_of_40_mb`** needs `/dev/fuse`, which that machine opens only to root.
