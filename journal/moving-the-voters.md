@@ -77,8 +77,10 @@ These are single runs of seed 1 at 5 MB/s, on tmpfs and on four cores that other
 | 3, 5, 9, 25 with `da1dde4c`, and the checker's tiny logs and checkpoints | 7, 6 and 10 s | 16, 52 and 56 s | No loss or wrong answer in 102,195 requests. But 31 slow downloads were cut with no fault to explain it, all in 25 s during which running servers kept losing contact. |
 | the same with a later build | 3, 7 and 14 s | 14, 23 and over 120 s | It broke off in the last drain, in which servers again lost contact. |
 | 3, 5, 9 with the default settings, which the benchmark now uses | 4 and 10 s | 11 and 24 s | No violation in 66,951 requests. The slowest write took 11 s. |
+| 3, 5, 9, 25 likewise | | | It broke off in the first move, which found no leader. A restarted server then took 17 s just to open its ports. |
+| 3, 5 likewise | 3 s | 11 s | No violation in 63,342 requests. The video gave up none, and its slowest write took 2.4 s. |
 
-We take the first two for starvation, which is a known issue. In the third, the video gave up 87 requests, 80 of them in the first step. There the old set could be gone before a round ended that knew only its addresses, so the drain now waits for that round.
+We take the failures for starvation, which is a known issue. In the third, the video gave up 87 requests, 80 of them in the first step. There the old set could be gone before a round ended that knew only its addresses, so the drain now waits for that round.
 
 ## How it works now
 
