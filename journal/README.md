@@ -307,6 +307,7 @@ the README's [known issues](../README.md#known-issues).
 - [A rewind kept the wrong tags](bug-rewind-ignores-tags.md)
 - [A restore mistook versions whose tags or locks had changed](bug-restore-mistakes-changed-versions.md)
 - [A restore of many buckets seemed to hang](bug-restore-creates-buckets-in-turn.md)
+- [A killed restore leaves unfinished uploads](bug-killed-restore-leaves-uploads.md)
 - [A rewind failed on a null marker or a dead server, and changed ETags](bug-rewind-gives-up.md)
 - [A write that raced with a change of versioning told the wrong id](bug-write-tells-wrong-version-id.md)
 - [A voter with two lanes could stop applying for good](bug-lanes-deadlock.md)

@@ -608,7 +608,7 @@ Throw-away scripts drove real clusters of 3 and 5 with boto3, curl, ffmpeg, the 
 | what was tried | what held | what did not |
 |---|---|---|
 | Random requests against a model, on 14 odd keys in plain, versioned, suspended and locked buckets: puts, uploads, copies, conditions, deletes, tags, holds and paged listings; 8 seeds | Reads, listings, refusals and each bucket's usage. | [Ids, while versioning changes.](bug-write-tells-wrong-version-id.md) |
-| Backups of those histories, restored into new clusters, after a prune, twice, with some 20 kills of the command, and with the leader killed and frozen | Every version, header, checksum and lock. | A killed restore leaves unfinished uploads. |
+| Backups of those histories, restored into new clusters, after a prune, twice, with some 20 kills of the command, and with the leader killed and frozen | Every version, header, checksum and lock. | [A killed restore leaves unfinished uploads,](bug-killed-restore-leaves-uploads.md) which is open. |
 | The same onto old disks, onto a cluster that had gone on, and after a move, a drain and `cluster recover` | The bytes. | [Tags and locks that had changed.](bug-restore-mistakes-changed-versions.md) |
 | Rewinds of those histories | Those that exited with 0 were right. | [Three faults.](bug-rewind-gives-up.md) |
 | HAProxy and nginx with `--front`: 90 uploads, their viewers and three ffmpegs, for each of a killed leader, a frozen leader, a stopped front and a frozen front | No cut upload was stored, and no viewer ended cleanly with other bytes. | [nginx with a stopped front.](bug-nginx-loses-segments-without-its-front.md) |
@@ -619,5 +619,8 @@ Throw-away scripts drove real clusters of 3 and 5 with boto3, curl, ffmpeg, the 
 
 **ffmpeg with `-http_persistent` still loses segments through both balancers,** as [their page](../docs/load-balancers.md) says, when a frozen front holds its writes until it has exited.
 In one run through HAProxy it stored 3 objects of 10 under each of the four faults. Three further runs, and 24 more encoders, showed that only with the frozen front. The first run had no log, so its cause is unknown.
+
+After the fixes, those scripts showed only what is named here as open or left. So did three lanes, with 483,000 writes. The model also held while servers were changed between `da1dde4c` and the new build, in both directions.
+Four clusters were killed amid puts, holds, tags and removals, and recovered from their leaders: every acknowledged change was there, under its old id.
 
 Left as they are: a change of tags that names no version is answered with no id, where S3 gives one. `bucket rewind B/ch1` covers `ch10/`, unlike `rm -r`. And a cluster that holds only a restored head takes a later one only with `--overwrite --delete-extra`.
