@@ -219,3 +219,4 @@ Five servers and the generator shared four cores, with a flood that was to end a
 
 Inside the servers the mean read took under 100 ms in all three, and in the first they refused nothing for seconds on end. A generator that lacks processor time or places is a closed loop with a queue of 10 s in front of it.
 So `benchmarks/main-job overload` now gives it both, and prints how long the flood overran. The time to be well again is still counted from the planned end.
+With that, five servers on four cores were offered 300 MB/s and stored 277. They were well after 1 s, though the worst p99 meanwhile was 4 s. That is one run.

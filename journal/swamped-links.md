@@ -54,6 +54,9 @@ So next to nothing was stored for 5 or 6 s there, and for 2 s behind 500 Mbit/s.
 | a cap of what the link carries in 200 ms | 3 | Three segments at once would be refused on a slow link, or on a starved machine that takes its link for slow. |
 | bytes still in flight count towards those 8 MiB | 3 | One slow moment on a fast link would lower the limit to its floor. |
 
+Both reasons are arguments, not measurements. What we would try next is the second, but only with dozens of requests in flight, and more bytes than the link carries in `queue_delay_ms`.
+The same 8 MiB hide overload from 25 servers on three cores: one run of four there had 1,926 timeouts and no refusal.
+
 ## The refusals of `mix`
 
 On the separate machines, `mix` at 7,500 writes a second had a p99 of 510 ms at a median of 87. One server made 1,351 of the 1,482 refusals, and its puts took 423 ms where most took 80.
