@@ -58,7 +58,7 @@ def report(**figures):
 def print_table(runs: dict[str, dict[str, list[float]]]) -> None:
     """Prints each figure's runs, by side, and the ratios of the medians to that of the side `new`."""
     for figure, sides in runs.items():
-        cells = [f"{side} " + " ".join(f"{it:.{int(it < 100)}f}" for it in values) for side, values in sides.items()]
+        cells = [f"{side} " + " ".join(f"{it:.{(it < 100) + (it < 10) + (it < 1)}f}" for it in values) for side, values in sides.items()]
         medians = {side: statistics.median(values) for side, values in sides.items()}
         ratios = [f"new/{side} {medians['new'] / it:.2f}" for side, it in medians.items() if side != "new" and it and "new" in medians]
         print(f"{figure}:", "; ".join(cells + ratios))
@@ -80,6 +80,11 @@ def run(*words):
     if done.returncode:
         raise RuntimeError(f"{words} failed:\n{done.stdout[-1500:]}{done.stderr[-1500:]}")
     return done.stdout
+
+
+def cpu_seconds(pid: int) -> float:
+    times = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()
+    return (int(times[11]) + int(times[12])) / os.sysconf("SC_CLK_TCK")
 
 
 def files_under(path):
@@ -273,6 +278,9 @@ class Cluster:
     def pid(self, id):
         return self.processes[id].pid
 
+    def url(self, id: int) -> str:
+        return f"{'https' if self.file.get('https') else 'http'}://{self.nodes[id]['endpoint']}"
+
     def data_dir(self, id):
         return Path(self.nodes[id]["data_dir"])
 
@@ -337,13 +345,12 @@ class Cluster:
         """What a server's process holds now, and has used since it started."""
         process = Path(f"/proc/{self.pid(id)}")
         numbers = dict(re.findall(r"^(\w+):\s*(\d+)", (process / "status").read_text() + (process / "io").read_text(), re.M))
-        times = (process / "stat").read_text().rsplit(")", 1)[1].split()
         return {
             "rss_mib": int(numbers["VmRSS"]) >> 10,
             "peak_rss_mib": int(numbers["VmHWM"]) >> 10,
             "threads": int(numbers["Threads"]),
             "open_files": len(os.listdir(process / "fd")),
-            "cpu_s": (int(times[11]) + int(times[12])) / os.sysconf("SC_CLK_TCK"),
+            "cpu_s": cpu_seconds(self.pid(id)),
             "disk_read_bytes": int(numbers["read_bytes"]),
             "disk_written_bytes": int(numbers["write_bytes"]),
         }
@@ -354,8 +361,9 @@ class Cluster:
 
     def start_bench(self, *words, through=None):
         """Starts `shardwright bench`, against all servers or those in `through`. See `finish_bench`."""
-        endpoints = ",".join(self.nodes[id]["endpoint"] for id in through or self.ids)
+        endpoints = ",".join(self.url(id).removeprefix("http://") for id in through or self.ids)
         keys = {"AWS_ACCESS_KEY_ID": self.file["access_key"], "AWS_SECRET_ACCESS_KEY": self.file["secret_key"]}
+        keys |= {"AWS_CA_BUNDLE": self.file["ca"]} if self.file.get("ca") else {}
         command = [getattr(self.options, "generator", self.options.binary), "bench", "--endpoints", endpoints, *map(str, words), "--quiet"]
         output = tempfile.TemporaryFile("w+")
         load = self.spawn(command, stdout=output, stderr=output, env={**os.environ, **keys, "AWS_REGION": "us-east-1"})
