@@ -3,8 +3,10 @@
 
 use std::process::ExitCode;
 
+use shardwright_alloc::Allocator;
+
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 /// How long freed memory is kept. The allocator's own second is shorter than the pause between two bursts
 /// of live video, and on a virtual machine new pages can be very slow: see `journal/cold-memory.md`.
