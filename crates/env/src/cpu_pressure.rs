@@ -53,8 +53,18 @@ impl CpuPressure {
     /// How long to gather requests into a batch: from a quarter of `longest` while processors are
     /// plentiful, to all of it while they are scarce. An unknown pressure counts as none.
     pub fn batching_time(&self, longest: Duration) -> Duration {
-        let scarcity = (self.get().unwrap_or(0.0) - PLENTIFUL) / (SCARCE - PLENTIFUL);
-        longest.mul_f64(SHORTEST_BATCHING + (1.0 - SHORTEST_BATCHING) * scarcity.clamp(0.0, 1.0))
+        let scarcity = self.between(PLENTIFUL, SCARCE);
+        longest.mul_f64(SHORTEST_BATCHING + (1.0 - SHORTEST_BATCHING) * scarcity)
+    }
+
+    /// How far to save threads and wake-ups, from 0 to 1. That costs less latency than batching does,
+    /// so it begins at a lower pressure.
+    pub fn shortage(&self) -> f64 {
+        self.between(PLENTIFUL / 2.0, PLENTIFUL)
+    }
+
+    fn between(&self, low: f64, high: f64) -> f64 {
+        ((self.get().unwrap_or(0.0) - low) / (high - low)).clamp(0.0, 1.0)
     }
 }
 

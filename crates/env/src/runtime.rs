@@ -55,6 +55,9 @@ pub trait Runtime: Send + Sync + 'static {
     /// The total time for which some task on this machine has been waiting for a processor, if the
     /// system keeps count.
     fn cpu_wait(&self) -> Option<Duration>;
+
+    /// Makes do with fewer threads and wake-ups, by a degree from 0 to 1. Tasks may wait a few ms for that.
+    fn set_thrift(&self, _degree: f64) {}
 }
 
 /// A handle on the [`Runtime`], with the conveniences that a trait object cannot have.

@@ -84,6 +84,10 @@ impl Runtime for TokioRuntime {
         rand::random()
     }
 
+    fn set_thrift(&self, degree: f64) {
+        self.loops.iter().for_each(|loops| loops.set_thrift(degree));
+    }
+
     fn cpu_wait(&self) -> Option<Duration> {
         parse_total_wait(&fs::read_to_string("/proc/pressure/cpu").ok()?)
     }

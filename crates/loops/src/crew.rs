@@ -15,9 +15,13 @@ use crate::queue::{Queue, Urgency};
 use crate::watchdog::Load;
 
 /// Another thread is called when work has waited this long.
-pub(crate) const PATIENCE: Duration = Duration::from_millis(1);
-/// The same, while the server needs more than one core anyway.
-const BUSY_PATIENCE: Duration = Duration::from_micros(30);
+const PATIENCE: Duration = Duration::from_millis(1);
+/// It is called this much sooner while the server needs more than one core anyway.
+const HASTE: Duration = Duration::from_micros(970);
+/// Full thrift adds this much to both.
+const THRIFTY_PATIENCE: Duration = Duration::from_millis(3);
+/// It also has a loop with nothing to do leave this long between two looks at its sockets.
+const THRIFTY_PULSE: Duration = Duration::from_millis(1);
 
 thread_local! {
     pub(crate) static ROLE: Cell<Role> = const { Cell::new(Role::Stranger) };
@@ -58,6 +62,9 @@ pub(crate) struct State {
     /// When a thread last came for work.
     pub turned_at: Instant,
     pub load: Load,
+    /// The patience while one core is enough.
+    pub usual_patience: Duration,
+    pub pulse: Duration,
 }
 
 impl Crew {
@@ -74,6 +81,8 @@ impl Crew {
             has_disk_work: false,
             turned_at: now,
             load: Load::new(now),
+            usual_patience: PATIENCE,
+            pulse: Duration::ZERO,
         };
         Crew { state: Mutex::new(state), alarm: Condvar::new() }
     }
@@ -115,6 +124,11 @@ impl Crew {
 }
 
 impl State {
+    pub fn set_thrift(&mut self, degree: f64) {
+        self.usual_patience = PATIENCE + THRIFTY_PATIENCE.mul_f64(degree);
+        self.pulse = THRIFTY_PULSE.mul_f64(degree);
+    }
+
     fn awake(&self) -> usize {
         self.threads + 1 - self.sleepers.len()
     }
@@ -130,7 +144,11 @@ impl State {
     }
 
     pub fn patience(&self) -> Duration {
-        if self.load.is_heavy() { BUSY_PATIENCE } else { PATIENCE }
+        if self.load.is_heavy() {
+            self.usual_patience.saturating_sub(HASTE)
+        } else {
+            self.usual_patience
+        }
     }
 }
 

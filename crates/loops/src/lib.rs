@@ -10,7 +10,9 @@
 //! - `queue` orders the jobs, and `crew` has the rules for waking threads.
 //! - `worker` is the loop, and `watchdog` calls for another thread when it is stuck.
 //! - `forecast` tells which disk work is so short that a loop had better do it itself.
+//! - `appetite` tells whether the server can do with fewer threads.
 
+mod appetite;
 mod crew;
 mod forecast;
 mod queue;
@@ -26,10 +28,14 @@ use std::num::NonZero;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::thread;
+use std::time::Instant;
 
 use async_task::Task;
+use parking_lot::Mutex;
+use rustix::time::ClockId;
 use tokio::runtime::{Builder, Runtime};
 
+use self::appetite::{Appetite, cpu_time};
 use self::crew::{Crew, Job};
 use self::forecast::Forecast;
 use self::queue::Urgency;
@@ -51,6 +57,7 @@ struct Shared {
     /// Whichever thread has nothing to do waits in this for sockets and timers.
     reactor: Runtime,
     forecast: Forecast,
+    appetite: Mutex<Appetite>,
 }
 
 impl Loops {
@@ -63,8 +70,8 @@ impl Loops {
         };
         let mut reactor = Builder::new_current_thread();
         reactor.enable_all().thread_name("disk").on_thread_park(hook()).on_thread_unpark(hook());
-        let (reactor, forecast) = (reactor.build()?, Forecast::default());
-        let loops = Loops(Arc::new(Shared { crew, reactor, forecast }));
+        let (reactor, (forecast, appetite)) = (reactor.build()?, Default::default());
+        let loops = Loops(Arc::new(Shared { crew, reactor, forecast, appetite }));
         let start = |name: &str, run: fn(&Shared) -> !| {
             let loops = loops.clone();
             thread::Builder::new().name(name.into()).spawn(move || {
@@ -91,6 +98,14 @@ impl Loops {
         let output = self.0.reactor.handle().block_on(future);
         CURRENT.set(outer);
         output
+    }
+
+    /// Saves threads and wake-ups, by a degree from 0 to 1. While the machine is short of processors, a
+    /// further thread mostly adds switches, locking and cold caches.
+    pub fn set_thrift(&self, degree: f64) {
+        let used = cpu_time(ClockId::ProcessCPUTime);
+        let most = self.0.appetite.lock().most_thrift(Instant::now(), used);
+        self.0.crew.state.lock().set_thrift(degree.min(most));
     }
 
     /// Runs a task until it ends.

@@ -76,6 +76,22 @@ fn timers_fire_beside_a_task_that_is_always_ready() {
 }
 
 #[test]
+fn thrifty_loops_fire_timers_beside_a_stream_of_wake_ups_and_still_use_all_threads() {
+    let (loops, together) = (start(2), Arc::new(Barrier::new(2)));
+    loops.set_thrift(1.0);
+    let (done, ended) = mpsc::channel();
+    for (together, done) in std::iter::repeat_n((together, done), 2) {
+        loops.spawn(async move {
+            sleep(Duration::from_millis(20)).await;
+            _ = done.send(together.wait());
+        });
+    }
+    while ended.try_recv().is_err() {
+        assert_eq!(loops.block_on(echo(7)), 7);
+    }
+}
+
+#[test]
 fn an_urgent_task_gets_its_timers_and_disk_work_while_every_loop_is_stuck() {
     let (loops, kind) = (start(1), TypeId::of::<()>());
     while !loops.0.forecast.is_short(kind) {

@@ -6,7 +6,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::crew::{PATIENCE, call_for_help};
+use crate::crew::call_for_help;
 use crate::{Shared, worker};
 
 const CLOSE_INTERVAL: Duration = Duration::from_millis(8);
@@ -24,11 +24,12 @@ pub(crate) fn run(shared: &Shared) -> ! {
     loop {
         let mut state = crew.state.lock();
         let is_alert = state.has_disk_work || state.load.is_worth_watching(Instant::now());
-        crew.alarm.wait_for(&mut state, if is_alert { CLOSE_INTERVAL } else { DISTANT_INTERVAL });
+        let close_interval = CLOSE_INTERVAL.max(4 * state.usual_patience);
+        crew.alarm.wait_for(&mut state, if is_alert { close_interval } else { DISTANT_INTERVAL });
         let has_work = !state.is_polled || !state.queue.is_empty();
         if state.are_all_busy() {
             worker::stand_in(shared, state, CLOSE_INTERVAL);
-        } else if has_work && state.turned_at.elapsed() > PATIENCE {
+        } else if has_work && state.turned_at.elapsed() > state.usual_patience {
             call_for_help(state);
         }
     }

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, MutexGuard};
@@ -10,8 +11,10 @@ use crate::crew::{Job, ROLE, Role, State, call_for_help};
 use crate::queue::Urgency;
 use crate::{DISK_URGENCY, Shared};
 
-/// While there are jobs, sockets and timers are looked at this often.
-const POLL_INTERVAL: Duration = Duration::from_micros(250);
+/// While there are jobs, sockets and timers are looked at this many times within the patience.
+const POLLS: u32 = 4;
+/// A shorter rest would be one more wake-up, for nothing.
+const SHORTEST_REST: Duration = Duration::from_micros(200);
 /// The watchdog stands in once sockets, timers or urgent jobs have waited this long.
 const NEGLECT: Duration = Duration::from_millis(5);
 
@@ -22,7 +25,9 @@ pub(crate) fn run(shared: &Shared) -> ! {
     let mut now = Instant::now();
     loop {
         state.turned_at = state.turned_at.max(now);
-        if !state.is_polled && (state.queue.is_empty() || now > state.polled_at + POLL_INTERVAL) {
+        let is_poll_due = now > state.polled_at + state.usual_patience / POLLS;
+        if !state.is_polled && (state.queue.is_empty() || is_poll_due) {
+            rest(&mut state, now);
             let may_wait = state.queue.is_empty();
             now = poll(shared, &mut state, may_wait);
         } else if let Some((queued_at, job)) = state.queue.pop(now) {
@@ -74,6 +79,15 @@ fn poll(shared: &Shared, state: &mut MutexGuard<State>, may_wait: bool) -> Insta
     });
     (state.is_polled, state.poller, state.polled_at) = (false, None, now);
     now
+}
+
+/// Sleeps through the rest of the pulse if there is no job, so that one wake-up serves several messages.
+fn rest(state: &mut MutexGuard<State>, now: Instant) {
+    let left = (state.polled_at + state.pulse).saturating_duration_since(now);
+    if left >= SHORTEST_REST && state.queue.is_empty() {
+        state.is_polled = true;
+        MutexGuard::unlocked(state, || thread::sleep(left));
+    }
 }
 
 fn do_job<'a>(

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use shardwright_api::{IndexSpace, NodeState, NodeStatus, RoomFor};
 use shardwright_core::model::membership::raft_id;
+use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::Room;
 use shardwright_core::policy::slowness::SlowDetector;
 use shardwright_runtime::context::Context;
@@ -12,6 +13,7 @@ use shardwright_runtime::lag::LagDetector;
 
 use super::events::Events;
 use super::growth::Growth;
+use super::thrift::Thrift;
 use super::window::Window;
 use crate::server::Server;
 
@@ -24,13 +26,16 @@ pub(crate) async fn run(server: Arc<Server>) {
     let (mut window, mut events) = (Window::default(), Events::default());
     let mut behind = LagDetector::default();
     let mut growth = Growth::default();
+    let mut thrift = Thrift::default();
     let mut leaderless_since = None;
     for turn in 0.. {
         if let Some(total_wait) = context.env.cpu_wait() {
             context.cpu_pressure.note(context.env.now(), total_wait);
         }
         let mut report = server.holder.report();
-        let applied = server.order.set_view().applied;
+        let SetView { applied, position, .. } = server.order.set_view();
+        let part = thrift.judge(context.env.now(), position, context.identity.shape.servers());
+        context.env.set_thrift(part * context.cpu_pressure.shortage());
         report.progress = behind.advance(context.env.now(), applied);
         report.is_lagging =
             behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.progress));

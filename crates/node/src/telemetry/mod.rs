@@ -7,4 +7,5 @@ pub(crate) mod heartbeat;
 pub(crate) mod metrics;
 pub(crate) mod status;
 pub(crate) mod survey;
+mod thrift;
 mod window;
