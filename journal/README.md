@@ -48,6 +48,9 @@ In this order, they explain why the system is as it is.
 - [The network between servers](network.md), and [what ten sets cost beyond one](ten-sets.md)
 - [What grows with the number of sets](forty-sets.md), and [a write whose relay is late](late-relay.md)
 - [One event loop, and more only while work waits](event-loops.md)
+- [Fewer threads and wake-ups while processors are scarce](calm-loops.md)
+- [Reusing the block that was freed last](warm-blocks.md)
+- [The paths beside the main job](side-paths.md)
 
 ### Overload
 

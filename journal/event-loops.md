@@ -106,7 +106,7 @@ With 15 servers alone on nearly full cores, at 150 MB/s, a pulse saved more, and
 Two further runs in a row, of the second and the last kind, stalled for seconds, and we did not find why. The last row is within the noise, and would put real disks' syncs on the loop.
 
 The stack of freed blocks tested a guess: mimalloc takes 5% of a server, mostly in misses of the cache, since it does not reuse the block that was freed last. The gain is too small for an allocator of our own with `unsafe` code.
-[The patch](event-loops-tried.patch) has the pulse, the one connection and that allocator.
+[The patch](event-loops-tried.patch) has the pulse, the one connection and that allocator. Both [the pulse](calm-loops.md) and [the allocator](warm-blocks.md) came back later.
 
 Telling disk work that waits from work that computes, by `getrusage`, was written and dropped unmeasured: moving the limit from 0.3 to 2 ms had changed only 1%.
 
@@ -129,5 +129,6 @@ Paths are under `crates/`.
 A server runs all its tasks on one event loop (`crates/loops`), since waking a thread costs more than most tasks do. More threads join, up to the setting `threads`,
 when a task has waited for a millisecond, and at once while the server needs more than one core. When the queue is long, the server's own work goes before its clients' connections, and Raft, pings and their connections before the rest.
 
-Work that may touch the disk goes to other threads, unless work from the same place in the code has lately taken under 0.3 ms. Then a loop does it, but only one loop at a time.
-If that loop is stuck, on a cold index or a hung disk, a watchdog has another thread take over within about 10 ms.
+Work that may touch the disk goes to other threads, unless work from the same place in the code has lately taken under 0.3 ms, or under 2 ms without waiting. Then a loop does it, but only one loop at a time.
+If that loop is stuck, on a cold index or a hung disk, a watchdog has another thread take over within 10 to 20 ms.
+While the machine is short of processors, the busy servers of a large set are [thrifty](calm-loops.md): they wait 4 ms for a further thread, and look at their sockets once a millisecond.

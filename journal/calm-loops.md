@@ -1,0 +1,51 @@
+# Fewer threads and wake-ups while processors are scarce
+
+**What holds now.** A *thrifty* server calls a further thread only when a job has waited 4 ms, and with nothing to do it looks at its sockets once a millisecond. Thrift grows with the machine's
+[CPU pressure](beat.md#following-the-load), the size of the set and the rate of writes, and ends for a server that needs two cores. At any load, disk work that only computes stays on the loop for up to 2 ms.
+
+## The problem
+
+[The event loops](event-loops.md) saved a quarter of the CPU at a light load, a fourteenth under `live` at 500 MB/s, and nothing under `mix` at 6,000 writes a second.
+
+We first blamed versions, quotas, tags and levels. But side by side, both without huge pages, `da1dde4c` took 3.68 cores under `live` where `ddca9a68` took 3.61, and 2.70 under `mix` against 2.58. Those are single pairs, and no function of those features shows in the profile.
+
+The cause was the loops' own rule. At those rates each server works for 85% of the time, at least in the bursts, and so called a thread for any job that had waited 30 µs. Applying a round took over 0.3 ms, and so went to another thread and back.
+Those threads made most of the pressure, too: it was 0.62 under `mix`, and is 0.11 without them.
+
+## Options
+
+25 servers on an idle machine of 32 cores, on tmpfs, in turn, all with [warm blocks](warm-blocks.md). Each cell has the servers' cores, and then the median GET and PUT in ms.
+*Calm* is a patience of 4 ms, disk work of up to 2 ms on the loop, and fewer looks by the watchdog and at the sockets. A *pulse* is the least time between two looks of a loop that has nothing to do.
+
+| | `live`, 500 MB/s, twice | `live`, 850 | `mix`, 6,000/s, twice | `mix`, 11,000/s: % stored |
+|---|---|---|---|---|
+| as it was | 19.2; 13, 36 and 18.4; 12, 33 | 27.2; 71, 176 | 24.3; 16, 34 and 24.3; 15, 33 | 88 |
+| calm | 18.9; 11, 35 and 17.8; 10, 29 | 23.9; 52, 147 | 22.2; 11, 28 and 22.4; 11, 28 | 93 |
+| **and a pulse of 1 ms** | 17.5; 12, 36 and 16.5; 11, 33 | 22.3; 40, 126 | 21.1; 14, 33 and 21.2; 14, 33 | 93 |
+| a pulse of 2.5 ms | 15.4; 18, 46 and 14.8; 18, 45 | 22.7; 64, 168 | 19.3; 20, 42 and 18.9; 19, 41 | 90 |
+
+The parts of calm, with 25 servers at 150 MB/s on eight cores of a crowded machine, in turn:
+
+| | cores |
+|---|---|
+| as it was | 6.8, 6.4 |
+| a patience of 4 ms | 6.0, and one run that collapsed with half of its time in the kernel |
+| disk work of up to 2 ms on the loop | 6.8, 6.6 |
+| a look at the sockets every 2 ms while there are jobs | 6.9, 6.7 |
+| all of those, and the watchdog every 16 ms | 5.8, 5.6 |
+
+## When to be thrifty
+
+- **Pressure alone is not enough.** Beside other work of a lower priority, closed loops on three servers lost 2 to 35% of their rate. Hence the size of the set. On an idle machine they lost nothing.
+- **Reads alone get no thrift,** since a read is six hops and little else. Nor does a server that needs several cores, such as the leader of many sets. Both are arguments, and were not measured.
+- **A real disk's sync must stay off the loop.** So each run's CPU time is compared with its length, and only work that seldom waits gets the 2 ms.
+
+## What limits the rate
+
+At 850 MB/s no server averages a whole core, the leader included, and seven cores are idle. But `live` comes in bursts of 1.75 times its mean, which by arithmetic need more than all 32. So the rate follows the cost of a byte, and that profile is flat.
+
+## Not adopted
+
+- Reno in place of BBR saved 1.5 and 3.5% on loopback. That remains the operator's choice.
+- Link-time optimization [saves 2 to 3%](main-job.md#the-allocator), but the suite's servers wait for the release build. We did not time that wait.
+- In `mix` at 1,500/s, reads of values that have left their gateway's memory, or are the leader's, seem to make a third of the requests to peers. Keeping values for longer was not tried.
