@@ -40,6 +40,19 @@ The parts of calm, with 25 servers at 150 MB/s on eight cores of a crowded machi
 - **Reads alone get no thrift,** since a read is six hops and little else. Nor does a server that needs several cores, such as the leader of many sets. Both are arguments, and were not measured.
 - **A real disk's sync must stay off the loop.** So each run's CPU time is compared with its length, and only work that seldom waits gets the 2 ms.
 
+Single runs on the idle machine then compared thresholds of the pressure. Cells are as above.
+
+| | `live`, 150 MB/s | 400, 2 ms apart | 500 | 750, with the PUT's p99 | `mix`, 6,000/s | 10,000/s |
+|---|---|---|---|---|---|---|
+| no thrift | 9.4; 3, 10 | 16.9; 14, 43 | 17.9; 11, 31 | 23.8; 23, 78, 272 | 24.0; 14, 33 | 27.6; 257, 330 |
+| thrift from 0.2 to 0.3 | 9.5; 3, 10 | 15.9; 13, 40 | 17.2; 10, 29 | 20.6; 22, 69, 239 | 21.9; 12, 30 | 26.2; 88, 161 |
+| from 0.1 to 0.2 | 8.5; 4, 13 | 15.0; 15, 38 | 17.1; 11, 32 | 20.3; 22, 64, 253 | 21.7; 12, 30 | 26.2; 113, 187 |
+| and 1.5 times as much | 8.6; 4, 13 | 14.4; 16, 40 | 17.0; 11, 33 | 20.0; 22, 66, 248 | 21.8; 13, 33 | 25.8; 61, 132 |
+| or longer batches from 0.1 to 0.25 | 8.1; 5, 13 | 14.0; 18, 49 | 15.5; 11, 32 | 19.5; 22, 65, 210 | 19.6; 13, 36 | 26.1; 82, 150 |
+
+Thrift lowers the pressure, batches then shrink, and those spend the saving. The last row prevents that, but slows a light load.
+So what ships is thrift from 0.1 to 0.2, only from 1,000 writes a second, and with full thrift counting as 0.6 of the scarcity that lengthens batches. **That combination lies between the rows, and was not itself timed there.**
+
 ## What limits the rate
 
 At 850 MB/s no server averages a whole core, the leader included, and seven cores are idle. But `live` comes in bursts of 1.75 times its mean, which by arithmetic need more than all 32. So the rate follows the cost of a byte, and that profile is flat.

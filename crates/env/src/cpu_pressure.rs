@@ -16,6 +16,8 @@ const PLENTIFUL: f64 = 0.2;
 const SCARCE: f64 = 0.4;
 /// With plentiful processors, requests are batched for a quarter of the longest batching time.
 const SHORTEST_BATCHING: f64 = 0.25;
+/// Thrift hides pressure. Full thrift counts as this scarcity, or smaller batches would spend what it saves.
+const THRIFTY_SCARCITY: f64 = 0.6;
 
 /// The fraction of the recent past in which some task on this machine was waiting for a processor.
 ///
@@ -25,6 +27,7 @@ pub struct CpuPressure {
     last: Mutex<Option<Reading>>,
     /// The time for which some task waited, in each second.
     wait_per_second: MovingAverage,
+    thrift: Mutex<f64>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,7 +56,7 @@ impl CpuPressure {
     /// How long to gather requests into a batch: from a quarter of `longest` while processors are
     /// plentiful, to all of it while they are scarce. An unknown pressure counts as none.
     pub fn batching_time(&self, longest: Duration) -> Duration {
-        let scarcity = self.between(PLENTIFUL, SCARCE);
+        let scarcity = self.between(PLENTIFUL, SCARCE).max(*self.thrift.lock() * THRIFTY_SCARCITY);
         longest.mul_f64(SHORTEST_BATCHING + (1.0 - SHORTEST_BATCHING) * scarcity)
     }
 
@@ -61,6 +64,11 @@ impl CpuPressure {
     /// so it begins at a lower pressure.
     pub fn shortage(&self) -> f64 {
         self.between(PLENTIFUL / 2.0, PLENTIFUL)
+    }
+
+    /// Takes in the result of [`Runtime::set_thrift`](crate::Runtime::set_thrift).
+    pub fn note_thrift(&self, degree: f64) {
+        *self.thrift.lock() = degree;
     }
 
     fn between(&self, low: f64, high: f64) -> f64 {
@@ -100,6 +108,13 @@ mod tests {
         assert_eq!([0, 20, 41, 100].map(micros_at), [5000, 5000, 20_000, 20_000]);
         assert!((12_400..=12_500).contains(&micros_at(30)));
         assert_eq!(CpuPressure::default().batching_time(longest), longest / 4);
+    }
+
+    #[test]
+    fn a_thrifty_server_batches_longer_than_its_pressure_calls_for() {
+        let pressure = CpuPressure::default();
+        pressure.note_thrift(0.5);
+        assert_eq!(pressure.batching_time(Duration::from_millis(20)).as_millis(), 9);
     }
 
     #[test]

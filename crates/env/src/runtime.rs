@@ -57,7 +57,10 @@ pub trait Runtime: Send + Sync + 'static {
     fn cpu_wait(&self) -> Option<Duration>;
 
     /// Makes do with fewer threads and wake-ups, by a degree from 0 to 1. Tasks may wait a few ms for that.
-    fn set_thrift(&self, _degree: f64) {}
+    /// Returns the degree that now holds, which may be lower.
+    fn set_thrift(&self, _degree: f64) -> f64 {
+        0.0
+    }
 }
 
 /// A handle on the [`Runtime`], with the conveniences that a trait object cannot have.

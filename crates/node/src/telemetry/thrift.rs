@@ -1,6 +1,6 @@
 //! When a server saves threads and wake-ups: while its machine is short of processors, and writes keep a
 //! large set busy. Each server then gets a stream of small messages, and rounds wait for their interval anyway.
-//! Few servers, or reads alone, would only be held up. See `journal/calm-loops.md`.
+//! Few servers, a light load or reads alone would only be held up. See `journal/calm-loops.md`.
 
 use shardwright_api::Position;
 use shardwright_env::Moment;
@@ -8,8 +8,9 @@ use shardwright_env::Moment;
 /// Thrift grows with the size of the set, from none to all.
 const FEWEST_SERVERS: f64 = 3.0;
 const FULL_SERVERS: f64 = 25.0;
-/// And with the writes a second in the cluster, up to this many.
-const FULL_WRITES_PER_S: f64 = 1500.0;
+/// And with the writes a second in the cluster.
+const FEWEST_WRITES_PER_S: f64 = 1000.0;
+const FULL_WRITES_PER_S: f64 = 2500.0;
 
 #[derive(Default)]
 pub(super) struct Thrift {
@@ -23,7 +24,8 @@ impl Thrift {
         let Some((at, before)) = last else { return 0.0 };
         let writes_per_s = position.0.saturating_sub(before.0) as f64 / (now - at).as_secs_f64();
         let size = (servers as f64 - FEWEST_SERVERS) / (FULL_SERVERS - FEWEST_SERVERS);
-        (writes_per_s / FULL_WRITES_PER_S).min(1.0) * size.clamp(0.0, 1.0)
+        let load = (writes_per_s - FEWEST_WRITES_PER_S) / (FULL_WRITES_PER_S - FEWEST_WRITES_PER_S);
+        load.clamp(0.0, 1.0) * size.clamp(0.0, 1.0)
     }
 }
 
@@ -34,7 +36,8 @@ mod tests {
     #[test]
     fn only_many_writes_in_a_large_set_call_for_full_thrift() {
         let mut thrift = Thrift::default();
-        let steps = [(1, 9000, 25), (2, 9000, 25), (3, 9750, 25), (4, 20_000, 3), (5, 30_000, 25)];
+        let steps =
+            [(1, 9000, 25), (2, 9000, 25), (3, 10_750, 25), (4, 20_000, 3), (5, 30_000, 25)];
         let judge = |(s, at, servers)| thrift.judge(Moment::from_secs(s), Position(at), servers);
         assert_eq!(steps.map(judge), [0.0, 0.0, 0.5, 0.0, 1.0]);
     }
