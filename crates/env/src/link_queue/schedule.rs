@@ -23,7 +23,9 @@ const MAX_BOOKED: Duration = Duration::from_millis(50);
 /// request.
 const MIN_PART: u32 = 4;
 /// While both classes wait, bulk work gets 1 byte for every 9 of live work.
-const LIVE_BYTES_PER_BULK_BYTE: i64 = 9;
+const LIVE_BYTES_PER_BULK_BYTE: u64 = 9;
+/// At most this much of the link's lost time is remembered.
+const MAX_LOST: Duration = Duration::from_secs(1);
 /// What a message costs on the wire beyond its own bytes: its TLS record, its packet and the ACK.
 const MESSAGE_OVERHEAD_BYTES: u64 = 160;
 
@@ -39,6 +41,11 @@ pub(super) struct Schedule<J> {
     owed_to_bulk: i64,
     /// A bulk byte counts as 1 live byte, not 9.
     pub(super) is_bulk_urgent: bool,
+    /// What the link could have carried while bytes waited for a late timer. That comes out of urgent
+    /// bulk work's half, or it would take half of whatever scarce processors leave.
+    lost_bytes: u64,
+    /// Whether the last release left anything waiting.
+    is_backlogged: bool,
     arrivals: u64,
 }
 
@@ -66,6 +73,8 @@ impl<J> Default for Schedule<J> {
             starved_at: Moment::ZERO,
             owed_to_bulk: 0,
             is_bulk_urgent: false,
+            lost_bytes: 0,
+            is_backlogged: false,
             arrivals: 0,
         }
     }
@@ -111,9 +120,15 @@ impl<J> Schedule<J> {
         bytes_per_s: u64,
         mut run: impl FnMut(J) -> bool,
     ) -> Option<Duration> {
+        if std::mem::take(&mut self.is_backlogged) {
+            let bytes_in = |time: Duration| (time.as_secs_f64() * bytes_per_s as f64) as u64;
+            let idle_bytes = bytes_in(now.saturating_sub(self.busy_until + TICK));
+            self.lost_bytes = self.lost_bytes.saturating_add(idle_bytes).min(bytes_in(MAX_LOST));
+        }
         while !self.is_empty() {
             let due = self.busy_until.saturating_sub(HORIZON).min(self.starved_at);
             if now < due {
+                self.is_backlogged = true;
                 return Some((due - now).max(TICK));
             }
             let do_both_wait = !self.live.entries.is_empty() && !self.bulk.entries.is_empty();
@@ -121,10 +136,11 @@ impl<J> Schedule<J> {
                 self.live.entries.is_empty() || do_both_wait && self.owed_to_bulk > 0;
             let queue = if is_bulks_turn { &mut self.bulk } else { &mut self.live };
             let bytes = queue.take_quantum(&mut run);
-            let bulk_weight = if self.is_bulk_urgent { 1 } else { LIVE_BYTES_PER_BULK_BYTE };
-            let weight = if is_bulks_turn { -bulk_weight } else { 1 };
-            self.owed_to_bulk =
-                if do_both_wait { self.owed_to_bulk + weight * bytes as i64 } else { 0 };
+            self.owed_to_bulk = match (do_both_wait, is_bulks_turn) {
+                (false, _) => 0,
+                (true, false) => self.owed_to_bulk + bytes as i64,
+                (true, true) => self.owed_to_bulk - self.pay_for_bulk(bytes) as i64,
+            };
             if bytes > 0 {
                 self.charge(now, bytes_per_s, bytes);
                 let start = self.starved_at.clamp(now.saturating_sub(TICK), now + HORIZON);
@@ -132,6 +148,14 @@ impl<J> Schedule<J> {
             }
         }
         None
+    }
+
+    /// How many live bytes go for these bulk ones.
+    fn pay_for_bulk(&mut self, bytes: u64) -> u64 {
+        let most = bytes * LIVE_BYTES_PER_BULK_BYTE;
+        let made_up = self.lost_bytes.min(most - bytes);
+        self.lost_bytes -= made_up;
+        if self.is_bulk_urgent { bytes + made_up } else { most }
     }
 }
 

@@ -83,6 +83,30 @@ fn bulk_work_gets_a_tenth_of_a_busy_link_and_all_of_an_idle_one() {
 }
 
 #[test]
+fn time_that_is_lost_to_late_timers_comes_out_of_urgent_bulk_works_half() {
+    let released_in_a_second = |timer_ms| {
+        let (mut schedule, mut counts) = (Schedule::default(), [0; 2]);
+        schedule.is_bulk_urgent = true;
+        for (job, class) in [Class::Live, Class::Bulk].into_iter().enumerate() {
+            let rank = Rank { class, ..live(0, 1) };
+            (0..1000).for_each(|_| schedule.push(rank, RATE, QUANTUM_BYTES, job));
+        }
+        for now in (0..1000).step_by(timer_ms).map(ms) {
+            schedule.release(now, RATE, |job| {
+                counts[job] += 1;
+                true
+            });
+        }
+        counts
+    };
+    let counts = [1, 8, 20].map(released_in_a_second);
+    assert!(
+        matches!(counts, [[490..510, 490..510], [420..510, 100..420], [220..280, 20..35]]),
+        "{counts:?}"
+    );
+}
+
+#[test]
 fn a_large_frame_costs_its_time_but_does_not_hold_up_a_more_urgent_one() {
     let mut schedule = Schedule::default();
     schedule.push(live(100, 1), RATE, 60 * QUANTUM_BYTES, 'a');
