@@ -12,10 +12,10 @@
 mod fetch;
 mod flights;
 mod helper;
-mod pace;
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -24,6 +24,7 @@ use parking_lot::Mutex;
 use shardwright_api::{NodeState, NodeStatus};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial, ServerId};
+use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::policy::health::Work;
 use shardwright_core::prune::planner::RepairTask;
 use shardwright_env::Moment;
@@ -32,7 +33,6 @@ use shardwright_runtime::context::Context;
 use tokio::sync::Notify;
 
 use self::flights::{Flight, Flights};
-use self::pace::Pace;
 use crate::holder::{Holder, ROUND_PACKS, ROUND_TIME, bytes_wanted};
 use crate::read::{Decodings, Reader};
 
@@ -49,6 +49,12 @@ const GATHERING: Duration = Duration::from_secs(2);
 const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
 /// While clients write, only a quarter of the repair window is used, unless the server is recovering.
 const BUSY_DIVISOR: u64 = 4;
+/// A pack counts for no more than this, so that the usual window has one for every helper. Each takes in
+/// K times what it yields, so fewer could not fill this server's link.
+const MAX_WEIGHT: u64 = 1 << 20;
+/// But it counts in full while clients write and the pressure on the processors reaches the end of this
+/// range. Otherwise repair would take their time, where servers share a machine.
+const PRESSURES: Range<f64> = 0.4..0.7;
 /// Invitations are taken until the window is this many times full.
 const INVITED_FACTOR: u64 = 3;
 /// Servers that repair together divide their packs in runs of this many, the most urgent run first.
@@ -209,25 +215,20 @@ impl Repairer {
 
     fn window(&self) -> u64 {
         let is_urgent = self.holder.owes_shares() || self.holder.is_quiet();
-        let bytes = self.pace().window(self.context.settings.repair_window_bytes);
-        bytes.div_ceil(if is_urgent { 1 } else { BUSY_DIVISOR })
-    }
-
-    fn pace(&self) -> Pace {
-        if self.holder.is_quiet() {
-            return Pace::default();
-        }
-        let Context { cpu_pressure, peers, .. } = &*self.context;
-        let delay = peers.round_trip().saturating_sub(peers.least_round_trip());
-        Pace::new(cpu_pressure.get().unwrap_or(0.0), delay, peers.inbound.bytes_per_s())
+        self.context.settings.repair_window_bytes.div_ceil(if is_urgent { 1 } else { BUSY_DIVISOR })
     }
 
     fn flight(&self, want: &RepairTask) -> Flight {
         let bytes = bytes_wanted(&self.context.code, want.pack.len, want.held, want.level);
         let rate = self.context.peers.inbound.bytes_per_s().unwrap_or(u64::MAX);
         let spacing = || Duration::from_secs_f64(bytes as f64 / rate as f64 / VOLUME_PACE);
+        let pressure =
+            self.context.cpu_pressure.get().filter(|_| !self.holder.is_quiet()).unwrap_or(0.0);
+        let scarcity =
+            ((pressure - PRESSURES.start) / (PRESSURES.end - PRESSURES.start)).clamp(0.0, 1.0);
+        let most = MAX_WEIGHT.max((f64::from(MAX_PACK_BYTES) * scarcity) as u64);
         Flight {
-            weight: self.pace().weight(want.pack.len) + PACK_OVERHEAD_BYTES,
+            weight: most.min(want.pack.len.into()) + PACK_OVERHEAD_BYTES,
             bytes,
             spacing: self.reader.is_large(want.pack.len).then(spacing),
         }
