@@ -71,6 +71,20 @@ Behind 250 Mbit/s, at a quarter of the rates that are asked of 1 Gbit/s, so the 
 | eight down, 34 MB/s | 1,458 | 922 |
 | twelve down, 10 MB/s | 387 | 315 to 397 in four runs, and once 1,065 |
 
+With [the turnstile](turnstile.md), `benchmarks/failures job --job-mbit 250` gave these single runs, on six cores at a raised priority. The rates are in MB/s for each Gbit/s.
+
+| worst p99, ms | `16c6663` | new |
+|---|---|---|
+| eight down, 85 | 967 | 831 |
+| 110 | 680 | 778 |
+| 136 | 1,122; 3,064 in a busier minute | 938 |
+| 170 | 3,260 in that minute | 1,098 |
+| twelve down, 40 | 356 | 340 |
+| 50, the first with segments of 4 MiB | | 1,802 |
+
+So with eight down the new build holds 136 where the old holds 110. **That is 1.24 times, and the aim was 1.6.** The slowest class is the put of 4 MiB, whose 13 MB of shares take 450 ms of its gateway's link by themselves.
+In the busier minutes the old build also collapsed at 85 and 110, with its cores full.
+
 ## Cold reads
 
 A fast client that has to wait gets up to eight chunks ahead, once it has read 16 MiB. With servers down, a volume of which it will read half is decoded once.

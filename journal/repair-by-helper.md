@@ -49,10 +49,36 @@ The first share cannot come before its helper has taken in a whole volume, which
 | the same for eight | 33 MB/s each, 21 | 47 MB/s, 16 |
 | 160 MB for one drive | 51 MB/s | too short to tell |
 
-**Under load the clients' worst p99 rose from 0.5 to 6 s,** though no request failed. Whether that is only the lack of cores has not been shown.
+**Under load the clients' worst p99 rose from 0.5 to 6 s,** though no request failed. [The next section](#where-cores-are-scarce) has the cause.
 
 A zone that had missed a minute of 8.8 MB/s caught up in 7.1 s, with the cores full. Through a rolling restart of all 25 at 15 MB/s no request failed. The put p99 was 700 ms, and the log shows one election that no restart explains.
 At 40 MB/s, with compilers on the same cores, 592 and 1,851 requests failed.
+
+## Where cores are scarce
+
+One server's volumes were refilled behind 200 Mbit/s, beside `live` at 17.6 MB/s, whose limit there is 1,250 ms. `benchmarks/failures refill --case loaded` is that run.
+On six cores at a raised priority, the refill had 52% of the link, or 66% without its first and last tenth, and the worst p99 was 979 ms. On three cores, `da1dde4c` had a p99 of 13 s.
+
+Reads took seconds, while deletes took 250 ms and pings 20. So the wait was in the link queues. They release 4 ms of bytes at a time, so with late timers a link carries far less than its rate: about 10 MB/s of 24, by the bytes moved.
+Repair kept its half of that, and the clients' half was less than they offered.
+
+Now the queue counts the time for which the link stood idle while bytes waited, and takes it from repair's half, down to its usual tenth. A link that is really full is divided as before.
+Each pair of rows ran twice in turn, on one cluster on three cores of a crowded machine. Each server had only 200 MB.
+
+| | worst p99, s | the refill, % of the link |
+|---|---|---|
+| as it was | 9.7, 13.4 | 29, 28 |
+| [a window that shrinks as pings are delayed](repair-by-ping-delay.patch), not kept | 15.8, 5.4 | 29, 31 |
+| as it was, later | 17.7, 11.6 | 22, 27 |
+| **lost time is taken from repair** | 5.2, 1.8 | 29, 34 |
+
+So three cores still miss the limit. We had guessed that pings would show a lack of cores, and built on that before looking at them.
+
+### A rolling restart
+
+25 servers on three cores carried `live` at 40 or 45 MB/s, which nearly fills them, while they were restarted in turn. Three runs of five failed no request, and the others 1 and 235; the last had the window that was not kept.
+Their logs show no unplanned election during the failures. In the worse one, clients gave up 1,926 attempts after a second and sent them again, and **no server said `SlowDown`.**
+So we take it for plain overload that is not shed: a limiter ignores lateness below 8 MiB, and 25 times that is over 4 s of this load. A restart adds the repair of about 20 MB, for which helpers read 13 times as much.
 
 ## Wrong guesses
 
