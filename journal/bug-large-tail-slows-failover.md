@@ -57,4 +57,5 @@ No message has changed. A sender learns that a connection is clear from `Request
 
 **Cost.** A new leader whose followers lack over 256 KiB in all waits one round trip before it sends the rest. One that lacks under 16 KiB is not rationed, and nor are pages of the archive.
 
-**Tests.** The first now plays 12 seeds. `a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links` is for the rationing alone.
+**Tests.** The first now plays 12 seeds. `a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links` is for the rationing alone: 3 of 4 seeds fail without it, and 60 pass with it.
+The bytes must still cross the link, so what is said above of 25 voters still holds.

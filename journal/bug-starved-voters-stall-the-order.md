@@ -14,14 +14,17 @@ To repeat it, 13 of 25 servers ran `live` at 95 MB/s on four crowded cores, and 
 
 | build | runs | in which all 13 lost contact | the machine's load |
 |---|---|---|---|
-| as before | 4 | 1 | 110 to 250 |
+| as before | 5 | 1 | 110 to 250 |
 | urgent tasks, which wait for one other job after 5 ms | 1 | 1 | 190 |
-| urgent tasks, and the watchdog stands in | 2 | 0 | 375, 420 |
+| urgent tasks, and the watchdog stands in | 4 | 0 | 140 to 420 |
 
-The shorter wait of the second row was kept in one of the last two runs. It made no difference that showed, and was dropped.
+The shorter wait of the second row was kept in one of the last four runs. It made no difference that showed, and was dropped.
+
+Four servers were also sent a HEAD twice a second, with a timeout of 5 s. At loads of 140 and 170, nearly all were answered from 12 s after the swap, and at three of the servers from 7 s.
+With `da1dde4c` just afterwards, at 170, none was answered that was sent between 7 and 24 s.
 
 **A wrong guess** was that locks which yield the processor added up to seconds. A trace of 13,000 context switches showed no loop kept off its core for over 0.1 s.
 
-**What is left.** Clients' connections wait longest by design. In those last runs they waited for up to 15 s, and most probes timed out, although the leader stayed. That is [overload](overload.md), and admission's to end.
+**What is left.** Clients' connections wait longest by design. At loads of 375 and 420 they waited for up to 15 s, and most probes timed out, although the leader stayed. That is [overload](overload.md), and admission's to end.
 
 **Test.** `an_urgent_task_gets_its_timers_and_disk_work_while_every_loop_is_stuck`. The simulator has no processor time, so no test shows which tasks are urgent.

@@ -74,7 +74,7 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
 - **A second pass could add half a copy,** only to save replaying a few seconds of log. The scenarios allow 0.4. Such a pass is now left out if it is over an eighth of the last one.
   The voter then replays more log, whose cost at full size we have not measured.
 - **A copy that ended during an election was declined,** since its offer was of an old term. The next offer began a pass that fetched all that had been compacted since.
-  So seeds 20 and 51 of `a_copy_goes_on_through_elections_and_the_death_of_the_leader` copied 1.44 and 1.69 times the index. That checkpoint now answers the next offer.
+  So seeds 20 and 51 of `a_copy_goes_on_through_elections_and_the_death_of_the_leader` copied 1.44 and 1.69 times the index. That checkpoint now answers the next offer, and 160 seeds pass.
 - **The receipts took room.** On the simulator's tiny disks, a copy that was 80 bytes a table larger than its original left too little for repair.
 
 ## What is left
