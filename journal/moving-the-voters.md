@@ -70,7 +70,7 @@ Three writers checked each position, read each write back through any server, an
 
 `benchmarks/growth` has the black-box checker replace the set three times, under live video and the checker's own clients. It kills the leader twice before each step, and F of both sets, or all, during each move and each drain.
 
-These are single runs of seed 1 at 5 MB/s, on tmpfs and on four cores that others were using too, at a load of 90 to 320. The last step runs 34 servers, and the checker's crowds of downloads weigh far more than the video.
+These are single runs of seed 1, all but the last at 5 MB/s, on tmpfs and on four cores that others were using too, at a load of 90 to 320. The last step runs 34 servers, and the checker's crowds of downloads weigh far more than the video.
 
 | run | moves | drains | verdict |
 |---|---|---|---|
@@ -79,6 +79,7 @@ These are single runs of seed 1 at 5 MB/s, on tmpfs and on four cores that other
 | 3, 5, 9 with the default settings, which the benchmark now uses | 4 and 10 s | 11 and 24 s | No violation in 66,951 requests. The slowest write took 11 s. |
 | 3, 5, 9, 25 likewise | | | It broke off in the first move, which found no leader. A restarted server then took 17 s just to open its ports. |
 | 3, 5 likewise | 3 s | 11 s | No violation in 63,342 requests. The video gave up none, and its slowest write took 2.4 s. |
+| **3, 5, 9, 25 likewise, at 2 MB/s,** while the load fell to 60 | 3, 9 and 15 s | 16, 20 and 40 s | No violation in 127,092 requests. The video gave up none, though all 34 servers were killed in the last drain. Its slowest writes took 4.9, 1.7 and 9.6 s. |
 
 We take the failures for starvation, which is a known issue. In the third, the video gave up 87 requests, 80 of them in the first step. There the old set could be gone before a round ended that knew only its addresses, so the drain now waits for that round.
 
