@@ -48,6 +48,8 @@ The first share cannot come before its helper has taken in a whole volume, which
 | 650 MB for one server, links not held | 73 MB/s, 70 CPU-seconds for each GB | 156 MB/s, 36 |
 | the same for eight | 33 MB/s each, 21 | 47 MB/s, 16 |
 | 160 MB for one drive | 51 MB/s | too short to tell |
+| 32 MB for one drive, by `benchmarks/failures drives --case drive --mib 1500` | 31 MB/s, 78 CPU-seconds for each GB, 2.8 seeks for each MB | 92 MB/s |
+| the same with `16c6663` | 14 MB/s, 179, 88 | 49 MB/s |
 
 **Under load the clients' worst p99 rose from 0.5 to 6 s,** though no request failed. [The next section](#where-cores-are-scarce) has the cause.
 
