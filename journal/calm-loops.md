@@ -52,6 +52,7 @@ Single runs on the idle machine then compared thresholds of the pressure. Cells 
 
 Thrift lowers the pressure, batches then shrink, and those spend the saving. The last row prevents that, but slows a light load.
 So what ships is thrift from 0.1 to 0.2, only from 1,000 writes a second, and with full thrift counting as 0.6 of the scarcity that lengthens batches. **That combination lies between the rows, and was not itself timed there.**
+On eight nearly full cores, under `mix` at 1,300/s and twice in turn, it took 6.7 and 6.8 cores where `da1dde4c` took 7.1, and the median PUT fell from 51 to 36 ms.
 
 ## What limits the rate
 
