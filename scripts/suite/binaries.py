@@ -13,7 +13,7 @@ from jobs import CORES, ROOT, Job
 
 WEIGHING_LIMIT_S = 600
 QUICK_PROFILE = {"opt-level": 1, "debug": 0, "incremental": True}
-QUICK_EXCEPTIONS = {
+QUICK_EXCEPTIONS: dict[str, dict[str, int]] = {
     "shardwright": {"opt-level": 0},
     # Rust 1.95 has crashed on an incremental build of it.
     "shardwright-cli": {"incremental": False},
