@@ -192,6 +192,10 @@ DOCTORINGS = {
     "panic_on_a_rotten_disk": ("recovers", lambda s: s.note("exit", harm="rot", status=1, said=["thread 'main' panicked"])),
     "abort_on_a_rotten_disk": ("recovers", lambda s: s.note("exit", harm="rot", status=-6, said=[])),
     "refusal_after_service_resumed": ("survives", lambda s: s["head"].update(status=503)),
+    "silence_with_a_majority": (
+        "survives",
+        lambda s: s.notes.extend([{"note": "steady-begin", "at": 10**9}, {"note": "steady-end", "at": 22 * 10**9}]),
+    ),
     "probe_refused_for_too_long": (
         "survives",
         lambda s: [
