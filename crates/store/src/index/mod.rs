@@ -92,14 +92,10 @@ pub struct IndexSizes {
     pub table_tombstones: u64,
     /// A level stays empty if its target size would be below this.
     pub level_bytes: u64,
-    /// Fresh runs pass a level that is smaller than this, if they are larger than it.
-    pub passed_level_bytes: u64,
     /// Each level is kept this many times smaller than the one below it.
     pub level_ratio: u64,
     /// This much garbage is not worth a compaction.
     pub slack_bytes: u64,
-    /// This many fresh runs are merged, however small they are.
-    pub fresh_runs: usize,
     /// With this many fresh runs, a flush compacts them first. Otherwise reads would grow ever
     /// slower.
     pub max_fresh_runs: usize,
@@ -133,10 +129,8 @@ impl Default for IndexSizes {
             table_growth: 16,
             table_tombstones: 32 << 10,
             level_bytes: 16 << 20,
-            passed_level_bytes: 0,
             level_ratio: 8,
             slack_bytes: 512 << 10,
-            fresh_runs: 4,
             max_fresh_runs: 24,
             manifest_edits: 512,
             open_files: 64,
@@ -153,17 +147,11 @@ impl Default for IndexSizes {
 
 impl IndexSizes {
     /// The sizes for a server that may use this much memory. The defaults suit 1 GiB.
-    ///
-    /// More memory holds the sieves of more young tables. Those are then merged less often.
     pub fn for_memory(memory_bytes: u64) -> IndexSizes {
         let usual = IndexSizes::default();
         let scaled = |bytes: u64| (bytes >> 10) * (memory_bytes >> 20);
-        let gib = (memory_bytes >> 30).clamp(1, 16);
         IndexSizes {
-            fresh_runs: usual.fresh_runs.max(gib.min(8) as usize),
-            passed_level_bytes: usual.level_bytes * (gib - 1),
-            table_tombstones: usual.table_tombstones * gib,
-            open_files: usual.open_files * gib.min(4) as usize,
+            open_files: usual.open_files * (memory_bytes >> 30).clamp(1, 4) as usize,
             section_cache_bytes: scaled(usual.section_cache_bytes),
             block_cache_bytes: scaled(usual.block_cache_bytes),
             filter_cache_bytes: scaled(usual.filter_cache_bytes),

@@ -13,6 +13,8 @@ use super::table::Table;
 use super::tree::{LEVELS, Tree};
 
 const BOTTOM: usize = LEVELS - 1;
+/// This many fresh runs are merged, however small they are.
+const FRESH_RUNS: usize = 4;
 /// Up to 8 bytes are rewritten to free 1 deleted byte. That is generous because tombstones also
 /// slow listings.
 const REWRITE_PER_HIDDEN_BYTE: u64 = 8;
@@ -59,7 +61,7 @@ pub fn next(tree: &Tree, sizes: &IndexSizes, free_bytes: u64) -> Option<Job> {
     match levels.chain([fresh]).max_by(|a, b| a.0.total_cmp(&b.0))? {
         (..1.0, _) if garbage_bytes(tree) > max_garbage_bytes => any_deletes(tree, sizes),
         (..1.0, _) => deletes(tree, sizes),
-        (_, None) => Some(push_down_fresh(tree, sizes, BOTTOM)),
+        (_, None) => Some(push_down_fresh(tree, sizes)),
         (_, Some(level)) => {
             let costs = tree.levels[level].iter().map(|table| {
                 let below = Totals::of_tables(below(tree, level, table));
@@ -74,13 +76,13 @@ pub fn next(tree: &Tree, sizes: &IndexSizes, free_bytes: u64) -> Option<Job> {
 pub fn thorough(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
     let (fresh, levels) = (Totals::of_runs(&tree.fresh), Totals::of_runs(&tree.levels));
     (fresh.weight_bytes() > levels.weight_bytes() / THOROUGH_DIVISOR)
-        .then(|| push_down_fresh(tree, sizes, BOTTOM))
+        .then(|| push_down_fresh(tree, sizes))
 }
 
 /// A compaction of the fresh runs, if one is due and would touch neither of the levels of `long`.
 pub fn meanwhile(tree: &Tree, sizes: &IndexSizes, long: &Job) -> Option<Job> {
-    let source = long.source.filter(|&source| top_level(tree, sizes) < source)?;
-    (fresh_pressure(tree, sizes) >= 1.0).then(|| push_down_fresh(tree, sizes, source - 1))
+    let is_apart = long.source.is_some_and(|source| top_level(tree, sizes) < source);
+    (is_apart && fresh_pressure(tree, sizes) >= 1.0).then(|| push_down_fresh(tree, sizes))
 }
 
 /// The target size of a level above the bottom, or 0 if the level would be too small to be useful.
@@ -107,7 +109,7 @@ fn fresh_pressure(tree: &Tree, sizes: &IndexSizes) -> f64 {
     let allowance_bytes = levels.weight_bytes() as f64 / 4.0 + sizes.slack_bytes as f64;
     let by_weight = fresh.weight_bytes() as f64 / allowance_bytes;
     let by_tombstones = fresh.tombstones as f64 / (2 * sizes.table_tombstones) as f64;
-    (tree.fresh.len() as f64 / sizes.fresh_runs as f64).max(by_weight).max(by_tombstones)
+    (tree.fresh.len() as f64 / FRESH_RUNS as f64).max(by_weight).max(by_tombstones)
 }
 
 /// A compaction that would move tombstones one level down, with the bytes that they delete and the
@@ -158,7 +160,7 @@ fn any_deletes(tree: &Tree, sizes: &IndexSizes) -> Option<Job> {
     match candidates(tree).max_by(|a, b| worth(a).total_cmp(&worth(b))) {
         Some(deletes) => Some(deletes.job),
         None if tree.fresh.is_empty() => None,
-        None => Some(push_down_fresh(tree, sizes, BOTTOM)),
+        None => Some(push_down_fresh(tree, sizes)),
     }
 }
 
@@ -184,16 +186,6 @@ fn push_down(tree: &Tree, level: usize, table: &Arc<Table>) -> Job {
     Job { upper: vec![Run::new(tables)], level: level + 1, source: Some(level) }
 }
 
-/// A level that is smaller than the fresh runs, and is meant to be, is merged along with them, into
-/// `lowest` at most. Otherwise they would be written there only to be pushed on at once.
-fn push_down_fresh(tree: &Tree, sizes: &IndexSizes, lowest: usize) -> Job {
-    let (top, fresh_bytes) = (top_level(tree, sizes), Totals::of_runs(&tree.fresh).raw_bytes);
-    let holds_them = |&level: &usize| {
-        let held_bytes = tree.levels[level].totals().raw_bytes;
-        allowance_bytes(tree, level, sizes).max(held_bytes)
-            >= fresh_bytes.min(sizes.passed_level_bytes)
-    };
-    let level = (top..lowest).find(holds_them).unwrap_or(lowest);
-    let passed = tree.levels[top..level].iter().filter(|run| !run.is_empty());
-    Job { upper: tree.fresh.iter().chain(passed).cloned().collect(), level, source: None }
+fn push_down_fresh(tree: &Tree, sizes: &IndexSizes) -> Job {
+    Job { upper: tree.fresh.clone(), level: top_level(tree, sizes), source: None }
 }

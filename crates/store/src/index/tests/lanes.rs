@@ -6,21 +6,12 @@ const IN_LANES: IndexSizes = IndexSizes { lanes: 3, merge_lanes: 3, has_threads:
 
 #[test]
 fn lanes_change_no_row_and_a_crash_among_them_returns_to_a_checkpoint() {
-    crash_among_lanes(IN_LANES);
-}
-
-#[test]
-fn fresh_runs_that_pass_levels_change_no_row_through_crashes() {
-    crash_among_lanes(IndexSizes { passed_level_bytes: u64::MAX, level_ratio: 2, ..IN_LANES });
-}
-
-fn crash_among_lanes(sizes: IndexSizes) {
     for seed in 0..10 {
         let (disk, rng) = (MemoryDisk::new(seed), &mut SmallRng::seed_from_u64(seed));
         drop(create(&disk));
         let mut allowed = [Model::new(), Model::new()];
         for _ in 0..5 {
-            let index = LsmIndex::open(disk.shared(), TEST_OWNER, sizes).unwrap();
+            let index = LsmIndex::open(disk.shared(), TEST_OWNER, IN_LANES).unwrap();
             let mut model = rows(&*index.view()).unwrap();
             assert!(allowed.contains(&model), "seed {seed}");
             disk.die_after(rng.random_range(0..10_000));

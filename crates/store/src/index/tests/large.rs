@@ -244,33 +244,3 @@ fn fresh_runs_are_compacted_in_the_pauses_of_a_long_compaction() {
     settle(&index);
     assert_eq!(stored(&disk.durable_copy()), Ok(model));
 }
-
-#[test]
-fn fresh_runs_pass_the_levels_that_are_smaller_than_they_and_no_others() {
-    let (disk, sizes) = (MemoryDisk::new(0), IndexSizes { passed_level_bytes: u64::MAX, ..TINY });
-    let index = LsmIndex::create(disk.shared(), TEST_OWNER, sizes).unwrap();
-    let mut model =
-        Model::from_iter((0..8000).map(|number| (key(number).into(), vec![0; 9].into())));
-    fill(&index, &model);
-    // The two levels above the bottom are meant for 125 and 1,000 of these rows.
-    let mut levels_after = |rows: u32, value: u8| {
-        for run in 0..4 {
-            write(
-                &index,
-                &mut model,
-                (0..rows / 4).map(|at| (key(at * 40 + run), Some(vec![value; 9]))),
-            );
-            checkpoint(&index);
-        }
-        while !index.shared.state.lock().tree.fresh.is_empty() {
-            assert_eq!(index.compact(), Ok(true));
-            assert!(stored(&disk.durable_copy()).as_ref() == Ok(&model));
-        }
-        assert!(super::rows(&*index.view()).as_ref() == Ok(&model));
-        let [.., small, larger, _] = index.shared.state.lock().tree.levels.clone();
-        [small, larger].map(|run| !run.is_empty())
-    };
-    assert_eq!(levels_after(40, 1), [true, false]);
-    assert_eq!(levels_after(400, 2), [false, true]);
-    assert_eq!(levels_after(40, 3), [true, true]);
-}

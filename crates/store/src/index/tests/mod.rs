@@ -27,10 +27,8 @@ const TINY: IndexSizes = IndexSizes {
     table_growth: 4,
     table_tombstones: 40,
     level_bytes: 300,
-    passed_level_bytes: 0,
     level_ratio: 8,
     slack_bytes: 200,
-    fresh_runs: 4,
     max_fresh_runs: 24,
     manifest_edits: 12,
     open_files: 4,
@@ -313,7 +311,6 @@ fn scattered_deletes_empty_an_index_that_nearly_fills_its_disk() {
     empty_a_full_index(IndexSizes { level_bytes: u64::MAX, ..TINY });
     // These levels may hold more tombstones than there is room for.
     empty_a_full_index(IndexSizes { level_ratio: 2, ..TINY });
-    empty_a_full_index(IndexSizes { level_ratio: 2, passed_level_bytes: u64::MAX, ..TINY });
 }
 
 fn empty_a_full_index(sizes: IndexSizes) {
