@@ -309,6 +309,7 @@ the README's [known issues](../README.md#known-issues).
 - [A restore took one version for another with the same bytes](bug-restore-confuses-twins.md)
 - [A rewind kept the wrong tags](bug-rewind-ignores-tags.md)
 - [A restore mistook versions whose tags or locks had changed](bug-restore-mistakes-changed-versions.md)
+- [A resumed restore took its own removals for the cluster's](bug-resumed-restore-keeps-old-version.md)
 - [A restore of many buckets seemed to hang](bug-restore-creates-buckets-in-turn.md)
 - [A killed restore leaves unfinished uploads](bug-killed-restore-leaves-uploads.md)
 - [A rewind failed on a null marker or a dead server, and changed ETags](bug-rewind-gives-up.md)

@@ -4,7 +4,8 @@ use shardwright_api::{Retention, RetentionMode, TAGS_HEADER, Versioning};
 
 use super::{ok, refused};
 use crate::harness::{BUCKET, Cluster};
-use crate::mirror::{assert_holds, go_back, keep_disk};
+use crate::mirror::proxy::refusing;
+use crate::mirror::{assert_holds, go_back, keep_disk, put, recover};
 
 async fn source_and_store() -> (Cluster, Cluster) {
     let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
@@ -94,4 +95,36 @@ async fn governance_becomes_compliance_again_although_the_date_is_the_same() {
     ok(&source, &store, "restore").await;
     let (info, _) = client.version_with_metadata(BUCKET, "film", &id).await.unwrap();
     assert_eq!(info.lock.retention, strong);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resumed_restore_tells_its_own_removals_from_those_of_a_recovered_cluster() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let client = source.client();
+    put(&source, "pruned retagged deleted", "1").await;
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    put(&source, "pruned deleted", "2").await;
+    let own = add_version(&source, "own", "1").await;
+    ok(&source, &store, "run").await;
+    source.settled().await;
+    keep_disk(&mut source).await;
+    for key in ["pruned", "deleted"] {
+        client.delete_version(BUCKET, key, "null", false).await.unwrap();
+    }
+    client.set_tags(BUCKET, "retagged", "null", "a=b").await.unwrap();
+    put(&source, "pruned retagged deleted", "3").await;
+    client.delete(BUCKET, "deleted").await.unwrap();
+    ok(&source, &store, "run").await;
+
+    go_back(&mut source).await;
+    recover(&mut source).await;
+    let is_put =
+        |head: &str| head.starts_with(&format!("PUT /{BUCKET}/")) && !head.contains("versionId");
+    let proxy = refusing(&source, 403, is_put).await;
+    refused(&source, &store, &format!("restore --endpoints {proxy}")).await;
+    client.delete_version(BUCKET, "own", &own, false).await.unwrap();
+    let left = client.list_all_versions(BUCKET, "own").await.unwrap();
+    ok(&source, &store, "restore").await;
+    assert_holds(&source, "pruned=3 retagged=3 deleted").await;
+    assert_eq!(client.list_all_versions(BUCKET, "own").await.unwrap(), left);
 }

@@ -56,14 +56,13 @@ pub enum Decision {
 }
 
 /// Takes out the versions of every key that has some on either side, and leaves their current values.
-/// The cluster's writes from `resumed_at` on may be those of an earlier attempt.
+/// What an earlier attempt has done does not count as the cluster's own doing.
 pub fn extract(
     head: &Manifest,
     (entries, values): (&mut BTreeMap<Slot, Entry>, &mut BTreeMap<Slot, Version>),
-    resumed_at: Option<Position>,
     relation: &mut Relation,
 ) -> Archive {
-    let mut archive = Archive::new();
+    let (mut archive, resumed_at) = (Archive::new(), relation.resumed_at);
     let is_version = |slot: &Slot| matches!(slot, Slot::Version(..));
     let key_of = |version: &Version| version.key.clone().expect("a version has a key");
     for (_, entry) in entries.extract_if(.., |slot, _| is_version(slot)) {
@@ -96,6 +95,12 @@ pub fn extract(
         if relation.deletes.get(key).is_some_and(|at| stack.restored.contains(at)) {
             relation.deletes.remove(key);
         }
+        // A restore removes no version that the head has.
+        let mut shared =
+            stack.head.iter().map(|it| it.version.position).filter(|&at| relation.is_shared(at));
+        if shared.all(|at| stack.own.binary_search_by_key(&at, |it| it.position).is_ok()) {
+            relation.late_removals.remove(key);
+        }
         if let Some(marker) =
             stack.latest().filter(|it| it.is_marker() && !relation.is_shared(it.position))
         {
@@ -120,6 +125,7 @@ pub fn extract(
             }
         }
     }
+    relation.removals.append(&mut relation.late_removals);
     archive
 }
 

@@ -23,7 +23,11 @@ pub struct Relation {
     pub deletes: BTreeMap<Key, Position>,
     /// The same for the keys of which it has removed a version. That may have changed their current values.
     pub removals: BTreeMap<Key, Position>,
-    /// The same for the versions whose tags or locks it has changed, by their keys and ids.
+    /// Such removals since a restore of this head began, which may have made them itself.
+    pub late_removals: BTreeMap<Key, Position>,
+    /// Where that restore began, if it was interrupted.
+    pub resumed_at: Option<Position>,
+    /// Where it last changed each version's tags or lock, by key and id.
     pub changes: BTreeMap<(Key, String), Position>,
     pub created_buckets: BTreeSet<String>,
     pub deleted_buckets: BTreeSet<String>,
@@ -55,6 +59,7 @@ impl Relation {
         let mut relation = Relation {
             restored: ancestry.restored,
             has_other_restore: restores.copied().any(|point| point != head.point),
+            resumed_at: (snapshot.restoring == Some(head.point)).then_some(snapshot.skipped.end),
             ..Relation::default()
         };
         let mut next = Some(name);
@@ -107,16 +112,18 @@ impl Relation {
         let (bucket, key) = (line.bucket.unwrap_or_default(), line.key.unwrap_or_default());
         self.has_written |= line.op != LogOp::CreateBucket;
         self.replays.extend(line.was.map(|was| (position, Position(was))));
+        let is_late = self.resumed_at.is_some_and(|at| position >= at);
+        let removals = if is_late { &mut self.late_removals } else { &mut self.removals };
         match line.op {
             LogOp::Delete => _ = self.deletes.insert(Key { bucket, key }, position),
             LogOp::DeleteVersion | LogOp::Unknown => {
-                _ = self.removals.insert(Key { bucket, key }, position)
+                _ = removals.insert(Key { bucket, key }, position)
             }
             LogOp::ChangeVersion => {
                 let (key, id) = (Key { bucket, key }, line.version_id.unwrap_or_default());
                 // New tags on an object without versions must not pass for the head's own, older write.
                 if id == "null" {
-                    self.removals.insert(key.clone(), position);
+                    removals.insert(key.clone(), position);
                 }
                 self.changes.insert((key, id), position);
             }

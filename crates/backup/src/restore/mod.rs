@@ -168,10 +168,7 @@ impl Restore<'_> {
     ) -> Result<(Cluster<'a>, Archive, usize)> {
         let Writer { client, progress, .. } = &*self.writer;
         let mut values = values_of(held, progress).await?;
-        let resumed_at =
-            (held.snapshot.restoring == Some(self.head.point)).then_some(held.snapshot.skipped.end);
-        let mut archive =
-            archive::extract(&self.head, (entries, &mut values), resumed_at, &mut relation);
+        let mut archive = archive::extract(&self.head, (entries, &mut values), &mut relation);
         let mut lost = snapshot::lost(client).await?;
         let mended = self.writer.mend_all(&archive, &mut lost).await?;
         self.writer.describe_twins(&mut archive, &lost).await?;
