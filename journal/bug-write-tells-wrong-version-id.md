@@ -6,6 +6,11 @@
 
 **Fix.** The configuration is also noted before the write. If it is not the same one afterwards, the server reads the version by its position, and tells the id that it finds. Putting the id into the outcome would need a new level.
 
-**Cost.** One more look at the local catalog and one copy of the key for each write, and a read for those that race. A repeat under a write id, or of a completion, that begins after the change still goes by the new configuration.
+**Cost.** One more look at the local catalog and one copy of the key for each write, and a read for those that race.
 
-**Test.** `a_put_is_listed_under_the_id_in_its_answer_although_versioning_changes`.
+**Repeats.** A repeat under a write id, or of a completion, that began after the change still went by the new configuration. So in a bucket with versions, the server also notes its own position before the write. An outcome that is no later is a repeat, and is looked up too.
+If that version is gone, nothing knows its id. The answer then never says `null`, which may be another write's by now.
+
+**Tags.** A change of tags that named no version told no id. It now reads its own line of the log. A HEAD before or after it could have met another version.
+
+**Tests.** `version_ids`.

@@ -255,6 +255,11 @@ pub trait Service: Send + Sync + 'static {
     /// this is for the one with that index.
     async fn mend(&self, key: Key, position: Position, part: usize) -> Result<Box<dyn Mending>>;
 
+    /// The last position that this server has applied.
+    fn position(&self) -> Position {
+        Position(self.status().position)
+    }
+
     /// Returns once this server has applied `position`, which may be never.
     async fn reached(&self, position: Position);
 

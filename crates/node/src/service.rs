@@ -294,6 +294,11 @@ impl Service for Node {
         self.serve(|server| Mender::begin(server, (key, position), part)).await
     }
 
+    fn position(&self) -> Position {
+        let view = self.server.peek(|server| Some(server.as_ref()?.order.set_view()));
+        view.map(|view| view.position).unwrap_or_default()
+    }
+
     async fn reached(&self, position: Position) {
         let server = self.server.wait(Clone::clone).await;
         server.order.wait(|set_view| set_view.position >= position).await;

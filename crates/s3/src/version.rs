@@ -6,7 +6,8 @@ use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    BucketConfig, Error, Info, Key, Name, Position, Refusal, Service, VersionId, Versioning,
+    BucketConfig, Error, Info, Key, Line, ListRequest, LogRequest, Name, Op, Position, Refusal,
+    Service, VersionId, Versioning, VersionsRequest,
 };
 
 use crate::query::Query;
@@ -32,12 +33,18 @@ pub fn of_bucket(service: &dyn Service, bucket: &str) -> Versioning {
 }
 
 /// A bucket's configuration before a write. An outcome is only a position, so the write's id follows from
-/// the configuration, unless that has changed meanwhile.
-pub struct Before(Option<Arc<BucketConfig>>);
+/// the configuration, unless that has changed meanwhile, or the write repeats an earlier one.
+pub struct Before {
+    config: Option<Arc<BucketConfig>>,
+    /// If that keeps versions: a position after which it was in force.
+    position: Position,
+}
 
 impl Before {
     pub fn write_to(service: &dyn Service, bucket: &str) -> Before {
-        Before(service.bucket(bucket))
+        let config = service.bucket(bucket).filter(|it| it.versioning != Versioning::Off);
+        let position = config.as_ref().map(|_| service.position()).unwrap_or_default();
+        Before { config, position }
     }
 
     /// The id of the value or the marker that the write at this position has added.
@@ -49,19 +56,16 @@ impl Before {
     ) -> S3Result<Option<VersionId>> {
         let now = service.bucket(&key.bucket).filter(|it| it.versioning != Versioning::Off);
         let Some(now) = now else { return Ok(None) };
-        if self.0.as_ref().is_some_and(|before| Arc::ptr_eq(before, &now)) {
-            return Ok(now.versioning.id_at(position, is_delete));
+        let likely = now.versioning.id_at(position, is_delete);
+        let is_repeat = position <= self.position;
+        if !is_repeat && self.config.as_ref().is_some_and(|before| Arc::ptr_eq(before, &now)) {
+            return Ok(likely);
         }
-        let id = Versioning::Enabled.id_at(position, is_delete);
-        match service.head(&Name::Versioned { key: key.clone(), id }).await {
-            Ok(info) => Ok(Some(info.state().id)),
-            Err(Error::Refused(Refusal::DeleteMarker { id })) => Ok(Some(id)),
-            // Nothing has that id: the write had none, or has been removed already.
-            Err(Error::Refused(_)) => {
-                let before = self.0.as_ref().map_or(Versioning::Off, |it| it.versioning);
-                Ok((before != Versioning::Off).then_some(VersionId::Null))
-            }
-            Err(error) => Err(s3_error!(ServiceUnavailable, "the write's id is unknown: {error}")),
+        match Box::pin(look_up(service, key, position, is_delete)).await.map_err(unknown)? {
+            Some(id) => Ok(Some(id)),
+            // The version is gone already, and `null` may be another's id by now.
+            None if is_repeat => Ok(likely.filter(|&id| id != VersionId::Null)),
+            None => Ok(self.config.as_ref().map(|_| VersionId::Null)),
         }
     }
 
@@ -77,6 +81,54 @@ impl Before {
         }
         Ok(reply::at(position, reply))
     }
+}
+
+/// The id of the version that was written at this position, if the key still has it.
+async fn look_up(
+    service: &dyn Service,
+    key: &Key,
+    position: Position,
+    is_delete: bool,
+) -> Result<Option<VersionId>, Error> {
+    let id = Versioning::Enabled.id_at(position, is_delete);
+    let found = match service.head(&Name::Versioned { key: key.clone(), id }).await {
+        Err(Error::Refused(Refusal::DeleteMarker { id })) => Ok(Some(id)),
+        // Only a listing tells the position of a null marker.
+        Err(Error::Refused(_)) if is_delete => {
+            let (bucket, prefix, after) = (key.bucket.clone(), key.key.clone(), key.key.clone());
+            let keys = ListRequest { bucket, prefix, after, limit: 1, ..ListRequest::default() };
+            let after_version = Some(VersionId::Value(position + 1));
+            service.versions(VersionsRequest { keys, after_version }).await.map(|page| {
+                let found = page.versions.iter().find(|(_, it)| it.position == position);
+                found.map(|(_, it)| it.state().id)
+            })
+        }
+        info => info.map(|it| Some(it.state().id)),
+    };
+    if let Err(Error::Refused(_)) = found { Ok(None) } else { found }
+}
+
+/// The id of the version whose tags were changed at this position, if its bucket has versions. Only the
+/// log tells which was current then.
+pub async fn changed_at(
+    service: &dyn Service,
+    bucket: &str,
+    position: Position,
+) -> S3Result<Option<String>> {
+    if of_bucket(service, bucket) == Versioning::Off {
+        return Ok(None);
+    }
+    match service.log(LogRequest { from: position, limit: 1, appends_only: false }).await {
+        Ok(lines) if let [Line { op: Op::ChangeVersion { id, .. }, .. }] = lines[..] => {
+            Ok(Some(id.to_string()))
+        }
+        Ok(_) | Err(Error::Refused(_)) => Ok(None),
+        Err(error) => Err(unknown(error)),
+    }
+}
+
+fn unknown(error: Error) -> S3Error {
+    s3_error!(ServiceUnavailable, "the write's id is unknown: {error}")
 }
 
 /// Gives a value's id in this header, if its bucket has versions.

@@ -21,7 +21,7 @@ use async_trait::async_trait;
 use s3s::dto::*;
 use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{
-    BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service, VersionChange,
+    BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service,
 };
 
 use self::listing::{check_bucket, from_token, token};
@@ -242,9 +242,9 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<PutObjectTaggingOutput>> {
         let caller = Caller::of(&request).clone();
         let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = request.input;
-        let change = VersionChange::Tag(tags::from_xml(tagging.tag_set, tags::MOST_ON_OBJECT)?);
-        let position =
-            self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
+        let tags = tags::from_xml(tagging.tag_set, tags::MOST_ON_OBJECT)?;
+        let (position, version_id) =
+            self.subject(bucket, key, version_id).tag(&caller, tags).await?;
         Ok(at(position, PutObjectTaggingOutput { version_id }))
     }
 
@@ -254,9 +254,8 @@ impl S3 for Buckets {
     ) -> S3Result<S3Response<DeleteObjectTaggingOutput>> {
         let caller = Caller::of(&request).clone();
         let DeleteObjectTaggingInput { bucket, key, version_id, .. } = request.input;
-        let change = VersionChange::Tag(Default::default());
-        let position =
-            self.subject(bucket, key, version_id.clone()).change(&caller, change).await?;
+        let (position, version_id) =
+            self.subject(bucket, key, version_id).tag(&caller, Default::default()).await?;
         Ok(at(position, DeleteObjectTaggingOutput { version_id }))
     }
 

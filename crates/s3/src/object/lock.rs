@@ -5,7 +5,7 @@ use hyper::header::HeaderValue;
 use s3s::dto::{ObjectLockLegalHold, ObjectLockRetention};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Command, Key, Lock, Name, Position, Refusal, Retention, RetentionMode, Right, Service,
+    Command, Key, Lock, Name, Position, Refusal, Retention, RetentionMode, Right, Service, Tags,
     VersionChange,
 };
 use time::OffsetDateTime;
@@ -148,9 +148,19 @@ impl Subject<'_> {
         Ok(info.attributes.lock.unwrap_or_default())
     }
 
-    pub async fn change(self, caller: &Caller, change: VersionChange) -> S3Result<Position> {
+    /// Replaces its tags. Returns the position of that, and the version's id.
+    pub async fn tag(self, caller: &Caller, tags: Tags) -> S3Result<(Position, Option<String>)> {
+        let position = self.change(caller, VersionChange::Tag(tags)).await?;
+        let id = match self.version_id {
+            None => version::changed_at(self.service, &self.key.bucket, position).await?,
+            named => named,
+        };
+        Ok((position, id))
+    }
+
+    async fn change(&self, caller: &Caller, change: VersionChange) -> S3Result<Position> {
         let id = version::parse(self.version_id.as_deref())?;
-        let command = Command::Version { key: self.key, id, change }.by(caller.sender());
+        let command = Command::Version { key: self.key.clone(), id, change }.by(caller.sender());
         self.service.execute(command).await.map_err(from_service)
     }
 }
