@@ -19,3 +19,4 @@ An extent from before format 11 has only a CRC, which anybody can forge. Such a 
 **What remains.** With no copy anywhere, a version in compliance mode is reported as lost, and its servers as `recovering`, until its retention ends.
 
 **Tests.** `a_restore_mends_a_locked_version_whose_bytes_are_lost`, and `an_old_value_is_moved_from_the_shares_that_give_its_etag` for extents without a hash. Both first send other bytes that have the right CRC.
+For what remains, `servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good` is expected to fail.

@@ -11,4 +11,4 @@
 
 **What remains.** A voter forgets those servers when it restarts. One that returns after that must be stopped by hand, if it knows no address of a later set: because it was down before that was added, or is no voter, or has had its disk replaced and so doubts its own catalog.
 
-**Tests.** The two scenarios `a_voter_that_was_down_until_its_set_was_removed_exits_…`, one for each way.
+**Tests.** The two scenarios `a_voter_that_was_down_until_its_set_was_removed_exits_…`, one for each way. `a_removed_server_that_knows_no_later_set_exits_although_the_voters_have_restarted` is expected to fail: to keep those addresses would change a format.

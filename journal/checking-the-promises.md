@@ -623,4 +623,14 @@ In one run through HAProxy it stored 3 objects of 10 under each of the four faul
 After the fixes, those scripts showed only what is named here as open or left. So did three lanes, with 483,000 writes. The model also held while servers were changed between `da1dde4c` and the new build, in both directions.
 Four clusters were killed amid puts, holds, tags and removals, and recovered from their leaders: every acknowledged change was there, under its old id.
 
-Left as they are: a change of tags that names no version is answered with no id, where S3 gives one. `bucket rewind B/ch1` covers `ch10/`, unlike `rm -r`. And a cluster that holds only a restored head takes a later one only with `--overwrite --delete-extra`.
+Left as they are: `bucket rewind B/ch1` covers `ch10/`, unlike `rm -r`. And a cluster that holds only a restored head takes a later one only with `--overwrite --delete-extra`.
+
+## A second reading of those fixes
+
+| what was tried | result |
+|---|---|
+| Mending as nobody, with a token, a key that may write, and admins of single buckets; with other, shorter and longer bytes; with odd keys, parts and positions | All were refused. |
+| A restore of 535 lost versions, some locked, in parts or from before versioning, through one new server beside two of `da1dde4c` | Each server then gave the same bytes, ids and locks as before. |
+| `lost` in that cluster, changing the release after the first page | It missed nothing, and listed a page twice. If the release changes with every page, as a balancer may do during an upgrade, it does not end. The changelog says so. |
+| 5,503 puts and deletes on two sets, while versioning changed 100 times | Each was listed under the id in its answer. [Repeats and changes of tags](bug-write-tells-wrong-version-id.md) were mended. |
+| Restores after `cluster recover`, with suspended versioning, killed at four points | [Old versions stayed current.](bug-resumed-restore-keeps-old-version.md) After the fix, three seeds gave the right current values. One left up to two redundant versions. |

@@ -1,14 +1,17 @@
 //! Beyond the fault bound, the cluster says which values it has lost, and which are only out of reach.
 
-use anyhow::ensure;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
 use futures::TryStreamExt;
 use futures::future::join_all;
-use shardwright_api::checksum;
+use shardwright_api::{DefaultRetention, NodeState, Period, RetentionMode, Versioning, checksum};
 use shardwright_client::{ClusterFile, Loss, LostValue, Status, ValueName};
 
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, files, shardwright, succeeds,
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, expect_failure, files, refusal,
+    shardwright, succeeds, within,
 };
 
 pub fn lose_shares(cluster: &mut Cluster, ids: &[usize]) {
@@ -116,6 +119,28 @@ async fn lost_values_are_a_problem_and_are_listed_until_they_are_deleted() {
     assert_eq!((status.lost_packs, status.spare_failures, &status.sets[0].problem), (0, 2, &None));
     assert_eq!(listed(&cluster).await, []);
     later.check(&client).await;
+}
+
+#[tokio::test]
+async fn servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good() {
+    let mut cluster = Cluster::uncached(3).await;
+    let client = cluster.client();
+    let default = DefaultRetention { mode: RetentionMode::Compliance, period: Period::Years(1) };
+    client.set_versioning(BUCKET, Versioning::Locked(Some(default))).await.unwrap();
+    let id = client.put(BUCKET, "k", Value::fresh(KIB).bytes()).await.unwrap().version_id.unwrap();
+    cluster.settled().await;
+    lose_shares(&mut cluster, &[0, 1]);
+    cluster.reopen(0).await;
+    listed_as_gone(&cluster).await;
+    assert_eq!(refusal(client.delete_version(BUCKET, "k", &id, true).await), 403);
+
+    let verdict = within(Duration::from_secs(5), async || {
+        let states = Vec::from_iter(client.status().await?.nodes.iter().map(|it| it.state));
+        ensure!(states == [NodeState::Up; 3], "{states:?}");
+        Ok(())
+    });
+    let verdict = verdict.await.context("not all are up");
+    expect_failure("lost-locked-version-stays", "not all are up", verdict);
 }
 
 #[tokio::test]

@@ -13,6 +13,7 @@ mod outages;
 mod pack_table;
 mod placement;
 mod relays;
+mod removal;
 mod resizing;
 mod sizes;
 
