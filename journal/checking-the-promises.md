@@ -634,3 +634,5 @@ Left as they are: `bucket rewind B/ch1` covers `ch10/`, unlike `rm -r`. And a cl
 | `lost` in that cluster, changing the release after the first page | It missed nothing, and listed a page twice. If the release changes with every page, as a balancer may do during an upgrade, it does not end. The changelog says so. |
 | 5,503 puts and deletes on two sets, while versioning changed 100 times | Each was listed under the id in its answer. [Repeats and changes of tags](bug-write-tells-wrong-version-id.md) were mended. |
 | Restores after `cluster recover`, with suspended versioning, killed at four points | [Old versions stayed current.](bug-resumed-restore-keeps-old-version.md) After the fix, three seeds gave the right current values. One left up to two redundant versions. |
+| A running backup and mirror, while both clusters restarted on other ports | Both followed. |
+| `health_checks_fail_before_the_port_closes`, with the front's notice taken out | It failed, as it should. |
