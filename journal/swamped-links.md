@@ -16,7 +16,7 @@ The first second is slow in both. Its refusals came again, and grew to 65,000 a 
 | Have our client send `Expect: 100-continue` after a refusal | Not built. It would mend our benchmark, and no other client. |
 | Only leave refused bodies unread | The kernel takes 128 KB of each connection unasked, which is a whole small body. |
 | A small `SO_RCVBUF` on the port | That fixes the window for a connection's life, and an encoder far away may keep one for days. |
-| **The same, unlocked again with `SO_BUF_LOCK`** | The kernel takes 6 KB unasked, and widens the window as the server reads. No library that we use has the option, so it is one `unsafe` call. |
+| **The same, unlocked again with `SO_BUF_LOCK`** | The kernel takes 6 KB unasked, and widens the window as the server reads. No library that we use has the option, so it is one `unsafe` call, in `crates/sys`. |
 
 ## What it gains
 

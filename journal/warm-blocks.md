@@ -1,6 +1,6 @@
 # Reusing the block that was freed last
 
-**What holds now.** `crates/alloc` keeps, for each thread, a stack of its last freed blocks of each size up to 16 KiB, in front of mimalloc. A thread keeps under 1 MiB, and gives that back when it ends. It is the project's only `unsafe` code.
+**What holds now.** `crates/sys/src/alloc` keeps, for each thread, a stack of its last freed blocks of each size up to 16 KiB, in front of mimalloc. A thread keeps under 1 MiB, and gives that back when it ends. That crate has all of the product's `unsafe` code.
 
 ## The problem
 

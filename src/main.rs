@@ -3,7 +3,7 @@
 
 use std::process::ExitCode;
 
-use shardwright_alloc::Allocator;
+use shardwright_sys::Allocator;
 
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;

@@ -6,6 +6,7 @@
 
 use std::io;
 
+use shardwright_sys::let_buffers_grow;
 use socket2::SockRef;
 use tokio::net::TcpListener;
 
@@ -33,27 +34,6 @@ impl Windows {
         self.usual_bytes = usual_bytes;
         let_buffers_grow(listener)
     }
-}
-
-/// Has the kernel go on tuning buffers whose size has been set. Linux allows that since 5.14.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "no library has this option")]
-fn let_buffers_grow(listener: &TcpListener) -> io::Result<()> {
-    use std::os::fd::AsRawFd;
-
-    const SO_BUF_LOCK: libc::c_int = 72;
-    let no_locks: libc::c_int = 0;
-    let (value, size) = ((&raw const no_locks).cast(), size_of_val(&no_locks) as libc::socklen_t);
-    // SAFETY: the socket is open, and the call only reads `size` bytes at `value`.
-    let outcome = unsafe {
-        libc::setsockopt(listener.as_raw_fd(), libc::SOL_SOCKET, SO_BUF_LOCK, value, size)
-    };
-    if outcome == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
-}
-
-#[cfg(not(target_os = "linux"))]
-fn let_buffers_grow(_: &TcpListener) -> io::Result<()> {
-    Err(io::ErrorKind::Unsupported.into())
 }
 
 #[cfg(all(test, target_os = "linux"))]

@@ -4,8 +4,6 @@
 //! works in short turns, between which those leave the processor's cache, so nearly every
 //! allocation missed it. The block that was freed last is still there. See `journal/warm-blocks.md`.
 
-#![allow(unsafe_code, reason = "an allocator cannot be written without it")]
-
 #[cfg(test)]
 mod tests;
 
