@@ -1,5 +1,5 @@
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
-use std::sync::{Barrier, mpsc};
+use std::sync::{Barrier, OnceLock, mpsc};
 use std::time::Duration;
 
 use tokio::sync::oneshot;
@@ -110,6 +110,28 @@ fn an_urgent_task_gets_its_timers_and_disk_work_while_every_loop_is_stuck() {
             is_done.await.unwrap();
         }
         finish.send(()).unwrap();
+    });
+    finished.recv().unwrap();
+}
+
+#[test]
+fn a_job_from_the_watchdog_wakes_a_loop_that_has_meanwhile_run_out_of_work() {
+    let (loops, release) = (start(1), Arc::new(OnceLock::new()));
+    for release in std::iter::repeat_n(release.clone(), 1000) {
+        loops.spawn(async move { *release.wait() });
+    }
+    let (finish, finished) = mpsc::channel();
+    loops.clone().spawn_urgent(async move {
+        while thread::current().name() != Some("watchdog") {
+            sleep(Duration::from_millis(1)).await;
+        }
+        release.set(()).unwrap();
+        while loops.0.crew.state.lock().poller.is_none() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        // Now nothing will make up for a lost wake-up.
+        loops.0.crew.state.lock().usual_patience = Duration::from_hours(1);
+        loops.spawn(async move { finish.send(()).unwrap() });
     });
     finished.recv().unwrap();
 }

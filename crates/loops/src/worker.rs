@@ -55,6 +55,8 @@ pub(crate) fn stand_in(shared: &Shared, mut state: MutexGuard<State>, time: Dura
     poll(shared, &mut state, false);
     // The loops may have gone to sleep while this thread had the reactor.
     call_for_help(state);
+    // This thread will not come back for the jobs that it queues.
+    ROLE.set(Role::Stranger);
     let next = || shared.crew.state.lock().queue.pop_urgent();
     let until = Instant::now() + time;
     while let Some(job) = next() {
