@@ -441,6 +441,7 @@ the README's [known issues](../README.md#known-issues).
 - [With one server of three frozen, the balancers lost writes or held them for minutes](bug-balancers-run-out-of-servers.md)
 - [GStreamer's `souphttpclientsink` dropped its stream when a server froze](bug-soup-sink-gives-up.md)
 - [Two `souphttpclientsink`s on one key spliced their streams](bug-soup-sinks-splice.md)
+- [A swamped server lost every segment of a `souphttpclientsink`](bug-swamped-server-drops-soup-sink.md)
 - [A completion without its upload's id replaced the object](bug-posted-completion-replaces-object.md)
 - [A flood of requests for the status made `may-stop` refuse](bug-flood-blocks-may-stop.md)
 - [A pack that could no longer commit kept other writes out](bug-dead-pack-holds-the-window.md)

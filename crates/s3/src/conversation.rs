@@ -234,7 +234,10 @@ fn brake<'a>(
     let brake = &router.budgets.brake;
     let is_remote =
         router.limits.is_loopback_a_link || !connection.peer.to_canonical().is_loopback();
-    let attempt = brake.begin(request.uri(), request.body().size_hint().lower(), is_remote);
+    // That encoder has yet to show its token, and only its connection will have its body by then.
+    let is_soup_sink = request.extensions().get::<Challenged>().is_some();
+    let attempt =
+        brake.begin(request.uri(), request.body().size_hint().lower(), is_remote && !is_soup_sink);
     let attempt = attempt.map(|attempt| {
         if attempt.is_swamping {
             request.extensions_mut().insert(Swamping);

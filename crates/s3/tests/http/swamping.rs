@@ -7,13 +7,20 @@ use std::thread;
 use shardwright_api::Error;
 use shardwright_s3::Limits;
 
-use crate::client::{Server, request};
+use crate::access::encoder;
+use crate::client::{Request, Server, request};
 
-#[test]
-fn a_crowd_gets_slow_down_without_sending_its_bodies_and_is_served_afterwards() {
-    let server = Server::within(Limits { is_loopback_a_link: true, ..Limits::default() });
+fn start() -> Server {
+    Server::within(Limits { is_loopback_a_link: true, ..Limits::default() })
+}
+
+fn put() -> Request {
+    request("PUT /pail/live/a").body(vec![7; 64 << 10])
+}
+
+/// Has a crowd refused until one of its bodies is left unread.
+fn swamp(server: &Server) {
     server.memory.state.lock().failure = Some(Error::Overloaded);
-    let put = || request("PUT /pail/a").body(vec![7; 64 << 10]);
     let (bytes, was_spared) = (put().bytes(), AtomicBool::new(false));
     let insist = || {
         while !was_spared.load(Ordering::Relaxed) {
@@ -31,8 +38,27 @@ fn a_crowd_gets_slow_down_without_sending_its_bodies_and_is_served_afterwards() 
         }
     };
     thread::scope(|scope| (0..64).for_each(|_| _ = scope.spawn(insist)));
-
     server.memory.state.lock().failure = None;
+}
+
+#[test]
+fn a_crowd_gets_slow_down_without_sending_its_bodies_and_is_served_afterwards() {
+    let server = start();
+    swamp(&server);
     server.send(put()).expect(200);
-    assert_eq!(server.send(request("GET /pail/a")).expect(200).body, put().body);
+    assert_eq!(server.send(request("GET /pail/live/a")).expect(200).body, put().body);
+}
+
+#[test]
+fn a_challenged_sink_keeps_the_connection_that_has_its_body() {
+    let server = start();
+    let with_token = encoder(&server);
+    swamp(&server);
+    let mut connection = server.connect();
+    for (put, status) in [(put().anonymous(), 401), (with_token("PUT /pail/live/a"), 200)] {
+        let put = put.header("user-agent", "GStreamer").header("connection", "Keep-Alive");
+        connection.write(&put.without("x-amz-content-sha256").bytes());
+        connection.answer(false).expect(status);
+    }
+    assert_eq!(server.send(request("GET /pail/live/a")).expect(200).body, put().body);
 }

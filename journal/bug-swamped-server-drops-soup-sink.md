@@ -1,0 +1,7 @@
+# A swamped server lost every segment of a `souphttpclientsink`
+
+**What happened.** Beside a crowd that [swamped](swamped-links.md) its server, none of four such sinks stored its segment of 100 KB. No release had this bug, and no write had been acknowledged.
+
+**Why.** The sink's first request has a body but no token, so it did not count as an encoder's. It is challenged, and the sink then sends its token without the body. The server keeps that body with the connection, and a swamped one closed the connection.
+
+**What holds now.** That sink's requests are never part of a crowd, and all four were stored. The test is `a_challenged_sink_keeps_the_connection_that_has_its_body`.
