@@ -54,6 +54,13 @@ Thrift lowers the pressure, batches then shrink, and those spend the saving. The
 So what ships is thrift from 0.1 to 0.2, only from 1,000 writes a second, and with full thrift counting as 0.6 of the scarcity that lengthens batches. **That combination lies between the rows, and was not itself timed there.**
 On eight nearly full cores, under `mix` at 1,300/s and twice in turn, it took 6.7 and 6.8 cores where `da1dde4c` took 7.1, and the median PUT fell from 51 to 36 ms.
 
+## Faults while thrifty
+
+25 servers on six cores took `order` at 3,500/s and a trickle of puts, and their loops were seen to rest. The leader was killed, was paused, and twice had its syncs hang for 8 s.
+No put was lost, and acknowledgements never stopped for more than 0.8 s. So it was with five servers of one thread each, built to be always thrifty. That build also passed 13 of the suite's tests of hung drives, failovers and partitions.
+
+Reading found one lost wake-up. While the watchdog stood in, it counted as a loop that would come back for the jobs that it queued. They could wait for the next message, or its own next look. It now wakes a loop as any other thread does.
+
 ## What limits the rate
 
 At 850 MB/s no server averages a whole core, the leader included, and seven cores are idle. But `live` comes in bursts of 1.75 times its mean, which by arithmetic need more than all 32. So the rate follows the cost of a byte, and that profile is flat.

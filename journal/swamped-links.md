@@ -57,6 +57,26 @@ So next to nothing was stored for 5 or 6 s there, and for 2 s behind 500 Mbit/s.
 Both reasons are arguments, not measurements. What we would try next is the second, but only with dozens of requests in flight, and more bytes than the link carries in `queue_delay_ms`.
 The same 8 MiB hide overload from 25 servers on three cores: one run of four there had 1,926 timeouts and no refusal.
 
+## Other clients beside the crowd
+
+Three servers on a crowded machine were offered twice what their links allow, by clients that send again. Meanwhile five ffmpegs each sent 20 segments of 200 KB. These are single runs, and the cells count stored segments.
+
+| links, Mbit/s | the crowd stores, a second | plain | `-http_persistent` | front | HAProxy | nginx |
+|---|---|---|---|---|---|---|
+| 300 | 200 to 440 | 20 | 20 | 20 | 20 | 20 |
+| 300, and `SO_BUF_LOCK` is refused | 0 to 28 | 20 | 20 | 20 | 20 | 20 |
+| 150, with HTTPS | 0 to 64 | 19 | 20 | 20 | | |
+| 100, twice | 0 | 2, 10 | 19, 19 | 20, 20 | 20, 20 | 6, 20 |
+| 100, twice with `da1dde4c` | 0 | 2, 2 | 0, 0 | 20, 20 | 20, 20 | 12, 13 |
+
+**So the collapse remains on the slowest links, and before Linux 5.14.** It lasted for all 30 s of those runs. We guess that the limiter's floor of 4 MiB is more work there than the clients' second.
+
+- Every write that boto3 had acknowledged was intact, and none that got `SlowDown` was stored. GStreamer's sink [lost its segments](bug-swamped-server-drops-soup-sink.md).
+- Five seconds after each crowd, no upload's connection was closed any more. But the port is reset only when it accepts, so the next connection still begins narrow, however late it comes.
+- Over a round trip of 100 ms, that connection's first MiB took 1.2 s where others took 1.0, and its second took as long as theirs. Beside the crowd, a first MiB took 2 to 9 s.
+- By reading, a connection that is made between the two calls that resize and unlock the port's buffer keeps a small window for life.
+- On one server, 24 clients that sent 1 MiB again at once saw resets for a fifth of their failures. They read no answer until they had sent all.
+
 ## The refusals of `mix`
 
 On the separate machines, `mix` at 7,500 writes a second had a p99 of 510 ms at a median of 87. One server made 1,351 of the 1,482 refusals, and its puts took 423 ms where most took 80.

@@ -36,6 +36,18 @@ A write's rank cannot go in the plan of a fan-out without a change of format, so
 In the third row the whole set stopped for a second now and then. A gather asked for its twelve parts at once, as [reads once did](link-queue.md#finding-the-tail), and we take those stops for lost packets.
 Pacing the parts also took the put p99 at 10 MB/s from 406 to 340 ms.
 
+A few clients that each wait for their last write fare better too. These are writes stored and refused in 10 s, through one gateway with twelve down, behind 100 Mbit/s, and the longest wait.
+
+| clients | `da1dde4c` | now |
+|---|---|---|
+| 4 of 1 MiB | 61, 0; 0.9 s | 61, 0; 0.9 s |
+| 8 of 1 MiB | 58, 36; 2.3 s | 65, 0; 1.8 s |
+| 12 of 1 MiB | 51, 69; 2.6 s | 67, 6; 5.2 s |
+| 3 of 4 MiB | 16, 8; 2.3 s | 17, 0; 2.9 s |
+| 48 of 256 KiB | 51, 411; 5.7 s | 86, 63; 8.7 s |
+
+But a line that has turned round is less even: the unluckiest of the twelve stored one value, where it had stored three.
+
 ## Costs
 
 - With many servers down, `SlowDown` takes 3 to 4 s to come.

@@ -29,3 +29,7 @@ The first stack was a list through the blocks, and its own function still took 2
 | `live`, 850 MB/s | 26.7, 27.2 | 172, 176 |
 | `mix`, 6,000/s, twice | 25.0, 24.3; 24.6, 24.3 | 42, 34; 35, 33 |
 | `mix`, offered 721 MB/s | 615 and 634 MB/s stored | 823, 516 |
+
+## Soundness
+
+A second reading found no fault in alignment, resizing between classes, zeroing, or blocks that are freed after a thread's stacks have gone. The stacks have a destructor, whose registration must not call the allocator. With glibc it does not; we have built for nothing else.
