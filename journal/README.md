@@ -189,6 +189,7 @@ the README's [known issues](../README.md#known-issues).
 - [A resumed leader that was killed at once kept entries that it should not have made](bug-resumed-leader-killed-at-once.md)
 - [A resumed leader committed an entry by finishing a write](bug-resumed-leader-finishes-a-write.md)
 - [A follower that went back for a moment helped to elect a leader without an acknowledged write](bug-briefly-resumed-follower.md)
+- [A voter that put off its tail let an acknowledged write be lost](bug-tail-put-off-loses-a-write.md)
 - [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)
 - [Servers that woke together refused each other's shares](bug-woken-servers-refuse-shares.md)

@@ -1,7 +1,7 @@
 # With megabytes uncommitted on slow links, a failover could take over a minute
 
 **What holds now.** A leader has at most 512 KiB uncommitted, plus what it has committed in about the last half second, plus one record (`core/src/voting/window.rs`).
-A new leader sends older entries no faster than its link carries them, and a voter sends one tail at a time: see [the second fix](#the-second-fix). The bug broke the 20 s of promise 4, and lost nothing.
+A new leader sends older entries no faster than its link carries them, and a voter sends no tail behind another copy: see [the second fix](#the-second-fix). The bug broke the 20 s of promise 4, and lost nothing.
 
 **How it shows.** In the simulator, the leader of nine dies during a burst of deletes with keys of 1,000 bytes, which reach only one follower. Each server's link then carries 1 MB/s.
 The table has the seconds until the next write, for six seeds. A run was ended after a minute.
@@ -50,8 +50,8 @@ No message has changed. A sender learns that a connection is clear from `Request
 | **it finishes one follower before the next** | 500 | 0 | not measured | |
 
 - The second row passed its first 100 seeds, which nearly passed for a fix.
-- Ignoring requests for as long as the links are busy passed 160 seeds without rationing. It is unsafe: faulty askers could keep a tail from a sound voter until its deadline. Now the third request is always served, after about 2 s of the 5.
-  A tail under 32 KiB is never put off, nor is any with a silence limit of 2 s or less.
+- Ignoring requests for as long as the links are busy passed 160 seeds without rationing. It is unsafe: faulty askers could keep a tail from a sound voter until its deadline.
+  Ignoring them twice [was unsafe too](bug-tail-put-off-loses-a-write.md), and has been taken out again. That entry has the present figures.
 - Appends of 128 KiB without rationing were worse than the third row: 6 of 160. Raft sends 64 of them at once.
 - Sharing the ration evenly took up to 17.5 s. Seven followers were fed where four were needed, and the leader resigned after 10 s without a commit.
 

@@ -56,6 +56,11 @@ At its end it opens the index again, loads the write ids and applies 192 MiB of 
 
 It has no Raft and no lookahead, and no expiry scans.
 
+## Under faults
+
+Three servers with a `memory_bytes` of 16 GiB took 1.8 million writes, through six kills, three restarts of all and three wipes. That build still let fresh runs pass levels.
+Each then listed every acknowledged key rightly, from an index of about 200 MB. So did `da1dde4c` on the same directories.
+
 ## Not built
 
 - **Moving a table down without rewriting it.** History and write ids are rewritten at each level, though they overlap nothing. But their tables also hold the tombstones of their oldest rows, and so span all that lies below.

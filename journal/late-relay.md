@@ -27,3 +27,6 @@ A subscriber asks after 50 ms, or 1.5 times its relay's usual time for a proposa
 It asks about eight records at most, of up to 64 KiB, and believes only that a batch was applied. No message is new: a proposal on the reading lane means *watch*. A voter of `da1dde4c` proposes it instead, and the copy does nothing.
 
 The cost is one more connection for a subscriber, and two messages for each late record. The test is `a_write_does_not_wait_for_a_relay_that_stalls`. The gain has not been measured on separate machines.
+
+**Beside the release.** In two sets of three, servers were paused, or killed and started with either build, for 110 s, and then all went back to `da1dde4c`. A second voter was asked 676 times, for writes or lookups.
+All 73,912 acknowledged conditional writes and deletes were in the log at their positions. No put was there twice, and none was refused wrongly.

@@ -127,7 +127,7 @@ The check of progress has no faulty server that wins elections and dies before i
 The new step shifted the random runs, and one found two leaders in a term without using it. The fault was the model's. It numbered a server's runs in order, so one that was resumed and then restarted had the run of its lost future again,
 and recovered by findings meant for that. Real runs are 64 random bits. The model now repeats none.
 A second run then called it two leaders when a server that was resumed from before a restart won its term again. The model has always allowed that within one run, as long as no entry is lost, and now does across a restart too.
-Real peers would notice the change of run.
+Real peers would notice the change of run. Two different servers that win one term are still reported, as is a run that starts after the resumption. A resumed leader's writes differ from its later self's, so a fork still shows.
 
 ## Wrong guesses
 

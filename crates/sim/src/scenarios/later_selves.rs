@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -21,6 +22,7 @@ use shardwright_runtime::rpc::message::{Body, Envelope, Notice};
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::old_disks::{key, last_answer, write};
+use super::slow_failovers::delete_long_keys;
 use super::until;
 use crate::check;
 use crate::client::Client;
@@ -354,16 +356,17 @@ fn ignoring_two_entries_with_one_term_and_index_is_caught() {
 
 /// A follower's later self acknowledges a delete, which only it and one other follower are sent. The
 /// follower is then resumed from before that, and the leader dies. Only those two are ever faulty.
-/// For `delay` after that, the messages of the other holder are held up.
+/// Returns whether the client was told of the delete.
 ///
 /// The later self is not played twice here: it answers the leader just as the other follower does.
-async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
-    end_disk_stalls(&cluster);
-    let leader = leader(&cluster);
-    let [holder, resumed, unaware @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
-    write(&cluster, leader, "first").await;
-    check::recovers(&cluster).await;
-    let sent = cluster.network.record(&[resumed], cluster.sleep(Duration::from_secs(3))).await;
+async fn forget_a_delete(
+    cluster: &Arc<Cluster>,
+    roles: [usize; 5],
+    leave_out: impl Future<Output = ()>,
+    meanwhile: impl Future,
+) -> bool {
+    let [leader, holder, resumed, ..] = roles;
+    let sent = cluster.network.record(&[resumed], leave_out).await;
     let (.., echo) = sent.iter().rfind(|(.., frame)| is_echo(frame)).expect("it follows");
     let Some(Envelope { body: Body::Notice(Notice::Raft(own)), .. }) = Envelope::decode(echo)
     else {
@@ -374,7 +377,6 @@ async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
     let (pid, node) = cluster.process(resumed).expect("it runs");
     cluster.world.pause(pid);
     cluster.network.listen(resumed, Pid::HARNESS, Arc::new(LaterSelf::default()));
-    cluster.network.stall(&one_way(&[leader], &unaware));
     let later_self = async {
         loop {
             let moment = cluster.sleep(Duration::from_micros(100));
@@ -391,24 +393,49 @@ async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
             cluster.network.replay(tape, |_, frame| frame).await;
         }
     };
-    let mut client = Client::prompt(&cluster);
-    let deletion = client.ask(leader, delete("first"), Duration::from_millis(300));
-    select(pin!(later_self), pin!(deletion)).await;
-    let is_acknowledged = matches!(last_answer(&cluster), Answer::Written(_));
+    let (mut client, mut is_acknowledged) = (Client::prompt(cluster), false);
+    let deletion = async {
+        client.ask(leader, delete("first"), Duration::from_millis(300)).await;
+        is_acknowledged = matches!(last_answer(cluster), Answer::Written(_));
+    };
+    select(pin!(join(later_self, meanwhile)), pin!(deletion)).await;
 
-    let from = |ids: &[usize]| one_way(ids, &[holder, resumed, unaware[0], unaware[1]]);
-    cluster.network.stall(&from(&[leader]));
+    cluster.network.stall(&one_way(&[leader], &roles[1..]));
     cluster.network.listen(resumed, pid, node);
-    resume(&cluster, resumed);
+    resume(cluster, resumed);
     cluster.stop(leader, End::Kill);
+    is_acknowledged
+}
+
+/// Writes the key that will be deleted, and lists five servers with their leader first.
+async fn cast_five(cluster: &Arc<Cluster>) -> [usize; 5] {
+    end_disk_stalls(cluster);
+    let leader = leader(cluster);
+    write(cluster, leader, "first").await;
+    check::recovers(cluster).await;
+    [0, 1, 2, 3, 4].map(|step| (leader + step) % 5)
+}
+
+async fn is_deleted(cluster: &Arc<Cluster>, gateway: usize) -> bool {
+    Client::new(cluster).retry(gateway, || Request::Get(Name::Key(key("first")), None)).await;
+    matches!(last_answer(cluster), Answer::Refused(_))
+}
+
+/// For `delay` after the leader's death, the messages of the other holder are held up.
+async fn forget_an_acknowledgement(cluster: Arc<Cluster>, delay: Duration) {
+    let roles @ [leader, holder, ..] = cast_five(&cluster).await;
+    let leave_out = async {
+        cluster.sleep(Duration::from_secs(3)).await;
+        cluster.network.stall(&one_way(&[leader], &roles[3..]));
+    };
+    let is_acknowledged = forget_a_delete(&cluster, roles, leave_out, async {}).await;
+    let from = |ids: &[usize]| one_way(ids, &roles[1..]);
     if !delay.is_zero() {
         cluster.network.stall(&from(&[leader, holder]));
         cluster.sleep(delay).await;
         cluster.network.stall(&from(&[leader]));
     }
-    Client::new(&cluster).retry(holder, || Request::Get(Name::Key(key("first")), None)).await;
-    let is_deleted = matches!(last_answer(&cluster), Answer::Refused(_));
-    assert!(is_deleted || !is_acknowledged, "the deleted key is back");
+    assert!(is_deleted(&cluster, holder).await || !is_acknowledged, "the deleted key is back");
     assert!(!is_acknowledged, "three of five have committed without notice to the other two");
 }
 
@@ -425,6 +452,43 @@ fn a_follower_that_goes_back_for_a_moment_as_its_leader_dies_loses_nothing() {
 fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders_are_late() {
     let delay = Duration::from_millis(1900);
     run_on_sizes(&[(5, 8)], Settings::default(), move |it| forget_an_acknowledgement(it, delay));
+}
+
+/// The three have been named, so the delete is acknowledged. The holder is late by 3.2 s of the 5 that it
+/// may take, and then by up to 120 ms each way, as on a busy link.
+#[test]
+fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_a_late_holder_has_a_large_tail() {
+    static ACKNOWLEDGED: AtomicUsize = AtomicUsize::new(0);
+    run_on_sizes(&[(5, 8)], Settings::default(), async |cluster: Arc<Cluster>| {
+        let roles @ [leader, holder, ..] = cast_five(&cluster).await;
+        let leave_out = async {
+            cluster.network.stall(&one_way(&roles[..3], &roles[3..]));
+            Client::new(&cluster).retry(leader, || delete("absent")).await;
+        };
+        // The holder is sent all of the writes, and hears of no commit.
+        let hide_commits = async {
+            cluster.server(holder).timing.lock().disk_delay = Duration::from_millis(30);
+            cluster.sleep(Duration::from_millis(25)).await;
+            let links = [one_way(&roles[..3], &roles[3..]), one_way(&[leader], &[holder])];
+            cluster.network.stall(&links.concat());
+        };
+        // The larger of these tails takes the reading lane.
+        let keys = cluster.world.with_rng(|rng| rng.pick(&[100, 400]));
+        let meanwhile = join(hide_commits, delete_long_keys(&cluster, leader, keys));
+        let is_acknowledged = forget_a_delete(&cluster, roles, leave_out, meanwhile).await;
+        ACKNOWLEDGED.fetch_add(is_acknowledged.into(), Relaxed);
+        let from_holder = one_way(&[leader, holder], &roles[1..]);
+        let to_holder = [one_way(&[leader], &roles[2..]), one_way(&roles, &[holder])].concat();
+        cluster.network.stall(&from_holder);
+        cluster.sleep(Duration::from_millis(3200)).await;
+        for links in [&to_holder, &from_holder].repeat(16) {
+            cluster.network.stall(links);
+            cluster.sleep(Duration::from_millis(120)).await;
+        }
+        cluster.network.stall(&one_way(&[leader], &roles[1..]));
+        assert!(is_deleted(&cluster, holder).await || !is_acknowledged, "the deleted key is back");
+    });
+    assert!(ACKNOWLEDGED.load(Relaxed) > 0, "no run had anything to lose");
 }
 
 #[cfg(feature = "flaws")]

@@ -50,7 +50,7 @@ fn a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links() {
     });
 }
 
-async fn delete_long_keys(cluster: &Arc<Cluster>, gateway: usize, keys: usize) {
+pub(super) async fn delete_long_keys(cluster: &Arc<Cluster>, gateway: usize, keys: usize) {
     let mut rng = cluster.world.with_rng(SimRng::fork);
     join_all((0..keys).map(|_| {
         // Random letters keep the entries from being compressed to nothing.
@@ -76,7 +76,9 @@ async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {
     join(deletes, cut).await;
     cluster.stop(leader, End::Kill);
     cluster.network.limit_links(1_000_000);
+    let began = cluster.world.now();
     check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
+    println!("the failover took {} ms", (cluster.world.now() - began).as_millis());
 }
 
 /// One voter's disk hangs, and the others restart. Then each leader is paused as it wins, until F

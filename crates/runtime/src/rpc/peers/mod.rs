@@ -36,7 +36,7 @@ mod seat;
 mod sets;
 mod time;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -125,7 +125,10 @@ pub struct Peers {
     handler: OnceLock<Weak<dyn Handler>>,
     /// While a voter is loading, the end of its Raft log and its committed history.
     loaded_tail: Mutex<Option<(Tail, Lineage)>>,
-    tails: restarts::Tails,
+    /// The links on which a large tail is on its way.
+    flying_tails: Mutex<BTreeSet<(ServerId, Lane)>>,
+    /// Held by one of the largest of those.
+    tail_turn: tokio::sync::Mutex<()>,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
     /// What this voter says in its pings of an operator's choice between two histories.
@@ -190,7 +193,8 @@ impl Peers {
             errands: Errands::default(),
             handler: OnceLock::new(),
             loaded_tail: Mutex::new(None),
-            tails: restarts::Tails::new(settings.silence_limit()),
+            flying_tails: Mutex::default(),
+            tail_turn: Default::default(),
             divergence: Watch::new(None),
             choice: Mutex::new(None),
             halted_peer: Mutex::new(None),

@@ -1,18 +1,16 @@
 //! Carrying the messages by which voters [recover](restart), also for one that is still loading.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::recovery::restart::{self, Message};
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::timers::PROMISE;
-use shardwright_env::{Lane, Moment};
+use shardwright_env::Lane;
 use tokio::sync::oneshot;
 
 use super::Peers;
@@ -24,48 +22,8 @@ const LARGE_TAIL_BYTES: usize = 256 << 10;
 
 /// A tail smaller than this is simply sent.
 const SMALL_TAIL_BYTES: usize = 32 << 10;
-/// The links are busy if a tail cannot leave within this time and two round trips.
+/// A large tail waits for clear links for at most this time and two round trips.
 const PROMPT: Duration = Duration::from_millis(100);
-
-/// The tails that this voter is being asked for.
-pub(super) struct Tails {
-    silence_limit: Duration,
-    askers: Mutex<BTreeMap<(ServerId, Lane), Asker>>,
-    /// Held while a tail is on its way.
-    turn: tokio::sync::Mutex<()>,
-}
-
-struct Asker {
-    first_at: Moment,
-    last_at: Moment,
-    is_being_served: bool,
-}
-
-impl Tails {
-    pub(super) fn new(silence_limit: Duration) -> Tails {
-        Tails { silence_limit, askers: Mutex::default(), turn: Default::default() }
-    }
-
-    /// A voter waits for a tail only until the silence limit, and faulty askers must not keep it from a
-    /// sound one. So its next request has to come within the first half of that time.
-    fn may_put_off(&self, asked_for: Duration) -> bool {
-        asked_for + restart::FETCH_INTERVAL <= self.silence_limit / 2
-    }
-
-    /// Notes a request. Returns since when that voter has been asking, unless it is being served.
-    fn begin(&self, to: ServerId, lane: Lane, now: Moment) -> Option<Moment> {
-        let mut askers = self.askers.lock();
-        askers.retain(|_, it| it.is_being_served || now < it.last_at + self.silence_limit);
-        let new = Asker { first_at: now, last_at: now, is_being_served: false };
-        let asker = askers.entry((to, lane)).or_insert(new);
-        asker.last_at = now;
-        (!std::mem::replace(&mut asker.is_being_served, true)).then_some(asker.first_at)
-    }
-
-    fn end(&self, to: ServerId, lane: Lane) {
-        self.askers.lock().entry((to, lane)).and_modify(|it| it.is_being_served = false);
-    }
-}
 
 impl Peers {
     /// Sends a message about a restart, with as much of this voter's history as the receiver needs.
@@ -84,25 +42,26 @@ impl Peers {
 
     /// A voter asks every holder for a tail every second, since it cannot tell a lost one from a slow
     /// one. All those copies would fill a slow link for good. So a request is ignored while the last
-    /// copy is on its way, and at first also while either link is busy, probably with another copy.
+    /// copy is on its way. No other may be: at its deadline, the asker goes on without the tail.
     async fn send_tail(self: Arc<Self>, to: ServerId, lane: Lane, tail: Body) {
-        let Some(asked_at) = self.tails.begin(to, lane, self.env.now()) else { return };
+        if !self.flying_tails.lock().insert((to, lane)) {
+            return;
+        }
         let turn = async {
-            let turn = self.tails.turn.lock().await;
+            let turn = self.tail_turn.lock().await;
             self.flush(to, lane).await;
             turn
         };
-        let turn = self.env.timeout(PROMPT + 2 * self.least_round_trip(), turn).await;
-        if turn.is_some() || !self.tails.may_put_off(self.env.since(asked_at)) {
-            // The link queue drops this when it is done with the tail.
-            let (queued, dequeued) = oneshot::channel::<()>();
-            self.send_ranked(to, lane, None, tail, move || drop(queued));
-            let _ = dequeued.await;
-            self.env.timeout(PROMISE, self.flush(to, lane)).await;
-        } else {
-            tracing::debug!("a tail is put off, since the links are busy");
-        }
-        self.tails.end(to, lane);
+        let _turn = match lane {
+            Lane::Order => None,
+            _ => self.env.timeout(PROMPT + 2 * self.least_round_trip(), turn).await,
+        };
+        // The link queue drops this when it is done with the tail.
+        let (queued, dequeued) = oneshot::channel::<()>();
+        self.send_ranked(to, lane, None, tail, move || drop(queued));
+        let _ = dequeued.await;
+        self.env.timeout(PROMISE, self.flush(to, lane)).await;
+        self.flying_tails.lock().remove(&(to, lane));
     }
 
     /// Waits until all that has been handed to a connection has arrived, or is lost.
