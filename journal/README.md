@@ -193,6 +193,7 @@ the README's [known issues](../README.md#known-issues).
 - [A voter that goes back for a moment could fork the history, or lose a write](bug-brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bug-short-freeze-is-a-long-outage.md)
 - [Servers that woke together refused each other's shares](bug-woken-servers-refuse-shares.md)
+- [Overload is noticed late, and until then almost nothing is stored](bug-overload-is-noticed-late.md) (open)
 - [Starved of CPU, a bare majority lost contact and ordered nothing](bug-starved-voters-stall-the-order.md)
 - [If every disk was slow, nobody was elected](bug-slow-disks-elect-nobody.md)
 - [A relay that was refusing one lane passed its probes](bug-half-reachable-relay-kept.md)

@@ -1,13 +1,15 @@
 //! Scenarios in which a gateway could make an overload worse, or keep it going.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join_all, select};
+use futures::future::{Either, join_all, select};
 use shardwright_node::Settings;
 
 use super::admission::put;
+use super::expect_failure;
 use super::lasting::{end_disk_stalls, run_on_sizes};
 use super::quorums::set_frozen;
 use crate::check;
@@ -74,5 +76,36 @@ fn servers_that_wake_together_do_not_have_every_pack_sent_again_and_again() {
         put(&cluster, 0, VALUE, false).await.unwrap();
         let times = (cluster.network.sent_bytes() - before) as u64 / VALUE.size;
         assert!(times < 6, "the value crosses the network {times} times");
+    });
+}
+
+/// Offers a gateway far more than its link carries, from clients that leave after a second. Returns
+/// how many of each second's writes were stored in that time.
+async fn flood_a_link(cluster: &Cluster, seconds: u64) -> Vec<usize> {
+    const PER_SECOND: u64 = 300;
+    let write = async |seed| {
+        cluster.sleep(Duration::from_secs(seed) / PER_SECOND as u32).await;
+        let write = pin!(put(cluster, 0, Value { seed, size: 64 << 10 }, false));
+        let patience = pin!(cluster.sleep(Duration::from_secs(1)));
+        matches!(select(write, patience).await, Either::Left((Ok(_), _)))
+    };
+    let were_stored = join_all((0..seconds * PER_SECOND).map(write)).await;
+    let count = |second: &[bool]| second.iter().filter(|&&was_stored| was_stored).count();
+    were_stored.chunks(PER_SECOND as usize).map(count).collect()
+}
+
+#[test]
+fn a_flood_on_a_slow_link_is_served_from_its_first_seconds() {
+    const LINK_MBIT: u64 = 100;
+    expect_failure("overload-is-noticed-late", "the flood begins with a collapse", || {
+        let settings = Settings { link_mbit: LINK_MBIT, ..Settings::default() };
+        run_on_sizes(&[(5, 1)], settings, |cluster| async move {
+            slow_disks(&cluster, 0).await;
+            cluster.network.limit_links(LINK_MBIT * 1_000_000 / 8);
+            let stored = flood_a_link(&cluster, 8).await;
+            let (least, last) = (*stored.iter().min().unwrap(), *stored.last().unwrap());
+            assert!(last >= 100, "the collapse lasts: {stored:?}");
+            assert!(2 * least >= last, "the flood begins with a collapse: {stored:?}");
+        });
     });
 }
