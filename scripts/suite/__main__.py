@@ -28,7 +28,7 @@ def carry_out(plan: Plan, wanted: list[Job]) -> bool:
         if job.outcome != "passed":
             print(f"==> {job.name}: {job.outcome}")
     if plan.results:
-        print(f"==> {sum(it.passed for it in plan.results)} of {len(plan.results)} tests passed")
+        print(report.tally(plan.results))
     return all(job.outcome == "passed" for job in jobs)
 
 

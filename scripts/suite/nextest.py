@@ -29,6 +29,12 @@ class Result:
     ran_when_idle: bool = False
 
     @property
+    def why_not_run(self) -> str | None:
+        """What a test said that ended at once, since this user lacks a right that it needs."""
+        said = re.search(r"^NOT RUN: (.+)$", self.output, re.MULTILINE)
+        return said[1] if said and self.passed else None
+
+    @property
     def cost(self) -> weights.Cost:
         times = re.search(r"processor seconds: (\S+) \+ (\S+)", self.output)
         cpu_s = sum(float(it.replace(",", ".")) for it in times.groups()) if times else 0

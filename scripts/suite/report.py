@@ -41,6 +41,13 @@ def failures(jobs: Sequence[Job], results: Sequence[Result]) -> None:
         print(summary(result))
 
 
+def tally(results: Sequence[Result]) -> str:
+    """Names each test that could not run. Those do not count as passed."""
+    not_run = [f"==> NOT RUN, {it.test}: {it.why_not_run}" for it in results if it.why_not_run]
+    passed = sum(it.passed for it in results) - len(not_run)
+    return "\n".join([*not_run, f"==> {passed} of {len(results)} tests passed"])
+
+
 def summary(failed: Result) -> str:
     """The test's seed and its first panics, each joined into one line and shortened."""
     seed = re.findall(r"SHARDWRIGHT_SEED=\d+", failed.output)[:1]

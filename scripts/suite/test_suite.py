@@ -88,3 +88,11 @@ class Failures(unittest.TestCase):
         self.assertEqual(
             report.summary(result), "FAILED c a::b SHARDWRIGHT_SEED=7\n    a.rs:1:2: it is lost"
         )
+
+    def test_a_test_that_could_not_run_is_named_and_has_not_passed(self) -> None:
+        case = '<testcase name="a" classname="c" time="0"><system-err>{}</system-err></testcase>'
+        cases = [ElementTree.fromstring(case.format(it)) for it in ["", "\nNOT RUN: no right\n"]]
+        self.assertEqual(
+            report.tally([nextest.result_of(it) for it in cases]),
+            "==> NOT RUN, c a: no right\n==> 1 of 2 tests passed",
+        )

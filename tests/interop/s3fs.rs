@@ -1,6 +1,7 @@
 //! A bucket mounted by s3fs-fuse. This needs `/dev/fuse`, and the right to mount.
 
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::Command;
 
@@ -44,10 +45,23 @@ impl Drop for Mount {
     }
 }
 
+/// Why this user may not mount. Root has no such excuse, so for root the test always runs.
+fn refusal_of_fuse() -> Option<io::Error> {
+    if rustix::process::geteuid().is_root() {
+        return None;
+    }
+    File::options().read(true).write(true).open("/dev/fuse").err()
+}
+
 /// From 25 MB on, s3fs copies in parts to rename a file or to change its mode, and it repeats the
 /// file's metadata with every part.
 #[tokio::test]
 async fn s3fs_renames_a_file_of_40_mb() {
+    if let Some(error) = refusal_of_fuse() {
+        // Unlike `eprintln!`, this is shown although the test does not fail.
+        let why = format!("it needs root, or the right to open /dev/fuse: {error}");
+        return writeln!(io::stderr(), "\nNOT RUN: {why}").unwrap();
+    }
     let cluster = Cluster::new(3).await;
     fs::write(cluster.site.path("film"), Value::fresh(40 * MIB).bytes()).unwrap();
     let _mount = Mount::new(&cluster).await;
