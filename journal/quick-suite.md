@@ -101,6 +101,6 @@ From a fresh clone of `da1dde4c`, on four cores of a machine whose other cores w
   One function had 12% of the profile: each inquiry looked for its highest term again for every voter, which is a million steps in a tick. The inquiry now keeps that term.
   That was not enough, and the rest of the profile is flat. On eight shared cores the test then passed in 27 s. `16c6663` had not finished on four after 70 s either.
   Rarer pings in large sets would probably mend it, but the silence that counts as a break derives from their interval.
-  **With the four cores to itself it passes,** in 49 to 66 s, also beside busy loops of the idle class, in which the suite's other jobs run. The suite already gives it every slot. It uses all of those cores, so slower ones may not do.
+  **With the four cores to itself it passes,** in 36 to 66 s in four runs of four, also beside busy loops of the idle class, in which the suite's other jobs run. The suite already gives it every slot. It uses all of those cores, so slower ones may not do.
   We also tried [less work for each ping and tick](quick-suite-cheaper-pings.patch). 51 idle servers took 2.6 cores against 2.3, and 1.5 either way with 25 of them dead. That is one run each, and only the new build was incremental. Since no gain showed, it was dropped.
 - **`s3fs_renames_a_file_of_40_mb`** needs `/dev/fuse`, which that machine opens only to root. For other users the suite now names it as not run, and does not count it as passed.
