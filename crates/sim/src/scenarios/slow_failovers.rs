@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all, pending, select};
-use shardwright_api::{Command, Condition, Key};
+use shardwright_api::{Command, Condition, Key, Service};
 use shardwright_node::Settings;
 use shardwright_store::births;
 
@@ -61,6 +61,40 @@ pub(super) async fn delete_long_keys(cluster: &Arc<Cluster>, gateway: usize, key
         async move { client.ask(gateway, delete, Duration::from_millis(400)).await }
     }))
     .await;
+}
+
+/// Three followers lack 6 MB each, which the leader's link takes nearly two seconds to carry.
+#[test]
+fn writes_do_not_wait_while_returning_voters_catch_up() {
+    run_on_sizes(&[(9, 4)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let behind = Vec::from_iter(cluster.ids().filter(|&id| id != leader).take(3));
+        behind.iter().for_each(|&id| cluster.stop(id, End::Kill));
+        let position = |id| cluster.process(id).map_or(0, |(_, node)| node.status().position);
+        let key = Key { bucket: PERMANENT_BUCKET.into(), key: "k".into() };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        let write = async || {
+            let started = cluster.world.now();
+            Client::prompt(&cluster).retry(leader, || delete.clone()).await;
+            cluster.world.now() - started
+        };
+        for _ in 0..12 {
+            delete_long_keys(&cluster, leader, 500).await;
+            write().await;
+        }
+        cluster.network.limit_links(10_000_000);
+        let (usual, goal) = (write().await, position(leader));
+        assert!(goal >= 6000, "only {goal} writes were made");
+        behind.iter().for_each(|&id| cluster.start(id));
+        let (mut slowest, deadline) = (Duration::ZERO, cluster.world.now() + MAJORITY_LIMIT);
+        while behind.iter().any(|&id| position(id) < goal) {
+            assert!(cluster.world.now() < deadline, "a voter has not caught up");
+            slowest = slowest.max(write().await);
+        }
+        assert!(slowest < usual + Duration::from_millis(500), "{slowest:?}, and {usual:?} before");
+    });
 }
 
 async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {

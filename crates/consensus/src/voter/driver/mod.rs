@@ -280,7 +280,7 @@ impl Driver {
                     self.retention.forget_through(self.raft.log_mut(), lost);
                 }
             }
-            Event::Landed(flight) => self.rationing.note_landed(&self.shared, flight),
+            Event::Landed(flight) => self.rationing.note_landed(&self.shared, &self.raft, flight),
             Event::Fetched(fetched, done) => {
                 self.shared.offered.set(None);
                 let is_outdated = fetched.message.term < self.raft.term();

@@ -1,9 +1,12 @@
-//! Sending a new leader's older entries no faster than its link carries them.
+//! Sending a leader's older entries no faster than its link carries them.
 //!
 //! Raft would send megabytes at once to every follower that lacks them. On a slow link the heartbeats
 //! would wait behind those, the leader would be deposed, and its successor would do the same. So only
 //! as much is in flight as the link has just carried in half an election timeout. On a fast link that
 //! is no limit after the first round trip.
+//!
+//! Once the leader commits, its clients' writes would wait behind those entries too, as when several
+//! voters return together. So from then on it keeps the link's queue far shorter.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -24,6 +27,10 @@ use crate::voter::shared::Shared;
 
 /// The limit while nothing is known of the link. One entry may always be in flight, however large.
 const LEAST_BYTES: u64 = 256 << 10;
+/// A follower is spared the ration for this much of the newest committed entries.
+const RECENT_BYTES: u64 = 1 << 20;
+/// How long older entries may make new ones wait for the link.
+const SERVING_DELAY: Duration = Duration::from_millis(20);
 /// An append that takes longer is presumed lost.
 const LONGEST_FLIGHT: Duration = Duration::from_secs(1);
 
@@ -31,7 +38,7 @@ const LONGEST_FLIGHT: Duration = Duration::from_secs(1);
 pub(super) struct Rationing {
     /// The last term that this voter has led, and the end of its log as it took office.
     term: u64,
-    through: u64,
+    inherited: u64,
     limit_bytes: u64,
     flying_bytes: u64,
     /// How long the last append to each follower took.
@@ -45,12 +52,14 @@ impl Rationing {
             return;
         }
         if std::mem::replace(&mut self.term, raft.term()) != raft.term() {
-            (self.through, self.limit_bytes) = (raft.last_index(), LEAST_BYTES);
+            (self.inherited, self.limit_bytes) = (raft.last_index(), LEAST_BYTES);
             self.took.clear();
         }
         let room_bytes = self.limit_bytes.saturating_sub(self.flying_bytes);
-        let ration = Ration { through: self.through, room_bytes, is_whole: self.flying_bytes == 0 };
-        raft.log().ration.set(ration);
+        let recent_bytes = raft.log().bytes_after(raft.committed()) + RECENT_BYTES;
+        let older = raft.log().last_of_oldest(|_, _, bytes| bytes > recent_bytes);
+        let through = self.inherited.max(older.map_or(0, |last| last.index));
+        raft.log().ration.set(Ration { through, room_bytes, is_whole: self.flying_bytes == 0 });
         let waits = |it: &Replica| {
             it.id != raft.id()
                 && !it.is_paused
@@ -89,10 +98,15 @@ impl Rationing {
         });
     }
 
-    pub(super) fn note_landed(&mut self, shared: &Shared, flight: Flight) {
-        let allowed = ELECTION_TIMEOUT / 2 + 2 * shared.context.peers.least_round_trip();
+    pub(super) fn note_landed(&mut self, shared: &Shared, raft: &RaftNode, flight: Flight) {
+        let delay = if raft.has_committed_in_term() { SERVING_DELAY } else { ELECTION_TIMEOUT / 2 };
+        let allowed = delay + 2 * shared.context.peers.least_round_trip();
         let bytes = flight.queued_bytes as f64 * allowed.div_duration_f64(flight.took);
-        self.limit_bytes = LEAST_BYTES.max(bytes as u64);
+        // However slow the flights are, a follower must gain on the log.
+        let sent_at = shared.context.env.now().saturating_sub(flight.took);
+        let before = raft.log().last_of_oldest(|_, arrived, _| arrived < sent_at);
+        let before = self.inherited.max(before.map_or(0, |last| last.index));
+        self.limit_bytes = LEAST_BYTES.max(bytes as u64).max(3 * raft.log().bytes_after(before));
         self.flying_bytes -= flight.bytes;
         self.took.insert(flight.to, flight.took);
     }
