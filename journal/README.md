@@ -467,6 +467,7 @@ the README's [known issues](../README.md#known-issues).
 - [Retiring every drive filled the flash](bug-retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bug-large-tail-without-detour.md)
 - [HAProxy drops a read whose server freezes and then dies](bug-haproxy-drops-a-read.md)
+- [Returning voters stalled every write](bug-returning-voters-stall-writes.md)
 - [With megabytes uncommitted on slow links, a failover could take over a minute](bug-large-tail-slows-failover.md)
 - [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bug-paused-leaders-after-a-restart.md)
 - [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)
