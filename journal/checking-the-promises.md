@@ -636,3 +636,36 @@ Left as they are: `bucket rewind B/ch1` covers `ch10/`, unlike `rm -r`. And a cl
 | Restores after `cluster recover`, with suspended versioning, killed at four points | [Old versions stayed current.](bug-resumed-restore-keeps-old-version.md) After the fix, three seeds gave the right current values. One left up to two redundant versions. |
 | A running backup and mirror, while both clusters restarted on other ports | Both followed. |
 | `health_checks_fail_before_the_port_closes`, with the front's notice taken out | It failed, as it should. |
+
+## The check of `424f8dcf`
+
+**The manual had just been cut by 40%,** so five of its pages were compared with their text at `da1dde4c`: the guarantees, their limits, low latency, sharing, and the runbook for disasters. These were put right:
+
+- Three paraphrases promised more than holds. An `Idempotency-Key` seemed to cover any write, and not only appends. A closed range of provisional bytes seemed linearizable. And no client could "take the last" of any limit.
+- Some promises had gone: that none rests on one clock, that deleting a missing key takes a position, that a set's survivors pass new values on, that a restart never goes below a known commit, and that a stream's end is published after the other encoder's death.
+- The recovery had lost steps and warnings: an empty replacement counts as a voter to fence, a server that loses its disk after the plan starts on an empty one, and `give-up` may free the last bytes of acknowledged values.
+
+The list gained O17, M10, S22, P22, U11, U12 and W14, which the checker does not test. **`survives` now counts silence:** with F dead, no 20 s may pass without a GET and a PUT that succeed, counting from the fault.
+
+Each run was made once, with a release build, its data on tmpfs and 16 cores. The first three shared those with the test suite and other work, at a load of 50 to 220. **None had a violation.**
+`peak` exited with 0. The others were dealt only some of the faults, and so exited with 2.
+
+| seed | servers | faults | requests | disk for live bytes |
+|---|---|---|---|---|
+| 19303 | 3 sets of 5, with no caches | 2 of 3 holders wiped, old disks, interrupted snapshots, rot, no majority, all killed, a set down, a set added and drained | 330,415 | 1.88 times 3.1 GB |
+| 19325 | 25 | 12 down and then 12 others, 12 of 13 holders wiped, 12 old disks, 12 paused, leaders killed, 13 down | 175,408 | 2.03 times 3.3 GB |
+| 19326, `peak` | 25, at 168 MB/s | 12 down and then 12 others, 12 of 13 holders wiped, leaders killed and paused, 13 paused, a damaged cold start, rot | 152,847, beside 48,263 segments | 2.30 times 2.7 GB |
+| 19304 | 25 | 4 down throughout | 104,900 | 2.36 times 2.9 GB |
+| 19305 | 5 | the three faults of archives and snapshots, and the four restarts of `comes_back` | 124,691 | too little to judge |
+
+`disk` and `log_filters` were exercised in all three runs of 25. In seed 19303 the rot came early, so most later faults struck the same six servers.
+
+**The bare majority that answered no read for 27 s did not recur.** After 12 were swapped for 12 others at the peak, the first GET succeeded at 7.3 s and the first PUT at 7.9 s, and no later gap was as long. Without video they took 6.0 and 6.2 s.
+But that is one run, and 168 MB/s was all that those crowded cores held, against 282 last time. The 13 could not carry it: their rounds stored 3 to 67 MB/s, and the generator gave up 39,955 requests in the whole run.
+All 13 had answered a GET by 14.5 s. One shed the recorded puts with `SlowDown` until 20.9 s, though it took deletes from 9.1 s.
+
+Not exercised:
+
+- All drills. So there was no power cut, wrong clock or full disk, and no backup, mirror, front, streamed or redundant prefix, or `cluster recover`.
+- Drives, rolling restarts, replaced machines, moved voters, mixed releases, `small_writes`, and seven of the fifteen aimed faults.
+- What [the list](../tests/blackbox/PROMISES.md#how-the-black-box-checker-tests-them) names as not checked.
