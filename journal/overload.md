@@ -184,7 +184,7 @@ These are the MB/s stored in the seconds after that, in one run each.
 | and [3 s for a repeat while next to nothing is stored](overload-long-hold.patch) | | 0 to 9 | |
 
 **So enough such clients still caused a collapse.** 1,200 bodies in 750 ms fill those links, and a longer hold only turns refusals into timeouts. With clients that waited 5 s, it stored 13 MB/s where the plain brake stored 16.
-What ended it was [keeping refused bodies off the link](swamped-links.md).
+[Keeping refused bodies off the link](swamped-links.md) ended that, but lost on faster links, and was withdrawn.
 
 ### What quick refusals gain
 

@@ -1,6 +1,8 @@
 # Keeping refused bodies off the link
 
-**What holds now.** A server that is refusing a crowd of uploads is *swamped*. It then leaves refused bodies unread, ends each upload's connection, and begins new connections with a TCP window of 4 KiB
+**What holds now.** This design [was withdrawn](#why-it-was-withdrawn), and is kept as [a patch](swamped-links-tried.patch).
+
+In it, a server that is refusing a crowd of uploads is *swamped*. It then leaves refused bodies unread, ends each upload's connection, and begins new connections with a TCP window of 4 KiB
 (`s3/src/budget/brake.rs`, `s3/src/windows.rs`). Clients on loopback and small bodies never cause that, and an encoder's connection is never ended for it.
 
 ## The problem
@@ -82,3 +84,15 @@ Three servers on a crowded machine were offered twice what their links allow, by
 On the separate machines, `mix` at 7,500 writes a second had a p99 of 510 ms at a median of 87. One server made 1,351 of the 1,482 refusals, and its puts took 423 ms where most took 80.
 The median machine had 3.6 of its 4 cores busy, 1.6 of them outside the server, and that one's host took 1.3 cores from it. It also paced itself at 2.1 Gbit/s, but another did so at 1.9 and refused nothing.
 So we take it for a slow machine that clients went on giving its full share, and changed nothing.
+
+## Why it was withdrawn
+
+It lost on the load that it was built for. These are single runs on 25 separate machines, with 16 clients that offered 30,000 writes a second of 64 KB, and repeated refusals:
+
+| stored a second, from the fifth second on | `da1dde4c` | with this design |
+|---|---|---|
+| one cluster, in turn | about 12,000 | about 5,000 |
+| two other clusters, one for each build | about 12,000 | about 900 |
+
+On that last cluster, 24,000 offered gave 1,200. The links were then nearly idle, and the clients repeated 25,000 to 45,000 requests a second that had had no answer, against 10,000 without it.
+We infer that new connections with small windows are too slow for a crowd of this size. So the design trades a collapse on slow links for one on fast links, which are what we recommend.

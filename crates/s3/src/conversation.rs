@@ -24,7 +24,6 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::arrivals::Arrivals;
-use crate::budget::brake::Swamping;
 use crate::connections::{CloseSignal, Connection};
 use crate::encoder::{self, DetachedWrite};
 use crate::host::{Host, Link};
@@ -55,10 +54,6 @@ impl Host for Router {
 
     fn count_connection(&self) -> Box<dyn Send> {
         Box::new(self.requests.connected())
-    }
-
-    fn is_swamped(&self) -> bool {
-        self.budgets.brake.is_swamped(Instant::now())
     }
 
     fn begin_closing(&self) {
@@ -112,8 +107,8 @@ impl Host for Router {
             };
             async move {
                 let reply = match ordinary {
-                    Some(mut request) => {
-                        let brake = brake(router, connection, &mut request);
+                    Some(request) => {
+                        let brake = brake(router, &request);
                         match brake(router.answer(connection, request).await) {
                             Answered::Now(reply) => reply,
                             Answered::Later(read) => suspension.hand_over(read).await,
@@ -228,32 +223,20 @@ impl Host for Router {
 /// a read does, without the connection's buffers.
 fn brake<'a>(
     router: &'a Router,
-    connection: &'a Connection,
-    request: &mut hyper::Request<Incoming>,
+    request: &hyper::Request<Incoming>,
 ) -> impl FnOnce(Answered<'a>) -> Answered<'a> + use<'a> {
     let brake = &router.budgets.brake;
-    let is_remote =
-        router.limits.is_loopback_a_link || !connection.peer.to_canonical().is_loopback();
-    // That encoder has yet to show its token, and only its connection will have its body by then.
-    let is_soup_sink = request.extensions().get::<Challenged>().is_some();
-    let attempt =
-        brake.begin(request.uri(), request.body().size_hint().lower(), is_remote && !is_soup_sink);
-    let attempt = attempt.map(|attempt| {
-        if attempt.is_swamping {
-            request.extensions_mut().insert(Swamping);
-        }
+    let attempt = brake.begin(request.uri(), request.body().size_hint().lower()).map(|attempt| {
         Box::new((attempt, stand_in_of(request.method(), request.version(), request.headers())))
     });
     move |answered| match (answered, attempt.map(|attempt| *attempt)) {
-        (Answered::Now(mut reply), Some((attempt, stand_in))) => {
-            match brake.end(attempt, &mut reply, connection.is_read()) {
-                Some(due) => {
-                    let reply = Box::pin(sleep_until(due).map(|()| reply));
-                    Answered::Later(WaitingRead { stand_in, reply })
-                }
-                None => Answered::Now(reply),
+        (Answered::Now(reply), Some((attempt, stand_in))) => match brake.end(attempt, &reply) {
+            Some(due) => {
+                let reply = Box::pin(sleep_until(due).map(|()| reply));
+                Answered::Later(WaitingRead { stand_in, reply })
             }
-        }
+            None => Answered::Now(reply),
+        },
         (answered, _) => answered,
     }
 }

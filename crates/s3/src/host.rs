@@ -26,11 +26,6 @@ pub trait Host: Send + Sync + 'static {
         Box::new(())
     }
 
-    /// Whether new connections should begin with [narrow windows](crate::windows).
-    fn is_swamped(&self) -> bool {
-        false
-    }
-
     /// Notes that the port is about to close.
     fn begin_closing(&self);
 

@@ -68,7 +68,6 @@ mod tags;
 mod version;
 mod virtual_hosts;
 mod waiting;
-mod windows;
 mod write_id;
 mod xml;
 

@@ -31,8 +31,6 @@ pub struct Limits {
     pub held_body_bytes: usize,
     /// The service's memory for values on their way in. Slow uploads may keep half of it.
     pub write_memory_bytes: usize,
-    /// Whether clients on loopback can swamp the server's link, as if they were on other machines.
-    pub is_loopback_a_link: bool,
 }
 
 impl Default for Limits {
@@ -49,7 +47,6 @@ impl Default for Limits {
             value_bytes: 5 << 30,
             held_body_bytes: 64 << 20,
             write_memory_bytes: 96 << 20,
-            is_loopback_a_link: false,
         }
     }
 }

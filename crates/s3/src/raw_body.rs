@@ -18,10 +18,10 @@ use shardwright_api::fair::Permit;
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use crate::budget::Budgets;
-use crate::budget::brake::SMALL_BYTES;
+use crate::limits::Limits;
+
 use crate::budget::pool::Reservation;
 use crate::connections::Connection;
-use crate::limits::Limits;
 
 /// Up to this much of a refused body is read and discarded, which is cheaper than a new connection.
 const DRAIN_BYTES: u64 = 8 << 20;
@@ -31,8 +31,6 @@ const BLOCK_BYTES: usize = 64 << 10;
 pub struct RawBody {
     pub connection: Arc<Connection>,
     pub budgets: Arc<Budgets>,
-    /// Whether it is one of a crowd that [swamps](crate::budget::brake) the link.
-    pub is_swamping: bool,
     body: Incoming,
     limits: Limits,
     length: Option<u64>,
@@ -73,7 +71,6 @@ impl RawBody {
         RawBody {
             connection,
             budgets,
-            is_swamping: false,
             body,
             limits,
             length,
@@ -269,14 +266,6 @@ impl RawBody {
 
     fn block_bytes(&self) -> usize {
         self.length.unwrap_or(u64::MAX).min(BLOCK_BYTES as u64) as usize
-    }
-
-    /// Keeps the rest of the body off the link, unless that would save less than a new connection costs.
-    pub fn leave_unread(&mut self) {
-        if !self.awaits_continue && self.body.size_hint().lower() > SMALL_BYTES {
-            self.is_given_up = true;
-            self.connection.stop_reading();
-        }
     }
 
     /// Discards what is left of the body, within bounds. Says whether the connection can carry

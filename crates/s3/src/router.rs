@@ -26,7 +26,6 @@ use crate::auth::{access, tenure, token};
 use crate::body::payload::Payload;
 use crate::bucket::{config, object_acl};
 use crate::budget::Budgets;
-use crate::budget::brake::{Swamping, is_slow_down};
 use crate::budget::documents::{self, STATUS_BYTES};
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
@@ -189,7 +188,6 @@ impl Router {
             self.budgets.clone(),
             self.limits,
         );
-        raw_body.is_swamping = head.extensions.get::<Swamping>().is_some();
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry =
@@ -242,7 +240,7 @@ impl Router {
     }
 
     async fn conclude(&self, exchange: Exchange<'_>, outcome: S3Result<Reply>) -> Reply {
-        let Exchange { head, path, mut raw_body, counted, mut entry } = exchange;
+        let Exchange { head, path, raw_body, counted, mut entry } = exchange;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             entry.refused(&failure);
@@ -269,9 +267,6 @@ impl Router {
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, raw_body.sent_bytes());
         entry.answered(&mut reply, raw_body.sent_bytes());
-        if raw_body.is_swamping && is_slow_down(&reply) {
-            raw_body.leave_unread();
-        }
         let is_reusable = match head.extensions.get::<Challenged>() {
             Some(challenged) if reply.status() == StatusCode::UNAUTHORIZED => {
                 Box::pin(challenged.keep(&head, raw_body)).await

@@ -121,9 +121,6 @@ impl AsyncRead for Socket<'_> {
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        if !self.connection.is_read() {
-            return Poll::Pending;
-        }
         let (arrival, filled) = (self.arrival, buffer.filled().len());
         if !self.unread.fill(buffer)
             && arrival

@@ -1,9 +1,7 @@
-//! All of the product's `unsafe` code: the allocator, and a socket option.
+//! All of the product's `unsafe` code: the allocator.
 
-#![allow(unsafe_code, reason = "neither can be written without it")]
+#![allow(unsafe_code, reason = "an allocator cannot be written without it")]
 
 mod alloc;
-mod sockets;
 
 pub use self::alloc::Allocator;
-pub use self::sockets::let_buffers_grow;

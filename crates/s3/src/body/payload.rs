@@ -34,8 +34,6 @@ const STALL_NOTICE_PERIOD: Duration = Duration::from_millis(250);
 /// The first notice comes sooner, because until then a client can hold memory without sending a
 /// byte.
 const FIRST_STALL_NOTICE: Duration = Duration::from_millis(25);
-/// On a swamped link all bodies are slow. If they gave up their places for that, ever more would be admitted.
-const SWAMPED_STALL_NOTICE: Duration = Duration::from_secs(1);
 
 pub struct Payload<'a> {
     raw_body: &'a mut RawBody,
@@ -133,11 +131,7 @@ impl<'a> Payload<'a> {
         if let Some((streams, put)) = self.streamed.take().map(|streamed| *streamed) {
             upload = streams.publish(connection.client(), put, upload);
         }
-        let mut timer = pin!(sleep(if self.raw_body.is_swamping {
-            SWAMPED_STALL_NOTICE
-        } else {
-            FIRST_STALL_NOTICE
-        }));
+        let mut timer = pin!(sleep(FIRST_STALL_NOTICE));
         loop {
             let mut next = pin!(self.next());
             let bytes = loop {

@@ -5,7 +5,7 @@
 //! [`shardwright_api::fair`] defines a client and the turns, [`crate::eviction`] chooses whom to
 //! evict, and `pool` combines the two. A plain GET or PUT waits for no pool.
 
-pub mod brake;
+mod brake;
 pub mod documents;
 pub mod pool;
 pub mod slow_uploads;

@@ -13,5 +13,4 @@ mod log;
 mod memory;
 mod objects;
 mod queries;
-mod swamping;
 mod waiting;
