@@ -4,6 +4,6 @@
 
 **Why.** The sink's first request has a body but no token, so it did not count as an encoder's. It is challenged, and the sink then sends its token without the body. The server keeps that body with the connection, and a swamped one closed the connection.
 
-**What holds now.** That sink's requests are never part of a crowd, and all four were stored. The test is `a_challenged_sink_keeps_the_connection_that_has_its_body`.
+**The fix.** That sink's requests are never part of a crowd, and all four were stored.
 
-The whole design [was later withdrawn](swamped-links.md#why-it-was-withdrawn), with this fix and its test.
+The whole design [was later withdrawn](swamped-links.md#why-it-was-withdrawn), and this fix and its test are in its patch.

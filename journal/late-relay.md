@@ -26,7 +26,7 @@ A relay knows an outcome only when it has applied the record, and it carries 4% 
 A subscriber asks after 50 ms, or 1.5 times its relay's usual time for a proposal if that is longer. That average leaves out the proposals that the second voter answered, or it would rise to a slow relay's pace.
 It asks about eight records at most, of up to 64 KiB, and believes only that a batch was applied. No message is new: a proposal on the reading lane means *watch*. A voter of `da1dde4c` proposes it instead, and the copy does nothing.
 
-The cost is one more connection for a subscriber, and two messages for each late record. The test is `a_write_does_not_wait_for_a_relay_that_stalls`. The gain has not been measured on separate machines.
+The cost is one more connection for a subscriber, and two messages for each late record. The test is `a_write_does_not_wait_for_a_relay_that_stalls`. On [separate machines](separate-machines.md#four-sets-of-larger-machines) the p99 fell from 211 ms to 63 and 87. But those were other clusters, with more memory for the voters, so that is not its gain by itself.
 
 **Beside the release.** In two sets of three, servers were paused, or killed and started with either build, for 110 s, and then all went back to `da1dde4c`. A second voter was asked 676 times, for writes or lookups.
 All 73,912 acknowledged conditional writes and deletes were in the log at their positions. No put was there twice, and none was refused wrongly.

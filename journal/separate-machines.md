@@ -87,3 +87,63 @@ With the clients' bytes that allows 36,500 writes of 64 KB a second. These are s
 
 With five down, `mix` at 7,500 through random servers needs each survivor to send about 245 MB/s, which is more than six of these machines can. Routing by key takes a third of that away.
 In that last run most of the wait was for the order. The new leader was the second slowest machine, and had its share of clients too. So question 3 needs dedicated voters and routing by key on links like these.
+
+## Four sets of larger machines
+
+There were 25 dedicated voters and 100 servers, all of 8 cores, and 56 clients of 4. The newer builds' voters had `memory_bytes` at 8 GiB. `mix` was routed by key.
+In every run of it, the leader and four servers of each set were killed after a third of the time, and returned after two thirds. These are single runs, on two clusters.
+
+| cluster | offered | build | put | get | slowest write | |
+|---|---|---|---|---|---|---|
+| A | `order`, 180,000 | `424f8dcf` | 35, 87 | | 319 | A follower took 1.7 cores. |
+| A | the same, leader killed | `424f8dcf` | 36, 159 | | 410 | |
+| B | `order`, 180,000 | with the ration | 37, 63 | | 121 | |
+| B | the same, leader killed | with the ration | 40, 154 | | 319 | |
+| A | `mix`, 30,000, 24 s | `16c6663` | | | | It collapsed at the kill, to about 1,000 a second. |
+| A | the same | `da1dde4c` | | | | It kept up until they returned, and then stored nothing for 5 s. |
+| A | the same, with `link_mbit=10000` | `424f8dcf` | 93, 2,064 | 38, 623 | 11,207 | It kept up, and 27 requests failed. |
+| A | 30,000, 60 s | `424f8dcf` | | | | The p99 was about 130 until the kill. It fell behind, and after the return stored 16,000. |
+| B | the same | with the ration | | | | The p99 was about 250 until the kill. It then stored 15,000, and later 2,300. |
+| A | 20,000, 24 s | `424f8dcf` | 46, 381 | 32, 313 | 782 | |
+| B | the same | `424f8dcf` | 65, 811 | 43, 428 | 3,211 | |
+| B | the same | with the ration | 61, 598 | 40, 319 | 1,475 | |
+| B | 16,000, 60 s | with the ration | 58, 1,139 | 44, 594 | 4,030 | All of that came as they returned. |
+
+These runs found that [returning voters stall every write](bug-returning-voters-stall-writes.md), which the ration is meant to mend. Both newer builds still [left refused bodies unread](swamped-links.md#why-it-was-withdrawn), which may have deepened the collapse.
+
+## The questions at `3a91c1b5`
+
+### One set
+
+There were 25 servers of 8 cores and 16 clients, 2 ms apart. The servers streamed and synced 206 to 414 MB/s each, and 8,116 in all, which allows 38,900 writes a second. Each figure is of three runs of 8 s, in turn.
+
+| | `16c6663` | `3a91c1b5` |
+|---|---|---|
+| stored of 30,000 writes a second, if a refused one is given up | 20,222; 21,414; 21,993 | 24,923; 25,932; 28,553 |
+| their p99 | 668; 680; 659 | 631; 618; 586 |
+| a server's cores | 2.03; 2.06; 2.06 | 1.58; 1.56; 1.58 |
+| stored if a refused one is repeated, in one run | | about 14,000 |
+| `live`, 380 MB/s: median put | 59; 69; 59 | 62; 72; 71 |
+| median get | 32; 39; 34 | 30; 36; 37 |
+| p99 of puts | 199; 266; 179 | 176; 222; 199 |
+| p99 of gets | 158; 201; 148 | 131; 205; 195 |
+| a server's cores | 1.22; 1.21; 1.17 | 0.99; 0.94; 0.91 |
+
+No run met the limit in every class. The medians are no shorter, though `da1dde4c`'s were in one earlier pair. We suspect [thrift](calm-loops.md), since the tunnels make these machines look short of processors, but did not test that.
+
+### Four sets against twelve
+
+Each server had a machine of one core. The 25 voters had 4 cores, and there were two clients for each set. These are single runs of `live`, of 8 s after 12.
+
+| for each set | 4 sets | 12 sets |
+|---|---|---|
+| 50 MB/s: segments stored a second, for each set | 95 | 93 |
+| put; get | 101, 664; 41, 453 | 120, 676; 51, 569 |
+| a server's cores; MB/s sent; the most MiB | 0.24; 19.4; 170 | 0.23; 19.5; 175 |
+| a follower's cores; the leader's MB/s | 0.23; 6.2 | 0.32; 11.1 |
+| 75 MB/s: segments stored a second, for each set | 141 | 139 |
+| put; get | 249, 1,352; 123, 1,024 | 330, 1,851; 194, 1,606 |
+| 100 MB/s | fell behind | fell behind |
+
+So a set costs the same processor time, bytes and memory among twelve, and its medians are a fifth longer at the lower rate. No request failed at 50 or 75. One core is too little for the limit of 250 ms, even at 50.
+The steps are too coarse to show that the highest rate is 90% of linear: they show at least 75%.
