@@ -15,4 +15,4 @@ The ration is never less than three times what the log grew by during a flight, 
 
 The test is `writes_do_not_wait_while_returning_voters_catch_up`. A second reader found no fault in the change, but did not run it.
 
-**What is left.** On separate machines, writes still pause for about 0.4 s as the servers return. We have not found why. The returning servers all probe their links just then, and pages from the archive are not rationed.
+**What is left.** On separate machines, writes still pause as the servers return: for about 0.4 s after an absence of 8 s, and for up to 2 or 4 s after one of 20 s. We have not found why. The returning servers all probe their links just then, and pages from the archive are not rationed.

@@ -237,3 +237,17 @@ That is within the aim of 15%. But merging by itself [takes 11 to 12 CPU-seconds
 
 **All of these changes together.** Against `67f1b9e`, `live` at 150 MB/s took 34.9 / 35.8 / 38.8 CPU-seconds for each GB instead of 31.9 / 34.7 / 33.7, with a third more context switches
 and the same latency ([raw](../benchmarks/results/live-before-and-after-volumes.txt)). We suspect [Raft's own thread](lookahead.md).
+
+## These runs against their aims
+
+Sets had 25 servers, and the separate machines were virtual ones of 4 cores. A rate is *held* if every class of request has a p99 under 250 ms.
+
+| | aim | measured | |
+|---|---|---|---|
+| [growth to 4 sets](#one-set-and-four) | 80% of linear | 89%, from one run and coarse steps; 79% at worst | met |
+| [growth to 10 sets](#one-set-four-and-ten) | 80% of linear | 100%, with three servers to a machine | met in that form |
+| [`live` on 4 sets](#one-set-and-four) | 1,900 MB/s | 1,700 held; 1,900 in 1 run of 9 | **missed** |
+| [30,000 writes and 100,000 reads a second](#one-set-and-four) on 4 sets, leader killed | held, and no write over 2 s | p99 178 to 229 ms in two runs; in three a client fell seconds behind | met in 2 runs of 5 |
+| [tiny writes through one set](#the-order-alone) | 100,000 a second | 109,795 | met |
+| [tiny writes through ten sets](order-rate.md#on-25-machines), on 25 machines | 150,000 a second | 93,000 at most; 80,000 held in 2 runs of 3 | **missed** |
+| [an idle subscriber among 1,000 servers](#1000-servers-on-one-machine), on one machine | 64 MiB | 38 MiB, 25 connections and 0.6% of a core | met |

@@ -131,6 +131,21 @@ There were 25 servers of 8 cores and 16 clients, 2 ms apart. The servers streame
 
 No run met the limit in every class. The medians are no shorter, though `da1dde4c`'s were in one earlier pair. We suspect [thrift](calm-loops.md), since the tunnels make these machines look short of processors, but did not test that.
 
+### Four sets and their voters
+
+This was a third cluster like A and B. These are single runs.
+
+| offered | put | get | slowest write | |
+|---|---|---|---|---|
+| `order`, 180,000, 20 s | 32, 64 | | 139 | A voter took 1.85 cores, and the leader sent 73 MB/s. |
+| the same for 12 s, leader killed | 39, 155 | | 324 | The second of the kill had 99% of the rate, and the next a p99 of 70. |
+| `mix`, 30,000, 16 s, no failure | 46, 118 | 29, 78 | 465 | **It met the limits.** Each server sent 116 MB/s. |
+| 20,000, 60 s, with the failures | 46, 635 | 31, 383 | 1,917 | None failed. The p99 was over 250 in the second of the kill, and in six after the return. |
+| 30,000, likewise | 253, 7,209 | 62, 791 | 12,059 | 29,768 stored a second; 3,446 requests failed. Each survivor sent 157 MB/s on average. |
+
+So question 2 is answered yes, with real gateways and empty values, and question 3 no. Two things are in the way. With four of a set down, the slowest machines' links are full.
+And the return costs some seconds of long waits even at 16,000. The next run should kill only voters, and then only the others, to tell which return does that.
+
 ### Four sets against twelve
 
 Each server had a machine of one core. The 25 voters had 4 cores, and there were two clients for each set. These are single runs of `live`, of 8 s after 12.
