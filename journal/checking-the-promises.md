@@ -3,7 +3,7 @@
 Three checks in a row passed while data could be lost, because they lacked the right request or fault. So [the promises](../tests/blackbox/PROMISES.md) were listed afresh and frozen, and the black-box
 checker gained conditional reads and 27 [drills](../tests/blackbox/PROMISES.md#drills), by someone who wrote none of the server. Another 16 drills came later. This entry has what it found, with every server as its own process.
 All runs were on four to eight cores of a very busy machine, so the load was light. `678a4b7`, `ef2b930`, `286cfd6`, `a704e79`, `1255b2b`, `99182ef`, `074a208`, `4ab1a5b` and `7aac312` were release builds, and those between had assertions on.
-[The latest check](#the-check-of-1eea498) comes last.
+[The latest check](#the-check-of-3a91c1b5-after-the-last-fixes) comes last.
 
 ## Random faults
 
@@ -669,3 +669,20 @@ Not exercised:
 - All drills. So there was no power cut, wrong clock or full disk, and no backup, mirror, front, streamed or redundant prefix, or `cluster recover`.
 - Drives, rolling restarts, replaced machines, moved voters, mixed releases, `small_writes`, and seven of the fifteen aimed faults.
 - What [the list](../tests/blackbox/PROMISES.md#how-the-black-box-checker-tests-them) names as not checked.
+
+## The check of `3a91c1b5`, after the last fixes
+
+Each run was made once, as above, and began at a load of 20 to 40. Neither had a violation, but **`peak` did not reach its end, so it is no pass** (status 3). The other run exited with 2.
+
+| seed | servers | faults | requests | disk for live bytes |
+|---|---|---|---|---|
+| 20125 | 25 | 12 down and then 12 others, 12 of 13 holders wiped, 12 paused, leaders killed, six voters back from the archive under a new leader | 121,195 | 2.03 times 2.9 GB |
+| 20126, `peak` | 25, at 282 MB/s | 12 down and then 12 others, 12 of 13 holders wiped, leaders killed and paused, 13 paused, a cold start with 12 old disks, rot | 136,304, beside 79,929 segments | 2.32 times 2.6 GB |
+
+`peak` was stopped for lack of time, during its last reading, from 13 servers started cold. It had dealt all its faults, and read back the log and every live value with all servers up.
+It did not finish that last reading, so `versions` and `locks` count as not exercised, and it never wiped 13 disks. Seed 20125 did all of that.
+
+After the swap of 12 at the peak, the first GET and PUT succeeded at 9.4 s, and all 13 had served both by 19.1 s. That is close to A3's 20 s. Without video it took 5.9 s.
+Thirteen servers could not carry the rate: most of their rounds stored 15 to 61 MB/s, and one that ended after the pause of 13 and the next kill of 12 stored nothing. The generator gave up 130,563 requests.
+
+Not exercised on this commit: several sets, four down, the aimed faults other than `outlast_the_log_in_memory`, and all that the check before it left out.
