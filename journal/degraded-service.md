@@ -63,6 +63,8 @@ The other changes were never measured without those two. A next attempt should l
 
 ## The main job
 
+[The latest runs](main-job.md#the-last-runs-with-failures) had 32 idle cores.
+
 Behind 250 Mbit/s, at a quarter of the rates that are asked of 1 Gbit/s, so the limit is 1,000 ms. The servers' timers were not stretched.
 
 | worst p99, ms | `16c6663` | new, before that withdrawal |

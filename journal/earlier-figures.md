@@ -167,7 +167,7 @@ four, and at 800 in none of four. The plot shows those runs.
 
 The baseline took 2,235 writes a second there, and missed the limits of `live` at 50 MB/s by 2 ms.
 
-![Latency against load](../docs/plots/load-earlier.png)
+![Latency against load](plots/load-earlier.png)
 
 **Why the misses.** No server is short of processor time or disk. But each takes 4% of the requests, so
 the slowest one sets p99, and the slowest is one that its host is starving. At 800 MB/s of `live` every
@@ -218,7 +218,7 @@ So the four runs of four above did not repeat. What a set of these machines hold
 
 ### When servers fail
 
-![Throughput and the slowest request of each second, through six faults](../docs/plots/faults.png)
+![Throughput and the slowest request of each second, through six faults](plots/faults.png)
 
 One run of 140 s at 490 MB/s: no wrong answer, no failed request, put p99 332 ms over the whole. A killed
 leader was replaced in 56 ms and a paused one in 625. The peaks of a second are clients waiting that long
@@ -421,7 +421,7 @@ Those runs were made before packs were merged into volumes. [Scaling](../docs/sc
 killed every 30 s and restarted 10 s later: 129 kills, no wrong answer, no failed request, and no write
 over 0.65 s (`scripts/soak`, at `d7b1884`).
 
-![Disk, memory, open files and latency over thirty minutes](../docs/plots/soak.png)
+![Disk, memory, open files and latency over thirty minutes](plots/soak.png)
 
 Open files and latency show no trend, though put p99 over the whole run was 262 ms. The largest server
 crept from 375 to 415 MiB after its caches had filled. Disk is flat at 6 GB for only 120 MB live: a busy

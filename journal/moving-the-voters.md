@@ -83,6 +83,14 @@ These are single runs of seed 1, all but the last at 5 MB/s, on tmpfs and on fou
 
 We take the failures for starvation, which is a known issue. In the third, the video gave up 87 requests, 80 of them in the first step. There the old set could be gone before a round ended that knew only its addresses, so the drain now waits for that round.
 
+On an idle machine, `benchmarks/growth --rate 50` passed with `4e13b870`. It checked 187,241 requests, and none was given up.
+
+| step | move, s | drain, s | slowest write, ms |
+|---|---|---|---|
+| 3 to 5 | 2.6 | 8.8 | 3,162 |
+| 5 to 9 | 4.9 | 9.6 | 502 |
+| 9 to 25 | 4.5 | 12.1 | 4,129 |
+
 ## How it works now
 
 Paths are under `crates/`.

@@ -17,7 +17,7 @@ There were 25 servers and 7 clients, each a virtual machine of 4 cores, on hosts
 
 The workload needs 8.1 bytes sent for each byte written. Nothing was repaired in any run of this version, and no server took more than 324 MiB.
 
-![The latency of 4 MiB puts against load, behind links of 1 Gbit/s](../docs/plots/load.png)
+![The latency of 4 MiB puts against load, behind links of 1 Gbit/s](plots/load.png)
 
 ### When servers fail
 

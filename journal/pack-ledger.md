@@ -48,7 +48,7 @@ machine was shared with builds and tests, at a load of 60 to 170, so the times a
 | 20,000,000, on subscribers | 2,818 / 2,898 | 4.4 / 39.1 | 46,989, first 30 s | 23 | 0 of 1,095 | 30 |
 | 2,000,000, all pruned at the first start | 514 / 530 | 0.7 / 4.0 | 31,599, first 5 s | 20 | 0 of 135 | 25 |
 
-![Memory, restart and repair against the number of packs](../docs/plots/packs.png)
+![Memory, restart and repair against the number of packs](plots/packs.png)
 
 ## What is left
 

@@ -18,6 +18,8 @@ Memory is bounded at each step: 144 MiB of decoded packs, 64 of shares being sen
 
 ## Figures
 
+[The latest refills](main-job.md#the-last-runs-with-failures) ran on 32 cores.
+
 `benchmarks/failures` prints them for any two builds. These are single runs of 25 servers on five cores of a crowded machine, which were the limit wherever volumes were rebuilt quickly.
 Each server had only 100 to 200 MB, so the seconds before the first share weigh heavily; the rate in brackets leaves out the first and the last tenth. They are of builds shortly before the last two fixes below.
 

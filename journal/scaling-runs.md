@@ -152,7 +152,7 @@ These are ranges over two runs of `benchmarks/index` ([raw](../benchmarks/result
 On tmpfs, `live` held 475, 436 and 455 MB/s within its limits beside 10^9 keys, and 475, 455 and 436 on an empty cluster, in alternating runs
 ([raw](../benchmarks/results/index-live.jsonl)). It took 3 to 4% more CPU. The aim was 80% of the empty cluster's rate.
 
-![Memory, files, restarts, listings, lookups and the CPU of live against the number of keys](../docs/plots/index.png)
+![Memory, files, restarts, listings, lookups and the CPU of live against the number of keys](plots/index.png)
 
 ### A voter that falls behind
 
@@ -188,7 +188,7 @@ was over, so the backlog only grew. In the run with 10^7 keys the failures came 
 
 These runs predate [the fixed pool of threads](lookahead.md#a-fixed-pool) for lookups ahead, which are made once the index has 1 GiB. The figures for memory with 10^8 keys and more include what the growing pool cost.
 
-![Catching up, copying the index, and a round of compaction against the number of keys](../docs/plots/keys.png)
+![Catching up, copying the index, and a round of compaction against the number of keys](plots/keys.png)
 
 ### A server with a year of volumes
 
@@ -203,7 +203,7 @@ All but the last of these runs are from a build shortly before `4696872`. The fi
 The CPU for each pack does not grow, and no server was ever taken for down. The shares are of 16 bytes, so this measures the bookkeeping and not the bytes.
 [The journal](pack-ledger.md) has the conditions. [A share store of 1.5 million files](many-segments.md) was measured by itself, and takes 33 s to start. So a restart with full volumes would take over a minute.
 
-![Memory, restart and repair against the number of packs](../docs/plots/packs.png)
+![Memory, restart and repair against the number of packs](plots/packs.png)
 
 ### Thirty minutes of kept writes
 
@@ -220,7 +220,7 @@ The CPU for each pack does not grow, and no server was ever taken for down. The 
 
 The script missed some servers' counters in that run, since it counted only 0.78 merged bytes for each byte put. The second figure for the writes corrects for that.
 
-![Memory and the number of packs over thirty minutes](../docs/plots/kept.png)
+![Memory and the number of packs over thirty minutes](plots/kept.png)
 
 ### What this costs the main job
 
