@@ -686,3 +686,5 @@ After the swap of 12 at the peak, the first GET and PUT succeeded at 9.4 s, and 
 Thirteen servers could not carry the rate: most of their rounds stored 15 to 61 MB/s, and one that ended after the pause of 13 and the next kill of 12 stored nothing. The generator gave up 130,563 requests.
 
 Not exercised on this commit: several sets, four down, the aimed faults other than `outlast_the_log_in_memory`, and all that the check before it left out.
+
+The simulator ran 24,000 new seeds of `3a91c1b5`, from 14,000,000, and none failed.

@@ -104,3 +104,7 @@ From a fresh clone of `da1dde4c`, on four cores of a machine whose other cores w
   **With the four cores to itself it passes,** in 36 to 66 s in four runs of four, also beside busy loops of the idle class, in which the suite's other jobs run. The suite already gives it every slot. It uses all of those cores, so slower ones may not do.
   We also tried [less work for each ping and tick](quick-suite-cheaper-pings.patch). 51 idle servers took 2.6 cores against 2.3, and 1.5 either way with 25 of them dead. That is one run each, and only the new build was incremental. Since no gain showed, it was dropped.
 - **`s3fs_renames_a_file_of_40_mb`** needs `/dev/fuse`, which that machine opens only to root. For other users the suite now names it as not run, and does not count it as passed.
+
+## From a fresh clone
+
+At `3a91c1b5`, `.ci/run` took 957 s on 32 idle cores, with its installs. The test binaries were built after 323 s, and the planted flaws ended last, 150 s after everything else.
