@@ -56,4 +56,4 @@ In a file that has both, the former name counts, since only a person can have pu
 Two variables are not for operators:
 
 - `SHARDWRIGHT_FORMER_CERT_VERSION` is set by a server that restarts itself, for its next run. Do not set it.
-- `SHARDWRIGHT_TEST_AS_LATER_RELEASE` is for tests of [upgrades](../docs/upgrading.md): the server claims to know level 127. No real release will open a cluster that is raised to that.
+- `SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE` is for tests of [upgrades](../docs/upgrading.md): the server claims to know only the previous release's level.

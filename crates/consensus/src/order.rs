@@ -13,6 +13,7 @@ use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::record::Record;
 use shardwright_core::model::set::{SetView, Size};
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Room;
 use shardwright_core::policy::slowness;
 use shardwright_core::state::query::Query;
@@ -119,6 +120,11 @@ impl Order {
             }
         })
         .await
+    }
+
+    /// Whether the records of this level may be proposed. The answer is linearizable.
+    pub async fn has_level(&self, level: Format) -> bool {
+        self.set_view().level >= level || self.current().await.level >= level
     }
 
     /// Waits until this server's set view passes a test.

@@ -35,7 +35,7 @@ pub struct Surroundings {
     pub generation: Generation,
     /// The sizes of the sets, at least up to this server's.
     pub numbering: Numbering,
-    /// [`Format::CURRENT`], unless a test has this server play a later release.
+    /// [`Format::CURRENT`], unless a test has this server play the previous release.
     pub highest_level: Format,
     /// The set that votes, as the configuration has it. Here too, a later one may be known.
     pub voting_set: SetId,

@@ -1,5 +1,5 @@
 //! A rolling upgrade from the binary that `SHARDWRIGHT_PREVIOUS` names.
-//! Without one, the old release is this binary as it ships, and it also plays the new one.
+//! Without one, this binary also plays the old release.
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,13 +13,14 @@ use shardwright_core::model::stored::Format;
 use crate::harness::{Cluster, KIB, UNCACHED, Values, eventually, fails, files, run, shardwright};
 
 const OLD: u8 = Format::BASE.0;
-const NEW: u8 = Format::REHEARSAL.0;
+const NEW: u8 = Format::CURRENT.0;
 
 fn node(cluster: &Cluster, id: usize, release: u8) -> Command {
     let mut node = cluster.command("node", id);
-    if release == NEW {
-        node.env("SHARDWRIGHT_TEST_AS_LATER_RELEASE", "1");
-    } else if let Some(previous) = std::env::var_os("SHARDWRIGHT_PREVIOUS") {
+    if release == OLD {
+        node.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1");
+    }
+    if let Some(previous) = std::env::var_os("SHARDWRIGHT_PREVIOUS").filter(|_| release == OLD) {
         node = Command::new(previous);
         node.args(["node", "--config"]).arg(cluster.config(id));
     }

@@ -39,8 +39,8 @@ const OPENING_POLL: Duration = Duration::from_millis(20);
 
 /// A server that restarts itself passes its certificate version to its next run in this variable.
 const FORMER_CERT_VERSION: &str = "SHARDWRIGHT_FORMER_CERT_VERSION";
-/// If this is set, the server plays a later release. It lets tests upgrade a cluster with one binary.
-const REHEARSAL: &str = "SHARDWRIGHT_TEST_AS_LATER_RELEASE";
+/// If this is set, the server knows only the previous level. It lets tests upgrade a cluster with one binary.
+const AS_PREVIOUS: &str = "SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE";
 
 /// The options of `node`.
 #[derive(clap::Args)]
@@ -161,7 +161,7 @@ async fn serve(
         locations: config.locations()?,
         generation: config.generation,
 
-        highest_level: env::var_os(REHEARSAL).map_or(Format::CURRENT, |_| Format::REHEARSAL),
+        highest_level: env::var_os(AS_PREVIOUS).map_or(Format::CURRENT, |_| Format::BASE),
         numbering: config.all_sizes().through(voters.set.max(config.set())),
         voting_set: voters.set,
     };

@@ -15,7 +15,7 @@ use crate::model::retained::Caps;
 use crate::model::rows::{Extent, Hash, MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use crate::model::schedule::ExpiryRule;
 use crate::model::session::{Digest, Release};
-use crate::model::stored;
+use crate::model::stored::{self, Format};
 use crate::model::watermarks::Watermarks;
 
 /// About the most extents that one record frees, so that applying it never takes long.
@@ -112,6 +112,8 @@ pub enum Record {
     },
     /// Passes [the voters' role](crate::model::seat) to the heir that was named at this Raft index.
     HandOver(u64),
+    /// The level at which a new cluster begins. It precedes every session, and so every write.
+    Found(Format),
 }
 
 /// The writes that reached one gateway together.

@@ -23,12 +23,12 @@ impl Format {
     pub const V10: Format = Format(10);
     /// The first with marks.
     pub const V11: Format = Format(11);
+    /// The first that a cluster reaches without stopping.
+    pub const V12: Format = Format(12);
     /// The lowest level at which this program runs. It writes this format until the level is raised.
     pub const BASE: Format = Format::V11;
-    /// The highest.
-    pub const CURRENT: Format = Format::V11;
-    /// The level of a later release, as tests play it. Its rules are those of [`Format::CURRENT`].
-    pub const REHEARSAL: Format = Format(127);
+    /// The highest, at which a new cluster begins.
+    pub const CURRENT: Format = Format::V12;
 
     /// The format that a row or a record is marked with, and its bytes after the mark.
     pub fn of(bytes: &[u8]) -> (Format, &[u8]) {

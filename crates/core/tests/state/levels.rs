@@ -19,10 +19,10 @@ fn raise(story: &mut Story, Format(level): Format) -> Record {
 fn the_level_only_rises_and_an_unknown_one_is_never_applied() {
     let mut story = Story::new();
     assert_eq!(story.set_view().level, Format::BASE);
-    for level in [Format::REHEARSAL, Format::BASE, Format(0)] {
+    for level in [Format::CURRENT, Format::BASE, Format(0)] {
         let record = raise(&mut story, level);
         story.apply(record);
-        assert_eq!(story.set_view().level, Format::REHEARSAL);
+        assert_eq!(story.set_view().level, Format::CURRENT);
     }
 
     let mut story = Story::new();

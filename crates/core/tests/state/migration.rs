@@ -97,7 +97,7 @@ fn the_steps_have_every_old_record_and_table_and_each_old_form_of_the_metadata()
 fn the_rules_of_a_format_begin_with_its_first_record() {
     let step = &steps()[0];
     assert_eq!(step.apply(&[]).meta.format, Format::V10);
-    assert_eq!(step.apply(&Record::Lead(1).encode()).meta.format, Format::CURRENT);
+    assert_eq!(step.apply(&Record::Lead(1).encode()).meta.format, Format::V11);
 }
 
 /// The lineage is made of these, so it is the same whichever program read them.

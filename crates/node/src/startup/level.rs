@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_consensus::order::Order;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::upgrade;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::stop::Stop;
@@ -16,25 +17,31 @@ const INTERVAL: Duration = Duration::from_millis(500);
 /// Stamps the directory whenever the level has risen. Until then the server uses the earlier formats.
 pub(super) async fn follow(context: Arc<Context>, order: Order) -> Result<(), Stop> {
     let peers = &context.peers;
+    // A new cluster's level is followed at once.
+    order.wait(|view| view.level > Format::BASE || view.position.0 > 0).await;
     loop {
-        context.env.tick(INTERVAL).await;
         let level = order.set_view().level;
-        if level <= peers.level() {
-            continue;
-        }
         if level > peers.highest_level() {
             return Err(Stop::Fatal(upgrade::too_old(level, peers.highest_level())));
         }
-        let stamp = move |it: &Context| directory::stamp(it.identity, &*it.disk, level);
-        match on_disk(&context, stamp).await {
-            Err(Stop::Full) => {}
-            stamped => {
-                stamped?;
-                peers.enter_level(level);
-                tracing::info!("the cluster has been upgraded to level {}", level.0);
-            }
+        if level > peers.level() {
+            enter(&context, level).await?;
+        }
+        context.env.tick(INTERVAL).await;
+    }
+}
+
+async fn enter(context: &Arc<Context>, level: Format) -> Result<(), Stop> {
+    let stamp = move |it: &Context| directory::stamp(it.identity, &*it.disk, level);
+    match on_disk(context, stamp).await {
+        Err(Stop::Full) => {}
+        stamped => {
+            stamped?;
+            context.peers.enter_level(level);
+            tracing::info!("the cluster is at level {}", level.0);
         }
     }
+    Ok(())
 }
 
 /// Stops a server that has missed a raise beyond its release, as soon as it hears from any other.

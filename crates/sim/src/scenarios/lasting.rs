@@ -9,6 +9,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, NodeState, RoomFor, Service};
 use shardwright_core::model::numbering::Numbering;
+use shardwright_core::model::stored::Format;
 use shardwright_node::Settings;
 
 use super::restarts::links_between;
@@ -109,10 +110,24 @@ pub(super) fn play_on_sizes<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
+    play_from_level(Format::CURRENT, seed, sizes, settings, scenario);
+}
+
+/// Like [`play_on_sizes`], on servers whose release knows no higher level than this.
+pub(super) fn play_from_level<F>(
+    level: Format,
+    seed: u64,
+    sizes: &[u8],
+    settings: Settings,
+    scenario: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
+) where
+    F: Future<Output = ()> + Send + 'static,
+{
     let world = World::new(SimRng::new(seed));
     let cluster =
         Cluster::with_sizes(world.clone(), Numbering::try_from(sizes.to_vec()).unwrap(), settings);
     (1..sizes.len()).for_each(|_| _ = cluster.add_set());
+    cluster.ids().for_each(|id| cluster.server(id).highest_level = level);
     let stage = cluster.clone();
     let mut finished = Box::pin(world.launch(async move {
         create_cluster(stage.clone()).await;

@@ -1,4 +1,4 @@
-//! Rolling upgrades, in which this release also plays the later one.
+//! Rolling upgrades, in which this release also plays the previous one.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -10,15 +10,15 @@ use shardwright_api::{Change, Error, Refusal, Service};
 use shardwright_core::model::stored::Format;
 use shardwright_node::Settings;
 
-use super::lasting::play_on_sizes;
+use super::lasting::play_from_level;
 use super::{until, wipe};
 use crate::client::{Client, Workload};
 use crate::cluster::{Cluster, End};
 use crate::trace::counted;
 use crate::{check, operator};
 
-const OLD: Format = Format::CURRENT;
-const NEW: Format = Format::REHEARSAL;
+const OLD: Format = Format::BASE;
+const NEW: Format = Format::CURRENT;
 
 async fn install(cluster: &Arc<Cluster>, id: usize, release: Format) {
     cluster.stop(id, cluster.world.with_rng(|rng| rng.pick(&[End::Kill, End::PowerCut])));
@@ -85,7 +85,7 @@ async fn upgrade(cluster: &Arc<Cluster>) {
 #[test]
 fn servers_go_to_a_new_release_and_back_until_the_level_is_raised() {
     for seed in 0..6 {
-        play_on_sizes(seed, &[3, 3], Settings::default(), |cluster| async move {
+        play_from_level(OLD, seed, &[3, 3], Settings::default(), |cluster| async move {
             check::recovers(&cluster).await;
             let workload = cluster.world.with_rng(|rng| Workload::random(rng, 4096));
             let is_over = AtomicBool::new(false);

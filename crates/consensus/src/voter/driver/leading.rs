@@ -15,6 +15,7 @@ use shardwright_core::model::membership::{RaftId, Step, server_of};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::model::record::Record;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::raft::{RaftView, Replication};
@@ -191,6 +192,10 @@ impl Leading {
         if is_leader && self.led_in < raft.term() {
             self.led_in = raft.term();
             raft.propose_first(Record::Lead(self.nonce).encode());
+            let level = context.peers.highest_level();
+            if level > Format::BASE && is_new_cluster(raft) {
+                raft.propose_first(Record::Found(level).encode());
+            }
         }
         if !is_leader || raft.term() != self.term {
             self.term = raft.term();
@@ -416,6 +421,13 @@ fn refuse_new_rows(entry: &mut Entry) {
         record.refuse_new_rows();
         entry.data = record.encode().into();
     }
+}
+
+/// Whether the log has only ever had leaders' first entries.
+fn is_new_cluster(raft: &RaftNode) -> bool {
+    let is_first =
+        |entry: Entry| entry.data.is_empty() || Record::leader_nonce(&entry.data).is_some();
+    (1..=raft.last_index()).all(|index| raft.entry_in_memory(index).is_some_and(is_first))
 }
 
 #[cfg(test)]

@@ -289,6 +289,7 @@ impl Machine {
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Abandon(id, renewed_at) => self.abandon_snapshot(id, renewed_at),
             Record::Lead(_) => {}
+            Record::Found(level) => _ = self.raise(level)?,
             Record::HandOver(named_at) => self.hand_over(named_at),
             Record::Damaged(name, extent) => self.note_damage(&name, extent)?,
             Record::Mended(extent) => self.forget_damage(&extent),

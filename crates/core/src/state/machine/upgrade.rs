@@ -29,7 +29,7 @@ impl Machine {
     /// Raises the level, and returns whether that is a change. Nothing after a level that this program
     /// does not know may be applied, since the rules may differ even where the records do not.
     pub(super) fn raise(&mut self, level: Format) -> Result<bool> {
-        if level > Format::CURRENT && level != Format::REHEARSAL {
+        if level > Format::CURRENT {
             return Err(IndexError::Unsupported(upgrade::too_old(level, Format::CURRENT)));
         }
         let is_higher = level > self.meta.format;
