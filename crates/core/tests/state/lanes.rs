@@ -63,7 +63,7 @@ fn command(rng: &mut StdRng, now_ms: u64, position: Position) -> Command {
 
 const LIFETIME: Lifetime = Lifetime::Until(0);
 
-fn record(story: &mut Story, rng: &mut StdRng, now_ms: u64) -> Record {
+pub fn record(story: &mut Story, rng: &mut StdRng, now_ms: u64) -> Record {
     let (position, extents) = (story.state.meta.position, story.extents());
     let batch = match rng.random_range(0..40) {
         0 => return Record::Trim(Caps { history_bytes: 500, idempotency_keys: 2 }),
@@ -121,7 +121,7 @@ fn so_are_the_rows_of_versions() {
     });
 }
 
-fn compare_lanes(record: fn(&mut Story, &mut StdRng, u64) -> Record) {
+pub fn compare_lanes(record: fn(&mut Story, &mut StdRng, u64) -> Record) {
     let mut steps_in_lanes = 0;
     for seed in 0..20 {
         let (mut story, mut rng) = (Story::new(), StdRng::seed_from_u64(seed));

@@ -12,6 +12,7 @@ mod formats;
 mod index;
 mod keyring;
 mod lanes;
+mod lanes_together;
 mod levels;
 mod lifecycle;
 mod locks;

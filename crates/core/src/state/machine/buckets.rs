@@ -104,6 +104,7 @@ impl Machine {
     }
 
     pub(super) fn change_usage(&mut self, bucket: &str, change: UsageChange) {
+        self.note_demand(bucket, change);
         match self.usage_changes.get_mut(bucket) {
             Some(sum) => {
                 sum.objects += change.objects;

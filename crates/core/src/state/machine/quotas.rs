@@ -6,12 +6,14 @@
 //!
 //! A bucket's usage spans [lanes](super::round), each of which sees only its own changes to it. So a lane
 //! notes its [`Demand`], and the run is applied serially unless no order of the writes could change a verdict.
+//! The demand includes every rise of the usage, whichever rule made it and whether or not that asked the quota.
 
 use std::collections::BTreeMap;
 
 use shardwright_api::{Condition, Info, Key, Pending, Quota, Refusal, VersionId};
 
 use super::Machine;
+use super::buckets::UsageChange;
 use super::lane_keys::Lane;
 use super::writes::Incoming;
 use crate::flaws::Flaw;
@@ -30,7 +32,10 @@ pub(super) struct Growth {
 /// What the writes of one lane have asked of one bucket's quota.
 #[derive(Default)]
 pub(super) struct Demand {
-    granted: Growth,
+    /// All that they have added to its usage, as if they had freed nothing.
+    added: Growth,
+    /// The most that has been added, or was about to be with the quota's consent.
+    peak: Growth,
     has_refusal: bool,
 }
 
@@ -41,7 +46,31 @@ impl Growth {
     }
 }
 
+impl Demand {
+    fn allow(&mut self, mut more: Growth) {
+        more.add(self.added);
+        self.peak.objects = self.peak.objects.max(more.objects);
+        self.peak.bytes = self.peak.bytes.max(more.bytes);
+    }
+}
+
 impl Machine {
+    /// Has a lane's demand include a change of a bucket's usage.
+    pub(super) fn note_demand(&mut self, bucket: &str, change: UsageChange) {
+        if let Some(deferred) = &mut self.deferred
+            && self.meta.catalog.quota(bucket).is_some()
+        {
+            let rise = |a: i64, b: i64| a.max(0).cast_unsigned() + b.max(0).cast_unsigned();
+            let growth = Growth {
+                objects: rise(change.objects, change.versions),
+                bytes: rise(change.bytes, change.version_bytes),
+            };
+            let demand = deferred.demands.entry(bucket.into()).or_default();
+            demand.allow(growth);
+            demand.added.add(growth);
+        }
+    }
+
     /// Why a put is refused, if its bucket has no room for it. A failed condition comes first, so that a
     /// client which repeats a conditional put learns that its first attempt may have taken effect.
     pub(super) fn refusal_for_quota(
@@ -77,7 +106,7 @@ impl Machine {
         if let Some(deferred) = &mut self.deferred {
             let demand = deferred.demands.entry(bucket.into()).or_default();
             match fits {
-                true => demand.granted.add(growth),
+                true => demand.allow(growth),
                 false => demand.has_refusal = true,
             }
         }
@@ -100,7 +129,7 @@ impl Machine {
             && is_within(quota.bytes, growth.bytes, bytes, [unsaved.bytes, unsaved.version_bytes]))
     }
 
-    /// Whether one thread would have judged these lanes' writes alike: all that they were granted fits even
+    /// Whether one thread would have judged these lanes' writes alike: all that they added or were granted fits even
     /// if nothing is freed, and a bucket that refused any has not changed.
     pub(super) fn are_quotas_settled(&self, lanes: &[Lane]) -> Result<bool> {
         if Flaw::DecideQuotasInLanes.is_planted() {
@@ -111,7 +140,7 @@ impl Machine {
             if demand.has_refusal && lanes.iter().any(|lane| lane.usage.contains_key(bucket)) {
                 return Ok(false);
             }
-            granted.entry(bucket).or_default().add(demand.granted);
+            granted.entry(bucket).or_default().add(demand.peak);
         }
         for (bucket, growth) in granted {
             if !self.fits(bucket, self.meta.catalog.quota(bucket).unwrap_or_default(), growth)? {
