@@ -59,6 +59,18 @@ impl Site {
         self.dir().join(name)
     }
 
+    /// Removes what the voters of its cluster keep in the machine's memory, as a boot does.
+    pub fn clear_bookmarks(&self) {
+        let config = fs::read_to_string(self.path("node-0.toml")).unwrap_or_default();
+        let config: toml::Table = config.parse().unwrap_or_default();
+        let Some(cluster) = config.get("cluster").and_then(|id| id.as_str()) else { return };
+        for file in fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
+            if file.file_name().to_string_lossy().starts_with(&format!("shardwright-{cluster}-")) {
+                _ = fs::remove_file(file.path());
+            }
+        }
+    }
+
     /// The first of its ports. A cluster of N serves S3 on N of them, and its peers on the next N.
     pub fn port(&self) -> u16 {
         self.first_port
@@ -84,6 +96,7 @@ fn claim(block: u16) -> Option<TcpListener> {
 
 impl Drop for Site {
     fn drop(&mut self) {
+        self.clear_bookmarks();
         if !thread::panicking() {
             return;
         }

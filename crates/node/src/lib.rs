@@ -42,11 +42,14 @@ mod succession;
 mod telemetry;
 mod write;
 
+pub use shardwright_consensus::voter::{GO_ON, vouch_for_log};
 pub use shardwright_runtime::divergence::vet_kept_history;
 pub use shardwright_runtime::identity::Identity;
 pub use shardwright_runtime::settings::Settings;
 pub use shardwright_runtime::stop::Stop;
-pub use shardwright_runtime::surroundings::{Drives, IndexDir, LsmDir, Surroundings};
+pub use shardwright_runtime::surroundings::{
+    Bookmark, Drives, IndexDir, LogMark, LsmDir, Surroundings,
+};
 
 pub use crate::node::Node;
 pub use crate::startup::{abandon_history, format, hand_over, inspect, refound};

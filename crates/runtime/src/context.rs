@@ -24,7 +24,7 @@ use crate::settings::Settings;
 use crate::space::RoomWaits;
 use crate::startup_status::StartupStatus;
 use crate::stop::Stop;
-use crate::surroundings::{Drives, IndexDir, Surroundings};
+use crate::surroundings::{Bookmark, Drives, IndexDir, Surroundings};
 use crate::threads::Threads;
 use crate::watch::Watch;
 
@@ -48,6 +48,8 @@ pub struct Context {
     pub index_dir: Arc<dyn IndexDir>,
     /// The drives for volumes, if the server can have any.
     pub drives: Option<Arc<dyn Drives>>,
+    /// What the machine remembers from one run of the server to the next.
+    pub bookmark: Arc<dyn Bookmark>,
     /// The connections to other servers. Messages go through `peers`.
     pub network: Arc<dyn Network>,
     /// The `host:port` at which other servers reach this one.
@@ -92,6 +94,7 @@ impl Context {
             disk,
             index,
             drives,
+            bookmark,
             network,
             address,
             endpoint,
@@ -122,6 +125,7 @@ impl Context {
             disk_watch: DiskWatch::default(),
             index_dir: index,
             drives,
+            bookmark,
             network,
             address,
             endpoint,

@@ -48,6 +48,9 @@ pub struct Settings {
     /// Whether a restarted voter that finds no leader waits for every voter, however long that
     /// takes. No old disk can then lose a write, but one dead voter keeps the rest from starting.
     pub wait_for_all_voters: bool,
+    /// Whether a bare majority goes on after `silence_limit_ms` even if nothing shows that its disks are
+    /// current, as after a power cut. One old disk can then lose writes.
+    pub trust_disks_after_boot: bool,
     /// How long a server that is told to stop goes on taking requests, while it fails health
     /// checks.
     pub stop_notice_ms: u64,
@@ -218,6 +221,7 @@ impl Default for Settings {
             election_timeout_ms: timers::ELECTION_TIMEOUT.as_millis() as u64,
             silence_limit_ms: timers::SILENCE_LIMIT.as_millis() as u64,
             wait_for_all_voters: false,
+            trust_disks_after_boot: false,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
             link_mbit: 0,
@@ -285,6 +289,7 @@ impl Settings {
         "election_timeout_ms",
         "silence_limit_ms",
         "wait_for_all_voters",
+        "trust_disks_after_boot",
         "stop_notice_ms",
         "stop_timeout_ms",
         "link_mbit",

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use shardwright_api::Location;
-use shardwright_core::model::ids::{Generation, Owner, SetId};
+use shardwright_core::model::ids::{Generation, Incarnation, Owner, SetId};
 use shardwright_core::model::index::{self, Index};
 use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::stored::Format;
@@ -22,6 +22,8 @@ pub struct Surroundings {
     pub index: Arc<dyn IndexDir>,
     /// The drives for volumes. With `None`, the server never has any.
     pub drives: Option<Arc<dyn Drives>>,
+    /// What the machine remembers from one run of the server to the next.
+    pub bookmark: Arc<dyn Bookmark>,
     /// The other servers.
     pub network: Arc<dyn Network>,
     /// The `host:port` at which they can reach this one.
@@ -39,6 +41,34 @@ pub struct Surroundings {
     pub highest_level: Format,
     /// The set that votes, as the configuration has it. Here too, a later one may be known.
     pub voting_set: SetId,
+}
+
+/// How far a voter's Raft log has got.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogMark {
+    /// The incarnation that the log belongs to.
+    pub incarnation: Incarnation,
+    /// The number of its durable commits.
+    pub progress: u64,
+}
+
+/// A place in the machine's memory. It outlasts the server's process but not a boot, so no disk that
+/// goes back in time takes it along.
+pub trait Bookmark: Send + Sync {
+    /// What was last set, unless that has been lost.
+    fn get(&self) -> Option<LogMark>;
+    /// Replaces it. If that fails, the old mark is lost too. It waits for no disk.
+    fn set(&self, mark: Option<LogMark>);
+}
+
+impl Bookmark for parking_lot::Mutex<Option<LogMark>> {
+    fn get(&self) -> Option<LogMark> {
+        *self.lock()
+    }
+
+    fn set(&self, mark: Option<LogMark>) {
+        *self.lock() = mark;
+    }
 }
 
 /// Where a server's drives are mounted. The list may change while the server runs.

@@ -10,7 +10,7 @@ use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::stored::Format;
 use shardwright_env::{Env, MemoryDisk};
 use shardwright_erasure::Shape;
-use shardwright_node::{Identity, IndexDir, LsmDir, Node, Settings, Stop, Surroundings};
+use shardwright_node::{Identity, IndexDir, LogMark, LsmDir, Node, Settings, Stop, Surroundings};
 use shardwright_store::IndexSizes;
 
 use crate::check::Oracle;
@@ -48,11 +48,25 @@ pub enum ShareLoss {
     BeforeStart,
 }
 
+/// Which servers start with `trust_disks_after_boot`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Trust {
+    /// All, so that any F+1 servers must serve, and an old disk can fork the history.
+    All,
+    /// Those whose disks have forgotten nothing, as if an operator who knows that said to go on.
+    Sound,
+    /// None, as by default.
+    #[cfg(test)]
+    Nobody,
+}
+
 /// One machine.
 pub struct Server {
     pub disk: MemoryDisk,
     /// Its drives for volumes. They outlast whatever happens to `disk`.
     bays: Bays,
+    /// What its memory keeps until the power is cut.
+    pub bookmark: Arc<Mutex<Option<LogMark>>>,
     pub timing: Arc<Mutex<Timing>>,
     pub process: Option<(Pid, Arc<Node>)>,
     /// How many machines have had this server id before. All have the same address.
@@ -138,6 +152,7 @@ pub struct Cluster {
     index_sizes: IndexSizes,
     /// In how many lanes the servers that start from now on flush and compact.
     pub merge_lanes: Mutex<usize>,
+    pub trust: Mutex<Trust>,
     pub oracle: Arc<Mutex<Oracle>>,
     pub history: Mutex<Vec<Operation>>,
     /// One for each set that has been added so far.
@@ -162,6 +177,7 @@ impl Cluster {
         let server = |_| Server {
             disk: MemoryDisk::new(rng.bits()),
             bays: Bays::default(),
+            bookmark: Arc::default(),
             timing: Arc::default(),
             process: None,
             cert_version: 0,
@@ -196,6 +212,7 @@ impl Cluster {
             settings,
             index_sizes,
             merge_lanes: Mutex::new(1),
+            trust: Mutex::new(Trust::All),
             oracle,
             history,
             stages,
@@ -327,6 +344,7 @@ impl Cluster {
         let surroundings = Surroundings {
             drives: has_drives.then(|| Arc::new(server.bays.clone()) as _),
             env: Env::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
+            bookmark: server.bookmark.clone(),
             disk: disk.shared(),
             index: Arc::new(self.index_on(id, &disk)),
             network: self.network.port(id, server.cert_version),
@@ -339,7 +357,13 @@ impl Cluster {
             numbering: self.sizes.through(self.identity(id).set()),
         };
         let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);
-        let settings = Settings { capacity_bytes, ..self.settings.clone() };
+        let trust_disks_after_boot = match *self.trust.lock() {
+            Trust::All => true,
+            Trust::Sound => server.forgotten.is_none(),
+            #[cfg(test)]
+            Trust::Nobody => false,
+        };
+        let settings = Settings { capacity_bytes, trust_disks_after_boot, ..self.settings.clone() };
         let node = Node::start(self.identity(id), settings, surroundings);
         self.network.listen(id, pid, node.clone());
         server.process = Some((pid, node.clone()));
@@ -372,6 +396,7 @@ impl Cluster {
         let has_index = disk.durable_copy().contents("index/manifest").is_some();
         let was_sound = has_index && !self.server(id).rotten && open().is_ok();
         disk.crash();
+        *self.server(id).bookmark.lock() = None;
         if was_sound && let Err(error) = open() {
             panic!("not durable: after a power cut of server {id}, {error}");
         }

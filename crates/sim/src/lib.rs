@@ -105,6 +105,10 @@ pub struct Report {
 pub fn run(seed: u64, options: Options) -> Report {
     simulate(seed, options, |mut plan, cluster| {
         plan.has_streams = seed % 5 == 2;
+        // An old disk that waits for a spare answer would hide flaws in the other rules.
+        if seed % 2 == 1 && options.flaw.is_none() {
+            *cluster.trust.lock() = cluster::Trust::Sound;
+        }
         if options.drives || seed % 4 == 3 {
             cluster.install_drives();
         }

@@ -169,6 +169,7 @@ impl RunPlan {
         }
         check::linearizable(&cluster);
         if self.ending == Ending::Forked && !cluster.ids().any(|id| cluster.is_harmed(id)) {
+            *cluster.trust.lock() = crate::cluster::Trust::All;
             fork(&cluster).await;
         }
         if self.ending == Ending::Recovered && !cluster.ids().any(|id| cluster.is_harmed(id)) {

@@ -78,6 +78,7 @@ impl Fork {
         if plan.writes.contains(&MANY) {
             cluster.tune(&cluster.all(), &SHORT_LOG);
         }
+        cluster.trust_disks();
         let proxy = Proxy::new(&cluster).await;
         cluster.open().await;
         set_up(&cluster).await;

@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use super::doubtful_writes::log_without_committing;
 use super::{SIZES, write_in_turn};
 use crate::harness::{
-    Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, files, shardwright, succeeds,
-    within,
+    Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, fails, files, shardwright,
+    succeeds, within,
 };
 
 /// The voters give up on a silent peer after 1 s, and on one that they hear after 2 s.
@@ -128,13 +128,62 @@ async fn a_copied_log_says_why_it_waits_and_goes_on_at_an_operators_word() {
     cluster.start(&[AWAY, OLD]);
     let explains = |status: &Status| {
         let problem = status.problem.as_deref().unwrap_or("");
-        problem.contains("waits for server 2") && problem.contains(births::NOTE)
+        problem.contains("waits for server 2") && problem.contains("cluster go-on")
     };
     cluster.until(OLD, "an explanation", explains).await;
-    fs::remove_file(cluster.data_dir(OLD).join(births::NOTE)).unwrap();
+    succeeds(&mut cluster.command("cluster go-on --yes", OLD)).await;
     Values::write(&cluster.client(), [KIB]).await;
     let warns = |id| cluster.log(id).contains("going on without an answer from server 2");
     assert!(warns(AWAY) || warns(OLD));
+}
+
+#[tokio::test]
+async fn an_old_snapshot_loses_nothing_to_a_holder_that_boots_late() {
+    let (mut cluster, values) = crashed().await;
+    cluster.cut_power();
+    cluster.restore(OLD);
+    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
+
+#[tokio::test]
+async fn an_old_snapshot_on_a_machine_that_stayed_up_waits_for_the_holder() {
+    let (mut cluster, values) = crashed().await;
+    cluster.restore(OLD);
+    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
+
+#[tokio::test]
+async fn after_a_power_cut_a_bare_majority_says_whom_it_waits_for_and_goes_on_at_a_command() {
+    let (mut cluster, mut values) = crashed().await;
+    cluster.cut_power();
+    cluster.start(&[OLD, HOLDER]);
+    let explains = |status: &Status| {
+        let problem = status.problem.as_deref().unwrap_or("");
+        problem.contains("waits for server 0;") && problem.contains("cluster go-on")
+    };
+    for id in [OLD, HOLDER] {
+        cluster.until(id, "an explanation", explains).await;
+    }
+    let refusal = fails(shardwright("cluster go-on --dir").arg(cluster.site.dir())).await;
+    assert!(refusal.contains("--yes"), "{refusal}");
+    sleep(LATENESS).await;
+    assert!(explains(&cluster.at(OLD).status().await.unwrap()));
+    succeeds(shardwright("cluster go-on --yes --dir").arg(cluster.site.dir())).await;
+    values.write_more(&cluster.client(), [KIB]).await;
+
+    // A restart of their processes needs no second command.
+    cluster.kill(&[OLD, HOLDER]);
+    cluster.start(&[OLD, HOLDER]);
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn voters_that_are_set_to_trust_their_disks_need_no_command_after_a_power_cut() {
+    let (mut cluster, values) = crashed().await;
+    cluster.cut_power();
+    cluster.trust_disks();
+    cluster.start(&[OLD, HOLDER]);
+    values.check(&cluster.client()).await;
 }
 
 #[tokio::test]

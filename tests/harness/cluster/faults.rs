@@ -27,6 +27,12 @@ impl Cluster {
         doomed.iter().for_each(|process| process.signal(Signal::KILL));
     }
 
+    /// Kills every server, and clears what the machine's memory has kept for them.
+    pub fn cut_power(&mut self) {
+        self.kill(&self.running());
+        self.site.clear_bookmarks();
+    }
+
     pub fn pause(&mut self, ids: &[usize]) {
         for &id in ids {
             let process = self.take(id);

@@ -119,11 +119,21 @@ impl Cluster {
 
     /// Changes settings, from these servers' next start.
     pub fn tune(&self, ids: &[usize], tuning: &[(&str, usize)]) {
+        let entries = tuning.iter().map(|&(name, value)| (name.into(), (value as i64).into()));
+        self.extend_tuning(ids, &entries.collect());
+    }
+
+    /// Lets any majority go on from its next start, whatever its disks are. An old one can then fork.
+    pub fn trust_disks(&self) {
+        let entry = ("trust_disks_after_boot".into(), true.into());
+        self.extend_tuning(&self.all(), &[entry].into_iter().collect());
+    }
+
+    fn extend_tuning(&self, ids: &[usize], entries: &toml::Table) {
         for path in ids.iter().map(|&id| self.config(id)) {
             let mut config: toml::Table = fs::read_to_string(path).unwrap().parse().unwrap();
             let table = config.entry("tuning").or_insert(toml::Table::new().into());
-            let entries = tuning.iter().map(|&(name, value)| (name.into(), (value as i64).into()));
-            table.as_table_mut().unwrap().extend(entries);
+            table.as_table_mut().unwrap().extend(entries.clone());
             fs::write(path, config.to_string()).unwrap();
         }
     }

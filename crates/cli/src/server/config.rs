@@ -157,9 +157,12 @@ impl Config {
         check_address(&self.s3_listen).context("s3_listen")?;
         check_address(&self.peer_listen).context("peer_listen")?;
         let all = [&self.peers[..], &self.voters].concat();
+        // A later set may have taken over the addresses of this one, once it was removed.
+        let may_be_reused = self.voters_span().set > self.set();
         for (at, address) in all.iter().enumerate() {
             check_address(address).context("peers")?;
-            ensure!(!all[..at].contains(address), "peers: {address} is listed twice");
+            let from = if may_be_reused && at >= self.peers.len() { self.peers.len() } else { 0 };
+            ensure!(!all[from..at].contains(address), "peers: {address} is listed twice");
         }
         ensure!(!self.data_dir.as_os_str().is_empty(), "data_dir: must not be empty");
         for (at, drive) in self.drives.iter().enumerate() {

@@ -14,7 +14,7 @@ use shardwright_store::OsDisk;
 
 use super::config::Config;
 use super::drives::{self, MountCheck};
-use super::{file_system, ticket};
+use super::{bookmark, file_system, ticket};
 
 /// While this file is beside the configurations, `cluster up` may delete their data directories.
 pub(super) const UNBORN: &str = "unborn";
@@ -61,6 +61,7 @@ pub fn run(args: Args) -> Result<()> {
         let DataDir { disk, index } = DataDir::lock(&config)?;
         shardwright_node::abandon_history(config.identity()?, &disk, &*index)
             .map_err(|stop| refusal(&config, stop))?;
+        bookmark::vouch(&config, &disk)?;
     } else {
         if let Some(why) = file_system::objection(&config) {
             let path = config.data_dir.display();
@@ -112,6 +113,7 @@ pub(super) fn format(file: &Path, config: &Config, late: bool) -> Result<()> {
     config.drives.iter().try_for_each(|path| drives::label(config, path))?;
     shardwright_node::format(config.identity()?, config.generation, &dir.disk, &*dir.index)
         .map_err(|stop| refusal(config, stop))?;
+    bookmark::vouch(config, &dir.disk)?;
     if !ticket::spend(file, config)? {
         eprintln!(
             "warning: nothing can be written beside the configuration or the data directory, so a \

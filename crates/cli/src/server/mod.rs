@@ -1,5 +1,6 @@
 //! The commands that set up and run servers.
 
+mod bookmark;
 mod certificates;
 pub mod cluster;
 mod config;

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
+use super::bookmark::SharedMemory;
 use super::certificates::Certificates;
 use super::config::Config;
 use super::configured_drives::ConfiguredDrives;
@@ -155,6 +156,7 @@ async fn serve(
         disk,
         index,
         drives: Some(Arc::new(ConfiguredDrives::new(config_path, config, disks)?)),
+        bookmark: Arc::new(SharedMemory::of(config)),
         network: mesh.clone(),
         address: config.address()?.into(),
         endpoint: config.endpoint()?,

@@ -2,13 +2,16 @@
 //!
 //! Such a log is almost surely old. So its voter takes no silent peer for a failed one: it recovers
 //! only through a leader, or with an answer from every voter that has a disk. The note that gives it
-//! away stays until it has caught up, or until an operator removes it.
+//! away stays until it has caught up, or until an operator says to go on.
+//!
+//! That word also ends the wait of a log that is merely [not known to be current](super::currency).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use itertools::Itertools;
 use shardwright_core::recovery::Stage;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::stop::Stop;
@@ -21,21 +24,52 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// How often a copy looks at its note and its peers.
 const POLL: Duration = Duration::from_millis(100);
 
+/// The file by which `cluster go-on` speaks to a running voter. The voter removes it if it was waiting.
+pub const GO_ON: &str = "go-on";
+const ADVICE: &str = "start the absent voters; or, to go on without them and lose any writes that only \
+    they have, run `shardwright cluster go-on` on the host of each voter that waits";
+
 /// Why a voter with a copied log waits, and how to overrule that.
 pub(super) fn explain() -> String {
     format!(
         "this server's Raft log was restored from a copy, so it needs a leader or an answer from \
-         every voter; to go on without them, and lose any writes that only they have, remove `{}` \
-         from its data directory",
-        births::NOTE
+         every voter: {ADVICE}"
     )
+}
+
+/// The same for a log that nothing vouches for.
+pub(super) fn explain_spare(context: &Context) -> String {
+    format!(
+        "this server cannot rule out that its disk is an old snapshot, as after every boot, so it \
+         needs a leader or answers from {} voters: {ADVICE}",
+        context.identity.shape.threshold() + 1
+    )
+}
+
+/// The same on a voter that has recovered, beside others that have not.
+pub(super) fn explain_peers(context: &Context) -> Option<String> {
+    let waits = |&peer: &_| context.peers.stage_of(peer) == Some(Stage::Restarted);
+    let waiting =
+        context.identity.peers().filter(waits).map(|id| format!("server {id}")).join(", ");
+    (!waiting.is_empty())
+        .then(|| format!("{waiting} cannot yet rule out a newer history; if that lasts, {ADVICE}"))
+}
+
+/// Removes the operator's word, and returns whether there was one.
+async fn take_word(context: &Arc<Context>) -> bool {
+    on_disk(context, |it| it.disk.stamp(GO_ON).is_ok() && it.disk.remove(GO_ON).is_ok()).await
 }
 
 pub(super) async fn run(shared: Arc<Shared>) -> Result<(), Stop> {
     let context = &shared.context;
-    if shared.would_start_as_copy.load(Ordering::Relaxed) {
+    let is_copy = shared.would_start_as_copy.load(Ordering::Relaxed);
+    if is_copy {
         tracing::warn!(event = "copied_log", "{}", explain());
-        await_trust(&shared).await?;
+    }
+    if is_copy || shared.needs_spare() {
+        await_trust(&shared).await;
+    }
+    if is_copy {
         if record(&shared).await.is_err() {
             // Even a full disk can do without the note.
             on_disk(context, |context| births::forget(&*context.disk)).await?;
@@ -62,15 +96,20 @@ async fn record(shared: &Shared) -> Result<(), StoreError> {
     on_disk(&shared.context, record).await
 }
 
-/// Returns once the copy has caught up, or an operator has removed its note.
+/// Returns once the log has caught up, or an operator has said to go on.
 ///
-/// Meanwhile it excuses the voters that have long said that they have no disk. They have nothing to
+/// Meanwhile a copy excuses the voters that have long said that they have no disk. They have nothing to
 /// hand over, and cannot rejoin until there is a leader.
-async fn await_trust(shared: &Shared) -> Result<(), Stop> {
+async fn await_trust(shared: &Shared) {
     let context = &shared.context;
+    // A word from before this run may have come back with a snapshot.
+    take_word(context).await;
     let patience = 2 * context.settings.silence_limit();
     let mut diskless_for = BTreeMap::new();
-    while shared.is_copy.load(Ordering::Relaxed) || context.peers.is_halted() {
+    while shared.is_copy.load(Ordering::Relaxed)
+        || shared.needs_spare()
+        || context.peers.is_halted()
+    {
         context.env.sleep(POLL).await;
         for peer in context.identity.peers() {
             let time: &mut Duration = diskless_for.entry(peer).or_default();
@@ -81,11 +120,9 @@ async fn await_trust(shared: &Shared) -> Result<(), Stop> {
         let is_excused = |peer| diskless_for.get(peer).is_some_and(|&time| time >= patience);
         let are_excused = !awaited.is_empty() && awaited.iter().all(is_excused);
         shared.awaits_only_the_diskless.store(are_excused, Ordering::Relaxed);
-        if !on_disk(context, |context| births::are_recorded(&*context.disk)).await?
-            && shared.is_copy.swap(false, Ordering::Relaxed)
-        {
-            tracing::warn!("`{}` has been removed, so this voter goes on", births::NOTE);
+        if take_word(context).await {
+            shared.trust_log();
+            tracing::warn!("at an operator's word, this voter goes on with the disk that it has");
         }
     }
-    Ok(())
 }

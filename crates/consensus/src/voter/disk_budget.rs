@@ -39,6 +39,21 @@ fn limits_with(settings: &Settings, caps: Caps, total_bytes: u64) -> Limits {
     Limits::new(configured, total_bytes)
 }
 
+/// Whether a server with this index would have room for new keys, once it had a voter's ballast and
+/// Raft log too. It blocks on the disk.
+pub(super) fn has_room_to_vote(context: &Context, index: &dyn Index) -> bool {
+    let Ok(space) = context.disk.space() else { return false };
+    let limits = limits_for(&context.settings, space.total_bytes);
+    let measured = Measurement {
+        total_bytes: space.total_bytes,
+        free_bytes: space.free_bytes.saturating_sub(limits.ballast_bytes + limits.log_bytes),
+        ballast_bytes: limits.ballast_bytes,
+        index_bytes: index.stored_bytes(),
+        ..Measurement::default()
+    };
+    limits.room(&measured) < Room::Reserve
+}
+
 /// The last measurements of room, on this voter and on the others.
 pub struct DiskBudget {
     context: Arc<Context>,

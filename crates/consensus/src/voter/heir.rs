@@ -19,9 +19,11 @@ use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::rpc::message::{Bequest, Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
 use shardwright_runtime::stop::Stop;
+use shardwright_runtime::surroundings::LogMark;
 use shardwright_runtime::watch::Watch;
 
 use crate::voter::apply::stop_for;
+use crate::voter::disk_budget::has_room_to_vote;
 use crate::voter::snapshot::pass::{Copier, Failure, Pass};
 
 /// Writes pause while the last checkpoint is flushed, so each is kept small.
@@ -40,6 +42,8 @@ pub struct Heir {
     /// The last entry that its copy has, or 0 while it follows nobody.
     applied: Watch<u64>,
     copying: Watch<Option<SnapshotProgress>>,
+    /// Whether it would take new keys as a voter. A hand-over cannot be undone.
+    has_room: Watch<bool>,
 }
 
 struct Follower<'a> {
@@ -55,6 +59,7 @@ impl Heir {
             context: context.clone(),
             applied: Watch::new(0),
             copying: Watch::new(None),
+            has_room: Watch::new(false),
         })
     }
 
@@ -63,13 +68,18 @@ impl Heir {
         self.copying.get()
     }
 
-    /// Answers the leader, if it soon has this entry and hears all of its set.
+    /// Answers the leader, if it soon has this entry, hears all of its set, and has a voter's room.
     pub fn confirm(self: Arc<Self>, index: u64, incarnation: Incarnation, responder: Responder) {
         self.context.env.clone().spawn(async move {
-            let Context { env, identity, peers, .. } = &*self.context;
+            let Context { env, identity, peers, bookmark, .. } = &*self.context;
             let has_it = self.applied.wait(|&applied| (applied >= index).then_some(()));
             let is_ready = env.timeout(TIMEOUT, has_it).await.is_some()
-                && identity.peers().all(|peer| peers.can_do(peer, Work::Necessary));
+                && identity.peers().all(|peer| peers.can_do(peer, Work::Necessary))
+                && self.has_room.get();
+            // The old voters still lead, so this server has yet to promise anything.
+            if is_ready && bookmark.get().is_none_or(|mark| mark.incarnation < incarnation) {
+                bookmark.set(Some(LogMark { incarnation, progress: 0 }));
+            }
             responder.reply(if is_ready {
                 Reply::IsHeirReady(incarnation)
             } else {
@@ -107,7 +117,10 @@ impl Follower<'_> {
         let context = self.context();
         while !is_over.get() {
             let index = self.index.clone();
-            match context.env.blocking(move || index.compact()).await {
+            let work = move |it: &Context| (index.compact(), has_room_to_vote(it, &*index));
+            let (compacted, has_room) = on_disk(&self.heir.context, work).await;
+            self.heir.has_room.set(has_room);
+            match compacted {
                 Ok(true) => {}
                 Ok(false) => {
                     let end = is_over.wait(|&is_over| is_over.then_some(()));

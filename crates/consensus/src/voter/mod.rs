@@ -16,6 +16,7 @@
 mod apply;
 mod change_log;
 mod copied;
+mod currency;
 mod disk_budget;
 mod driver;
 mod estate;
@@ -68,6 +69,8 @@ use shardwright_runtime::rpc::peers::Responder;
 
 use self::apply::lookahead::Lookahead;
 use self::change_log::ChangeLog;
+pub use self::copied::GO_ON;
+pub use self::currency::vouch_for_log;
 pub use self::disk_budget::DiskBudget;
 use self::driver::Driver;
 pub use self::estate::Estate;
@@ -317,11 +320,13 @@ impl Voter {
         if self.shared.has_pending_choice.load(Ordering::Relaxed) {
             Some("after a fork, this voter takes entries only from voters that were kept".into())
         } else if context.peers.stage_of(context.identity.me) != Some(Stage::Restarted) {
-            None
+            copied::explain_peers(context)
+        } else if self.shared.is_set_to_wait() {
+            Some("`wait_for_all_voters` is set".into())
         } else if self.shared.is_copy.load(Ordering::Relaxed) {
             Some(copied::explain())
         } else {
-            context.settings.wait_for_all_voters.then(|| "`wait_for_all_voters` is set".into())
+            self.shared.needs_spare().then(|| copied::explain_spare(context))
         }
     }
 
@@ -330,9 +335,9 @@ impl Voter {
         &self.shared.replaced
     }
 
-    /// Whether a restart would take the Raft log for a copy, and so need more than a majority.
+    /// Whether a restart could not rule out that the Raft log is a copy, and would so need more than a majority.
     pub fn would_start_as_copy(&self) -> bool {
-        self.shared.would_start_as_copy.load(Ordering::Relaxed)
+        self.shared.would_start_as_copy.load(Ordering::Relaxed) || self.shared.needs_spare()
     }
 
     /// The latest Raft term that this voter knows of.

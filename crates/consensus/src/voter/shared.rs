@@ -18,6 +18,7 @@ use shardwright_runtime::watch::Watch;
 use tokio::sync::mpsc;
 
 use super::change_log::ChangeLog;
+use super::currency::Currency;
 use super::disk_budget::DiskBudget;
 use super::estate::Estate;
 use super::event::Event;
@@ -60,6 +61,11 @@ pub(super) struct Shared {
     pub(super) would_start_as_copy: AtomicBool,
     /// From the same task: every voter that the copy still waits for has lost its disk.
     pub(super) awaits_only_the_diskless: AtomicBool,
+    /// Whether the Raft log is known to be current. It is vouched for when `is_copy` is cleared.
+    pub(super) currency: Currency,
+    /// From the driver: this voter is known to have promised nothing before this run, and has yet to
+    /// see its first leader.
+    pub(super) is_novice: AtomicBool,
     /// An operator has settled a fork, and this voter's history does not show that yet.
     pub(super) has_pending_choice: AtomicBool,
 
@@ -101,7 +107,10 @@ impl Shared {
         let state = Arc::new(Watch::new(state.clone()));
         let disk_budget = DiskBudget::new(context.clone(), index.clone(), state.clone(), *limits);
         disk_budget.set_archive_bytes(archived.iter().map(|file| file.bytes).sum());
+        let currency = Currency::new(context.bookmark.clone(), log);
         let shared = Shared {
+            is_novice: AtomicBool::new(storage.is_unused && currency.is_known()),
+            currency,
             context: context.clone(),
             crew: Crew::new(context),
             estate,
@@ -156,9 +165,24 @@ impl Shared {
 
     /// Whether no deadline can end this voter's recovery from a restart.
     pub(super) fn needs_everyone(&self) -> bool {
-        self.context.settings.wait_for_all_voters
+        self.is_set_to_wait()
             || self.is_copy.load(Ordering::Relaxed)
                 && !self.awaits_only_the_diskless.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn is_set_to_wait(&self) -> bool {
+        self.context.settings.wait_for_all_voters && !self.is_novice.load(Ordering::Relaxed)
+    }
+
+    /// Whether that recovery takes answers from more than a bare majority.
+    pub(super) fn needs_spare(&self) -> bool {
+        !self.context.settings.trust_disks_after_boot && !self.currency.is_known()
+    }
+
+    /// Takes the Raft log for current from now on.
+    pub(super) fn trust_log(&self) {
+        self.currency.vouch();
+        self.is_copy.store(false, Ordering::Relaxed);
     }
 
     pub(super) fn learn_commit(&self, commit: Commit) {

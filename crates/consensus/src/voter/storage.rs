@@ -31,6 +31,8 @@ pub struct VoterStorage {
     pub(super) limits: Limits,
     /// The log was restored by copying files.
     pub(super) is_copy: bool,
+    /// The log has never been in a term.
+    pub(super) is_unused: bool,
 }
 
 impl VoterStorage {
@@ -47,6 +49,7 @@ impl VoterStorage {
         let (mut log, mut recovered) =
             RaftLog::open(context.disk.clone(), context.identity.owner())?;
         let is_copy = births::is_copy(&*context.disk, context.identity.owner(), &log)?;
+        let is_unused = recovered.hard_state.term == 0;
         let limits = limits_for(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.segment_bytes(false));
         let index = open()?;
@@ -87,6 +90,7 @@ impl VoterStorage {
             state,
             limits,
             is_copy,
+            is_unused,
         })
     }
 

@@ -123,6 +123,7 @@ fn commit(
     })?;
     shared.log_disk_bytes.store(log.disk_bytes(), Ordering::Relaxed);
     shared.log_progress.store(log.progress(), Ordering::Relaxed);
+    shared.currency.advance(log);
     Ok(dead)
 }
 

@@ -26,6 +26,10 @@
 //! The second way is for when too many have restarted at once, or are down: see
 //! [`inquiry`](super::inquiry).
 //!
+//! Those inquiries give up on a silent voter, which may be the only other one that has what this voter
+//! has forgotten. So unless something outside its disk shows that the disk has not gone back, it also
+//! needs answers from F+2 voters. Every majority has two of those, and one old disk hides nothing.
+//!
 //! Either way, a restart delays no election once it is over.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -193,6 +197,8 @@ pub struct Recovery {
     deadline: Duration,
     /// Whether no deadline can end this voter's own recovery.
     needs_everyone: bool,
+    /// Whether it takes an answer from one more voter than a majority.
+    needs_spare: bool,
     /// What this voter has been told since its restart. It is `None` once that is enough to take
     /// part in Raft.
     told: Option<Told>,
@@ -240,6 +246,7 @@ impl Recovery {
             run,
             deadline,
             needs_everyone: false,
+            needs_spare: false,
             told: (!Flaw::SkipRecovery.is_planted()).then(Told::default),
             tail: None,
             offers: VecDeque::new(),
@@ -256,7 +263,11 @@ impl Recovery {
         let mut afresh = Recovery::new(self.span, self.me, run, self.deadline);
         let cause = self.told.as_ref().map_or(Cause::Doubt, |told| told.cause);
         afresh.told.iter_mut().for_each(|told| told.cause = cause);
-        *self = Recovery { needs_everyone: self.needs_everyone, ..afresh };
+        *self = Recovery {
+            needs_everyone: self.needs_everyone,
+            needs_spare: self.needs_spare,
+            ..afresh
+        };
     }
 
     /// Says whether this voter recovers only through a leader, or once every voter has answered it.
@@ -264,6 +275,19 @@ impl Recovery {
     /// many.
     pub fn set_needs_everyone(&mut self, needs_everyone: bool) {
         self.needs_everyone = needs_everyone && !Flaw::TrustCopiedLog.is_planted();
+    }
+
+    /// Says whether this voter recovers only through a leader, or once F+2 voters have answered it.
+    /// That is for a disk which nothing vouches for.
+    pub fn set_needs_spare(&mut self, needs_spare: bool) {
+        self.needs_spare = needs_spare;
+    }
+
+    /// Whether this voter lacks answers that no deadline makes up for.
+    fn lacks_answers(&self, raft: RaftState) -> bool {
+        let silent = || self.unanswered(raft).len();
+        self.needs_everyone && silent() > 0
+            || self.needs_spare && silent() >= usize::from(self.span.shape.faults()).max(1)
     }
 
     /// The run under which this voter recovers and votes.
@@ -491,7 +515,7 @@ impl Recovery {
 
     /// The voters that this one is waiting for, before it or another can take part in an election.
     pub fn awaited(&self, raft: RaftState) -> Vec<ServerId> {
-        if self.needs_everyone && !self.is_recovered() {
+        if !self.is_recovered() && (self.needs_everyone || self.lacks_answers(raft)) {
             return self.unanswered(raft);
         }
         let inquiries = self.inquiries.values().filter(|inquiry| !inquiry.has_findings);
@@ -545,7 +569,7 @@ impl Recovery {
         let (term, vote) = match told.by_leader {
             // It may have voted in the leader's term, so it must not vote for another in that term.
             Some((leader, findings)) if is_held(&findings) => (findings.term, Some(leader)),
-            _ if self.needs_everyone && !self.unanswered(raft).is_empty() => return None,
+            _ if self.lacks_answers(raft) => return None,
             _ if usable().count() >= self.span.shape.threshold() || is_alone => {
                 (usable().map(|findings| findings.term).max()?, None)
             }

@@ -131,3 +131,14 @@ fn a_disk_that_is_known_to_be_a_copy_waits_for_the_holder() {
     assert!(serves(&mut run, Holder::Heard));
     assert_eq!(run.world.violation, None);
 }
+
+#[test]
+fn a_disk_that_nothing_vouches_for_loses_no_write_however_late_the_holder_is() {
+    for late in [Holder::Silent, Holder::Slow] {
+        let mut run = with_an_old_disk();
+        run.world.machine_mut(OLD).server.recovery.set_needs_spare(true);
+        assert!(!serves(&mut run, late) || late != Holder::Silent);
+        assert!(serves(&mut run, Holder::Heard));
+        assert_eq!(run.world.violation, None);
+    }
+}

@@ -87,6 +87,7 @@ pub(super) fn start(
             numbering: sizes(),
             highest_level: Format::CURRENT,
             drives: None,
+            bookmark: Arc::new(parking_lot::Mutex::new(None)),
             env,
             disk,
             index,

@@ -4,6 +4,7 @@
 
 mod admission;
 mod bare_majorities;
+mod boots;
 mod brief_leaders;
 mod cache_owners;
 mod catalog;

@@ -160,6 +160,7 @@ impl Directory {
 
     /// Writes new servers' configurations and certificates.
     pub fn populate(&self, authority: &Authority, configs: &[Config]) -> Result<()> {
+        check_all(configs)?;
         https::certify(self, configs)?;
         in_parallel(server_bar("Writing keys", configs.len()), configs, |config| {
             let credentials = authority.issue(config.id)?;
@@ -190,6 +191,7 @@ impl Directory {
     }
 
     pub fn save_all(&self, configs: &[Config]) -> Result<()> {
+        check_all(configs)?;
         https::certify(self, configs)?;
         in_parallel(server_bar("Configuring", configs.len()), configs, |config| self.save(config))
     }
@@ -219,6 +221,13 @@ impl Directory {
     pub fn read_set(&self, span: Span) -> Result<Vec<Config>> {
         span.servers().map(|id| self.read_config(id)).collect()
     }
+}
+
+/// Comes before any is saved, since one file that cannot be loaded stops every command.
+fn check_all(configs: &[Config]) -> Result<()> {
+    configs.iter().try_for_each(|config| {
+        config.check().with_context(|| format!("server {} would get a wrong file", config.id))
+    })
 }
 
 /// The server that an entry belongs to.

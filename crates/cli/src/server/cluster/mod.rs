@@ -9,6 +9,7 @@ mod deployment;
 pub(super) mod directory;
 mod drain;
 mod fit;
+mod go_on;
 mod host_list;
 mod hosts;
 mod https;
@@ -55,6 +56,8 @@ pub enum Command {
     Upgrade(upgrade::Args),
     /// Replace a server's dead machine with another, at a new address.
     Replace(replace::Args),
+    /// Let restarted voters go on without the absent ones that they wait for, as after a power cut.
+    GoOn(go_on::Args),
     /// Rebuild the voters' set from a surviving voter, after most of its disks are lost.
     Recover(recover::Args),
     /// Free the shares that the servers have kept since `recover`, of the writes that it lost.
@@ -82,6 +85,7 @@ pub fn run(command: Command) -> Result<()> {
         Command::Drain(args) => block_on(drain::run(args)),
         Command::Upgrade(args) => block_on(upgrade::run(args)),
         Command::Replace(args) => block_on(replace::run(args)),
+        Command::GoOn(args) => go_on::run(args),
         Command::Recover(args) => recover::run(args),
         Command::GiveUp(args) => block_on(losses::give_up(args)),
         Command::Reopen(args) => block_on(losses::reopen(args)),

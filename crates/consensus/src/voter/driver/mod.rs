@@ -447,7 +447,7 @@ impl Driver {
         shared.awaited.set(awaited);
     }
 
-    /// Ends the suspicion of a copied log, once it durably has all that its voter may have
+    /// Ends any suspicion of the log, once it durably has all that its voter may have
     /// acknowledged.
     fn note_catching_up(&mut self) {
         let state = self.raft.recovery_state();
@@ -457,7 +457,8 @@ impl Driver {
             && self.recovery.tail(state).is_none();
         self.caught_up_at = has_all.then(|| self.caught_up_at.unwrap_or(state.end.index));
         if self.caught_up_at.is_some_and(|index| index <= self.raft.persisted()) {
-            self.shared.is_copy.store(false, Ordering::Relaxed);
+            self.shared.trust_log();
+            self.shared.is_novice.store(false, Ordering::Relaxed);
         }
     }
 
@@ -475,6 +476,7 @@ impl Driver {
         self.note_answer(from, &message);
         let was_recovered = self.recovery.is_recovered();
         self.recovery.set_needs_everyone(self.shared.needs_everyone());
+        self.recovery.set_needs_spare(self.shared.needs_spare());
         let is_by_leader = matches!(message, restart::Message::FromLeader(..));
         let actions = self.recovery.receive(self.raft.recovery_state(), from, message);
         self.carry_out(actions);

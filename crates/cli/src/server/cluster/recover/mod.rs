@@ -28,7 +28,7 @@ use super::terminal::{program, say};
 use crate::files::{read_text, write_private};
 use crate::server::config::Config;
 use crate::server::data_dir::DataDir;
-use crate::server::drives;
+use crate::server::{bookmark, drives};
 
 const PLAN_FILE: &str = "recovery.json";
 const RUNBOOK: &str = "\"The first set is lost\" in docs/runbooks/disaster.md";
@@ -276,7 +276,7 @@ fn apply_on_host(config: &Config, plan: &Plan, is_confirmed: bool) -> Result<()>
 }
 
 /// `cluster up` removes `cluster.json` when it stops, so that file need not exist.
-fn open_directory(path: &Path) -> Result<Directory> {
+pub(super) fn open_directory(path: &Path) -> Result<Directory> {
     let names_file = path.is_file() || !path.exists() && path.ends_with(ClusterFile::NAME);
     let dir = match path.parent().filter(|_| names_file) {
         Some(parent) if parent.as_os_str().is_empty() => Directory::open(".".as_ref())?,
@@ -374,8 +374,13 @@ impl Voter {
     fn refound(self, plan: &Plan) -> Result<bool> {
         let Voter { config, data_dir } = self;
         let DataDir { disk, index } = data_dir.map_or_else(|| DataDir::lock(&config), Ok)?;
-        shardwright_node::refound(config.identity()?, plan, &disk, &*index)
-            .map_err(|stop| anyhow!("cannot recover {}: {}", config.data_dir.display(), why(stop)))
+        let is_new = shardwright_node::refound(config.identity()?, plan, &disk, &*index).map_err(
+            |stop| anyhow!("cannot recover {}: {}", config.data_dir.display(), why(stop)),
+        )?;
+        if is_new {
+            bookmark::vouch(&config, &disk)?;
+        }
+        Ok(is_new)
     }
 }
 

@@ -1,0 +1,72 @@
+//! A voter's [`Bookmark`], as a small file in the machine's shared memory.
+//!
+//! Without it a voter only waits for more of its peers after a restart. So no failure here is an error.
+
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::path::PathBuf;
+use std::sync::{Arc, Once};
+
+use anyhow::{Result, anyhow};
+use rustix::fs::{Mode, OFlags};
+use shardwright_core::model::ids::Incarnation;
+use shardwright_env::Disk;
+use shardwright_node::{Bookmark, LogMark};
+
+use super::config::Config;
+
+pub(super) struct SharedMemory(PathBuf);
+
+impl SharedMemory {
+    /// The address tells a clone's server from the original's.
+    pub fn of(Config { cluster, id, peer_listen, .. }: &Config) -> SharedMemory {
+        let address = peer_listen.replace('/', "_");
+        SharedMemory(format!("/dev/shm/shardwright-{cluster}-{id}-{address}").into())
+    }
+
+    /// Any user may create files there, so only a file of this one's is believed, or written.
+    fn open(&self, flags: OFlags) -> io::Result<File> {
+        let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+        let file = File::from(rustix::fs::open(&self.0, flags, Mode::RUSR | Mode::WUSR)?);
+        let found = file.metadata()?;
+        let is_own = found.uid() == rustix::process::geteuid().as_raw() && found.nlink() == 1;
+        if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+    }
+
+    fn write(&self, LogMark { incarnation, progress }: LogMark) -> io::Result<()> {
+        let number = u128::from(incarnation.0) << 64 | u128::from(progress);
+        self.open(OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&number.to_le_bytes(), 0)
+    }
+}
+
+impl Bookmark for SharedMemory {
+    fn get(&self) -> Option<LogMark> {
+        let mut bytes = [0; 16];
+        self.open(OFlags::RDONLY).ok()?.read_exact_at(&mut bytes, 0).ok()?;
+        let number = u128::from_le_bytes(bytes);
+        Some(LogMark { incarnation: Incarnation((number >> 64) as u32), progress: number as u64 })
+    }
+
+    fn set(&self, mark: Option<LogMark>) {
+        static WARNING: Once = Once::new();
+        match mark.map(|mark| self.write(mark)) {
+            Some(Ok(())) => return,
+            Some(Err(error)) => WARNING.call_once(|| {
+                let path = self.0.display();
+                tracing::warn!(%error, "cannot write {path}, so a restart will count as a boot");
+            }),
+            None => {}
+        }
+        _ = fs::remove_file(&self.0);
+    }
+}
+
+/// Marks the Raft log that a command has just made, if any, so that a bare majority can start.
+pub(super) fn vouch(config: &Config, disk: &Arc<dyn Disk>) -> Result<()> {
+    if !config.data_dir.join("raft").exists() {
+        return Ok(());
+    }
+    shardwright_node::vouch_for_log(config.identity()?.owner(), disk, &SharedMemory::of(config))
+        .map_err(|stop| anyhow!("cannot read the new Raft log: {stop}"))
+}
