@@ -184,6 +184,11 @@ impl Shim {
 
     /// Starts a dead server so that the faults below work on it.
     pub fn start_server(&self, cluster: &mut Cluster, id: usize) {
+        self.start_on_disk_of(cluster, id, self.disk_bytes.filter(|_| cluster.set_of(id) == 0));
+    }
+
+    /// The same for a server of any set, whose disk has this size.
+    pub fn start_on_disk_of(&self, cluster: &mut Cluster, id: usize, disk_bytes: Option<usize>) {
         let mut command = self.command(cluster, id);
         command.env("SHIM_ERRORS", "1");
         for (variable, fault) in [
@@ -207,7 +212,7 @@ impl Shim {
                 command.env(variable, self.link(id, name));
             }
         }
-        if let Some(bytes) = self.disk_bytes.filter(|_| cluster.set_of(id) == 0) {
+        if let Some(bytes) = disk_bytes {
             command.env("SHIM_OTHER_FILES", self.link(id, "other-files"));
             command.env("SHIM_REPORTED_FREE", self.link(id, "reported-free"));
             command.env("SHIM_DISK", cluster.data_dir(id));

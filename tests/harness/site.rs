@@ -61,14 +61,13 @@ impl Site {
 
     /// Removes what the voters of its cluster keep in the machine's memory, as a boot does.
     pub fn clear_bookmarks(&self) {
-        let config = fs::read_to_string(self.path("node-0.toml")).unwrap_or_default();
-        let config: toml::Table = config.parse().unwrap_or_default();
-        let Some(cluster) = config.get("cluster").and_then(|id| id.as_str()) else { return };
-        for file in fs::read_dir("/dev/shm").into_iter().flatten().flatten() {
-            if file.file_name().to_string_lossy().starts_with(&format!("shardwright-{cluster}-")) {
-                _ = fs::remove_file(file.path());
-            }
-        }
+        let bookmark = |id: usize| {
+            let config = fs::read_to_string(self.path(&format!("node-{id}.toml"))).ok()?;
+            let config: toml::Table = config.parse().ok()?;
+            let text = |key| config.get(key)?.as_str();
+            Some(format!("/dev/shm/shardwright-{}-{id}-{}", text("cluster")?, text("peer_listen")?))
+        };
+        (0..).map_while(bookmark).for_each(|file| _ = fs::remove_file(file));
     }
 
     /// The first of its ports. A cluster of N serves S3 on N of them, and its peers on the next N.

@@ -26,7 +26,7 @@ pub struct LostValue {
 }
 
 /// A value, named as its clients would name it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(tag = "kind", rename_all = "lowercase")]
 #[allow(missing_docs, reason = "the fields are named as in requests")]
 pub enum ValueName {

@@ -4,7 +4,11 @@
 //! But a copy of it goes stale, so the cluster is asked for its status too. The servers that only the
 //! status names are spares, since a client may have no route to the addresses that they know
 //! themselves by. So are those whose set takes no values.
+//!
+//! An address that the cluster has left is not used at all, though it is still listed. Whatever runs
+//! there now may be a clone, which has the same id and keys, and would take writes.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -35,6 +39,7 @@ pub trait Members: Send + Sync {
 /// Keeps `servers` current for ever. They begin as `listed`.
 pub async fn follow(servers: Arc<impl Members>, listing: Addresses, mut listed: Vec<String>) {
     let mut reported = Vec::new();
+    let mut known = BTreeSet::new();
     let mut status_due = Instant::now();
     let mut has_warned = false;
     let mut current = (listed.clone(), Vec::new());
@@ -59,7 +64,7 @@ pub async fn follow(servers: Arc<impl Members>, listing: Addresses, mut listed: 
                 _ => {}
             }
         }
-        let members = divide(&listed, &reported);
+        let members = divide(&still_members(&listed, &reported, &mut known), &reported);
         if members != current {
             if let Err(error) = servers.replace(&members.0, &members.1) {
                 tracing::warn!(%error, "keeping the earlier list of servers");
@@ -92,6 +97,23 @@ pub(crate) fn bare(address: &str) -> &str {
     address.rsplit("://").next().unwrap_or(address).trim_end_matches('/')
 }
 
+/// The listed addresses, less those that the cluster has left. `known` collects the addresses by which
+/// it has known its servers. Any other may be a second name for one, or a balancer's.
+fn still_members(
+    listed: &[String],
+    reported: &[Reported],
+    known: &mut BTreeSet<String>,
+) -> Vec<String> {
+    let present = BTreeSet::from_iter(reported.iter().map(|(address, _)| bare(address)));
+    known.extend(present.iter().map(|&address| address.to_owned()));
+    // A listing that has every server by its own address needs no other, even one that was left before
+    // this program began.
+    let has_all =
+        !present.is_empty() && present.is_subset(&listed.iter().map(|it| bare(it)).collect());
+    let has_left = |it: &str| !present.contains(it) && (has_all || known.contains(it));
+    listed.iter().filter(|address| !has_left(bare(address))).cloned().collect()
+}
+
 /// The preferred addresses, and the spares.
 fn divide(listed: &[String], reported: &[Reported]) -> (Vec<String>, Vec<String>) {
     let mut unlisted: std::collections::BTreeMap<_, _> =
@@ -101,4 +123,26 @@ fn divide(listed: &[String], reported: &[Reported]) -> (Vec<String>, Vec<String>
     });
     spares.extend(unlisted.into_values().map(|(address, _)| address.clone()));
     (preferred, spares)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn kept(listed: &str, reported: &str, known: &mut BTreeSet<String>) -> String {
+        let listed = Vec::from_iter(listed.split_whitespace().map(String::from));
+        let reported =
+            reported.split_whitespace().map(|it| (format!("http://{it}"), Phase::Active));
+        still_members(&listed, &Vec::from_iter(reported), known).join(" ")
+    }
+
+    #[test]
+    fn an_address_is_dropped_for_as_long_as_the_cluster_has_left_it() {
+        let known = &mut BTreeSet::new();
+        assert_eq!(kept("old:1 alias:1", "", known), "old:1 alias:1");
+        assert_eq!(kept("old:1 alias:1", "old:1 new:1", known), "old:1 alias:1");
+        assert_eq!(kept("old:1 alias:1", "new:1", known), "alias:1");
+        assert_eq!(kept("old:1 alias:1", "new:1 old:1", known), "old:1 alias:1");
+        assert_eq!(kept("old:1 new:1", "new:1", &mut BTreeSet::new()), "new:1");
+    }
 }

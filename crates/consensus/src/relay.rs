@@ -117,6 +117,10 @@ impl Relay {
     /// A linearizable state, if it continues the history that the asker has followed.
     async fn current_after(&self, asker: ServerId, followed: &Lineage) -> Option<State> {
         let state = self.voter.current().await;
+        // Whatever a removed set has followed is given up, and it only needs to hear of its removal.
+        if state.meta.catalog.is(self.context.peers.set_of(asker), Phase::Removed) {
+            return Some(state);
+        }
         let ours = &state.meta.lineage;
         if ours.kept_over(followed).is_some() {
             return None;
@@ -242,6 +246,9 @@ impl Relay {
     async fn follow(&self, asker: ServerId, follow: Follow) -> Option<FollowReply> {
         let set = Some(follow.sizes.last()).filter(|span| span.contains(asker))?.set;
         let voter = &self.voter;
+        if voter.state().meta.catalog.is(set, Phase::Removed) {
+            return Some(FollowReply::Removed);
+        }
         if let Some(reply) = given_up(&voter.state().meta, asker, &follow.followed) {
             return Some(reply);
         }

@@ -82,7 +82,11 @@ impl Service for Node {
     }
 
     async fn execute(&self, command: Command) -> Result<Position> {
-        self.serve(async |server| server.gateway.execute(command).await).await
+        self.serve(async |server| {
+            server.loss_search().check_parts(&command).await?;
+            server.gateway.execute(command).await
+        })
+        .await
     }
 
     async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>> {
@@ -114,8 +118,7 @@ impl Service for Node {
             }
         }
         if let Change::GiveUpLostWrites = change {
-            self.serve(async |server| rescue::check_over(&self.context, &server.order).await)
-                .await?;
+            self.serve(async |server| rescue::check_over(server.loss_search()).await).await?;
         }
         self.commit_and_catch_up(Action::Change(author, change)).await.map(drop)
     }

@@ -19,6 +19,8 @@ pub struct StartupStatus {
     pub least_term: Watch<u64>,
     /// The last fork for which this voter has halted.
     pub choice: Watch<Option<Choice>>,
+    /// How far the history of a voter goes that does not start, since it had halted for a fork.
+    pub halted_position: Watch<Option<u64>>,
 }
 
 impl StartupStatus {
@@ -29,6 +31,7 @@ impl StartupStatus {
             retirement_delay: Watch::new(Duration::ZERO),
             least_term: Watch::new(0),
             choice: Watch::new(None),
+            halted_position: Watch::new(None),
         }
     }
 

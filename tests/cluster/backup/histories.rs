@@ -272,7 +272,11 @@ async fn a_restore_brings_back_a_write_that_the_recovery_has_given_up() {
     source.wipe(&source.set(1));
     source.start(&source.set(1));
     recover_from(&mut source, survivor).await;
-    source.until(0, "the set to have lost its shares", |it| it.lost_packs > 0).await;
+    source
+        .until(0, "the set to have lost its shares", |it| {
+            it.nodes.iter().filter(|node| node.set == 1 && node.has_lost_shares).count() == 3
+        })
+        .await;
     source.reopen(1).await;
     crate::harness::eventually("the write to be given up", async || {
         anyhow::ensure!(source.client().head(BUCKET, "last").await?.is_none());

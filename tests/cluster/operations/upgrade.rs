@@ -90,6 +90,7 @@ async fn lagging_voter_catches_up(version: u8, by_snapshot: bool) -> Cluster {
     let mut cluster = on_old_directories(version).await;
     if by_snapshot {
         cluster.tune(&cluster.all(), &[("log_keep_bytes", 1), ("checkpoint_bytes", 1)]);
+        cluster.trust_disks();
         cluster.start(&cluster.all_but(&[2]));
         cluster.serving().await;
         // These take no position, and the voters drop their old entries as they make checkpoints.

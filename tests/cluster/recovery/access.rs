@@ -302,3 +302,22 @@ pub(super) async fn is_refused(cluster: &Cluster, revoked: &Config) -> anyhow::R
     ensure!(status == 403, "a revoked key gets {status}");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lists_of_revocations_that_were_put_back_from_an_older_copy_prove_nothing() {
+    let mut cluster = with_object().await;
+    let founder = cluster.credentials();
+    leave_behind(&mut cluster).await;
+    let [lists, copy, begun] =
+        ["revocations", "copy", "lists-begun"].map(|it| cluster.site.path(it));
+    crate::harness::files::copy(&lists, &copy);
+    let old_begun = std::fs::read(&begun).unwrap();
+    admin_key(&cluster).await;
+    cluster.client().revoke_credential(&founder.access_key).await.unwrap();
+    std::fs::remove_dir_all(&lists).unwrap();
+    std::fs::rename(copy, lists).unwrap();
+    std::fs::write(begun, old_begun).unwrap();
+
+    recover_from_the_first(&mut cluster, "--yes").await;
+    is_refused(&cluster, &founder).await.unwrap();
+}

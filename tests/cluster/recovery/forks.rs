@@ -14,7 +14,8 @@ use super::{DiskRollback, SIZES, two_sets_with_values_in_the_second, write_in_tu
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, fails, files, shardwright, succeeds,
+    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
+    shardwright, succeeds,
 };
 use crate::lost_disks::assert_all_refuse;
 
@@ -126,6 +127,8 @@ impl Fork {
             assert!(cluster.at(id).health().await.is_err(), "server {id} is healthy");
             let metrics = watch(cluster, id, "metrics").await;
             assert!(metrics.lines().any(|line| line == "shardwright_history_diverged 1"));
+            let position = metrics.lines().find_map(|it| it.strip_prefix("shardwright_position "));
+            assert!(position.is_some_and(|it| it != "0"), "server {id} hides its position");
         }
         let key = self.first.keys().next().unwrap();
         // A subscriber may know only that it can reach no voter, and not why.
@@ -440,4 +443,26 @@ async fn a_founding_key_that_the_abandoned_history_revoked_stays_revoked() {
     cluster.start(&cluster.all());
     cluster.serving().await;
     is_refused(cluster, &founder).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_asks_which_of_two_histories_to_keep_and_tells_the_others_readers() {
+    let plan = Plan { holders_are_dead: true, writes: [3, FEW], ..USUAL };
+    let Fork { cluster, second, .. } = &mut Fork::prepare(plan).await;
+    let first_disputed = write_in_turn(cluster, AWAY[0], second, 1).await;
+    write_in_turn(cluster, AWAY[0], second, FEW).await;
+    cluster.kill(&SECOND_SIDE);
+    cluster.wipe(&[AWAY[1], HARMED, HOLDERS[1]]);
+    let refusal = fails(&mut super::disaster::recover(cluster, "--yes")).await;
+    assert!(refusal.contains("the history has diverged"), "{refusal}");
+
+    succeeds(&mut super::disaster::recover(cluster, "--yes --from 0")).await;
+    cluster.start(&cluster.all());
+    let lines = cluster.client().read_log(shardwright_client::LogQuery::from(1)).await.unwrap();
+    let lost_from = lines.iter().find_map(|line| line.lost_from).unwrap();
+    let verdict = match lost_from <= first_disputed {
+        true => Ok(()),
+        false => Err(anyhow::anyhow!("the log vouches for position {first_disputed}")),
+    };
+    expect_failure("recovery-hides-a-forks-lost-lines", "the log vouches", verdict);
 }

@@ -212,7 +212,9 @@ async fn a_write_that_only_an_overruled_voter_has_logged_is_saved_and_reported()
 
     let saved = cluster.data_dir(late).join("unapplied");
     let contents = Vec::from_iter(files::contents(&saved).into_iter().map(|(_, bytes)| bytes));
-    assert!(contents == [&b"put test/the key\n"[..], &value], "{:?}", files::under(&saved));
+    let [text, bytes] = &contents[..] else { panic!("{:?}", files::under(&saved)) };
+    assert!(text.starts_with(b"put test/the key\n") && *bytes == value);
+    assert!(String::from_utf8_lossy(text).contains("\norder: batch "));
     assert!(cluster.log(late).contains("put test/the key"));
     let status = succeeds(shardwright("status --dir").arg(cluster.site.dir())).await;
     assert!(status.contains("WRITES MAY BE LOST: 1 in"), "{status}");

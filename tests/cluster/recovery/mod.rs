@@ -16,6 +16,7 @@ mod forks;
 mod found_disks;
 mod given_up;
 mod hidden_logs;
+mod kept_shares;
 #[cfg(target_os = "linux")]
 mod late_holders;
 mod late_mounts;

@@ -24,7 +24,7 @@ async fn kill_source(cluster: &mut Cluster) -> Bytes {
     last
 }
 
-async fn give_up(cluster: &Cluster) {
+pub(super) async fn give_up(cluster: &Cluster) {
     eventually("the search to end", async || Ok(cluster.client().give_up_lost_writes().await?))
         .await;
 }

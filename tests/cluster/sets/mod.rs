@@ -7,6 +7,7 @@ mod closing;
 mod connections;
 mod disks;
 mod growth;
+mod moves;
 mod namespace;
 mod orphans;
 mod outages;

@@ -95,7 +95,8 @@ impl Cluster {
         self.file = ClusterFile::load(&self.site.path(ClusterFile::NAME)).unwrap();
     }
 
-    async fn format_new_servers(&mut self) -> Vec<usize> {
+    /// Formats the servers that `cluster.json` has gained, and returns them.
+    pub async fn format_new_servers(&mut self) -> Vec<usize> {
         let new: Vec<_> = (self.servers.len()..self.file.nodes.len()).collect();
         self.servers.resize_with(self.file.nodes.len(), || Server::Dead);
         let format = async |&id: &usize| succeeds(&mut self.command("format", id)).await;
@@ -125,8 +126,12 @@ impl Cluster {
 
     /// Lets any majority go on from its next start, whatever its disks are. An old one can then fork.
     pub fn trust_disks(&self) {
-        let entry = ("trust_disks_after_boot".into(), true.into());
-        self.extend_tuning(&self.all(), &[entry].into_iter().collect());
+        self.switch_on("trust_disks_after_boot");
+    }
+
+    /// Makes a setting true, from every server's next start.
+    pub fn switch_on(&self, name: &str) {
+        self.extend_tuning(&self.all(), &[(name.into(), true.into())].into_iter().collect());
     }
 
     fn extend_tuning(&self, ids: &[usize], entries: &toml::Table) {

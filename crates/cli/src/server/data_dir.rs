@@ -7,7 +7,6 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use shardwright_core::model::ids::Generation;
 use shardwright_env::Disk;
 use shardwright_node::{IndexDir, LsmDir, Stop};
 use shardwright_store::OsDisk;
@@ -105,7 +104,7 @@ pub(super) fn format(file: &Path, config: &Config, late: bool) -> Result<()> {
             path.display()
         );
     }
-    if dir.is_empty()? && config.generation == Generation(0) {
+    if dir.is_empty()? {
         ticket::check(file, config, late)
             .with_context(|| format!("cannot format {}", config.data_dir.display()))?;
     }
@@ -114,7 +113,8 @@ pub(super) fn format(file: &Path, config: &Config, late: bool) -> Result<()> {
     shardwright_node::format(config.identity()?, config.generation, &dir.disk, &*dir.index)
         .map_err(|stop| refusal(config, stop))?;
     bookmark::vouch(config, &dir.disk)?;
-    if !ticket::spend(file, config)? {
+    // A server of a later set uses its ticket when it first starts, since until then it cannot rejoin.
+    if config.identity()?.is_founder() && !ticket::spend(file, config) {
         eprintln!(
             "warning: nothing can be written beside the configuration or the data directory, so a \
              second `format` in the cluster's first week would not be refused"

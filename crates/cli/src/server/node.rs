@@ -77,7 +77,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     // An earlier release left no stubs, and nor does a rejoin on a new machine.
     if DataDir::is_formatted(&config) {
-        ticket::spend(&args.config, &config)?;
+        ticket::spend(&args.config, &config);
     }
     file_system::objection(&config).into_iter().for_each(|why| warn!("{why}"));
     process::prepare();

@@ -3,10 +3,14 @@
 //! A server whose data lies in the cluster's directory, as under `cluster up`, keeps a list there,
 //! outside its data. It adds each key's id *before* it proposes to revoke that key. So a key was never
 //! revoked if every server has a list, and none names it. Servers on several machines cannot show that.
+//!
+//! An older copy of a list must prove nothing. So a list says when its file was created, which no copy
+//! keeps, and each id is also added to a file outside, in case a copy is written into the list's own.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use shardwright_core::model::ids::ServerId;
@@ -20,6 +24,7 @@ const LISTS: &str = "revocations";
 /// The file that names the servers which have begun a list, so that a deleted list is missed.
 const BEGUN: &str = "lists-begun";
 const INCOMPLETE: &str = "# An earlier list of this server's was deleted.";
+const BIRTH: &str = "# This file was created at";
 
 /// The cluster's directory, if it holds this server's data.
 fn home(config: &Config) -> Option<Directory> {
@@ -35,6 +40,12 @@ fn list_path(dir: &Directory, id: ServerId) -> PathBuf {
 fn heading(config: &Config) -> Result<String> {
     let host = config.address()?.rsplit_once(':').map_or("", |(host, _)| host);
     Ok(format!("# Keys that this server on {host} was asked to revoke. Do not edit or delete."))
+}
+
+/// The line that a list has if it is the original. It is `None` where files have no such time.
+fn birth_line(path: &Path) -> Option<String> {
+    let born = fs::metadata(path).ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
+    Some(format!("{BIRTH} {}.", born.as_nanos()))
 }
 
 fn has_line(list: &str, wanted: &str) -> bool {
@@ -62,6 +73,9 @@ pub fn begin(config: &Config) -> Result<()> {
         }
         append(&path, &heading, true)?;
     }
+    if let Some(line) = birth_line(&path).filter(|_| !list.contains(BIRTH)) {
+        append(&path, &line, false)?;
+    }
     if !has_begun {
         append(&begun, &id, true)?;
     }
@@ -74,7 +88,10 @@ pub fn note(config: &Config, keys: &[String]) -> io::Result<()> {
     let lists = home.join(LISTS);
     let lines = Vec::from_iter(keys.iter().map(|key| format!("{key:?}"))).join("\n");
     match append(&lists.join(config.id.to_string()), &lines, false) {
-        Ok(()) => [&lists, home].into_iter().try_for_each(|dir| File::open(dir)?.sync_all()),
+        Ok(()) => {
+            append(&home.join(BEGUN), &lines, true)?;
+            [&lists, home].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())
+        }
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(error),
     }
@@ -83,11 +100,16 @@ pub fn note(config: &Config, keys: &[String]) -> io::Result<()> {
 /// Whether the lists prove that no server of this one's cluster has ever revoked a key.
 pub fn rule_out(any: &Config, key: &str) -> bool {
     let search = |dir: Directory| {
+        let begun = fs::read_to_string(dir.path().join(BEGUN)).unwrap_or_default();
+        ensure!(!has_line(&begun, &format!("{key:?}")));
         let numbering = dir.numbering(any)?;
         let last_set = numbering.set_of(dir.last_server()?.unwrap_or_default());
         for id in (0..=u16::MAX).map(ServerId).take_while(|&id| numbering.set_of(id) <= last_set) {
             let list = fs::read_to_string(list_path(&dir, id))?;
             ensure!(!has_line(&list, &format!("{key:?}")) && !has_line(&list, INCOMPLETE));
+            let is_original =
+                birth_line(&list_path(&dir, id)).is_some_and(|it| has_line(&list, &it));
+            ensure!(is_original || !list.contains(BIRTH));
             if dir.config_path(id).exists() {
                 let config = Config::load(&dir.config_path(id))?;
                 ensure!(config.data_dir.parent() == any.data_dir.parent());

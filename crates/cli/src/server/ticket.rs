@@ -12,6 +12,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
+use shardwright_core::model::ids::Generation;
 use shardwright_net::Expiry;
 use time::{Duration, OffsetDateTime};
 
@@ -22,13 +23,15 @@ const LIFETIME: Duration = Duration::days(7);
 const ADVICE: &str = "Mount this server's disk, or start it on the empty directory, and it rejoins. \
                       For a new, empty cluster, run `shardwright cluster init` again";
 
-/// Fails if the server's ticket has been used, or has lapsed and is not `late` on purpose. Only voters
-/// need one.
+/// Fails if the server's ticket has been used, or has lapsed and is not `late` on purpose. Any set may
+/// come to vote, so every server has one, but only those of the first set lapse.
 pub(super) fn check(file: &Path, config: &Config, late: bool) -> Result<()> {
     if let Some(voters) = config.voting_set.filter(|&set| set == config.set()) {
         bail!("this server has run before, since the voters have moved to set {voters}. {ADVICE}");
     }
-    if !config.identity()?.is_founder() {
+    let is_founder = config.identity()?.is_founder();
+    if is_founder && config.generation > Generation(0) {
+        // Formatting refuses this by itself, and says why.
         return Ok(());
     }
     if let Some(stub) = stubs(file, config).find(|stub| stub.exists()) {
@@ -40,7 +43,7 @@ pub(super) fn check(file: &Path, config: &Config, late: bool) -> Result<()> {
     }
     let authority = read_text(&config.tls.ca).ok().and_then(|pem| Expiry::of_pem(&pem));
     match authority.map(Expiry::start_of_authority) {
-        Some(made) if !late && OffsetDateTime::now_utc() > made + LIFETIME => bail!(
+        Some(made) if is_founder && !late && OffsetDateTime::now_utc() > made + LIFETIME => bail!(
             "a cluster is founded within {} days of `cluster init`, and this one's files are from \
              {}. {ADVICE}. If this cluster has never run, check the clocks, and give --late",
             LIFETIME.whole_days(),
@@ -50,10 +53,10 @@ pub(super) fn check(file: &Path, config: &Config, late: bool) -> Result<()> {
     }
 }
 
-/// Leaves a voter's stubs wherever they can be written, and returns whether it now needs none.
-pub(super) fn spend(file: &Path, config: &Config) -> Result<bool> {
+/// Leaves a server's stubs wherever they can be written, and returns whether it has any.
+pub(super) fn spend(file: &Path, config: &Config) -> bool {
     let leave = |stub: &PathBuf| stub.exists() || write_private(stub, "").is_ok();
-    Ok(!config.identity()?.is_founder() || stubs(file, config).filter(leave).count() > 0)
+    stubs(file, config).filter(leave).count() > 0
 }
 
 pub(super) fn is_spent(file: &Path, config: &Config) -> bool {

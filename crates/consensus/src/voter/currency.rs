@@ -32,8 +32,10 @@ impl Currency {
             mark.incarnation == found.incarnation
                 && matches!(found.progress.checked_sub(mark.progress), Some(0 | 1))
         });
-        // An old log would otherwise grow to fit the mark.
-        bookmark.set(is_current.then_some(found));
+        // An old log would otherwise grow to fit the mark, unless that is a later incarnation's.
+        if bookmark.get().is_none_or(|mark| mark.incarnation <= found.incarnation) {
+            bookmark.set(is_current.then_some(found));
+        }
         Currency { bookmark, state: Mutex::new((found, is_current)) }
     }
 

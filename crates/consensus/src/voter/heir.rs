@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::SnapshotProgress;
-use shardwright_core::model::ids::{COUNTER_LIMIT, Incarnation, ServerId};
+use shardwright_core::model::ids::{COUNTER_LIMIT, Incarnation, ServerId, SetId};
 use shardwright_core::model::index::{Index, IndexError};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::policy::health::Work;
@@ -188,7 +188,7 @@ impl Follower<'_> {
     }
 
     async fn open(&self) -> Result<Box<Machine>, Stop> {
-        let (index, shape) = (self.index.clone(), self.context().identity.shape);
+        let (index, shape) = (self.index.clone(), self.context().peers.span(SetId::FIRST).shape);
         Ok(self.context().env.blocking(move || Machine::open(index, shape).map(Box::new)).await?)
     }
 

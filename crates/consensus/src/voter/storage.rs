@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use shardwright_core::model::ids::{Generation, Incarnation};
+use shardwright_core::model::ids::{Generation, Incarnation, SetId};
 use shardwright_core::model::index::{self, Index};
 use shardwright_core::recovery::disaster::predates;
 use shardwright_core::state::machine::Machine;
@@ -53,7 +53,9 @@ impl VoterStorage {
         let limits = limits_for(&context.settings, context.disk.space()?.total_bytes);
         log.limit_segment_bytes(limits.segment_bytes(false));
         let index = open()?;
-        let mut machine = Machine::open(index.clone(), context.identity.shape)?;
+        // An empty index takes the first set for the voters. With any other size, those would include
+        // servers of the next set.
+        let mut machine = Machine::open(index.clone(), context.peers.span(SetId::FIRST).shape)?;
         let (state, _) = machine.publish();
         context.peers.learn_sizes(&state.meta.numbering);
         let applied = Base { index: state.meta.applied, term: state.meta.term };

@@ -24,8 +24,10 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Credential, Keyring, Position, Right};
 
 use crate::model::ids::{Generation, Incarnation, Owner, ServerId, SetId};
+use crate::model::lineage::{Lineage, Relation};
 use crate::model::membership::{Membership, raft_id};
 use crate::model::meta::ClusterMeta;
+use crate::model::numbering::Numbering;
 use crate::model::set::Size;
 use crate::model::stored::Format;
 
@@ -113,6 +115,9 @@ pub struct History {
     pub sizes: Vec<(SetId, Size)>,
     /// Who could administer the cluster.
     pub admins: Admins,
+    /// The part of it that is known to be committed.
+    #[serde(default)]
+    pub lineage: Lineage,
 }
 
 impl History {
@@ -129,6 +134,7 @@ impl History {
             committed,
             admins: Admins::of(&meta.catalog.keyring, meta.format),
             written_ms,
+            lineage: meta.lineage.clone(),
             membership: (*meta.membership).clone(),
             last_incarnation: incarnations.max().unwrap_or_default(),
             sizes: meta.sizes().into_iter().collect(),
@@ -228,6 +234,10 @@ pub struct Plan {
     pub source_index: u64,
     /// Who has access afterwards.
     pub access: Access,
+    /// The sets in the cluster's directory, each as the last of a numbering. The lost history may have
+    /// added some, and moved values there.
+    #[serde(default)]
+    pub sets: Vec<Numbering>,
 }
 
 /// Why there is no plan.
@@ -263,7 +273,13 @@ impl Plan {
         let current = reports.iter().filter(|report| report.generation == latest);
         let votes = current.clone().filter_map(|it| Some((it.server, *it.vote.as_ref().ok()?)));
         if wanted.is_none() {
-            if current.clone().any(|report| report.has_diverged) {
+            // The two sides of a fork may never have met.
+            let is_rival = |(_, other): (_, &History)| {
+                other.generation == history.generation
+                    && matches!(history.lineage.compare(&other.lineage), Relation::Diverged(_))
+                    && history.lineage.kept_over(&other.lineage).is_none()
+            };
+            if current.clone().any(|report| report.has_diverged) || histories().any(is_rival) {
                 return Err(NoPlan::Diverged);
             }
             let ids: Vec<_> = votes.clone().map(|(server, life)| raft_id(server, life)).collect();
@@ -287,6 +303,7 @@ impl Plan {
             source: source.server,
             source_index: history.index,
             access: access(&history.admins),
+            sets: Vec::new(),
         })
     }
 }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Key, Name, Pending, Position, UploadId, ValueName, upload_id_text};
+use shardwright_api::{Key, Name, Pending, Position, Step, UploadId, ValueName, upload_id_text};
 
 use crate::model::ids::PackId;
 use crate::model::index::Result;
@@ -32,7 +32,7 @@ pub struct Suspect {
     owner: Owner,
     /// Its length in bytes.
     pub size: u64,
-    /// Its extents in those packs.
+    /// Its extents in those packs. An undecided write has none, since it cannot be read in any case.
     pub extents: Vec<Extent>,
 }
 
@@ -147,6 +147,9 @@ impl State {
 
     fn search_upload(&self, search: &mut Search, key: &Key, pending: &Pending) -> Result<()> {
         search.seen_extents += 1;
+        if self.is_undecided(key, |replay| replay.step() == Some((pending.upload, None)))? {
+            return Ok(());
+        }
         for part in self.parts_of(pending.upload) {
             let (number, part) = part?;
             let extents = search.extents_of(&part);
@@ -160,16 +163,20 @@ impl State {
 
     fn search_replays(&self, search: &mut Search, replays: Vec<Replay>) -> Result<()> {
         for replay in replays {
-            let Some(value) = self.get(&replay.held_row())? else { continue };
-            let extents = search.extents_of(&value);
+            let held: Option<Value> = self.get(&replay.held_row())?;
+            let size = match replay.command.step() {
+                Some(Step::Complete { layout, .. }) => {
+                    layout.parts().last().map_or(0, |it| it.1.end)
+                }
+                _ => held.map_or(0, |value| value.info.size),
+            };
+            let was = replay.positions.first().copied().unwrap_or_default();
             let owner = match (replay.command.key().cloned(), replay.step()) {
                 (Some(key), Some((upload, Some(number)))) => Owner::Part(key, upload, number),
-                (Some(key), _) => Owner::Object(key, value.info.position),
-                (None, _) => Owner::Append(value.info.position),
+                (Some(key), _) => Owner::Object(key, was),
+                (None, _) => Owner::Append(was),
             };
-            if !extents.is_empty() {
-                search.found.push(Suspect { owner, size: value.info.size, extents });
-            }
+            search.found.push(Suspect { owner, size, extents: Vec::new() });
         }
         Ok(())
     }

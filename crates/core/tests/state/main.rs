@@ -32,5 +32,6 @@ mod story;
 mod succession;
 mod tags;
 mod tokens;
+mod undecided;
 mod uploads;
 mod versions;

@@ -109,8 +109,7 @@ fn a_leaders_nonce_is_found_in_either_format() {
     }
 }
 
-#[test]
-fn a_bucket_whose_name_was_reused_before_the_upgrade_gets_its_own_identity() {
+fn with_a_reused_name() -> Machine {
     let create = Command::CreateBucket { bucket: "b".into(), is_public: false };
     let commands = [create.clone(), Command::DeleteBucket { bucket: "b".into() }, create];
     let open = Record::OpenSession { set: SetId::FIRST, server: ServerId(0), nonce: 7, seen: 0 };
@@ -119,6 +118,20 @@ fn a_bucket_whose_name_was_reused_before_the_upgrade_gets_its_own_identity() {
     for (index, record) in [(1, open), (2, Record::Batch(Story::new().batch(1, commands)))] {
         machine.apply(index, 1, Payload::Earlier(Format::V10, record)).unwrap();
     }
+    machine
+}
+
+#[test]
+fn a_recovery_before_the_upgrade_tells_a_bucket_from_a_former_one() {
+    let mut story = Story::new();
+    story.machine = with_a_reused_name();
+    story.recover();
+    assert_eq!(story.state.meta.catalog.buckets["b"].created_at, Position(3));
+}
+
+#[test]
+fn a_bucket_whose_name_was_reused_before_the_upgrade_gets_its_own_identity() {
+    let mut machine = with_a_reused_name();
     machine.apply(3, 2, Payload::Record(Record::Lead(1))).unwrap();
     assert_eq!(machine.publish().0.meta.catalog.buckets["b"].created_at, Position(3));
 }

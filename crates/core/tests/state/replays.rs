@@ -2,7 +2,7 @@
 
 use shardwright_api::{
     Change, Command, Condition, Line, ListRequest, LogRequest, Name, Op, PartsRequest, Position,
-    Refusal, Sent, Step, WriteId,
+    Refusal, Sent, Step, ValueName, WriteId,
 };
 use shardwright_core::model::ids::{Generation, Incarnation, PackId, ServerId, SessionId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
@@ -21,13 +21,18 @@ const IN_DOUBT: Result<Position, Refusal> = Err(Refusal::InDoubt);
 impl Story {
     /// Begins the next generation, and returns the position of its `recover` line.
     pub fn recover_with(&mut self, access: Access) -> Position {
+        self.recover_from(ServerId(0), access)
+    }
+
+    pub fn recover_from(&mut self, source: ServerId, access: Access) -> Position {
         let generation = Generation(self.state.meta.generation().0 + 1);
         let incarnation = Incarnation(generation.0 + 1);
         let plan = Plan {
+            sets: Vec::new(),
             cluster: 1,
             generation,
             incarnation,
-            source: ServerId(0),
+            source,
             source_index: 0,
             access,
         };
@@ -49,7 +54,7 @@ impl Story {
     }
 
     /// Writes something that is not known to be committed.
-    fn write_in_tail(&mut self, command: Command) -> Position {
+    pub fn write_in_tail(&mut self, command: Command) -> Position {
         self.machine.doubt_further_entries();
         self.write([command])[0].unwrap()
     }
@@ -245,7 +250,7 @@ fn a_write_that_cannot_be_decided_holds_up_others_only_for_a_while_or_on_its_own
     story.decide(&away, Finding::Unreachable, false);
     assert_eq!(story.replayed_after(recovery), [other]);
     let (listed, _) = story.state.values_in(&(away[0]..=away[1]), b"").unwrap();
-    assert_eq!(listed.len(), 2, "`lost` does not name what is waited for");
+    assert_eq!(listed.len(), 3, "`lost` does not name what is waited for");
     assert_eq!(story.settle(&[]), 4);
     let lines = story.lines(Position::FIRST, true);
     assert_eq!(lines[0].position, recovery);
@@ -430,4 +435,17 @@ fn a_balancers_copy_of_a_doubtful_write_takes_effect_only_if_that_is_dropped() {
         ]
     );
     assert_eq!((story.trimmed(), story.tag()), (3, Ok(7)));
+}
+
+#[test]
+fn every_undecided_write_is_listed_among_the_lost_whatever_packs_it_needs() {
+    let mut story = Story::new();
+    let [first, second] = [append(1, None), delete("k")].map(|it| story.write_in_tail(it).0);
+    story.recover();
+    let (found, _) = story.state.values_in(&(PackId::END..=PackId::END), b"").unwrap();
+    let deleted = ValueName::Object { bucket: "b".into(), key: "k".into(), position: second };
+    assert_eq!(
+        Vec::from_iter(found.into_iter().map(|it| it.name())),
+        [ValueName::Append { position: first }, deleted]
+    );
 }

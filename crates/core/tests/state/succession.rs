@@ -5,6 +5,7 @@ use shardwright_core::model::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::model::membership::{Membership, raft_id};
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::model::record::{Record, Rejoin};
+use shardwright_core::recovery::disaster::Access;
 
 use crate::sets::change;
 use crate::story::Story;
@@ -81,4 +82,15 @@ fn a_quorum_names_the_voters_of_any_set() {
             Quorum::named(&Membership { voters, ..Membership::default() }, |id| id % 2 == 0);
         assert!(servers.into_iter().all(|server| quorum.names(server) == (server.0 % 2 == 0)));
     }
+}
+
+#[test]
+fn a_recovery_from_an_heirs_index_forgets_the_former_voters_that_were_overruled() {
+    let mut story = three_sets();
+    name(&mut story, 1).unwrap();
+    story.apply(Record::Overrule(vec![ServerId(2)]));
+    story.recover_from(ServerId(5), Access::of_founder("operator"));
+    let hand_over = name(&mut story, 2).unwrap();
+    story.apply(hand_over);
+    assert_eq!(story.state.meta.catalog.voting.set, SetId(2));
 }

@@ -32,6 +32,13 @@ impl Holder {
             |it: &DriveStatus| matches!(it.state, DriveState::Opening | DriveState::Failed);
         self.drive_statuses().iter().any(is_missing)
             || self.shares.drives().iter().any(|drive| drive.is_outdated())
+            || self.may_mount_kept_shares()
+    }
+
+    /// After a recovery, writes are undone and shares are freed for what servers lack. So a `shares/`
+    /// with no label is then a disk that is late, until an operator reopens the set.
+    fn may_mount_kept_shares(&self) -> bool {
+        !self.label.is_trusted() && self.planner.lock().set_view().losses.recovered_at > 0
     }
 
     /// One page of the shares that this server keeps only because of a recovery.

@@ -48,11 +48,19 @@ const LABELLED: &str = "labelled";
 pub(crate) enum Unlabelled {
     /// An operator has just founded the server, and so vouches for whatever is there.
     Founded,
-    /// Format version 7 had no labels. It is adopted if it has segments, or once it lacks no share.
+    /// Format version 7 had no labels, or a recovery has seen shares here. It is adopted if it has
+    /// segments, or once it lacks no share.
     Upgraded,
 }
 
 impl Unlabelled {
+    /// That of a voter which is being recovered. If it has shares now, the operator has not vouched for
+    /// the bare mount point that its next start may find. It blocks on the disk.
+    pub(crate) fn after_recovery(disk: &dyn Disk, owner: Owner) -> Result<Unlabelled, Stop> {
+        let has_shares = ShareStore::has_segments(disk, owner)?;
+        Ok(if has_shares { Unlabelled::Upgraded } else { Unlabelled::Founded })
+    }
+
     /// Leaves this for the next start. It blocks on the disk.
     pub(crate) fn save(self, disk: &dyn Disk, owner: Owner) -> Result<(), Stop> {
         Ok(note::save(disk, owner, UNLABELLED, &self)?)

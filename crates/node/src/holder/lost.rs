@@ -16,13 +16,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Error, Loss, LostPage, LostValue, Phase, Refusal, Result};
+use shardwright_api::{Command, Error, Loss, LostPage, LostValue, Phase, Refusal, Result, Step};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial, SetId};
 use shardwright_core::model::rows::Extent;
 use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::state::lost_values::Suspect;
-use shardwright_core::state::query::ValuesIn;
+use shardwright_core::state::query::{PartValues, ValuesIn};
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
@@ -87,7 +87,23 @@ impl LossSearch {
                 }
             };
         }
+        if values.iter().any(|it| it.state == Loss::Gone) && self.may_be_kept().await {
+            values.iter_mut().for_each(|it| it.state = Loss::Unreachable);
+        }
         Ok(LostPage { values, next: cursor.as_ref().map(Cursor::encode) })
+    }
+
+    /// Whether the shares that are kept after a recovery may yet yield a value that is missing.
+    pub(crate) async fn may_be_kept(&self) -> bool {
+        if self.order.current().await.losses.recovered_at == 0 {
+            return false;
+        }
+        let Some(leader) = self.order.leader() else { return true };
+        let call = self.context.peers.call(leader, Lane::Read, Request::AreKeptSearched);
+        !matches!(
+            self.context.env.timeout(SET_WAIT, call).await,
+            Some(Reply::AreKeptSearched(true))
+        )
     }
 
     async fn search_packs(
@@ -130,10 +146,41 @@ impl LossSearch {
                     .and_then(|it| it.loss_of(self.context.peers.span(extent.set).shape, extent));
                 of_pack.or(catalog.damage.includes(extent).then_some(Loss::Unreachable))
             };
-            let state = suspect.extents.iter().filter_map(loss).max()?;
+            let undecided = suspect.extents.is_empty().then_some(Loss::Unreachable);
+            let state = suspect.extents.iter().filter_map(loss).max().or(undecided)?;
             Some(LostValue { state, size: suspect.size, name: suspect.name() })
         };
         Ok(suspects.into_iter().filter_map(describe).collect())
+    }
+
+    /// Fails if a command would complete an upload from a part that cannot be read. That would confirm
+    /// bytes which the cluster lacks, and free the key's value for them.
+    pub(crate) async fn check_parts(&self, command: &Command) -> Result<()> {
+        let Some(Step::Complete { layout, .. }) = command.step() else { return Ok(()) };
+        let mut numbers = Vec::from_iter(layout.parts().map(|(number, _)| number));
+        while !numbers.is_empty() {
+            let query = PartValues { upload: layout.upload, numbers: numbers.clone() };
+            let parts = match self.order.ask(query).await {
+                Ok(parts) if (1..=numbers.len()).contains(&parts.len()) => parts,
+                // The log decides what becomes of an upload that has changed.
+                Ok(_) | Err(Error::Refused(_)) => return Ok(()),
+                Err(error) => return Err(error),
+            };
+            let extents = || parts.iter().flat_map(|part| &part.extents);
+            if !extents().all(|extent| extent.is_valid()) {
+                return Err(errors::invalid_peer_reply());
+            }
+            let packs = Vec::from_iter(extents().map(|extent| (extent.set, extent.pack)));
+            let lost = self.lost_among_sets(packs.iter().collect()).await?;
+            for (number, part) in numbers.drain(..parts.len()).zip(&parts) {
+                if part.extents.iter().any(|extent| lost.contains_key(&extent.pack)) {
+                    return Err(Error::Unavailable(format!(
+                        "part {number} cannot be read; if that lasts, upload it again"
+                    )));
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Those of these packs, of any sets, that cannot be rebuilt.

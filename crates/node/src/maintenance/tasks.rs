@@ -139,7 +139,9 @@ impl Drained {
     fn due(&mut self, meta: &ClusterMeta) -> Vec<SetId> {
         let leaving =
             meta.catalog.sets(Phase::Draining).filter(|&set| meta.catalog.is_leaving(set));
+        // The index does not know the shares that are kept after a recovery.
         let empty: Vec<_> = leaving
+            .filter(|_| meta.losses.recovered_at == 0)
             .filter(|set| meta.sets[set].size.packs == 0 || Flaw::RemoveUnemptied.is_planted())
             .collect();
         // Only an upload keeps a batch open for long. A guest may not have told of its own yet, but

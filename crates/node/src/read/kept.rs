@@ -96,9 +96,9 @@ impl Reader {
                     Holding::Known(Some(share.level.min(shape.faults())));
             }
         }
-        // Any K servers include one that has a share of each committed pack.
-        let answers = unlisted.iter().filter(|it| matches!(it, Holding::Known(_))).count();
-        (packs, KeptValues { values: Vec::new(), next, is_complete: answers >= shape.threshold() })
+        // Disks have been lost, so any one server may have the last copy of a pack.
+        let is_complete = unlisted.iter().all(|it| matches!(it, Holding::Known(_)));
+        (packs, KeptValues { values: Vec::new(), next, is_complete })
     }
 
     async fn values_of(&self, pack: PackId, fragment_len: u32) -> Option<Vec<KeptValue>> {

@@ -119,6 +119,10 @@ async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
     let followed = on_disk(context, followed::recall).await?;
     *context.followed.lock() = followed;
     let has_diverged = on_disk(context, divergence::recall).await?;
+    if has_diverged {
+        let position = on_disk(context, refounding::committed_position).await;
+        context.startup_status.halted_position.set(position);
+    }
     context.peers.listen();
     if has_diverged {
         context.peers.set_stage(Stage::Running);

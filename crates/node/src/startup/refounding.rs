@@ -12,6 +12,7 @@ use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::disaster::{DiskReport, History, LAST_GENERATION, Plan};
 use shardwright_core::state::machine::{Machine, Payload};
 use shardwright_env::Disk;
+use shardwright_runtime::context::Context;
 use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
@@ -79,6 +80,12 @@ pub fn inspect(
     })
 }
 
+/// The last position that a voter which is not running knows to be committed.
+pub(super) fn committed_position(context: &Context) -> Option<u64> {
+    let replayed = replay(context.identity, &*context.disk, &*context.index_dir).ok()?;
+    Some(replayed.history.committed.0)
+}
+
 /// Makes a stopped voter's directory that of a founder of the plan's generation. It keeps its shares.
 /// Returns `false` if that had been done already. After a crash, the same call finishes the work.
 pub fn refound(
@@ -112,7 +119,7 @@ pub fn refound(
     } else {
         generation::enter(&**disk, identity.owner(), plan.generation)?;
         remove(&**disk, MOVES)?;
-        Unlabelled::Founded.save(&**disk, identity.owner())?;
+        Unlabelled::after_recovery(&**disk, identity.owner())?.save(&**disk, identity.owner())?;
         let seat = Some(Seat::of(plan.generation, identity.set()));
         directory::create(identity, plan.generation, plan.incarnation, seat, disk, index)?;
     }
@@ -151,7 +158,7 @@ fn continue_history(
     let mut log = RaftLog::create(disk.clone(), identity.owner(), plan.incarnation, base)?;
     log.commit(&[LogWrite::HardState(HardState { term: base.term, vote: 0, commit: base.index })])?;
     remove(&**disk, MOVES)?;
-    Unlabelled::Founded.save(&**disk, identity.owner())?;
+    Unlabelled::after_recovery(&**disk, identity.owner())?.save(&**disk, identity.owner())?;
     files::mark(identity, &**disk, Some(Seat::of(plan.generation, identity.set())))?;
     directory::seal(identity, plan.generation, plan.incarnation, &**disk)
 }
@@ -167,7 +174,7 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
     let checkpoint = Base { index: meta.applied, term: meta.term };
     let log = read_log(identity, disk)?.map(|(_, log)| log).unwrap_or_default();
     let mut continues = log.base == checkpoint;
-    let mut written_ms = None;
+    let (mut written_ms, mut lineage) = (None, meta.lineage.clone());
     for entry in log.entries {
         // A change of membership is passed over, since the recovery replaces every voter.
         let mut payload = Payload::Empty;
@@ -191,12 +198,16 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
         }
         if continues {
             machine.apply(entry.index, entry.term, payload).map_err(IndexError::insisting)?;
+            if entry.index <= log.hard_state.commit {
+                lineage = machine.meta().lineage.clone();
+            }
         }
         continues |= (entry.index, entry.term) == (checkpoint.index, checkpoint.term);
     }
     let committed = machine.committed_position();
     let history =
         History::of(&machine.publish().0.meta, committed, written_ms.filter(|_| continues));
+    let history = History { lineage: lineage.since(0), ..history };
     Ok(Replayed { index, machine, checkpoint: checkpoint.index, history })
 }
 

@@ -14,6 +14,7 @@ use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::seat::Seat;
 use shardwright_env::Moment;
 use shardwright_runtime::context::{Context, on_disk};
+use shardwright_runtime::notes;
 use shardwright_runtime::stop::Stop;
 
 use super::files;
@@ -24,19 +25,25 @@ const INTERVAL: Duration = Duration::from_millis(500);
 const OTHER_SETS_INTERVAL: Duration = Duration::from_secs(2);
 /// A removed server's address may be a stranger's one day, so it is not dialled for ever.
 const REMEMBERED: Duration = Duration::from_secs(7 * 24 * 3600);
+/// Removed voters that come back on old disks serve until they are told, so no gap is longer than this.
+const LONGEST_GAP: Duration = Duration::from_secs(10);
+/// The note with this server's own address, and those of the servers that it tells.
+const AUDIENCE: &str = "audience";
+
+type Addresses = BTreeMap<ServerId, String>;
 
 /// The servers that a voter tells, each with when it was last in the catalog, and last told.
 #[derive(Default)]
 struct Audience(BTreeMap<ServerId, (Moment, Moment)>);
 
 impl Audience {
-    /// Those to tell now: the `listed` ones, and ever more seldom those that once were.
+    /// Those to tell now: the `listed` ones, and more seldom those that once were.
     fn due(&mut self, now: Moment, listed: impl Iterator<Item = ServerId>) -> BTreeSet<ServerId> {
         self.0.extend(listed.map(|server| (server, (now, now))));
         self.0.retain(|_, (listed_at, _)| now < *listed_at + REMEMBERED);
         let mut due = BTreeSet::new();
         for (&server, (listed_at, told_at)) in &mut self.0 {
-            if now >= *told_at + (*told_at - *listed_at) / 16 {
+            if now >= *told_at + LONGEST_GAP.min((*told_at - *listed_at) / 16) {
                 *told_at = now;
                 due.insert(server);
             }
@@ -96,11 +103,24 @@ pub(crate) async fn ask_around(context: Arc<Context>, order: Order) {
     }
 }
 
+/// The servers that the last run told. A copy of a cluster must not dial the original's addresses.
+async fn recall_audience(context: &Arc<Context>) -> Result<Addresses, Stop> {
+    let note = on_disk(context, |it| notes::recall::<(String, Addresses)>(it, AUDIENCE)).await?;
+    Ok(note.filter(|(own, _)| *own == context.address).unwrap_or_default().1)
+}
+
 /// Keeps the signpost on disk, and on a voter tells its counterparts in the other sets.
 pub(crate) async fn keep(server: Arc<Server>) -> Result<(), Stop> {
     let Server { context, order, saving_signpost, .. } = &*server;
     let Context { identity, peers, .. } = &**context;
     let (mut last, mut saved, mut audience) = (None, None, Audience::default());
+    peers.await_seat(|seat| seat.set != SetId::FIRST).await;
+    let mut noted = recall_audience(context).await?;
+    audience.due(context.env.now(), noted.keys().copied());
+    let listed = order.set_view().catalog;
+    for (&server, address) in noted.iter().filter(|(it, _)| !listed.addresses.contains_key(it)) {
+        context.network.locate(server, address);
+    }
     loop {
         let seat = *last.insert(next_seat(context, last, OTHER_SETS_INTERVAL).await);
         let view = order.set_view();
@@ -109,6 +129,16 @@ pub(crate) async fn keep(server: Arc<Server>) -> Result<(), Stop> {
         if seat.in_charge() == identity.set() {
             let due = audience.due(context.env.now(), counterparts(*identity, &view.catalog));
             due.into_iter().for_each(|server| peers.show_signpost(server));
+            let address = |server: &ServerId| {
+                let listed = view.catalog.addresses.get(server).map(|it| &it.at);
+                Some((*server, listed.or(noted.get(server))?.clone()))
+            };
+            let addresses = Addresses::from_iter(audience.0.keys().filter_map(address));
+            if addresses != noted {
+                noted = addresses;
+                notes::save_note(context, AUDIENCE, (context.address.clone(), noted.clone()))
+                    .await?;
+            }
         }
         let signpost = Some(peers.signpost());
         if signpost != saved {

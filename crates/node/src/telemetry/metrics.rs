@@ -28,6 +28,8 @@ pub(crate) fn of_server(context: &Context, server: Option<&Server>) -> Vec<Metri
     if let Some(server) = server {
         snapshot.of_order(server);
         snapshot.of_work(server);
+    } else if let Some(position) = context.startup_status.halted_position.get() {
+        snapshot.gauge("position", "The last position that it knows.", position);
     }
     snapshot.0
 }

@@ -13,6 +13,7 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
     let (set_report, order) = (set_report::gather(context), server.map(|server| &server.order));
     let mut status = Status { problem: problem(context, order), ..Status::default() };
     status.voting_set = context.peers.seat().in_charge().0;
+    status.position = context.startup_status.halted_position.get().unwrap_or(0);
     if let Some(order) = order {
         let set_view = order.set_view();
         status.leader = order.leader().map(|leader| leader.0);

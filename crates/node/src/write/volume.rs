@@ -97,6 +97,16 @@ impl Gateway {
         extents: Vec<(LiveExtent, Bytes)>,
         recipients: &Recipients,
     ) -> Result<()> {
+        self.relocate_to(None, extents, recipients).await
+    }
+
+    /// The same, into a given set if there is one. A pack for another set must fit in a frame.
+    pub(crate) async fn relocate_to(
+        &self,
+        set: Option<SetId>,
+        extents: Vec<(LiveExtent, Bytes)>,
+        recipients: &Recipients,
+    ) -> Result<()> {
         self.order.room().check_write(false)?;
         let env = &self.context.env;
         let _turn = self.volumes.turn.lock().await;
@@ -111,7 +121,7 @@ impl Gateway {
         let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
         let is_dispersing = AtomicBool::new(false);
         let mut commit =
-            pin!(self.commit_volume(packed.await, recipients, top_level, &is_dispersing));
+            pin!(self.commit_volume(set, packed.await, recipients, top_level, &is_dispersing));
         let mut timeouts = 0;
         while timeouts < TIMEOUTS {
             match env.timeout(self.context.settings.request_timeout(), &mut commit).await {
@@ -159,6 +169,7 @@ impl Gateway {
 
     async fn commit_volume(
         &self,
+        wanted: Option<SetId>,
         packed: Packed,
         recipients: &Recipients,
         top_level: Option<Level>,
@@ -173,7 +184,10 @@ impl Gateway {
             "a volume's length is legal"
         );
         loop {
-            let set = self.place(Purpose::Upkeep).await;
+            let set = match wanted {
+                Some(set) if self.order.set_view().catalog.is(set, Phase::Active) => set,
+                _ => self.place(Purpose::Upkeep).await,
+            };
             let Some(ticket) = self.ticket(set).await else { continue };
             let id = PackId { batch: ticket.id, number: 0 };
             let started = self.context.env.now();

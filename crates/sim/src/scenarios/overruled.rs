@@ -83,7 +83,7 @@ async fn saves_the_write_despite(cluster: Arc<Cluster>, crash: Option<End>) {
         let saved = |end: &str| {
             disk.contents(&disk.files().into_iter().find(|(path, _)| path.ends_with(end))?.0)
         };
-        assert!(saved(".txt").is_some_and(|text| text.ends_with(b"/last\n")));
+        assert!(saved(".txt").is_some_and(|text| text.windows(6).any(|it| it == b"/last\n")));
         assert!(saved(".value").is_some_and(|it| it == value.bytes()), "the value is lost");
     }
 }

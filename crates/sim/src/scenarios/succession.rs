@@ -96,6 +96,20 @@ fn two_moves_fail_no_request_delay_none_by_two_seconds_and_keep_every_session() 
     });
 }
 
+#[test]
+fn new_voters_that_are_set_to_wait_for_all_do_not_wait_for_one_that_dies_in_the_hand_over() {
+    let settings = Settings { wait_for_all_voters: true, ..Settings::default() };
+    play_on_sizes(0, &[3, 5], settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        insist(&cluster, Change::MoveVoters { set: 1 }).await;
+        while counted(HANDED_OVER) == 0 {
+            cluster.sleep(Duration::from_millis(1)).await;
+        }
+        cluster.stop(7, End::PowerCut);
+        check::writes_within(&cluster, &[3, 4, 5, 6], check::MAJORITY_LIMIT).await;
+    });
+}
+
 fn last_key() -> Name {
     Name::Key(Key { bucket: PERMANENT_BUCKET.into(), key: "last".into() })
 }

@@ -68,7 +68,8 @@ pub fn run(args: Args) -> Result<()> {
             config.check()?;
         }
     }
-    ensure_apart(&source, &originals, &clones)?;
+    // Balancers and clients may still have a removed set's addresses, and cannot tell a clone from it.
+    ensure_apart(&source, &source.read_configs()?, &clones)?;
 
     let target = Directory::lock(&args.to)?;
     target.ensure_unused()?;

@@ -25,6 +25,9 @@ pub const CANCEL_CONFIRMATION: Duration = Duration::from_secs(5);
 /// How long the cluster may be out of reach.
 pub const RETRY_TIMEOUT: Duration = Duration::from_secs(60);
 
+const KEPT: &str = "it may have shares that are kept since a recovery, so the drain ends only after \
+    `shardwright cluster give-up`";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The set to empty and remove. One that votes is only emptied, and its servers stay.
@@ -54,9 +57,14 @@ pub async fn run(Args { set, cancel, no_wait, shrink, connect }: Args) -> Result
         return Ok(());
     }
     let (endpoints, config) = connect.resolve()?;
+    let has_advised = std::sync::Once::new();
     let look = async || {
         let status = fetch_status(&endpoints, &config).await.ok()?;
-        status.sets.into_iter().find(|it| it.id == set)
+        let found = status.sets.into_iter().find(|it| it.id == set)?;
+        if status.keeps_lost_writes && found.phase == Phase::Draining && found.packs == 0 {
+            has_advised.call_once(|| eprintln!("Set {set} is not removed yet: {KEPT}."));
+        }
+        Some(found)
     };
     let began = if shrink { client.shrink_by_set(set).await } else { client.drain_set(set).await };
     began.map_err(write_failed).with_context(|| format!("cannot drain set {set}"))?;

@@ -85,8 +85,8 @@ async fn follow(set: u16, look: impl AsyncFn() -> Result<Status>) -> Result<Stat
             let copies = || heirs().filter_map(|node| node.snapshot);
             bar.set_length(copies().map(|copy| copy.total_bytes).sum());
             bar.set_position(copies().map(|copy| copy.copied_bytes).sum());
-            let unready =
-                heirs().find(|it| it.state == NodeState::Down || it.waits_for_room.is_some());
+            let unready = heirs()
+                .find(|it| it.state == NodeState::Down || it.full || it.waits_for_room.is_some());
             let problem =
                 status.sets.iter().find(|it| it.id == set).and_then(|it| it.problem.clone());
             let why = problem.or(unready.map(|it| format!("server {} is down or full", it.id)));

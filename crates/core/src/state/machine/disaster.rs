@@ -23,12 +23,12 @@ impl Machine {
     pub fn begin_generation(&mut self, plan: &Plan) -> index::Result<()> {
         let ClusterMeta { term, last_upload, .. } = self.meta;
         let tail = self.end_rehearsal()?;
+        self.enter_format(Format::BASE)?;
         let meta = &mut self.meta;
         assert!(plan.generation > meta.generation(), "generations only rise");
         let generations = plan.generation.0 - meta.generation().0;
         let lost_from = meta.position + 1;
         meta.applied = skip_ahead(meta.applied, generations);
-        meta.format = meta.format.max(Format::BASE);
         meta.changed_at = meta.applied;
         meta.position = Position(skip_ahead(meta.position.0, generations));
         meta.term = term + 1;
@@ -75,6 +75,14 @@ impl Machine {
         }
         self.add_history(&vec![Op::Recover { lost_from }], None);
         self.carry_over(tail, lost_from)?;
+        for sizes in &plan.sets {
+            self.add_last_set(sizes.clone(), false);
+        }
+        // Only a voter ends its own overruling, and no hand-over happens until it has.
+        let overruled = self.meta.losses.overruled.clone();
+        for (voter, at) in overruled.into_iter().filter(|&(voter, _)| !voters.contains(voter)) {
+            self.reconcile(voter, at);
+        }
         self.meta.last_upload = skip_ahead(last_upload, generations);
         self.suspend_access(Some(&plan.access));
         self.revoke_lost_tokens(generations);

@@ -102,6 +102,7 @@ impl Machine {
         let quota =
             self.meta.catalog.quota(bucket).filter(|_| by.replayed_under.is_none() && !may_restore);
         let Some(quota) = quota else { return Ok(true) };
+        let growth = self.with_undecided(bucket, growth)?;
         let fits = self.fits(bucket, quota, growth)?;
         if let Some(deferred) = &mut self.deferred {
             let demand = deferred.demands.entry(bucket.into()).or_default();

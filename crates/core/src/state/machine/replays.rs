@@ -5,10 +5,12 @@
 //! refused for now, and a write that replaces its value cancels it.
 
 use shardwright_api::{
-    Command, Condition, Grantee, Name, Op, Pending, Position, Refusal, Step, Versioning, Writer,
+    Command, Condition, Grantee, Key, Name, Op, Pending, Position, Refusal, Step, VersionChange,
+    VersionId, Versioning, Writer,
 };
 
 use super::Machine;
+use super::quotas::Growth;
 use super::tail::Note;
 use super::writes::Incoming;
 use crate::flaws::Flaw;
@@ -17,6 +19,7 @@ use crate::model::record::Action;
 use crate::model::replays::{self, Decision, Replay};
 use crate::model::rows::{self, ByKey, Value};
 use crate::model::stamps::Stamps;
+use crate::model::stored::Format;
 use crate::state::read::Answer;
 use crate::state::undecided::replays_under;
 
@@ -64,7 +67,12 @@ impl Machine {
             && !self.is_remembered(command)?
             && !Flaw::ReplayOverNewerWrite.is_planted()
         {
-            if self.depends_on_replay(command)? {
+            // No write replaces a version, and each must know which one it follows.
+            let versioning = command.bucket().map(|it| self.meta.catalog.versioning(it));
+            let has_versions = versioning.is_some_and(|it| it != Versioning::Off);
+            let needs_versions = has_versions && command.condition().is_some()
+                || matches!(command.plain(), Command::Version { .. });
+            if self.depends_on_replay(command, needs_versions)? {
                 return Ok(Err(Refusal::InDoubt));
             }
             superseded = self.superseded_by(command)?;
@@ -76,7 +84,57 @@ impl Machine {
         Ok(result)
     }
 
-    fn depends_on_replay(&mut self, command: &Command) -> Result<bool> {
+    /// Replays the undecided versions that an unconditional write is about to follow, or to delete. That
+    /// frees nothing, and a version whose bytes prove to be gone is then a lost value like any other.
+    pub(super) fn replay_versions_before(&mut self, command: &Command) -> Result<()> {
+        let mut replays = self.replays_beside(command)?;
+        let is_wanted = match command.plain() {
+            Command::Put { condition, .. } | Command::Delete { condition, .. } => {
+                *condition == Condition::Always
+            }
+            Command::Version { id: Some(VersionId::Value(was)), change, .. } => {
+                matches!(change, VersionChange::Delete { condition: Condition::Always, .. })
+                    && replays.iter().any(|it| it.positions.contains(was))
+            }
+            _ => false,
+        };
+        if self.meta.format < Format::V12
+            || !is_wanted
+            || !replays.iter().all(|it| it.versioning.is_enabled())
+            || self.depends_on_replay(command, false)?
+        {
+            return Ok(());
+        }
+        let steps = Vec::from_iter(replays.iter().filter_map(Replay::step));
+        replays.retain(|it| it.step().is_none_or(|(upload, _)| steps.contains(&(upload, None))));
+        let is_batch_timed = self.is_batch_timed;
+        for replay in replays {
+            self.decide(&replay.name(), replay.number, Fate::Replayed)?;
+        }
+        self.is_batch_timed = is_batch_timed;
+        Ok(())
+    }
+
+    /// Whether a key may hold a value that is yet to be replayed.
+    pub(super) fn may_hold_undecided(&self, key: &Key) -> Result<bool> {
+        Ok(self.meta.format >= Format::V12
+            && self.replays_of(&Name::Key(key.clone()))?.iter().any(Replay::changes_object))
+    }
+
+    /// A write's growth, with all that its bucket's undecided writes may add to the same counts.
+    pub(super) fn with_undecided(&mut self, bucket: &str, growth: Growth) -> Result<Growth> {
+        let mut total = growth;
+        if self.meta.losses.replays > 0 && self.meta.format >= Format::V12 {
+            for replay in self.replays_under(&ByKey::Objects.start(bucket, ""))? {
+                let Some(held) = self.buffer.get::<Value>(&replay.held_row())? else { continue };
+                total.objects += u64::from(growth.objects > 0 && replay.changes_object());
+                total.bytes += if growth.bytes > 0 { held.info.size } else { 0 };
+            }
+        }
+        Ok(total)
+    }
+
+    fn depends_on_replay(&mut self, command: &Command, needs_versions: bool) -> Result<bool> {
         if let Some(row) = replays::idempotency(command) {
             return Ok(self.buffer.get::<()>(&row)?.is_some());
         }
@@ -84,11 +142,7 @@ impl Machine {
             let first = replays::row(&ByKey::Objects.start(bucket, ""));
             return Ok(self.view().scan(&first, &rows::after_all(&first)).next().is_some());
         }
-        // No write replaces a version, and each must know which one it follows.
-        let has_versions =
-            command.bucket().is_some_and(|it| self.meta.catalog.versioning(it) != Versioning::Off);
-        let looks_at_object = has_versions && command.condition().is_some()
-            || matches!(command.plain(), Command::Version { .. })
+        let looks_at_object = needs_versions
             || !matches!(
                 command.condition(),
                 None | Some(Condition::Always | Condition::Leased(_))

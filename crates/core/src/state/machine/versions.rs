@@ -48,6 +48,9 @@ impl Machine {
             _ => {}
         }
         if incoming.may_only_add && !versioning.is_enabled() {
+            if self.may_hold_undecided(key)? {
+                return Ok(Err(Refusal::InDoubt));
+            }
             let null = versions::find(&self.buffer, key, Some(VersionId::Null))?;
             if null.is_some_and(|null| !null.info.state().is_marker) {
                 let current = self.buffer.get::<Info>(row)?;

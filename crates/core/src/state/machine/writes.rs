@@ -87,6 +87,11 @@ impl Machine {
             batch.time_ms = self.advance_time(time, batch.writes.len())?;
             self.forget_write_ids(batch.writes.len())?;
         }
+        if self.meta.losses.replays > 0 {
+            for command in batch.writes.iter().filter_map(|write| write.action.command()) {
+                self.replay_versions_before(command)?;
+            }
+        }
         // Each pack enters the table as if all its values were live. The values of refused writes
         // are then freed like deleted ones.
         let first_position = self.meta.position;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shardwright_api::Command;
+use shardwright_api::{Attributes, Command, Condition, Tags, unseal};
 use shardwright_consensus::voter::Voter;
 use shardwright_core::model::record::{Action, Batch};
 use shardwright_core::model::rows::Extent;
@@ -37,9 +37,33 @@ pub(super) fn describe(action: &Action) -> Option<String> {
     })
 }
 
+/// What else somebody must know to repeat a write, a line for each fact.
+fn particulars(action: &Action) -> Vec<String> {
+    let (attributes, condition, idempotency_key) = match action.command().map(Command::plain) {
+        Some(Command::Put { attributes, condition, .. }) => {
+            (Some(attributes), Some(condition), None)
+        }
+        Some(Command::Delete { condition, .. }) => (None, Some(condition), None),
+        Some(Command::Append { attributes, idempotency_key }) => {
+            (Some(attributes), None, idempotency_key.as_deref())
+        }
+        _ => (None, None, None),
+    };
+    let condition = condition.filter(|it| **it != Condition::Always);
+    let mut lines =
+        Vec::from_iter(condition.map(|it| format!("condition, which may have failed: {it:?}")));
+    lines.extend(idempotency_key.map(|key| format!("idempotency key: {:?}", unseal(key).0)));
+    if let Some(Attributes { headers, lock, tags, .. }) = attributes {
+        lines.extend((!headers.is_empty()).then(|| format!("headers: {}", headers.escape_ascii())));
+        lines.extend(lock.as_ref().map(|lock| format!("lock: {lock:?}")));
+        lines.extend((*tags != Tags::default()).then(|| format!("tags: {tags:?}")));
+    }
+    lines
+}
+
 /// Reports a batch's writes, and returns once their files are durable. It waits for room, and for
-/// servers that may have the shares.
-pub(super) async fn save(server: &Server, voter: &Voter, batch: &Batch) {
+/// servers that may have the shares. `place` counts the dropped batches in the order of the log.
+pub(super) async fn save(server: &Server, voter: &Voter, batch: &Batch, place: usize) {
     for (number, write) in batch.writes.iter().enumerate() {
         let Some(what) = describe(&write.action) else { continue };
         let path = format!("{DIR}/{}-{}-{number}", batch.id.session.0, batch.id.sequence);
@@ -51,6 +75,9 @@ pub(super) async fn save(server: &Server, voter: &Voter, batch: &Batch) {
              another voter's disk was an old snapshot, that write may have been acknowledged"
         );
         let extents: Vec<_> = write.slices.iter().map(|slice| batch.extent(slice)).collect();
+        let order =
+            format!("order: batch {place}, write {number}, at {} ms since 1970", batch.time_ms);
+        let what = [vec![what], particulars(&write.action), vec![order]].concat().join("\n");
         while let Err(error) = save_write(server, voter, &path, &what, &extents).await {
             tracing::debug!(%error, "a dropped write cannot be saved yet");
             server.context.env.sleep(RETRY).await;
@@ -130,4 +157,24 @@ async fn recount(server: &Server) {
     let names = on_disk(&server.context, |context| context.disk.list(DIR)).await;
     let count = names.iter().flatten().filter(|name| name.ends_with(".txt")).count();
     server.unapplied_writes.set(count as u64);
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_api::{Key, Lock};
+
+    use super::*;
+
+    #[test]
+    fn a_dropped_write_is_described_with_its_condition_and_its_lock() {
+        let key = Key { bucket: "b".into(), key: "k".into() };
+        let text = |command| particulars(&Action::Client(command)).join("\n");
+        let delete = |condition| text(Command::Delete { key: key.clone(), condition });
+        assert_eq!(delete(Condition::Always), "");
+        assert_eq!(delete(Condition::Present), "condition, which may have failed: Present");
+        let lock = Some(Lock { legal_hold: Some(true), ..Lock::default() });
+        let attributes = Attributes { lock, ..Attributes::default() };
+        let put = text(Command::Put { key, attributes, condition: Condition::Always });
+        assert!(put.contains("legal_hold: Some(true)"), "{put}");
+    }
 }

@@ -49,9 +49,10 @@ pub(crate) async fn run(server: Arc<Server>, voter: Arc<Voter>) -> Result<(), St
             at = voter.wait(overruled_at) => Some(at),
             () = is_not_named, if !tail.is_empty() => overruled_at(&voter.state().meta),
         };
-        for batch in tail.iter().filter(|_| named_at.is_some()).filter_map(clients_batch) {
+        let batches = tail.iter().filter(|_| named_at.is_some()).filter_map(clients_batch);
+        for (place, batch) in batches.enumerate() {
             if voter.wait(|meta| was_interrupted(meta, &batch)).await {
-                files::save(&server, &voter, &batch).await;
+                files::save(&server, &voter, &batch, place).await;
             }
         }
         if let count @ 1.. = std::mem::take(&mut tail).len() {

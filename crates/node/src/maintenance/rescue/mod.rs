@@ -3,24 +3,26 @@
 //! The recovered index names their old packs, which have been freed. Their new ones are among those that
 //! the sets keep until an operator gives them up. For that long, the leader repeats these steps:
 //!
-//! 1. It asks each set which packs cannot be rebuilt, and stops if it has searched for them all before.
+//! 1. It asks each set which packs cannot be rebuilt, and each server for its [`stock`] of kept shares. It
+//!    stops if it has searched all of those for all of these before.
 //! 2. It reads the index for the values in those packs.
 //! 3. It has each set say what its kept packs contain, and [`copies`] picks the bytes that match.
 //! 4. It writes those again, and *moves* the values as compaction does. So an overwrite always wins.
 //!
+//! While a value is missing, the search ends only once every server has answered with all its disks.
+//!
 //! Nothing is stored but the moves. A new leader begins again, and finds only what is left.
 
 mod copies;
+mod progress;
+mod stock;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use parking_lot::Mutex;
 use shardwright_api::{Error, Loss, Name, Phase, Result};
-use shardwright_consensus::order::Order;
 use shardwright_consensus::voter::Voter;
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::contents::LiveExtent;
@@ -32,6 +34,8 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{LossQuery, Reply, Request};
 
 use self::copies::Copies;
+pub(crate) use self::progress::Progress;
+use self::stock::Stock;
 use crate::holder::LossSearch;
 use crate::read::{KEPT_PAGE_LIMIT, Reader};
 use crate::write::Gateway;
@@ -48,7 +52,9 @@ const READS_IN_FLIGHT: usize = 4;
 const HEDGE: Duration = Duration::from_secs(10);
 
 const NOT_OVER: &str = "the kept shares may hold values that were only moved, and the search for \
-    those has not ended; it needs the servers of every set, and room for what it finds";
+    those has not ended; it needs every server of every set with all its disks, and room for what \
+    it finds. Replace a machine that is dead, and run `shardwright cluster reopen SET` for disks \
+    that are lost";
 
 /// What cannot be read.
 #[derive(Default)]
@@ -109,36 +115,21 @@ impl Searched {
     }
 }
 
-/// How far this server's search has got.
+/// What the leader carries from one pass to the next.
 #[derive(Default)]
-pub(crate) struct Progress {
-    searched: Mutex<Arc<Searched>>,
-    is_over: AtomicBool,
-}
-
-impl Progress {
-    pub(super) fn searched(&self) -> Arc<Searched> {
-        self.searched.lock().clone()
-    }
-
-    /// Whether no value needs the kept packs any more.
-    pub(crate) fn is_over(&self) -> bool {
-        self.is_over.load(Ordering::Relaxed)
-    }
+struct Memory {
+    circumstances: Circumstances,
+    absent_since: Option<Moment>,
+    /// What the last search that ran to its end looked for, and among which shares.
+    sought: Arc<Missing>,
+    stock: Stock,
+    /// Whether any value was in what it looked for.
+    is_needed: bool,
 }
 
 /// Fails unless the kept packs may be given up.
-pub(crate) async fn check_over(context: &Context, order: &Order) -> Result<()> {
-    if order.current().await.losses.recovered_at == 0 {
-        return Ok(());
-    }
-    if let Some(leader) = order.leader()
-        && let Reply::AreKeptSearched(true) =
-            context.peers.call(leader, Lane::Read, Request::AreKeptSearched).await
-    {
-        return Ok(());
-    }
-    Err(Error::Unavailable(NOT_OVER.into()))
+pub(crate) async fn check_over(search: LossSearch) -> Result<()> {
+    if search.may_be_kept().await { Err(Error::Unavailable(NOT_OVER.into())) } else { Ok(()) }
 }
 
 /// The parts of a voter that the search needs.
@@ -153,6 +144,8 @@ pub(crate) struct Rescue {
 /// How a search ended. Later variants prevail.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Outcome {
+    /// No value is missing.
+    Needless,
     /// There is nothing to find.
     Exhausted,
     /// Something could not be read or written.
@@ -165,61 +158,73 @@ impl Rescue {
     /// Runs on every voter, and works on the leader.
     pub(crate) async fn run(&self) {
         let env = &self.search.context.env;
-        let (mut circumstances, mut absent_since) = Default::default();
-        let mut wait = MIN_WAIT;
+        let (mut memory, mut wait) = (Memory::default(), MIN_WAIT);
         loop {
             self.voter.wait(|meta| (meta.losses.recovered_at > 0).then_some(())).await;
             let started = env.now();
-            let outcome = if self.voter.is_leader() {
-                self.pass(&mut circumstances, &mut absent_since).await
-            } else {
-                self.progress.is_over.store(false, Ordering::Relaxed);
-                None
-            };
+            let outcome = if self.voter.is_leader() { self.pass(&mut memory).await } else { None };
+            let has_ended = outcome.is_some_and(|it| it <= Outcome::Exhausted);
+            self.publish(has_ended.then_some(&memory), started);
             let is_hindered = outcome == Some(Outcome::Hindered);
             wait = if is_hindered { MAX_WAIT.min(wait * 2) } else { MIN_WAIT };
-            env.sleep(wait.max(env.since(started).min(MAX_WAIT))).await;
+            let pause = wait.max(env.since(started).min(MAX_WAIT));
+            env.timeout(pause, self.progress.is_questioned()).await;
         }
     }
 
-    /// Returns `None` if it is too early to search.
-    async fn pass(
-        &self,
-        circumstances: &mut Circumstances,
-        absent_since: &mut Option<Moment>,
-    ) -> Option<Outcome> {
-        let (env, progress) = (&self.search.context.env, &self.progress);
-        let set_over = |is_over| progress.is_over.store(is_over, Ordering::Relaxed);
-        let now = Circumstances::of(&self.voter.current().await.meta);
-        if *circumstances != now {
-            (*circumstances, *progress.searched.lock()) = (now, Arc::default());
-            set_over(false);
+    /// Makes known what a pass has ruled out, which is nothing unless it has `ended`.
+    fn publish(&self, ended: Option<&Memory>, started: Moment) {
+        let searched = |it: &Memory| Searched {
+            missing: it.sought.clone(),
+            circumstances: it.circumstances.clone(),
+        };
+        *self.progress.searched.lock() = Arc::new(ended.map(searched).unwrap_or_default());
+        let is_over = ended.is_some_and(|it| it.circumstances.fallbacks == 0)
+            && self.voter.state().meta.losses.replays == 0;
+        if is_over && self.progress.over_as_of.get().is_none() {
+            tracing::info!(event = "kept_searched", "the kept packs hold no value that is lost");
         }
-        let is_patient = absent_since.is_none_or(|since| env.since(since) < PATIENCE);
-        let Some(missing) = self.missing(circumstances, is_patient).await else {
-            absent_since.get_or_insert(env.now());
-            set_over(false);
+        self.progress.over_as_of.set(is_over.then_some(started));
+    }
+
+    /// Returns `None` if it is too early to search, or to end.
+    async fn pass(&self, memory: &mut Memory) -> Option<Outcome> {
+        let (context, env) = (&self.search.context, &self.search.context.env);
+        let circumstances = Circumstances::of(&self.voter.current().await.meta);
+        if memory.circumstances != circumstances {
+            let absent_since = memory.absent_since;
+            *memory = Memory { circumstances, absent_since, ..Memory::default() };
+        }
+        let is_patient = memory.absent_since.is_none_or(|since| env.since(since) < PATIENCE);
+        let Some(missing) = self.missing(&memory.circumstances, is_patient).await else {
+            memory.absent_since.get_or_insert(env.now());
             return None;
         };
         if missing.is_all_gone() {
-            *absent_since = None;
+            memory.absent_since = None;
         }
-        if !missing.is_within(&progress.searched().missing) {
-            set_over(false);
-            let missing = Arc::new(missing);
-            let outcome = self.search_for(&missing, circumstances).await;
-            if outcome != Some(Outcome::Exhausted) {
-                return outcome.or(Some(Outcome::Hindered));
-            }
-            let circumstances = circumstances.clone();
-            *progress.searched.lock() = Arc::new(Searched { missing, circumstances });
+        if !missing.is_within(&memory.sought) {
+            (memory.stock, memory.is_needed) = (Stock::default(), true);
         }
-        let is_decided = self.voter.state().meta.losses.replays == 0;
-        if is_decided && circumstances.fallbacks == 0 && !progress.is_over() {
-            tracing::info!(event = "kept_searched", "the kept packs hold no value that is lost");
-            set_over(true);
+        if !memory.is_needed {
+            return Some(Outcome::Needless);
         }
-        Some(Outcome::Exhausted)
+        let sets = Vec::from_iter(memory.circumstances.members.keys().copied());
+        let stock = Stock::take(context, sets).await;
+        let unread = stock.changed_since(&memory.stock);
+        if stock.is_whole && memory.stock.is_whole && unread.is_empty() {
+            return Some(Outcome::Exhausted);
+        }
+        // No write is undone on the word of an earlier pass while this one reads.
+        *self.progress.searched.lock() = Arc::default();
+        let missing = Arc::new(missing);
+        let outcome = self.search_for(&missing, &unread).await.unwrap_or(Outcome::Hindered);
+        if outcome > Outcome::Exhausted {
+            return Some(outcome);
+        }
+        (memory.sought, memory.stock) = (missing, stock);
+        memory.is_needed = outcome == Outcome::Exhausted;
+        (memory.stock.is_whole || !memory.is_needed).then_some(outcome)
     }
 
     /// If it `is_patient`, it returns `None` rather than blame absent servers for anything.
@@ -248,9 +253,9 @@ impl Rescue {
     async fn search_for(
         &self,
         missing: &Arc<Missing>,
-        circumstances: &Circumstances,
+        unread: &BTreeSet<(SetId, PackId)>,
     ) -> Option<Outcome> {
-        let (mut outcome, mut from) = (Outcome::Exhausted, Some(Vec::new()));
+        let (mut outcome, mut from) = (Outcome::Needless, Some(Vec::new()));
         while from.is_some() {
             let (mut values, mut extents) = (Vec::new(), 0);
             while extents < ROUND_EXTENTS
@@ -264,7 +269,7 @@ impl Rescue {
                 from = next;
             }
             if !values.is_empty() {
-                outcome = outcome.max(self.rescue(values, missing, circumstances).await);
+                outcome = outcome.max(self.rescue(values, missing, unread).await);
             }
         }
         Some(outcome)
@@ -274,17 +279,17 @@ impl Rescue {
         &self,
         values: Vec<(Name, Value)>,
         missing: &Missing,
-        circumstances: &Circumstances,
+        unread: &BTreeSet<(SetId, PackId)>,
     ) -> Outcome {
         tracing::info!(values = values.len(), "searching the kept packs for lost values");
         let mut copies = Copies::wanted_by(&values, missing);
         let mut outcome = Outcome::Exhausted;
-        for &set in circumstances.members.keys() {
-            if !self.gather(set, &mut copies).await {
+        for set in BTreeSet::from_iter(unread.iter().map(|it| it.0)) {
+            if !self.gather(set, unread, &mut copies).await {
                 outcome = Outcome::Hindered;
             }
         }
-        let (mut found, mut sources) = (Vec::new(), BTreeMap::new());
+        let (mut found, mut sources) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
         for (name, value) in values {
             let Some(pairs) = copies.of(&name, &value, missing, &self.reader).await else {
                 outcome = Outcome::Hindered;
@@ -292,12 +297,21 @@ impl Rescue {
             };
             for (lost, copy) in pairs {
                 sources.insert(lost.extent.address(), copy);
-                found.push(lost);
+                found.entry(self.larger_home(copy.set)).or_default().push(lost);
             }
         }
         let recipients = self.search.context.peers.set_health().recipients();
         let catalog = self.search.order.set_view().catalog;
-        for volume in merging::arrange(found, &catalog, self.gateway.volume_bytes(&recipients)) {
+        let mut volumes = Vec::new();
+        for (home, found) in found {
+            let most_bytes = match home {
+                Some(_) => self.search.context.settings.joined_bytes(),
+                None => self.gateway.volume_bytes(&recipients),
+            };
+            let arranged = merging::arrange(found, &catalog, most_bytes);
+            volumes.extend(arranged.into_iter().map(|volume| (home, volume)));
+        }
+        for (home, volume) in volumes {
             let read = async |lost: LiveExtent| {
                 let copy = &sources[&lost.extent.address()];
                 Some((lost, copies::read(&self.reader, copy).await?))
@@ -307,7 +321,7 @@ impl Rescue {
             let count = extents.len();
             outcome = outcome.max(Outcome::Hindered);
             if count > 0 {
-                match self.gateway.relocate(extents, &recipients).await {
+                match self.gateway.relocate_to(home, extents, &recipients).await {
                     Ok(()) => {
                         tracing::info!(extents = count, "restored values from the kept packs");
                         outcome = Outcome::Moved;
@@ -322,11 +336,24 @@ impl Rescue {
         outcome
     }
 
-    /// Notes what a set's kept packs contain. Says whether it has been told of them all.
-    async fn gather(&self, set: SetId, copies: &mut Copies) -> bool {
+    /// The set in which a copy was found, if the value would survive fewer failures in this server's.
+    fn larger_home(&self, set: SetId) -> Option<SetId> {
+        let Context { identity, peers, .. } = &*self.search.context;
+        (peers.span(set).shape.servers() > identity.shape.servers()).then_some(set)
+    }
+
+    /// Notes what a set's `unread` packs contain. Says whether it has been told of them all.
+    async fn gather(
+        &self,
+        set: SetId,
+        unread: &BTreeSet<(SetId, PackId)>,
+        copies: &mut Copies,
+    ) -> bool {
         let Context { env, peers, identity, .. } = &*self.search.context;
         let (mut from, mut is_complete) = (Some(PackId::FIRST), true);
-        while let Some(first) = from {
+        while let Some(&(_, first)) =
+            from.and_then(|from| unread.range((set, from)..).next()).filter(|it| it.0 == set)
+        {
             let request = (Lane::Background, || Request::KeptValues(first));
             let take = |reply| if let Reply::KeptValues(page) = reply { Some(page) } else { None };
             let asked =

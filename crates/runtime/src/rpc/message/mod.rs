@@ -473,6 +473,7 @@ impl Request {
                 | Request::Close
                 | Request::CheckSetLinks(_)
                 | Request::ConfirmDisks
+                | Request::KeptShares(_)
                 | Request::KeptValues(_)
                 | Request::AreKeptSearched
                 | Request::Inherit(_)

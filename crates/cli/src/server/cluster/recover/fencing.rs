@@ -4,9 +4,10 @@
 //! it acknowledges is lost. So a recovery needs a majority of the old voters to be known to have
 //! stopped, or else the operator's word.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, bail};
 use futures::future::join_all;
 use shardwright_client::{Error, SingleClient};
 use shardwright_core::recovery::disaster::{DiskReport, Plan};
@@ -42,18 +43,37 @@ pub fn check(
     plan: &Plan,
     args: &Args,
 ) -> Result<()> {
-    let voters: Vec<_> = configs.iter().filter(|it| it.span().contains(plan.source)).collect();
     let probes =
-        block_on(async { Ok(join_all(voters.iter().map(|it| probe(dir, it, plan))).await) })?;
+        block_on(async { Ok(join_all(configs.iter().map(|it| probe(dir, it, plan))).await) })?;
+    let probed = Vec::from_iter(configs.iter().zip(probes));
+    // The voters may have moved to any set, unknown to the survivor and to the directory.
+    if let Some((server, _)) = probed.iter().find(|(_, probe)| *probe == Probe::Served) {
+        bail!(
+            "server {} is serving, so a majority of the old voters still runs and takes writes, \
+             perhaps in a set that they have moved to; stop every voter, or keep that majority and \
+             recover nothing",
+            server.id
+        );
+    }
+    let own = configs.iter().find(|it| it.id == plan.source).map(Config::set).unwrap_or_default();
+    let successors = reports.iter().filter_map(|report| report.successor);
+    let sets = BTreeSet::from_iter(successors.chain([own, configs[0].voters_span().set]));
+    sets.range(own..).try_for_each(|&set| {
+        let voters = probed.iter().copied().filter(|(config, _)| config.set() == set);
+        account_for(dir, voters.collect(), reports, args)
+    })
+}
+
+/// Asks for `--fenced`, unless a majority of this set is known to have stopped.
+fn account_for(
+    dir: &Directory,
+    voters: Vec<(&Config, Probe)>,
+    reports: &[DiskReport],
+    args: &Args,
+) -> Result<()> {
     let threshold = voters.len() / 2 + 1;
     let mut unaccounted = Vec::new();
-    for (voter, probe) in voters.into_iter().zip(probes) {
-        ensure!(
-            probe != Probe::Served,
-            "server {} is serving, so a majority of the old voters still runs and takes writes; stop \
-             every voter, or keep that majority and recover nothing",
-            voter.id
-        );
+    for (voter, probe) in voters {
         // The report of a new machine says nothing of the one that it replaces.
         let is_first_machine = cert_version_in(&dir.path().join(&voter.tls.cert)) <= Some(0);
         let shows_it =

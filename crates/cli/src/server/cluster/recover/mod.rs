@@ -18,7 +18,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
 use shardwright_client::ClusterFile;
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
-use shardwright_core::model::numbering::Span;
+use shardwright_core::model::numbering::{Numbering, Span};
 use shardwright_core::recovery::disaster::{Access, Admin, Admins, DiskReport, NoPlan, Plan};
 use shardwright_node::Stop;
 
@@ -127,6 +127,7 @@ fn recover_cluster(args: &Args) -> Result<()> {
     let wanted = args.from.map(ServerId);
     let access = |admins: &Admins| access::choose(&dir, &configs, admins, args.new_key);
     let Some(mut plan) = choose(&reports, known, wanted, access)? else { return Ok(()) };
+    plan.sets = listed_sets(&dir, &first)?;
     if !is_local {
         plan = earlier_plan(&dir, known, &reports, &plan).unwrap_or(plan);
     }
@@ -150,6 +151,14 @@ fn recover_cluster(args: &Args) -> Result<()> {
         true => apply_locally(&dir, voters, &plan),
         false => publish_plan(&dir, span, &plan),
     }
+}
+
+/// The sets that the directory has, less those that were removed or taken out of `cluster.json`.
+fn listed_sets(dir: &Directory, any: &Config) -> Result<Vec<Numbering>> {
+    let (mut members, listed) = (dir.read_members()?, dir.known_to_clients(any).nodes);
+    members.dedup_by_key(|config| config.set());
+    members.retain(|it| listed.is_empty() || listed.iter().any(|node| node.set == it.set().0));
+    Ok(members.iter().map(Config::numbering).collect())
 }
 
 /// The plan, unless the cluster needs none.

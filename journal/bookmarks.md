@@ -1,0 +1,37 @@
+# Knowing that a disk has not gone back
+
+**What holds now.** A restarted voter without a leader needs answers from F+2 voters, unless a bookmark in its machine's memory matches its Raft log. `cluster go-on` ends that wait.
+
+## The problem
+
+[No rule can tell](bug-copied-log-overrules-late-voters.md#what-no-rule-can-do) an old snapshot beside F late voters from a plain restart beside F dead ones, by the disks and the messages alone.
+We had [put the 20 s first](overruled-voters.md), and so [lost a write](bug-old-snapshot-and-late-voter.md). A delay is allowed, and a wrong answer is not.
+
+## The options
+
+| | why not |
+|---|---|
+| A longer deadline | A voter can always be later. |
+| `wait_for_all_voters` by default | One dead server of 25 would keep the rest down after a power cut. |
+| F+2 answers after every restart | With F down, a crash of one process would stop the cluster. |
+| A record on another disk | A snapshot of the machine takes that back too. |
+| **F+2 answers, unless the memory vouches for the disk** | Chosen. Any F+2 voters include two of each majority, so one old disk hides nothing. |
+
+The bookmark is 16 bytes in `/dev/shm`: the incarnation, and the number of the log's commits. It is written after each sync, before anybody is told of it.
+
+- A log that does not match removes the bookmark. Otherwise an old log would grow to fit it, by entering terms, and be trusted at its second restart.
+- A log that is more than one commit ahead does not match either, since each copy of a disk counts its own commits.
+- It is set again once the voter has caught up. `format`, `cluster recover` and a ready heir set it too, so that a new majority starts by itself.
+- A voter that runs without its disk gives no answer, since that disk may only be late to mount.
+
+The command does not go over the network, because without a leader no server knows whether a key has been revoked. It leaves a file that the running voter takes. A voter removes one that it finds at its start, which may have come with the snapshot.
+
+## Cost, and what is left
+
+Each commit of the log makes four more system calls, on a file in memory. A bare majority waits for an operator if one of its machines has booted, or one of its containers is new. `trust_disks_after_boot` keeps the old bound.
+Two old disks, or a machine that goes back with its memory, are beyond this rule.
+
+## Tests
+
+The model has `a_disk_that_nothing_vouches_for_loses_no_write_however_late_the_holder_is`, and the simulator has `scenarios/boots.rs`. In its random runs of odd seeds, a voter whose disk has gone back has the default setting.
+Its other scenarios, and the tests that make forks, run with `trust_disks_after_boot`.
