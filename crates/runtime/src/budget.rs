@@ -67,7 +67,12 @@ impl Budget {
 
     /// Reserves memory however long that takes. It is for work that has been admitted already.
     pub async fn wait_for(&self, bytes: u64) -> Reservation {
-        let mut reservation = self.semaphore.permit(Client::default());
+        self.wait_as(Client::default(), bytes).await
+    }
+
+    /// The same, but the memory counts as this client's.
+    pub async fn wait_as(&self, client: Client, bytes: u64) -> Reservation {
+        let mut reservation = self.semaphore.permit(client);
         reservation.grow(bytes.min(self.total_bytes)).await;
         reservation
     }

@@ -48,6 +48,6 @@ pub fn gather(context: &Context) -> SetReport {
     // Pings do not tell of these.
     let awaited_gateways = BTreeSet::new();
     let health = context.peers.set_health();
-    let is_full = health.lack_room(Purpose::Write) && !health.will_merging_make_room();
+    let is_full = health.lack_room(Purpose::Write) && !health.will_drives_make_room();
     SetReport { nodes, settled_at, caps, diskless, is_full, damage, awaited_gateways, tally }
 }

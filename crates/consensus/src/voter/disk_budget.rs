@@ -15,6 +15,7 @@ use shardwright_core::policy::room::{Purpose, Room};
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::{
     self, ArchiveRoom, Configured, DiskState, IndexRoom, Limits, Measurement, RecordLimit,
+    VoterRoom,
 };
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::Report;
@@ -196,15 +197,21 @@ impl DiskBudget {
     pub(super) fn judge_room(&self, backlog_bytes: u64) {
         let needs_checkpoint = backlog_bytes >= self.limits().backlog_bytes();
         self.needs_checkpoint.store(needs_checkpoint, Ordering::Relaxed);
-        let mut voters = self.context.peers.of_serving_peers(|report| report.index);
-        voters.push(self.index_room());
+        let mut voters = self.context.peers.of_serving_peers(|report| {
+            let index = report.status.index.as_ref();
+            let (index_bytes, free_for_keys_bytes) =
+                index.map_or((0, 0), |index| (index.bytes, index.free_bytes));
+            VoterRoom { own: report.index, index_bytes, free_for_keys_bytes }
+        });
+        let (index_bytes, free_for_keys_bytes) = self.index_and_free_bytes();
+        voters.push(VoterRoom { own: self.index_room(), index_bytes, free_for_keys_bytes });
         // Voters that only others can hear are taken to have room. Otherwise a full voter with
         // broken links would judge by the few that it reaches, though a majority without it may
         // exist.
         voters
-            .resize(voters.len() + self.context.peers.heard_only_by_others(), IndexRoom::default());
+            .resize(voters.len() + self.context.peers.heard_only_by_others(), VoterRoom::default());
         self.record_limit.set(RecordLimit::of_majority(self.context.identity.shape, &voters));
-        let room = disk_budget::majority_room(self.context.identity.shape, voters);
+        let room = disk_budget::majority_room(self.context.identity.shape, &voters);
         self.majority.update(|majority| *majority = room);
     }
 

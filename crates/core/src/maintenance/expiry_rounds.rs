@@ -8,13 +8,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use shardwright_api::Position;
+use shardwright_api::{Position, Versioning};
 
 use super::expiry::{RECORD_KEYS, ScheduleCleanup, Search};
 use crate::model::catalog::Catalog;
 use crate::model::index::Result;
 use crate::model::record::{Expiry, Unschedule};
-use crate::model::schedule::ExpiryRule;
+use crate::model::schedule::{ExpiryRule, ExpiryTarget};
+use crate::policy::room::Room;
 use crate::state::read::State;
 use crate::voting::disk_budget::RecordLimit;
 
@@ -35,6 +36,8 @@ pub struct Rounds {
     now_ms: u64,
     /// Where the log would be if no client had written since the last round began. It is `None` after a rest.
     own_position: Option<Position>,
+    /// The voters have no room for more keys, so the rules that would add delete markers wait.
+    is_index_full: bool,
 }
 
 /// When a bucket is due, and a number that orders those of one time.
@@ -58,11 +61,19 @@ pub struct Round {
 }
 
 impl Rounds {
+    /// Notes the voters' room. A marker is a new row, so expiry may add one only when a client may.
+    pub fn note_room(&mut self, room: Room) {
+        let is_index_full = room.check_write(true).is_err();
+        if is_index_full != self.is_index_full {
+            *self = Rounds { is_index_full, now_ms: self.now_ms, ..Rounds::default() };
+        }
+    }
+
     /// Notes that `passed_ms` has passed, and returns whether a round has anything to do.
     pub fn is_due(&mut self, catalog: &Arc<Catalog>, passed_ms: u64) -> bool {
         // If the clocks have been set back, start afresh, or the searches would be postponed for too long.
         if passed_ms.saturating_add(SET_BACK_MS) < self.now_ms {
-            *self = Rounds::default();
+            *self = Rounds { is_index_full: self.is_index_full, ..Rounds::default() };
         }
         self.now_ms = self.now_ms.max(passed_ms);
         let is_due = self.catalog.as_ref().is_none_or(|known| !Arc::ptr_eq(known, catalog))
@@ -131,7 +142,8 @@ impl Rounds {
                 if !self.take(name).is_empty() {
                     self.leftovers = Some(ScheduleCleanup::default());
                 }
-                let rules = BTreeSet::from_iter(ExpiryRule::of(name, new));
+                let mut rules = BTreeSet::from_iter(ExpiryRule::of(name, new));
+                rules.retain(|rule| !(self.is_index_full && adds_markers(rule, new)));
                 self.enqueue(
                     name.clone(),
                     rules.into_iter().map(|rule| Search::filtered(rule, new)).collect(),
@@ -153,4 +165,9 @@ impl Rounds {
         self.queue.insert(place, name.clone());
         self.buckets.insert(name, Bucket { place, searches });
     }
+}
+
+fn adds_markers(rule: &ExpiryRule, catalog: &Catalog) -> bool {
+    matches!(rule.target, ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_))
+        && catalog.configs.get(&rule.bucket).is_some_and(|it| it.versioning != Versioning::Off)
 }

@@ -6,8 +6,12 @@
 //! | shares take this much of the flash that they could have | so |
 //! |---|---|
 //! | 50% | packs are merged without waiting for `merge_after_ms` |
+//! | 65% | the server moves shares to its drives without merging them |
 //! | 75% | each write is delayed too, by more as the flash fills |
 //! | 100% | writes are refused |
+//!
+//! Merging needs the whole set, and may wait for as long as some server is down or full. The move
+//! at 65% needs nobody else. So a server whose drives have room is never full for long.
 
 use std::time::Duration;
 
@@ -15,6 +19,8 @@ use std::time::Duration;
 pub const EARLY_MERGE_PERCENT: u64 = 50;
 /// The age at which packs are merged then.
 pub const EARLY_MERGE_AFTER_MS: u64 = 1000;
+/// Unmerged shares overflow to a server's drives while its flash is this full.
+pub(super) const OVERFLOW_PERCENT: u64 = 65;
 const DELAY_PERCENT: u64 = 75;
 const MAX_DELAY: Duration = Duration::from_millis(400);
 

@@ -21,6 +21,8 @@
 use serde::{Deserialize, Serialize};
 use shardwright_api::Error;
 
+use crate::policy::drives::OVERFLOW_PERCENT;
+
 /// The eighths of the reserve that each kind of write leaves free, as in the table above.
 const UPKEEP_EIGHTHS: u64 = 5;
 const LAST_UPKEEP_EIGHTHS: u64 = 4;
@@ -165,6 +167,19 @@ impl Headroom {
     pub fn flash_percent(self) -> u64 {
         let used = self.drives.map_or(0, |drives| u128::from(drives.flash_share_bytes));
         (used * 100 / (used + u128::from(self.disk.free_beyond(8))).max(1)) as u64
+    }
+
+    /// Whether the server can make room on its flash by itself, by moving shares to its drives. If so,
+    /// a full flash is a delay. If not, it makes the server full, and is no concern of the others.
+    pub fn can_empty_flash(self) -> bool {
+        let has_room = |limit: Limit| limit.takes(Purpose::Write, 0);
+        self.drives.is_some_and(|it| it.flash_share_bytes > 0 && has_room(it.roomiest))
+            && has_room(self.quota)
+    }
+
+    /// Whether merging has left the flash so full that shares go to the drives as they are.
+    pub fn should_empty_flash(self) -> bool {
+        self.can_empty_flash() && self.flash_percent() >= OVERFLOW_PERCENT
     }
 
     /// Whether the server takes any shares for this purpose.

@@ -73,6 +73,8 @@ const LEAST_BOUNDED_BYTES: u64 = 1 << 30;
 /// A record takes at most 1/16 of the room, and writes are joined into records of 1/4 of that.
 const RECORD_DIVISOR: u64 = 16;
 const JOINED_DIVISOR: u64 = 4;
+/// Garbage may make one voter's index larger than another's by 1/8.
+const GARBAGE_DIVISOR: u64 = 8;
 
 /// How large a record the voters have room for. A delete's key takes room in the log, as a
 /// tombstone, in history, and once more while that is compacted, before it frees any.
@@ -98,8 +100,8 @@ impl RecordLimit {
     }
 
     /// The limit of a majority, or of all these voters if they are fewer.
-    pub fn of_majority(shape: Shape, voters: &[IndexRoom]) -> RecordLimit {
-        let mut limits = Vec::from_iter(voters.iter().map(|voter| voter.record_limit));
+    pub fn of_majority(shape: Shape, voters: &[VoterRoom]) -> RecordLimit {
+        let mut limits = Vec::from_iter(voters.iter().map(|voter| voter.own.record_limit));
         limits.sort_unstable();
         limits.get(limits.len().saturating_sub(shape.threshold())).copied().unwrap_or_default()
     }
@@ -116,6 +118,17 @@ pub struct IndexRoom {
     pub wants_pause: bool,
     /// How large a record it has room for.
     pub record_limit: RecordLimit,
+}
+
+/// All that [`majority_room`] needs to know of a voter.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct VoterRoom {
+    /// What it makes of its own disk.
+    pub own: IndexRoom,
+    /// The size of its index.
+    pub index_bytes: u64,
+    /// See [`Limits::free_for_keys_bytes`].
+    pub free_for_keys_bytes: u64,
 }
 
 /// What one voter knows of its own room and of the others'.
@@ -323,17 +336,24 @@ impl Limits {
 /// The room that a majority has, given that of the voters that are running. If those are no
 /// majority, it is `Plenty`, so that clients are told of the outage and not of a full disk.
 ///
-/// Even equal disks do not fill at quite the same time, and a voter that keys have filled
-/// completely cannot apply the deletes that would empty it. So once a majority is `Tight`, the
-/// first voter to reach its reserve stops new keys, unless something else has already taken most of
-/// that reserve.
-pub fn majority_room(shape: Shape, mut voters: Vec<IndexRoom>) -> Room {
-    voters.sort_unstable_by_key(|voter| voter.room);
-    let is_worth_saving = |voter: &IndexRoom| voter.room == Room::Reserve && voter.has_reserve;
-    match voters.get(shape.threshold() - 1).map(|voter| voter.room) {
-        Some(Room::Tight) if voters.iter().any(is_worth_saving) => Room::Reserve,
-        room => room.unwrap_or_default(),
-    }
+/// Equal disks do not fill at quite the same time, since each index holds more or less garbage
+/// until it is compacted. A voter that keys have filled completely cannot apply the deletes that
+/// would empty it. So when one reaches its reserve, the others are judged as if they held as much
+/// garbage as it does, which they soon may. Whatever else has filled it says nothing about them.
+pub fn majority_room(shape: Shape, voters: &[VoterRoom]) -> Room {
+    let at_reserve = voters.iter().filter(|it| it.own.room == Room::Reserve && it.own.has_reserve);
+    let largest_bytes = at_reserve.map(|voter| voter.index_bytes).max().unwrap_or(0);
+    let room = |voter: &VoterRoom| {
+        let excess_bytes = largest_bytes.saturating_sub(voter.index_bytes);
+        let garbage_bytes = excess_bytes.min(voter.index_bytes / GARBAGE_DIVISOR);
+        match voter.own.room {
+            Room::Tight if voter.free_for_keys_bytes < garbage_bytes => Room::Reserve,
+            room => room,
+        }
+    };
+    let mut rooms = Vec::from_iter(voters.iter().map(room));
+    rooms.sort_unstable();
+    rooms.get(shape.threshold() - 1).copied().unwrap_or_default()
 }
 
 /// Whether a record may enter the log even though a majority has [`Room::None`]. A server that has

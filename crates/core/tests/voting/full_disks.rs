@@ -8,7 +8,8 @@ use shardwright_core::model::retained::Caps;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::backpressure::{Backpressure, STALL_TICKS};
 use shardwright_core::voting::disk_budget::{
-    Configured, DiskState, IndexRoom, Limits, Measurement, majority_room, may_use_last_room,
+    Configured, DiskState, IndexRoom, Limits, Measurement, VoterRoom, majority_room,
+    may_use_last_room,
 };
 use shardwright_core::voting::headway::Headway;
 use shardwright_core::voting::pacing::{Pacing, TIMEOUT_TICKS};
@@ -94,17 +95,26 @@ fn with_four_of_twenty_five_down_the_archive_adds_almost_nothing_to_a_few_gigaby
 }
 
 #[test]
-fn one_full_voter_stops_keys_only_if_the_others_are_nearly_full_and_it_can_be_saved() {
+fn one_full_voter_stops_keys_only_if_its_garbage_would_fill_the_others_and_it_can_be_saved() {
     let shape = Shape::new(3).unwrap();
-    let voter = |room, has_reserve| IndexRoom { room, has_reserve, ..IndexRoom::default() };
-    let with_two =
-        |room, third| majority_room(shape, vec![voter(room, true), third, voter(room, true)]);
-    assert_eq!(with_two(Room::Plenty, voter(Room::Reserve, true)), Room::Plenty);
-    assert_eq!(with_two(Room::Tight, voter(Room::Reserve, true)), Room::Reserve);
-    assert_eq!(with_two(Room::Tight, voter(Room::Reserve, false)), Room::Tight);
-    assert_eq!(with_two(Room::Tight, voter(Room::None, true)), Room::Tight);
-    assert_eq!(with_two(Room::None, voter(Room::Plenty, true)), Room::None);
-    assert_eq!(majority_room(shape, vec![voter(Room::None, false)]), Room::Plenty);
+    let voter = |room, has_reserve, index_bytes, free_for_keys_bytes| {
+        let own = IndexRoom { room, has_reserve, ..IndexRoom::default() };
+        VoterRoom { own, index_bytes, free_for_keys_bytes }
+    };
+    let with_two = |room, free_bytes, third| {
+        let other = voter(room, true, 800, free_bytes);
+        majority_room(shape, &[other, third, other])
+    };
+    let full = |index_bytes| voter(Room::Reserve, true, index_bytes, 0);
+    assert_eq!(with_two(Room::Plenty, 5000, full(880)), Room::Plenty);
+    assert_eq!(with_two(Room::Tight, 70, full(880)), Room::Reserve);
+    assert_eq!(with_two(Room::Tight, 90, full(880)), Room::Tight, "they have room for as much");
+    assert_eq!(with_two(Room::Tight, 1, full(800)), Room::Tight, "something else has filled it");
+    assert_eq!(with_two(Room::Tight, 100, full(8000)), Room::Tight, "that is no usual garbage");
+    assert_eq!(with_two(Room::Tight, 70, voter(Room::Reserve, false, 880, 0)), Room::Tight);
+    assert_eq!(with_two(Room::Tight, 70, voter(Room::None, true, 880, 0)), Room::Tight);
+    assert_eq!(with_two(Room::None, 0, voter(Room::Plenty, true, 800, 5000)), Room::None);
+    assert_eq!(majority_room(shape, &[voter(Room::None, false, 800, 0)]), Room::Plenty);
 }
 
 #[test]

@@ -1,5 +1,5 @@
 //! Moving shares between a server's own disks: off a drive that is being retired, and from flash to
-//! the drives if they belong to volumes.
+//! the drives if they belong to volumes, or if the flash is filling.
 //!
 //! A share is read and stored again like one from repair. The old copy is dropped only when the new
 //! one has been read back, by the rule for all second copies in [`copies`](super::copies).
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use shardwright_core::model::ids::PackId;
 use shardwright_core::policy::room::Purpose;
 use shardwright_runtime::rpc::message::Reply;
@@ -20,6 +21,8 @@ use super::intake::Placement;
 use super::stores::Store;
 
 const INTERVAL: Duration = Duration::from_millis(250);
+/// This many shares overflow at once, so that they share a drive's syncs.
+const OVERFLOWING_SHARES: usize = 4;
 const NO_ROOM: &str = "no other drive takes shares, and the data directory has no room for these; \
                        add a drive";
 const NO_LABEL: &str = "no other drive takes shares, and the disk of shares/ may not be mounted; \
@@ -80,7 +83,8 @@ fn why_nowhere_to_go(holder: &Holder) -> Option<&'static str> {
 }
 
 /// Moves volumes from flash to the drives. A volume's share is on flash if it is small, or if the
-/// server had no drive in use when it arrived.
+/// server had no drive in use when it arrived. Other packs' shares go too, while merging does not
+/// keep the flash empty enough.
 pub(super) async fn volumes_to_drives(holder: Arc<Holder>) {
     let flash = holder.shares.on_flash();
     let mut from = PackId::FIRST;
@@ -93,18 +97,23 @@ pub(super) async fn volumes_to_drives(holder: Arc<Holder>) {
         if !has_room() {
             continue;
         }
+        let should_move = |id, is_overflowing: bool| {
+            holder.planner.lock().pack(id).is_some_and(|pack| pack.is_volume || is_overflowing)
+        };
+        let is_overflowing = holder.headroom().should_empty_flash();
         let mut packs = next_page(&holder, flash.shares(), &mut from);
-        {
-            let planner = holder.planner.lock();
-            packs.retain(|&id| planner.pack(id).is_some_and(|pack| pack.is_volume));
-        }
+        packs.retain(|&id| should_move(id, is_overflowing));
         // Somebody who has copied a share to flash may be about to take the drives away.
         packs.retain(|&pack| {
             flash.shares().origin(pack) == Origin::Own || holder.shares.storing(pack).len() < 2
         });
-        for pack in packs.into_iter().take_while(|_| has_room()) {
-            move_share(&holder, &flash, pack).await;
-        }
+        let move_one = async |pack| {
+            if has_room() && should_move(pack, holder.headroom().should_empty_flash()) {
+                move_share(&holder, &flash, pack).await;
+            }
+        };
+        let at_once = if is_overflowing { OVERFLOWING_SHARES } else { 1 };
+        stream::iter(packs).for_each_concurrent(at_once, move_one).await;
     }
 }
 

@@ -39,11 +39,10 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
     loop {
         context.env.tick(INTERVAL).await;
         let mut is_current = false;
-        while context
-            .peers
-            .passed_ms()
-            .is_some_and(|ms| rounds.is_due(&voter.state().meta.catalog, ms))
-        {
+        while context.peers.passed_ms().is_some_and(|ms| {
+            rounds.note_room(voter.disk_budget().room());
+            rounds.is_due(&voter.state().meta.catalog, ms)
+        }) {
             // Catch up first. Keys that a stale state lacks would be taken for newer ones, and
             // expire late.
             if !std::mem::replace(&mut is_current, true) {

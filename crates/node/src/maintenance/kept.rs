@@ -21,7 +21,7 @@ pub(super) async fn make_room(context: &Context, voter: &Voter) {
     let oldest = meta.backups.holds.first().filter(|it| it.kept_from < meta.retained.kept_to);
     let Some(hold) = oldest else { return };
     if voter.disk_budget().room() < Room::Reserve
-        || context.peers.set_health().will_merging_free_the_reserve()
+        || context.peers.set_health().will_drives_free_the_reserve()
     {
         for set in meta.catalog.sets(Phase::Active) {
             if !is_full(context, set).await {

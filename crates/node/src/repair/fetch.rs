@@ -50,7 +50,8 @@ impl Repairer {
         });
     }
 
-    /// Returns `None` if that has failed. It is no failure of the pack's if every helper is busy.
+    /// Returns `None` if that has failed. It is no failure of the pack's if every helper is busy,
+    /// or if the disk hangs.
     async fn repair(
         &self,
         want: &RepairTask,
@@ -63,7 +64,13 @@ impl Repairer {
         let first_layer = self.holder.first_layer_of(want, bytes);
         let asked = Rebuild { id, pack, first_layer, level, ticket: None, is_invited };
         for _ in 0..BUSY_HELPERS {
-            match self.unless_lagging(helper, asked).await {
+            let fetched = tokio::select! {
+                biased;
+                fetched = self.unless_lagging(helper, asked) => fetched,
+                // Hanging up frees the memory in which the helper keeps the share.
+                () = self.until_disk_hangs() => break,
+            };
+            match fetched {
                 Ok((layers, _memory)) => {
                     let delivery = Delivery { pack: id, first_layer, layers };
                     return (self.holder.store_repaired(delivery, bytes).await > held)
@@ -77,6 +84,12 @@ impl Repairer {
             helper = self.flights.lock().divert(id, &helpers, env.now());
         }
         Some(())
+    }
+
+    async fn until_disk_hangs(&self) {
+        while !self.disk_hangs() {
+            self.context.env.sleep(super::INTERVAL).await;
+        }
     }
 
     /// On slow links a helper may take any time, so it is judged against the others.

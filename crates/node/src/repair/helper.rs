@@ -3,11 +3,14 @@
 //! A helper that begins to decode a pack *invites* the other servers that are repairing. Those that lack
 //! the pack then ask as the first did, and are served from the same bytes. Each share is coded and
 //! checked by itself, against the checksum that its own asker has for the pack.
+//!
+//! A share stays in the helper's memory until its asker takes it. So an asker gets only a part of
+//! that memory, or one with a slow disk would set the pace of all.
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shardwright_api::{Checksummed, NodeState};
+use shardwright_api::{Checksummed, Client, NodeState};
 use shardwright_core::bit_flips::Site;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{PackId, ServerId};
@@ -25,6 +28,8 @@ use crate::{coding, pieces};
 pub(super) const DECODING_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
 /// The memory for shares that are being coded and sent.
 pub(super) const SENDING_BYTES: u64 = 64 << 20;
+/// An asker is sent elsewhere once it has this much of what the others have left of that memory.
+const ASKER_PERCENT: u64 = 33;
 
 impl Repairer {
     /// Decodes a pack, and answers with some layers of the asker's share of it.
@@ -35,6 +40,9 @@ impl Repairer {
             && (first_layer..=identity.shape.faults()).contains(&level);
         if !is_valid || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
             return responder.reply(Reply::Refused);
+        }
+        if !self.sending.is_within(as_client(asker), ASKER_PERCENT) {
+            return responder.reply(Reply::Busy);
         }
         let whole = pack.extent(identity.set(), id);
         let begin = || (!is_invited).then(|| self.decodings.begin(whole))?;
@@ -67,8 +75,8 @@ impl Repairer {
             self.decodings.forget(&decoding);
             return None;
         };
-        let _memory =
-            self.sending.wait_for(context.code.share_len(pack.len as usize, level) as u64).await;
+        let share_bytes = context.code.share_len(pack.len as usize, level) as u64;
+        let _memory = self.sending.wait_as(as_client(asker), share_bytes).await;
         let code = move || {
             let is_trusted = is_invited && Flaw::TrustDecodedPack.is_planted();
             let checksum = if is_trusted { checksum(&bytes) } else { pack.checksum };
@@ -102,4 +110,8 @@ impl Repairer {
         });
         !others.is_empty()
     }
+}
+
+fn as_client(asker: ServerId) -> Client {
+    Client::default().with(Some(&asker.0.to_string()), None)
 }

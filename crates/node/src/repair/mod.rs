@@ -160,7 +160,7 @@ impl Repairer {
     /// Begins as many repairs as it may. Returns when to go on, unless one ends before then.
     fn launch_some(self: &Arc<Self>, wants: &mut VecDeque<RepairTask>, fellows: usize) -> Moment {
         let (now, window) = (self.context.env.now(), self.window());
-        while let Some(&want) = wants.front() {
+        while let Some(&want) = wants.front().filter(|_| !self.disk_hangs()) {
             let is_coming = self.flights.lock().has(want.id);
             if !is_coming && self.holder.need_of(want.id).is_some_and(|it| it.held == want.held) {
                 let (flight, coming_bytes) =
@@ -189,6 +189,7 @@ impl Repairer {
         if self.has_ample_room.load(Ordering::Relaxed)
             && let Some(want) = self.holder.need_of(pack)
             && !self.holder.is_deferring_repairs()
+            && !self.disk_hangs()
             && self.window() * INVITED_FACTOR > self.flights.lock().weight()
         {
             self.launch(want, helper, true);
@@ -237,9 +238,9 @@ impl Repairer {
     /// The peers that may be asked to help, from a random one on. Those that are recovering need their
     /// links for themselves, and are left out unless they are most.
     fn helpers(&self) -> Vec<ServerId> {
-        let Context { env, identity, peers, .. } = &*self.context;
-        let mut helpers =
-            Vec::from_iter(identity.peers().filter(|&it| peers.can_do(it, Work::Optional)));
+        let Context { env, peers, .. } = &*self.context;
+        let mut helpers = self.peers_that(|_| true);
+        helpers.retain(|&helper| peers.can_do(helper, Work::Optional));
         let recovering = self.peers_that(is_refilling);
         if recovering.len() * 2 < helpers.len() {
             helpers.retain(|helper| !recovering.contains(helper));
@@ -249,11 +250,15 @@ impl Repairer {
         helpers
     }
 
+    fn disk_hangs(&self) -> bool {
+        self.context.disk_watch.hangs(&self.context.env)
+    }
+
+    /// A peer whose disk hangs has no part in any repair, as if it were down.
     fn peers_that(&self, holds: impl Fn(&NodeStatus) -> bool) -> Vec<ServerId> {
-        let found = self
-            .context
-            .peers
-            .of_serving_peers(|it| holds(&it.status).then_some(ServerId(it.status.id)));
+        let found = self.context.peers.of_serving_peers(|it| {
+            (!it.status.disk_hangs && holds(&it.status)).then_some(ServerId(it.status.id))
+        });
         found.into_iter().flatten().collect()
     }
 }

@@ -46,6 +46,7 @@ mod relays;
 mod repair;
 mod restarts;
 mod resumed;
+mod room;
 mod set_sizes;
 mod sets;
 mod shedding;

@@ -277,30 +277,30 @@ impl SetHealth {
         drives::write_delay(percents.get(self.shape.threshold() - 1).copied().unwrap_or(0))
     }
 
-    /// Whether merging will give enough servers room for writes again.
-    pub fn will_merging_make_room(&self) -> bool {
+    /// Whether enough servers will have room for writes again, once they have emptied their flash.
+    pub fn will_drives_make_room(&self) -> bool {
         let will_have_room = |server: &PeerHealth| {
-            let headroom = server.headroom;
-            let can_merge = headroom.flash_percent() > 0 && headroom.room() == Room::Plenty;
-            server.takes(Purpose::Write, 0) || server.is_serving && can_merge
+            server.takes(Purpose::Write, 0)
+                || server.is_serving && server.headroom.can_empty_flash()
         };
-        self.are_roomy() && usize::from(self.count(will_have_room)) >= self.shape.threshold()
+        usize::from(self.count(will_have_room)) >= self.shape.threshold()
     }
 
-    /// Whether merging will free a whole reserve on the flash of enough servers.
-    pub fn will_merging_free_the_reserve(&self) -> bool {
+    /// Whether enough servers will free a whole reserve by emptying their flash.
+    pub fn will_drives_free_the_reserve(&self) -> bool {
         let will_free = |&PeerHealth { headroom, is_serving, .. }: &PeerHealth| {
             let is_worth = headroom
                 .drives
                 .is_some_and(|it| it.flash_share_bytes > headroom.disk.reserve_bytes);
-            is_serving && is_worth && headroom.room() == Room::Plenty
+            is_serving && is_worth && headroom.can_empty_flash()
         };
         usize::from(self.count(will_free)) >= self.shape.threshold()
     }
 
+    /// A server whose drives are full counts as 0: hurrying would not keep it from being full.
     fn flash_percents(&self) -> impl Iterator<Item = u64> {
-        let up = self.servers.iter().filter(|server| server.is_serving);
-        up.map(|server| server.headroom.flash_percent())
+        let up = self.servers.iter().filter(|server| server.is_serving).map(|it| it.headroom);
+        up.map(|headroom| if headroom.can_empty_flash() { headroom.flash_percent() } else { 0 })
     }
 }
 

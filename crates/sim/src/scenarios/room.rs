@@ -1,0 +1,101 @@
+//! Writes go on whenever F+1 sound servers have room, and deleting gets a full cluster out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{DriveState, Result};
+use shardwright_node::Settings;
+
+use super::admission::put;
+use super::full_voters::short_log;
+use super::lasting::{end_disk_stalls, follower, run_on_sizes};
+use super::links::read_back;
+use super::until;
+use crate::check::{self, MAJORITY_LIMIT};
+use crate::cluster::{Cluster, End, owner};
+use crate::history::Value;
+use crate::rng::SimRng;
+
+const FLASH_BYTES: u64 = 2 << 20;
+const PACK_BYTES: u64 = 32 << 10;
+const SIZES: [(usize, u64); 2] = [(3, 3), (5, 2)];
+
+/// A pack is half of a volume's share, as with the default settings.
+fn scaled() -> Settings {
+    Settings {
+        pack_bytes: PACK_BYTES,
+        volume_share_bytes: 2 * PACK_BYTES,
+        volume_bytes: 16 * PACK_BYTES,
+        cache_bytes: 0,
+        recent_bytes: 0,
+        ..short_log()
+    }
+}
+
+/// Repeats a write, which must succeed within the time that a sound majority is allowed.
+async fn insist<T, F: Future<Output = Result<T>>>(cluster: &Cluster, write: impl Fn() -> F) -> T {
+    let deadline = cluster.world.now() + MAJORITY_LIMIT;
+    loop {
+        match write().await {
+            Ok(outcome) => return outcome,
+            Err(error) => assert!(cluster.world.now() < deadline, "writes have stopped: {error}"),
+        }
+        cluster.sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Gives every server a drive, has `ail` afflict F of them, and then stores several times what their
+/// flash holds.
+async fn outlast(cluster: Arc<Cluster>, ail: fn(&Cluster, usize)) {
+    end_disk_stalls(&cluster);
+    for id in cluster.ids() {
+        cluster.stop(id, End::Kill);
+        cluster.limit_disk(id, FLASH_BYTES);
+        cluster.bays(id).add(owner(id), &mut cluster.world.with_rng(SimRng::fork));
+        cluster.start(id);
+    }
+    check::recovers(&cluster).await;
+    let has_drive = |id| {
+        let drives = cluster.own_status(id).map_or(Vec::new(), |status| status.drives);
+        drives.iter().any(|drive| drive.state == DriveState::Up)
+    };
+    until(&cluster, || cluster.ids().all(has_drive)).await;
+    let sound = cluster.shape.threshold();
+    cluster.ids().skip(sound).for_each(|id| ail(&cluster, id));
+    let count = 2 * sound as u64 * FLASH_BYTES / PACK_BYTES;
+    let values = (0..count).map(|seed| Value { seed, size: PACK_BYTES });
+    for value in values.clone() {
+        insist(&cluster, || put(&cluster, value.seed as usize % sound, value, false)).await;
+    }
+    for value in values {
+        read_back(&cluster, 0, value).await;
+    }
+}
+
+#[test]
+fn writes_go_on_beside_servers_whose_drives_are_full() {
+    run_on_sizes(&SIZES, scaled(), |cluster| {
+        outlast(cluster, |cluster, id| {
+            let drive = cluster.bays(id).all()[0].disk.clone();
+            drive.set_other_bytes(0);
+            drive.set_capacity(Some(FLASH_BYTES / 4));
+        })
+    });
+}
+
+#[test]
+fn flash_is_emptied_onto_the_drives_while_f_servers_are_down() {
+    run_on_sizes(&SIZES, scaled(), |cluster| {
+        outlast(cluster, |cluster, id| cluster.stop(id, End::Kill))
+    });
+}
+
+#[test]
+fn writes_go_on_beside_servers_whose_only_drive_is_dead() {
+    run_on_sizes(&SIZES, scaled(), |cluster| {
+        outlast(cluster, |cluster, id| {
+            cluster.bays(id).all()[0].is_mounted = false;
+            cluster.bays(id).all()[0].disconnect(true);
+        })
+    });
+}
