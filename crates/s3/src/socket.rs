@@ -26,6 +26,7 @@ use crate::stream::{Unread, total_bytes, write_only_vectors};
 pub const QUIET: Duration = Duration::from_millis(250);
 /// They are also sent once they fill this much, which takes over a hundred.
 const MAX_HELD_BYTES: usize = 32 << 10;
+const STALLED_TRIES: u32 = 10;
 
 /// A connection's latest request.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -61,7 +62,8 @@ pub struct Socket<'a> {
     held: Vec<u8>,
     quiet: Option<Pin<Box<Sleep>>>,
     stall_timeout: Duration,
-    stalled: Option<Pin<Box<Sleep>>>,
+    /// How often a send has been tried in vain, and the wait for the next try.
+    stalled: Option<(u32, Pin<Box<Sleep>>)>,
 }
 
 /// Whether a read would return at once, and with how many bytes, up to one.
@@ -87,19 +89,39 @@ impl<'a> Socket<'a> {
         if latest == Latest::Unframed {
             SockRef::from(&*self.stream).set_linger(Some(Duration::ZERO))?;
         }
-        if let Poll::Ready(written) = Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
-            self.stalled = None;
-            self.connection.note_activity();
-            return Poll::Ready(match written {
-                Err(_) if latest.is_encoders() => Ok(total_bytes(slices)),
-                written => written,
-            });
+        let written = match Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
+            Poll::Ready(written) => written,
+            Poll::Pending => {
+                ready!(self.poll_trickle(cx, slices)).ok_or(io::ErrorKind::TimedOut)?
+            }
+        };
+        self.stalled = None;
+        self.connection.note_activity();
+        Poll::Ready(match written {
+            Err(_) if latest.is_encoders() => Ok(total_bytes(slices)),
+            written => written,
+        })
+    }
+
+    /// Tries now and then to send to a socket that is not writable, until the client has taken
+    /// nothing for too long. The kernel says `writable` only when a third of the buffer is free, which
+    /// may take a slow client minutes.
+    fn poll_trickle(
+        &mut self,
+        cx: &mut Context,
+        slices: &[IoSlice],
+    ) -> Poll<Option<io::Result<usize>>> {
+        let pause = self.stall_timeout / STALLED_TRIES;
+        let (tries, timer) = self.stalled.get_or_insert_with(|| (0, Box::pin(sleep(pause))));
+        while *tries < STALLED_TRIES {
+            ready!(timer.as_mut().poll(cx));
+            match SockRef::from(&*self.stream).send_vectored(slices) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => *tries += 1,
+                written => return Poll::Ready(Some(written)),
+            }
+            timer.set(sleep(pause));
         }
-        let stall_timeout = self.stall_timeout;
-        ready!(
-            self.stalled.get_or_insert_with(|| Box::pin(sleep(stall_timeout))).as_mut().poll(cx)
-        );
-        Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+        Poll::Ready(None)
     }
 
     fn poll_send_held(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {

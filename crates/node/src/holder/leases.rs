@@ -22,6 +22,8 @@ pub(super) struct Leases {
     dead_bytes: u64,
     /// A server that is short of room keeps nothing.
     has_room: bool,
+    /// After a start or a pause, any pack may have a lease that will not be heard of until then.
+    unheard_until: Option<Moment>,
 }
 
 struct Lease {
@@ -33,6 +35,9 @@ struct Lease {
 impl Leases {
     /// Whether to keep the share of a dead pack.
     pub(super) fn keeps(&mut self, pack: PackId) -> bool {
+        if self.has_room && self.unheard_until.is_some() {
+            return true;
+        }
         let Some(lease) = self.by_pack.get_mut(&pack).filter(|_| self.has_room) else {
             return false;
         };
@@ -56,6 +61,11 @@ impl Holder {
         }
     }
 
+    /// Keeps every dead pack until the downloads have had time to renew their leases.
+    pub(super) fn await_leases(&self) {
+        self.shares.leases.lock().unheard_until = Some(self.env().now() + TERM);
+    }
+
     pub(super) fn expire_leases(&self) {
         let (now, has_room) = (self.env().now(), self.headroom().room() == Room::Plenty);
         let mut leases = self.shares.leases.lock();
@@ -63,5 +73,6 @@ impl Holder {
         let kept = leases.by_pack.values().filter(|lease| lease.is_keeping);
         leases.dead_bytes = kept.map(|lease| u64::from(lease.pack_len)).sum();
         leases.has_room = has_room;
+        leases.unheard_until.take_if(|until| *until <= now);
     }
 }

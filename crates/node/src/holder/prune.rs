@@ -53,6 +53,8 @@ const TRICKLE_DIVISOR: u64 = 64;
 const LIGHT_DIVISOR: u64 = 2;
 /// How long a dead pack's shares are kept, for readers that looked it up before it died.
 const GRACE: Duration = Duration::from_secs(1);
+/// A server that has stood still for this long may have missed the renewal of a lease.
+const PAUSED: Duration = Duration::from_secs(3);
 
 impl Holder {
     /// Tells the planner of the damage that the store has found since the last call.
@@ -97,13 +99,18 @@ pub(super) async fn run(holder: Arc<Holder>, order: Order) {
 async fn prune_by_own_table(holder: &Holder) {
     let env = holder.env();
     let mut written = (Position(0), Serial(0));
+    holder.await_leases();
     loop {
         holder.expire_leases();
         while holder.prune(&mut written) {
             tracing::debug!("pruning takes a further step");
             env.sleep(STEP_PAUSE).await;
         }
+        let slept_at = env.now();
         env.tick(PRUNE_INTERVAL).await;
+        if env.since(slept_at) > PAUSED {
+            holder.await_leases();
+        }
     }
 }
 

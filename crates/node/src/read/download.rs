@@ -139,7 +139,8 @@ impl DownloadStream {
                     assert!(bytes as u64 <= self.owed_bytes, "a download stays inside its range");
                     self.owed_bytes -= bytes as u64;
                     chunk.range.start += bytes;
-                    self.remaining.lease.note_progress(self.reader.context.env.now());
+                    let sent_bytes = self.bytes - self.owed_bytes;
+                    self.remaining.lease.note_progress(self.reader.context.env.now(), sent_bytes);
                     self.streak_bytes = self.streak_bytes.saturating_add(bytes as u64);
                     self.current = Some((chunk, handle));
                     return Ok(Some(pieces));

@@ -21,9 +21,11 @@ use super::Reader;
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Holders grant three times this.
 const RENEWAL: Duration = Duration::from_secs(2);
-/// A download that has not moved for this long renews nothing. A socket's buffers can hide a slow
-/// client's progress for tens of seconds.
+/// A download that has not moved for this long renews nothing. Its connection's buffers hide a slow
+/// client's progress, so it also gets the time to read what they may hold, at a crawl.
 const STALLED: Duration = Duration::from_secs(60);
+const BUFFERED_BYTES: u64 = 16 << 20;
+const CRAWL_BYTES_PER_S: u64 = 1 << 10;
 
 /// The leases of a server's downloads.
 #[derive(Default)]
@@ -37,6 +39,8 @@ struct Wanted {
     packs: VecDeque<(SetId, PackId, u32)>,
     began: Moment,
     moved: Moment,
+    /// How long it may go without moving.
+    patience: Duration,
     /// Whether all of `packs` have been asked for.
     is_sent: bool,
 }
@@ -65,8 +69,9 @@ impl Lease {
         sets
     }
 
-    pub(super) fn note_progress(&self, now: Moment) {
-        self.update(|wanted| wanted.moved = now);
+    pub(super) fn note_progress(&self, now: Moment, sent_bytes: u64) {
+        let reading = Duration::from_secs(sent_bytes.min(BUFFERED_BYTES) / CRAWL_BYTES_PER_S);
+        self.update(|wanted| (wanted.moved, wanted.patience) = (now, STALLED + reading));
     }
 
     fn update(&self, change: impl FnOnce(&mut Wanted)) {
@@ -84,7 +89,13 @@ impl Reader {
             return Lease(None);
         }
         let (packs, now) = (VecDeque::new(), self.context.env.now());
-        let wanted = Arc::new(Mutex::new(Wanted { packs, began: now, moved: now, is_sent: false }));
+        let wanted = Arc::new(Mutex::new(Wanted {
+            packs,
+            began: now,
+            moved: now,
+            patience: STALLED,
+            is_sent: false,
+        }));
         self.leases.0.lock().push(Arc::downgrade(&wanted));
         Lease(Some(wanted))
     }
@@ -116,7 +127,7 @@ impl Reader {
             let wanted = wanted.lock();
             (is_renewal || !wanted.is_sent)
                 && env.since(wanted.began) >= INTERVAL
-                && env.since(wanted.moved) < STALLED
+                && env.since(wanted.moved) < wanted.patience
         });
         downloads.sort_by_cached_key(|wanted| env.since(wanted.lock().moved));
         let (mut due, mut count) = (BTreeMap::<_, BTreeMap<_, _>>::new(), 0);

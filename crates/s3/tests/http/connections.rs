@@ -1,6 +1,6 @@
 //! Clients that are slow, silent, cut off, or refused halfway through.
 
-use std::io::{BufRead, ErrorKind, Write};
+use std::io::{BufRead, ErrorKind, Read, Write};
 use std::net::TcpStream;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
@@ -69,6 +69,21 @@ fn a_client_that_stops_reading_loses_its_place() {
     };
     assert!((0..40).any(has_hung_up));
     assert!(stalled.rest().len() < value.len());
+}
+
+#[test]
+fn a_client_that_reads_far_less_than_its_socket_holds_keeps_its_place() {
+    let server = Server::within(Limits { stall_timeout: 8 * MOMENT, ..Limits::default() });
+    let value = vec![7; 48 << 20];
+    server.send(request("PUT /pail/a").body(&value)).expect(200);
+    let mut slow = server.connect();
+    slow.write(&request("GET /pail/a").header("connection", "close").bytes());
+    let mut piece = [0; 16 << 10];
+    for _ in 0..70 {
+        slow.0.read_exact(&mut piece).unwrap();
+        sleep(MOMENT / 5);
+    }
+    assert!(70 * piece.len() + slow.rest().len() > value.len());
 }
 
 #[test]

@@ -15,10 +15,11 @@ use shardwright_api::{
 use shardwright_env::Lane;
 use shardwright_node::{Node, Settings};
 
-use super::lasting::{end_disk_stalls, follower, run};
+use super::lasting::{end_disk_stalls, follower, run, run_on_sizes};
+use super::quorums::set_frozen;
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, End};
 use crate::history::{Request, Value};
 use crate::network::Link;
 
@@ -288,5 +289,49 @@ fn an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_i
         };
         receive(&mut body, &mut received, SIZE as usize).await;
         assert!(received == new.bytes());
+    });
+}
+
+/// Deletes a value whose download has begun, and finishes that after `meanwhile`.
+async fn outlive_the_value(cluster: &Arc<Cluster>, meanwhile: impl Future<Output = ()>) {
+    const FILM: Value = Value { seed: 3, size: 192 * PACK_BYTES };
+    check::recovers(cluster).await;
+    put(cluster, FILM).await;
+    let node = cluster.process(0).expect("it runs").1;
+    let (mut body, mut received) = (open(&node).await, Vec::new());
+    receive(&mut body, &mut received, 128 * PACK_BYTES as usize).await;
+    node.execute(Command::Delete { key: key(), condition: Condition::Always }).await.unwrap();
+    meanwhile.await;
+    receive(&mut body, &mut received, FILM.size as usize).await;
+    assert_eq!(received, FILM.bytes());
+}
+
+fn uncached() -> Settings {
+    Settings { pack_bytes: PACK_BYTES, cache_bytes: 0, recent_bytes: 0, ..Settings::default() }
+}
+
+/// A slow client takes minutes over the bytes that its connection has been handed at once.
+#[test]
+fn a_download_outlives_its_value_while_its_client_reads_what_it_was_handed() {
+    run_on_sizes(&[(3, 2)], uncached(), |cluster| async move {
+        outlive_the_value(&cluster, async { cluster.sleep(Duration::from_secs(150)).await }).await;
+    });
+}
+
+#[test]
+fn a_download_outlives_its_value_while_the_other_servers_restart_and_pause_in_turn() {
+    run_on_sizes(&[(3, 4)], uncached(), |cluster| async move {
+        let disturb = async {
+            for id in [1, 2] {
+                cluster.stop(id, End::Kill);
+                cluster.start(id);
+                cluster.sleep(Duration::from_secs(10)).await;
+                set_frozen(&cluster, &[id], true);
+                cluster.sleep(Duration::from_secs(7)).await;
+                set_frozen(&cluster, &[id], false);
+                cluster.sleep(Duration::from_secs(10)).await;
+            }
+        };
+        outlive_the_value(&cluster, disturb).await;
     });
 }
