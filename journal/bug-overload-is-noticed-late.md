@@ -1,12 +1,15 @@
-# Overload is noticed late, and until then almost nothing is stored
+# On slow links, overload was noticed late, and almost nothing was stored
 
-**How it shows.** A flood meets servers that are slow, for want of link or of cores. They refuse nothing at first, and finish what they have admitted only after its clients have left.
-Behind links of 200 Mbit/s, next to nothing was stored for 5 or 6 s. Of four runs of 25 servers on three cores, one had 1,926 timeouts and no refusal.
+**Found by** a model that ran floods against slow links.
 
-**Cause.** A gateway's limit begins at many seconds of such a server's work. It falls only when a late request has seen 8 MiB delivered.
-On starved servers, clients' connections also [wait longest by design](bug-starved-voters-stall-the-order.md), before admission sees them.
+**How it showed.** Servers refused nothing at first, and finished what they had admitted only after its clients had left. Of 300 writes a second, 234, 0 and 57 were stored in time. On the slowest links that lasted for whole runs.
 
-**Why it is open.** [Both cures that we tried](swamped-links.md#the-first-seconds) could refuse a light load.
+**Cause.** A gateway's limit begins at many seconds of such a link's work, and falls only when a late request has seen 8 MiB delivered. Even its floor of 4 MiB can be more than a client waits for.
 
-**Test.** `a_flood_on_a_slow_link_is_served_from_its_first_seconds` is expected to fail. Of 300 writes a second, 234, 0 and 57 are stored in time, and from then on about 133. It fails outright if the collapse lasts.
-The simulator has no processor time, so the test shows the late limit, but not the waiting connections.
+**Fix.** [Two cures that lowered the limit](swamped-links.md#the-first-seconds) could refuse a light load. [The turnstile](turnstile.md) cannot, since a burst only waits there, so it now serves every paced link, and not only those of a set with many servers down. Its window is also sized before an idle gateway's first write, where it used to let in all that came before the first dispersal.
+
+**Cost.** On a paced link, `SlowDown` may take 3 s to come, and a long line is served newest first. We have not measured the highest rate again.
+
+**Test.** The scenarios `a_flood_on_a_slow_link_is_served_from_its_first_seconds` and `a_crowd_that_repeats_at_once_is_served_steadily_on_slow_links`.
+
+**What is left.** The simulator has no processor time, and its links carry no client's body. So this does nothing that we have shown for servers with far too few cores, or for [refused bodies that fill the links](swamped-links.md#the-problem). Neither has a test.

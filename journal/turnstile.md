@@ -19,7 +19,7 @@ The first cure had joined two questions: how much is on the links, and who is re
 - A value is refused only after 3 s of being passed over in a long line. That wait keeps refused bodies off the links, so the first cure's spacing of refusals is not needed.
 - Each principal has its own line. Playlists and bulk writes do not wait here, and a value's later packs go first.
 
-It is on only while a byte costs more than three, and the link is paced. The first cure's timers, and its reader that asks for few shares, came back as they were.
+It was on only while a byte cost more than three, and is [now on whenever the link is paced](bug-overload-is-noticed-late.md). The first cure's timers, and its reader that asks for few shares, came back as they were.
 A write's rank cannot go in the plan of a fan-out without a change of format, so its parts rank as a write that has just begun.
 
 ## Figures

@@ -7,7 +7,7 @@
 //!   takes, with their bodies unread, so that their clients see backpressure and no errors.
 //! - Bulk writes go last in the link queue. Where they fill other queues, such as a disk's, while
 //!   the set has live writes, they [back off](backoff).
-//! - While many servers are down, live writes also wait at a [`turnstile`] for the links.
+//! - Where the links are slow enough to be paced, live writes also wait for them at a [`turnstile`].
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
@@ -106,17 +106,18 @@ impl WriteAdmission {
         self.memory.used_bytes()
     }
 
-    /// Notes that so many `links` now carry `cost` bytes for each that is written. If that is unusually
-    /// many, the gateways that have writes divide what those links carry in `queue_delay_ms`.
+    /// Notes that so many `links` now carry `cost` bytes for each that is written. A gateway may then have
+    /// in flight what its own link carries in `queue_delay_ms`. If the cost is unusually high, its bytes
+    /// are spread over all the links, and the gateways that have writes divide those.
     pub(crate) fn fit_cost(&self, cost: f64, links: usize) {
         let Context { peers, settings, .. } = &*self.context;
         let window_bytes = |rate| {
-            let gateways = peers.write_classes().iter().filter(|it| it.live).count().max(1);
+            let gateways = || peers.write_classes().iter().filter(|it| it.live).count().max(1);
+            let own_links = if cost > USUAL_COST { links as f64 / gateways() as f64 } else { 1.0 };
             let time = settings.queue_delay() + limiter::ROUND_TRIPS * peers.least_round_trip();
-            (rate as f64 * time.as_secs_f64() * links as f64 / cost) as u64 / gateways as u64
+            (rate as f64 * time.as_secs_f64() * own_links / cost) as u64
         };
-        let rate = peers.outbound.bytes_per_s().filter(|_| cost > USUAL_COST);
-        self.turnstile.set_window(rate.map(window_bytes));
+        self.turnstile.set_window(peers.outbound.bytes_per_s().map(window_bytes));
     }
 
     /// The classes of write that this gateway has had lately.

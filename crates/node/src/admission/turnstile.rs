@@ -1,6 +1,7 @@
-//! The line for the links, while so many servers are down that each byte crosses them many times.
+//! The line for the links.
 //!
-//! Even the limiter's minimum is then seconds of work, and what is late is sent again. So only a
+//! The limiter admits a flood before any of it is late. On slow links, or while many servers are
+//! down, even its minimum is seconds of work, and what is late is sent again. So only a
 //! *window* of values is dispersed at once. The others wait here, where they cost the links nothing,
 //! even if their clients leave. A burst therefore only waits, however small the window is.
 //!
@@ -42,7 +43,7 @@ pub(super) struct Turn {
 }
 
 struct State {
-    /// `None` while bytes cost no more than usual.
+    /// `None` while the link's rate is unknown.
     window_bytes: Option<u64>,
     late_after: Duration,
     patience: Duration,

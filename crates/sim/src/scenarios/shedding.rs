@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{Either, join_all, select};
+use parking_lot::Mutex;
 use shardwright_node::Settings;
 
 use super::admission::put;
-use super::expect_failure;
 use super::lasting::{end_disk_stalls, run_on_sizes};
 use super::quorums::set_frozen;
-use crate::check;
-use crate::cluster::Cluster;
+use crate::check::{self, MAJORITY_LIMIT};
+use crate::cluster::{Cluster, End};
 use crate::history::Value;
 
 async fn slow_disks(cluster: &Arc<Cluster>, delay_ms: u64) {
@@ -97,15 +97,60 @@ async fn flood_a_link(cluster: &Cluster, seconds: u64) -> Vec<usize> {
 #[test]
 fn a_flood_on_a_slow_link_is_served_from_its_first_seconds() {
     const LINK_MBIT: u64 = 100;
-    expect_failure("overload-is-noticed-late", "the flood begins with a collapse", || {
-        let settings = Settings { link_mbit: LINK_MBIT, ..Settings::default() };
-        run_on_sizes(&[(5, 1)], settings, |cluster| async move {
-            slow_disks(&cluster, 0).await;
-            cluster.network.limit_links(LINK_MBIT * 1_000_000 / 8);
-            let stored = flood_a_link(&cluster, 8).await;
-            let (least, last) = (*stored.iter().min().unwrap(), *stored.last().unwrap());
-            assert!(last >= 100, "the collapse lasts: {stored:?}");
-            assert!(2 * least >= last, "the flood begins with a collapse: {stored:?}");
-        });
+    let settings = Settings { link_mbit: LINK_MBIT, ..Settings::default() };
+    run_on_sizes(&[(5, 1)], settings, |cluster| async move {
+        slow_disks(&cluster, 0).await;
+        cluster.network.limit_links(LINK_MBIT * 1_000_000 / 8);
+        let stored = flood_a_link(&cluster, 8).await;
+        let (least, last) = (*stored.iter().min().unwrap(), *stored.last().unwrap());
+        assert!(last >= 100, "the collapse lasts: {stored:?}");
+        assert!(2 * least >= last, "the flood begins with a collapse: {stored:?}");
     });
+}
+
+/// Each client sends again as soon as it is refused, or has waited for a second. Together they offer
+/// about five times what the links carry with all servers up.
+async fn outlast_a_crowd(cluster: Arc<Cluster>, down: usize) {
+    const SECONDS: usize = 12;
+    const VALUE_BYTES: u64 = 64 << 10;
+    slow_disks(&cluster, 0).await;
+    let running = Vec::from_iter(cluster.ids().skip(down));
+    (0..down).for_each(|id| cluster.stop(id, End::Kill));
+    check::writes_within(&cluster, &running, MAJORITY_LIMIT).await;
+    cluster.sleep(Duration::from_secs(3)).await;
+    let link_bytes_per_s = cluster.settings.link_mbit * 1_000_000 / 8;
+    cluster.network.limit_links(link_bytes_per_s);
+    let (leader, began, stored) = (cluster.leader(), cluster.world.now(), Mutex::new([0; SECONDS]));
+    let second = || (cluster.world.now() - began).as_secs() as usize;
+    let insist = async |seed: u64| {
+        let (gateway, value) =
+            (running[seed as usize % running.len()], Value { seed, size: VALUE_BYTES });
+        cluster.sleep(Duration::from_millis(seed * 37 % 1000)).await;
+        while second() < SECONDS {
+            let write = pin!(put(&cluster, gateway, value, false));
+            let patience = pin!(cluster.sleep(Duration::from_secs(1)));
+            if let Either::Left((Ok(_), _)) = select(write, patience).await
+                && let Some(count) = stored.lock().get_mut(second())
+            {
+                *count += 1;
+            }
+        }
+    };
+    join_all((0..100 * running.len() as u64).map(insist)).await;
+    // Each value has a share for every other running server, and those of F are redundant.
+    let (links, faults) = (running.len() as u64, u64::from(cluster.shape.faults()));
+    let possible = links * link_bytes_per_s * (links - faults) / (links - 1) / VALUE_BYTES;
+    let stored = stored.into_inner();
+    let is_steady = stored[1..].iter().all(|&count: &u64| count * 4 >= possible);
+    assert!(is_steady, "the crowd causes a collapse: {stored:?} of a possible {possible}");
+    assert_eq!(cluster.leader(), leader);
+    check::writes_within(&cluster, &running, MAJORITY_LIMIT).await;
+}
+
+#[test]
+fn a_crowd_that_repeats_at_once_is_served_steadily_on_slow_links() {
+    let settings = Settings { link_mbit: 20, ..Settings::default() };
+    run_on_sizes(&[(3, 2), (5, 1)], settings.clone(), |cluster| outlast_a_crowd(cluster, 0));
+    run_on_sizes(&[(3, 1), (5, 1)], settings.clone(), |cluster| outlast_a_crowd(cluster, 1));
+    run_on_sizes(&[(5, 1)], settings, |cluster| outlast_a_crowd(cluster, 2));
 }
