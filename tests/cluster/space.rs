@@ -7,7 +7,7 @@ use anyhow::ensure;
 use futures::future::join_all;
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, files, long_key,
+    BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, expect_failure, files, long_key,
 };
 
 /// Sizes from 64 KiB to over a pack, none of them round, which add up to about 240 MiB.
@@ -214,18 +214,42 @@ async fn a_trickle_of_writes_does_not_keep_dead_space() {
 
 #[tokio::test]
 async fn small_packs_are_merged_and_the_index_is_compacted_with_four_servers_away() {
-    settles_with_four_servers_away(300, 2.5).await;
+    settles_with_four_servers_away(300, 2.5).await.unwrap();
 }
 
 #[tokio::test]
 async fn long_keys_take_no_more_disk_than_the_formula_says_with_four_servers_away() {
     let formula = 21.0 / 9.0 + 21.0 * (1.5 * 500.0 + 60.0) / (64 * KIB) as f64;
-    settles_with_four_servers_away(500, formula).await;
+    settles_with_four_servers_away(500, formula).await.unwrap();
+}
+
+#[tokio::test]
+async fn keys_of_400_bytes_keep_the_promise_with_four_servers_away() {
+    let verdict = settles_with_four_servers_away(400, 2.5).await;
+    expect_failure("long-keys-over-the-bound", "shares and index take", verdict);
+}
+
+#[tokio::test]
+async fn a_trim_frees_most_of_what_idempotency_keys_took() {
+    const APPENDS: u64 = 2000;
+    let mut cluster = Cluster::tuned(1, &[("history_bytes", 10 * KIB)]).await;
+    let client = cluster.client();
+    for _ in 0..APPENDS / 50 {
+        let append = async |_| client.append_once(&long_key(256), "").await.unwrap();
+        join_all((0..50).map(append)).await;
+    }
+    client.trim(client.append("").await.unwrap()).await.unwrap();
+    let each_bytes = cluster.settled().await.index_bytes / APPENDS;
+    let verdict = match each_bytes {
+        ..150 => Ok(()),
+        _ => Err(anyhow::anyhow!("each trimmed append still takes {each_bytes} bytes")),
+    };
+    expect_failure("idempotency-keys-outlast-a-trim", "each trimmed append still takes", verdict);
 }
 
 /// Each gateway takes one value at a time, so that each has a pack to itself, which costs the most.
 /// Only the shares and the index are counted, since all else stays the same as the data grows.
-async fn settles_with_four_servers_away(key_bytes: usize, ratio: f64) {
+async fn settles_with_four_servers_away(key_bytes: usize, ratio: f64) -> anyhow::Result<()> {
     let mut cluster = Cluster::tuned(25, &[("history_bytes", 10 * KIB)]).await;
     cluster.kill(&[21, 22, 23, 24]);
     cluster.until(0, "four to be down", |status| status.spare_failures == 8).await;
@@ -240,8 +264,9 @@ async fn settles_with_four_servers_away(key_bytes: usize, ratio: f64) {
     let live_bytes = cluster.settled().await.live_bytes;
     let [shares, index] = ["shares", "index"].map(|part| ratio_of(&cluster, part, live_bytes));
     println!("shares take {shares:.3} times, and the index {index:.3}");
-    assert!(shares + index < ratio);
     all[0].check(&cluster.client()).await;
+    ensure!(shares + index < ratio, "shares and index take {:.3} times", shares + index);
+    Ok(())
 }
 
 /// What one part of the running servers' data directories takes, for each live byte.

@@ -12,9 +12,9 @@ use crate::maintenance::merging::ROUND_PACKS;
 use crate::model::ids::PackId;
 use crate::model::rows::Pack;
 
-/// Shares, including their dead bytes, may take 2.36 times the live bytes. The rest of the 2.5x is
-/// for the index, the Raft log and the store's own overhead.
-const DISK_PER_MILLE: u64 = 2360;
+/// Shares, including their dead bytes, may take 2.24 times the live bytes. Of the rest of the 2.5x,
+/// the index may take 0.18 with values of 64 KiB, and the Raft log's archive 0.06.
+const DISK_PER_MILLE: u64 = 2240;
 /// The highest allowance for dead bytes, 15% of the live ones. A higher one would save little
 /// copying.
 const MOST_DEAD_PER_MILLE: u64 = 150;
@@ -200,7 +200,7 @@ mod tests {
         let shape = Shape::new(25).unwrap();
         let allowances =
             [0, 1, 2, 3, 4, 5, 12, 24].map(|absent| allowance_per_mille(shape, absent, false));
-        assert_eq!(allowances, [150, 150, 128, 72, 5, 150, 150, 150]);
+        assert_eq!(allowances, [150, 120, 71, 20, 5, 150, 150, 150]);
         assert_eq!(allowance_per_mille(shape, 0, true), 20);
     }
 

@@ -64,7 +64,9 @@ const RELEASE_DIVISOR: u64 = 128;
 const ARCHIVE_DIVISOR: u64 = 4;
 const RESERVES_BESIDE_ARCHIVE: u64 = 3;
 /// An archive is cheap if all the voters' archives together take 1/16 of the live bytes. It is also
-/// cheap if it is smaller than the index, or than 1/4 of the log in memory.
+/// cheap if it is smaller than the index, or than 1/4 of the log in memory, but only where disk use has
+/// no bound: with few values, or with so small ones that the indexes take 1/4 as much as they do.
+const BOUNDED_INDEX_DIVISOR: u64 = 4;
 const CHEAP_LIVE_DIVISOR: u64 = 16;
 const CHEAP_LOG_DIVISOR: u64 = 4;
 /// While the bound on disk use is tight, they may take only 1/256. That bound needs a gigabyte of values.
@@ -278,9 +280,12 @@ impl Limits {
         let room_bytes = (disk.free_bytes.saturating_add(disk.archive_bytes))
             .saturating_sub(self.reserve_bytes * RESERVES_BESIDE_ARCHIVE)
             .min(if is_full { 0 } else { disk.total_bytes / ARCHIVE_DIVISOR });
-        let cheap_bytes = (live_bytes / shape.servers() as u64 / CHEAP_LIVE_DIVISOR)
-            .max(disk.index_bytes)
-            .max(self.log_bytes / CHEAP_LOG_DIVISOR);
+        let own_live_bytes = live_bytes / shape.servers() as u64;
+        let is_bounded = live_bytes >= LEAST_BOUNDED_BYTES
+            && disk.index_bytes < own_live_bytes / BOUNDED_INDEX_DIVISOR;
+        let least_bytes = disk.index_bytes.max(self.log_bytes / CHEAP_LOG_DIVISOR);
+        let cheap_bytes =
+            (own_live_bytes / CHEAP_LIVE_DIVISOR).max(if is_bounded { 0 } else { least_bytes });
         ArchiveRoom { room_bytes, cheap_bytes, is_tight: false }
     }
 

@@ -1,6 +1,7 @@
 use std::iter;
 
 use shardwright_api::RoomFor;
+use shardwright_core::maintenance::compaction::allowance_per_mille;
 use shardwright_core::model::ids::{Incarnation, ServerId};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
@@ -249,4 +250,18 @@ fn a_leader_that_has_work_and_commits_nothing_resigns_if_it_could_be_replaced() 
     assert_eq!(resigns_at(9, true, true), Some(STALL_TICKS));
     assert_eq!(resigns_at(8, false, true), Some(STALL_TICKS));
     assert_eq!(resigns_at(8, true, false), None);
+}
+
+/// The index is that of values of 64 KiB with 300 bytes of key and headers.
+#[test]
+fn what_a_settled_set_tolerates_adds_up_to_under_the_bound_with_up_to_three_down() {
+    let (shape, live_bytes) = (Shape::new(25).unwrap(), 2 << 30);
+    let measured = Measurement { index_bytes: (live_bytes >> 16) * 420, ..disk(12 << 30) };
+    let archive_bytes = limits().archive_room(&measured, shape, live_bytes).cheap_bytes;
+    for down in 0..=3 {
+        let running = 25 - u64::from(down);
+        let pack_bytes = live_bytes * (1000 + allowance_per_mille(shape, down, false)) / 1000;
+        let each_bytes = pack_bytes / (running - 12) + measured.index_bytes + archive_bytes;
+        assert!(running * each_bytes * 100 < live_bytes * 248, "with {down} down");
+    }
 }
