@@ -10,4 +10,4 @@
 
 **Cost.** A pack may be decoded a second time for a server that was sent elsewhere.
 
-**Test.** `a_disk_that_hangs_during_its_refill_stops_no_other_refill`, with real servers.
+**Test.** The scenario `a_disk_that_hangs_during_its_refill_stops_no_other_refill`. Repair's memory now shrinks with the settings for the size of shares, so that the simulator can exhaust it.

@@ -63,6 +63,7 @@ mod security;
 mod senseless_requests;
 #[cfg(target_os = "linux")]
 mod sets;
+mod sick_disks;
 mod slow_clients;
 #[cfg(target_os = "linux")]
 mod snapshots;

@@ -257,3 +257,32 @@ async fn an_outage_does_not_have_earlier_packs_merged_into_far_larger_shares() {
     values.merge(later);
     values.check(&client).await;
 }
+
+/// Other files take most of the disk, so that a few values fill one that is large.
+#[tokio::test]
+async fn scattered_deletes_make_room_however_small_the_reserve() {
+    let tuning = [("reserve_bytes", 8 * MIB)];
+    let (mut cluster, shim) =
+        Shim::open(Cluster::formatted(1).await, &tuning, Some(4096 * MIB)).await;
+    shim.leave_free(0, 60 * MIB);
+    cluster.until(0, "a measurement", |status| status.nodes[0].free_bytes < 64 * MIB as u64).await;
+    let (client, mut values, mut keys) = (cluster.client(), Values::default(), Vec::new());
+    loop {
+        let (key, value) = (keys.len().to_string(), Value::fresh(MIB));
+        if let Err(error) = client.put(BUCKET, &key, value.bytes()).await {
+            break assert_eq!(error.status(), Some(507), "{error}");
+        }
+        values.acknowledged(&key, Some(value));
+        keys.push(key);
+    }
+    for key in keys.iter().step_by(3) {
+        client.delete(BUCKET, key).await.unwrap();
+        values.acknowledged(key, None);
+    }
+    for number in 0..keys.len() / 6 {
+        let (key, value) = (format!("new-{number}"), Value::fresh(MIB));
+        eventually("room", async || Ok(client.put(BUCKET, &key, value.bytes()).await?)).await;
+        values.acknowledged(&key, Some(value));
+    }
+    values.check(&client).await;
+}

@@ -255,7 +255,7 @@ int unlink(const char *path) {
 
 int ftruncate64(int fd, off64_t length) {
     struct stat file;
-    if (hold_frees && fstat(fd, &file) == 0 && length < file.st_size) hold_if_armed(fd);
+    if (hold_frees && fstat(fd, &file) == 0 && length <= file.st_size) hold_if_armed(fd);
     return syscall(SYS_ftruncate, fd, length);
 }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_env::{Env, Moment};
+use tokio::sync::{Notify, oneshot};
 
 /// The disk hangs while one write or read has been under way for this long.
 const HUNG_AFTER: Duration = Duration::from_secs(5);
@@ -16,12 +17,36 @@ pub struct DiskWatch {
     writes: Mutex<Vec<Moment>>,
     /// The number of the index's oldest read, and when that was first seen.
     read: Mutex<Option<(u64, Moment)>>,
+    /// Those who wait for a probe that has yet to begin.
+    askers: Mutex<Vec<oneshot::Sender<()>>>,
+    asked: Notify,
 }
 
 struct Watched<'a>(&'a DiskWatch, Moment);
 
 impl DiskWatch {
-    /// Awaits a write that takes a working disk far less than a second.
+    /// Returns once a probe that began after this call has ended.
+    pub async fn probe_now(&self) {
+        let (asker, probed) = oneshot::channel();
+        self.askers.lock().retain(|asker| !asker.is_closed());
+        self.askers.lock().push(asker);
+        self.asked.notify_one();
+        _ = probed.await;
+    }
+
+    /// Runs a probe after `interval`, or as soon as one is asked for.
+    pub async fn probe_after<T>(
+        &self,
+        env: &Env,
+        interval: Duration,
+        probe: impl Future<Output = T>,
+    ) {
+        env.timeout(interval, self.asked.notified()).await;
+        let _askers = std::mem::take(&mut *self.askers.lock());
+        self.during(env, probe).await;
+    }
+
+    /// Awaits a write or a read that takes a working disk far less than a second.
     pub async fn during<T>(&self, env: &Env, write: impl Future<Output = T>) -> T {
         let watched = Watched(self, env.now());
         self.writes.lock().push(watched.1);

@@ -24,6 +24,8 @@ pub const MAX_SNAPSHOT_PAGE_BYTES: u64 = 8 * MIB;
 /// On a small file system the reserve shrinks to this fraction of it, and segments with it.
 const RESERVE_DIVISOR: u64 = 8;
 const SEGMENTS_IN_RESERVE: u64 = 4;
+/// However small the reserve is set, segments are sized for one that has room to copy this much.
+const LEAST_SEGMENT_BYTES: u64 = 3 << 20;
 /// One record lists all of a value's packs, in some 125 bytes each at worst. It must fit in a
 /// frame, and be quick to apply. This many hold 5 GiB if they have 256 KiB each.
 const PACKS_IN_VALUE: u64 = 20_480;
@@ -428,13 +430,20 @@ impl Settings {
         self.reserve_bytes.min(total_bytes / RESERVE_DIVISOR)
     }
 
+    /// The same, for one that has a segment of `segment_bytes`. Its copy must fit in the three eighths
+    /// of the reserve that no share may take, even if the setting was lowered after it was written.
+    pub fn reserve_beside(&self, total_bytes: u64, segment_bytes: u64) -> u64 {
+        self.reserve_bytes.max(segment_bytes / 3 * 8).min(total_bytes / RESERVE_DIVISOR)
+    }
+
     /// Smaller segments get smaller steps and less slack to match.
     pub fn share_options(&self, total_bytes: u64) -> ShareOptions {
         // Freeing a segment takes room to copy what is still held in it. A full disk has only its
         // reserve for that, and would stay full for ever if the copy did not fit.
         let quota_bytes = if self.capacity_bytes == 0 { u64::MAX } else { self.capacity_bytes };
         let total_bytes = total_bytes.min(quota_bytes);
-        let most_bytes = (total_bytes / RESERVE_DIVISOR / SEGMENTS_IN_RESERVE).max(1024);
+        let reserve_bytes = self.reserve_beside(total_bytes, LEAST_SEGMENT_BYTES);
+        let most_bytes = (reserve_bytes / SEGMENTS_IN_RESERVE).max(1024);
         let usual = ShareOptions::default();
         let segment_bytes = self.segment_bytes.min(most_bytes);
         ShareOptions {

@@ -5,8 +5,9 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use shardwright_core::model::ids::PackId;
 use shardwright_env::Moment;
-use shardwright_store::ShareStore;
+use shardwright_store::{ShareStore, StoreError};
 
 use super::{Holder, Store};
 
@@ -36,14 +37,16 @@ impl Listing {
 }
 
 impl Holder {
-    /// Whether the server is `up`, once it has looked for each disk's label and for missing files.
+    /// Whether the server is `up`, once it has looked for each disk's label and for missing files,
+    /// read a share from each disk, and written to its data directory.
     pub(crate) async fn confirm_disks(&self) -> bool {
         let (env, asked) = (self.env(), self.env().now());
         let list = async |store: Store| {
-            let listed = store.run_while_in_use(env, ShareStore::look_for_files).await;
+            let listed = store.run_while_in_use(env, read_and_list).await;
             listed.is_none_or(|listed| listed.is_ok())
         };
         let look = async {
+            self.context.disk_watch.probe_now().await;
             while self.label.looked_at() < asked
                 || self.shares.drives().iter().any(|drive| *drive.found_at.lock() < asked)
             {
@@ -58,6 +61,14 @@ impl Holder {
         self.note_damage(&mut planner);
         has_looked && !self.is_recovering(&planner)
     }
+}
+
+/// A read that fails is noted as damage, like a file that is missing.
+fn read_and_list(shares: &ShareStore) -> Result<(), StoreError> {
+    for pack in shares.packs_from(PackId::FIRST, 1) {
+        shares.read(pack, 0, 0..1);
+    }
+    shares.look_for_files()
 }
 
 #[cfg(test)]

@@ -334,7 +334,8 @@ impl Holder {
         }
         let (store_bytes, at) = (self.shares.flash.usage().disk_bytes, self.env().now());
         if deliveries.is_empty() || !stored || !self.intake.disk.lock().will_do(at, store_bytes) {
-            let limit = measure(&self.context, &*self.context.disk)?;
+            let segment_bytes = self.shares.flash.largest_segment_bytes();
+            let limit = measure(&self.context, &*self.context.disk, segment_bytes)?;
             *self.intake.disk.lock() = Measurement { limit, store_bytes, at };
         }
         Ok(())
@@ -362,12 +363,18 @@ impl Holder {
     }
 }
 
-/// The size and the use of a file system. It may wait for the disk.
-pub(super) fn measure(context: &Context, disk: &dyn Disk) -> Result<Limit, StoreError> {
+/// The size and the use of a file system, whose largest segment has `segment_bytes`. It may wait for
+/// the disk.
+pub(super) fn measure(
+    context: &Context,
+    disk: &dyn Disk,
+    segment_bytes: u64,
+) -> Result<Limit, StoreError> {
     let Space { total_bytes, free_bytes } =
         disk.space().map_err(|error| StoreError::io(".", error))?;
     let used_bytes = total_bytes.saturating_sub(free_bytes);
-    Ok(Limit { total_bytes, used_bytes, reserve_bytes: context.settings.reserve(total_bytes) })
+    let reserve_bytes = context.settings.reserve_beside(total_bytes, segment_bytes);
+    Ok(Limit { total_bytes, used_bytes, reserve_bytes })
 }
 
 pub(super) async fn run(holder: Arc<Holder>) -> Result<(), Stop> {

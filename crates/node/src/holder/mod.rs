@@ -303,7 +303,8 @@ impl Holder {
             let reply = match store {
                 Store::Flash(shares) => {
                     let _thread = thread.await;
-                    context.env.blocking(move || read(&shares)).await
+                    let read = context.env.blocking(move || read(&shares));
+                    context.disk_watch.during(&context.env, read).await
                 }
                 Store::Drive(drive) => drive.read(read).await,
             };

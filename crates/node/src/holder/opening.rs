@@ -70,7 +70,7 @@ impl<'a> Bay<'a> {
         let open = move |step: &dyn Fn()| {
             let owner = context.identity.owner();
             label::refuse_alias(&*disk, &*context.disk, context.env.random())?;
-            let sizes = context.settings.share_options(measure(&context, &*disk)?.total_bytes);
+            let sizes = context.settings.share_options(measure(&context, &*disk, 0)?.total_bytes);
             let options =
                 ShareOptions { open_files: OPEN_FILES, drive_id: Some(label.id), ..sizes };
             let run = context.env.random();
@@ -136,6 +136,7 @@ pub(super) fn read_label(context: &Context, disk: &dyn Disk) -> Result<Label, St
 
 pub(super) fn measure_drive(context: &Context, drive: &Drive) -> Result<(), StoreError> {
     let store_bytes = drive.shares().usage().disk_bytes;
-    drive.set_limit(measure(context, drive.disk())?, store_bytes);
+    let segment_bytes = drive.shares().largest_segment_bytes();
+    drive.set_limit(measure(context, drive.disk(), segment_bytes)?, store_bytes);
     Ok(())
 }

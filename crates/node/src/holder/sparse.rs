@@ -105,6 +105,17 @@ impl Holder {
         self.planner.lock().packs_from(first).take(limit).collect()
     }
 
+    /// How many of the first `limit` packs need more shares than there are servers that answer.
+    pub(crate) fn count_out_of_reach(&self, limit: usize) -> u64 {
+        let answering = 1 + self.context.peers.of_serving_peers(|_| ()).len();
+        let lacking = self.context.identity.shape.threshold().saturating_sub(answering);
+        let planner = self.planner.lock();
+        let floors = &planner.set_view().set.floors;
+        let packs = planner.packs_from(Serial(0)).take(if lacking > 0 { limit } else { 0 });
+        packs.filter(|(_, it)| usize::from(floors.floor(it.serial, it.level)) < lacking).count()
+            as u64
+    }
+
     pub(crate) fn gone_from(&self, first: Serial, limit: usize) -> Vec<(PackId, Pack)> {
         self.planner.lock().gone_from(first, limit)
     }

@@ -16,8 +16,8 @@ use shardwright_store::Delivery;
 
 use super::Repairer;
 
-/// The memory for shares that come in pieces, until they are on disk. Helpers keep the others meanwhile.
-pub(super) const RECEIVING_BYTES: u64 = 48 << 20;
+/// There is memory for this many large shares, until they are on disk. Helpers keep the others meanwhile.
+pub(super) const RECEIVING_SHARES: u64 = 6;
 /// A share comes in pieces if it is larger than this part of `pack_bytes`.
 const WHOLE_DIVISOR: u64 = 8;
 /// A helper may be silent for one request timeout, and one more for every 32 MiB of the pack.

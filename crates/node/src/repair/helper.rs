@@ -26,8 +26,8 @@ use crate::{coding, pieces};
 
 /// The memory for packs that are being decoded: two volumes. Beyond it, askers are sent elsewhere.
 pub(super) const DECODING_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
-/// The memory for shares that are being coded and sent.
-pub(super) const SENDING_BYTES: u64 = 64 << 20;
+/// There is memory for this many large shares that are being coded and sent.
+pub(super) const SENDING_SHARES: u64 = 8;
 /// An asker is sent elsewhere once it has this much of what the others have left of that memory.
 const ASKER_PERCENT: u64 = 33;
 

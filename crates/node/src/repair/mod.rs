@@ -61,6 +61,8 @@ const INVITED_FACTOR: u64 = 3;
 const DIVIDED_PACKS: usize = 1024;
 /// Volumes are begun this much faster than the link can bring their shares.
 const VOLUME_PACE: f64 = 1.25;
+/// The size of a large share, unless the settings make all shares smaller.
+const SHARE_BYTES: u64 = 8 << 20;
 
 /// The part of a server that fetches the shares that it lacks, and rebuilds those of others.
 pub(crate) struct Repairer {
@@ -116,6 +118,8 @@ impl Repairer {
         holder: &Arc<Holder>,
         reader: &Arc<Reader>,
     ) -> Arc<Repairer> {
+        let settings = &context.settings;
+        let share_bytes = settings.volume_share_bytes.max(2 * settings.pack_bytes).min(SHARE_BYTES);
         let repairer = Arc::new(Repairer {
             context: context.clone(),
             holder: holder.clone(),
@@ -124,9 +128,9 @@ impl Repairer {
             landed: Notify::new(),
             latest_pace: Mutex::new((Moment::ZERO, f64::INFINITY)),
             has_ample_room: AtomicBool::new(false),
-            receiving: Budget::new(context.env.clone(), fetch::RECEIVING_BYTES),
+            receiving: Budget::new(context.env.clone(), fetch::RECEIVING_SHARES * share_bytes),
             decodings: Decodings::new(&context.env, helper::DECODING_BYTES),
-            sending: Budget::new(context.env.clone(), helper::SENDING_BYTES),
+            sending: Budget::new(context.env.clone(), helper::SENDING_SHARES * share_bytes),
         });
         context.env.spawn(run(repairer.clone(), order.clone()));
         repairer

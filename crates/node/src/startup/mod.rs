@@ -167,9 +167,14 @@ fn adopt(context: &Arc<Context>, contents: &Contents) {
 /// file never changes, so an error loses nothing, and is left for a real write to meet.
 async fn probe_disk(context: Arc<Context>) {
     loop {
-        context.env.sleep(PROBE_INTERVAL).await;
-        let sync = |context: &Context| context.disk.open(directory::VERSION_NOTE)?.sync();
-        _ = context.disk_watch.during(&context.env, on_disk(&context, sync)).await;
+        let touch = |context: &Context| {
+            let file = context.disk.open(directory::VERSION_NOTE)?;
+            // A frozen file system syncs a clean file at once, but holds this up.
+            file.truncate(file.size()?)?;
+            file.sync()
+        };
+        let probe = async { on_disk(&context, touch).await };
+        context.disk_watch.probe_after(&context.env, PROBE_INTERVAL, probe).await;
     }
 }
 

@@ -14,10 +14,14 @@ use shardwright_runtime::set_report;
 use super::survey;
 use crate::server::Server;
 
+/// A scrape looks at no more packs than this, to count those that are out of reach.
+const COUNTED_PACKS: usize = 1 << 16;
+
 /// The metrics of this server, which has no `server` while it starts.
 pub(crate) fn of_server(context: &Context, server: Option<&Server>) -> Vec<MetricFamily> {
     let mut snapshot = Snapshot(context.counters.collect());
-    snapshot.of_set(context);
+    let out_of_reach = server.map_or(0, |server| server.holder.count_out_of_reach(COUNTED_PACKS));
+    snapshot.of_set(context, out_of_reach);
     snapshot.of_report(context);
     snapshot.of_link(context);
     let leader = server.and_then(|server| server.order.leader());
@@ -79,7 +83,7 @@ pub(crate) async fn of_buckets(context: &Context, server: Option<&Server>) -> Ve
 struct Snapshot(Vec<MetricFamily>);
 
 impl Snapshot {
-    fn of_set(&mut self, context: &Context) {
+    fn of_set(&mut self, context: &Context, out_of_reach: u64) {
         let identity = context.identity;
         let set_report = set_report::gather(context);
         let id = identity.me.to_string();
@@ -108,7 +112,7 @@ impl Snapshot {
             (
                 "set_unreachable_packs",
                 "Packs that cannot be rebuilt without servers that do not answer.",
-                set_report.unreachable_packs(),
+                set_report.unreachable_packs().max(out_of_reach),
             ),
             (
                 "set_damaged_values",

@@ -148,3 +148,20 @@ fn the_end_of_a_long_round_of_the_scrub_is_remembered_across_a_restart() {
         assert!(ago_s() >= Some(10), "{:?}", ago_s());
     });
 }
+
+#[test]
+fn a_disk_that_hangs_during_its_refill_stops_no_other_refill() {
+    let settings = Settings { volume_share_bytes: PACK_BYTES, ..settings(true) };
+    run_on_sizes(&[(5, 3)], settings, |cluster| async move {
+        write_film(&cluster).await;
+        wipe(&cluster, 3);
+        until(&cluster, || cluster.own_status(3).is_some_and(|own| own.repair_packs > 0)).await;
+        cluster.server(3).timing.lock().disk_delay = Duration::from_secs(3600);
+        cluster.sleep(Duration::from_secs(10)).await;
+        wipe(&cluster, 4);
+        until(&cluster, || !cluster.is_harmed(4)).await;
+        [0, 3].into_iter().for_each(|id| cluster.stop(id, End::Kill));
+        cluster.sleep(Duration::from_secs(15)).await;
+        read_back(&cluster, 4, FILM).await;
+    });
+}

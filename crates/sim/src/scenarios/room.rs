@@ -3,15 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{DriveState, Result};
+use shardwright_api::{Command, Condition, DriveState, Key, Position, Result, Service};
+use shardwright_env::Disk;
 use shardwright_node::Settings;
 
 use super::admission::put;
-use super::full_voters::short_log;
+use super::full_voters::{index_bytes, long_key, short_log};
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::links::read_back;
 use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
+use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End, owner};
 use crate::history::Value;
 use crate::rng::SimRng;
@@ -97,5 +99,45 @@ fn writes_go_on_beside_servers_whose_only_drive_is_dead() {
             cluster.bays(id).all()[0].is_mounted = false;
             cluster.bays(id).all()[0].disconnect(true);
         })
+    });
+}
+
+/// The disks shrink after the ballast has been made, so it must suit the small ones.
+fn small_ballast() -> Settings {
+    Settings { ballast_bytes: 4000, ..short_log() }
+}
+
+async fn put_empty(cluster: &Cluster, gateway: usize, key: Key) -> Result<Position> {
+    let upload = cluster.process(gateway).expect("it runs").1.upload(<_>::default(), Some(0)).await;
+    let attributes = Value { seed: 0, size: 0 }.attributes();
+    upload?.finish(Command::Put { key, attributes, condition: Condition::Always }).await
+}
+
+async fn put_keys(cluster: &Cluster, bucket: &str, count: usize) -> Vec<(Key, Position)> {
+    let (gateway, mut stored) = (cluster.leader().expect("a leader"), Vec::new());
+    for _ in 0..count {
+        let key = Key { bucket: bucket.into(), key: long_key(cluster) };
+        let position = insist(cluster, || put_empty(cluster, gateway, key.clone())).await;
+        stored.push((key, position));
+    }
+    cluster.sleep(Duration::from_secs(7)).await;
+    stored
+}
+
+fn free_bytes(cluster: &Cluster, id: usize) -> u64 {
+    cluster.disk(id).space().expect("it works").free_bytes
+}
+
+#[test]
+fn a_voter_that_another_program_has_nearly_filled_stops_no_keys() {
+    run_on_sizes(&SIZES, small_ballast(), |cluster| async move {
+        put_keys(&cluster, PERMANENT_BUCKET, 400).await;
+        let (full, disk_bytes) = (follower(&cluster), 2 * index_bytes(&cluster, 0));
+        cluster.ids().for_each(|id| cluster.limit_disk(id, disk_bytes));
+        cluster.sleep(Duration::from_secs(7)).await;
+        cluster.disk(full).set_other_bytes(free_bytes(&cluster, full) - disk_bytes / 16);
+        until(&cluster, || cluster.own_status(full).is_some_and(|own| own.index_full)).await;
+        cluster.sleep(Duration::from_secs(2)).await;
+        put_keys(&cluster, PERMANENT_BUCKET, 100).await;
     });
 }

@@ -62,6 +62,11 @@ impl ShareStore {
         self.index.lock().space.has_nearly_dead()
     }
 
+    /// The most room that freeing one segment may take first. No I/O.
+    pub fn largest_segment_bytes(&self) -> u64 {
+        self.index.lock().space.largest_bytes
+    }
+
     /// Sets whether thorough reclaiming goes on until almost no waste is left. No I/O.
     pub fn set_frugal(&self, is_frugal: bool) {
         self.index.lock().space.is_frugal = is_frugal;

@@ -106,6 +106,8 @@ pub struct SpaceAccounting {
     colocate_bytes: u64,
     pub written_bytes: u64,
     pub is_frugal: bool,
+    /// The size of the largest segment that there has been since the store was opened.
+    pub largest_bytes: u64,
 }
 
 fn weight(entry: &LayerEntry) -> u64 {
@@ -130,6 +132,7 @@ impl SpaceAccounting {
             colocate_bytes: 0,
             written_bytes: 0,
             is_frugal: false,
+            largest_bytes: 0,
         }
     }
 
@@ -388,6 +391,7 @@ impl SpaceAccounting {
         };
         // An empty file counts as one byte, so that the store is not settled until it is removed.
         let size = account.size.max(1);
+        self.largest_bytes = self.largest_bytes.max(size);
         count(&mut self.disk_bytes, account.size + account.stale_bytes);
         count(&mut self.due_bytes, account.stale_bytes);
         match self.state(account) {
