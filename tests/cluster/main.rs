@@ -19,6 +19,7 @@ mod clocks;
 mod commands;
 mod compaction;
 mod damage;
+mod differing_states;
 #[cfg(target_os = "linux")]
 mod drives;
 #[cfg(target_os = "linux")]

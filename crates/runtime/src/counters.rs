@@ -40,6 +40,8 @@ pub struct Counters {
     pub share_decodes: IntCounter,
     pub miscoded_reads: IntCounter,
     pub memory_errors: IntCounter,
+    /// How often this server, as the leader, has come to the end of the index in comparing the voters' states.
+    pub compared_indexes: IntCounter,
     pub verified_moves: IntCounter,
     pub cross_checked_packs: IntCounter,
     pub peer_reads: ByCause,
@@ -168,6 +170,10 @@ impl Counters {
             miscoded_reads: all.counter(
                 "miscoded_reads_total",
                 "Reads whose fragments all passed their checksums, but gave a value that failed its own.",
+            ),
+            compared_indexes: all.counter(
+                "index_comparisons_total",
+                "Passes over the voters' indexes that this server has finished as the leader, with no difference.",
             ),
             memory_errors: all.counter(
                 "memory_errors_total",

@@ -22,9 +22,9 @@ use shardwright_env::Disk;
 use shardwright_store::{StoreError, note};
 
 use crate::context::Context;
-use crate::notes;
 use crate::rpc::peers::Divergence;
 use crate::stop::Stop;
+use crate::{dissent, notes};
 
 /// The file in the data directory that holds the evidence.
 pub const DIVERGED: &str = "diverged";
@@ -67,7 +67,8 @@ pub fn compare_with_current(
 /// Whether this server or a voter that it hears has halted. No share may be dropped then, since
 /// either history may be the one that is kept.
 pub fn is_known(context: &Context) -> bool {
-    context.peers.is_halted() || context.peers.halted_peer().is_some()
+    let peers = &context.peers;
+    peers.is_halted() || peers.halted_peer().is_some() || !peers.dissenters().is_empty()
 }
 
 /// Whether a voter may start. If an operator has removed the evidence of a fork, `is_safe` decides
@@ -128,7 +129,7 @@ pub fn problem(context: &Context) -> Option<String> {
     if let Some(divergence) = context.peers.divergence() {
         return Some(explain(&divergence));
     }
-    let voter = context.peers.halted_peer()?;
+    let Some(voter) = context.peers.halted_peer() else { return dissent::problem(context) };
     Some(format!(
         "server {voter} has stopped, because the cluster's history has diverged; {ADVICE}"
     ))

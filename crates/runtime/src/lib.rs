@@ -10,6 +10,7 @@ pub mod context;
 pub mod counters;
 pub mod crew;
 pub mod disk_watch;
+pub mod dissent;
 pub mod divergence;
 pub mod errors;
 pub mod hedges;

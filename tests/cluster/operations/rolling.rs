@@ -126,6 +126,7 @@ async fn each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_faile
         is_over.store(true, Ordering::Relaxed);
     });
     assert!(cluster.settled().await.nodes.iter().all(|node| node.incarnation == 1));
+    cluster.compared().await;
 
     cluster.kill(&[0]);
     let before = files::contents(cluster.data_dir(0));

@@ -111,7 +111,13 @@ async fn lagging_voter_catches_up(version: u8, by_snapshot: bool) -> Cluster {
 
 #[tokio::test]
 async fn a_voter_that_was_behind_at_the_upgrade_answers_as_before_once_it_has_the_old_entries() {
-    lagging_voter_catches_up(10, false).await;
+    let cluster = lagging_voter_catches_up(10, false).await;
+    // Its rows are in another format than the others', and are equal all the same.
+    crate::harness::eventually("level 12", async || {
+        Ok(cluster.client().raise_level(12, false).await?)
+    })
+    .await;
+    cluster.compared().await;
 }
 
 #[tokio::test]

@@ -5,6 +5,7 @@ use shardwright_client::{NodeState, NodeStatus, Status};
 
 use super::Cluster;
 use crate::harness::eventually;
+use crate::harness::monitoring::total;
 
 impl Cluster {
     /// Waits until every running server says that it can serve.
@@ -85,6 +86,22 @@ impl Cluster {
             Ok(())
         })
         .await;
+    }
+
+    /// Waits until the voters' whole indexes have been compared once more, and demands that no server
+    /// then knows of a difference.
+    pub async fn compared(&self) {
+        let running = self.running();
+        let passes = async || total(self, &running, "index_comparisons_total").await;
+        let before = passes().await;
+        eventually("a comparison of the indexes", async || {
+            ensure!(passes().await > before, "none has ended");
+            Ok(())
+        })
+        .await;
+        for &id in &running {
+            assert!(!self.log(id).contains("state_differs"), "server {id} has been outvoted");
+        }
     }
 
     /// Waits until one of these servers has printed this text, in any of its runs.

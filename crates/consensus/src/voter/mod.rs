@@ -15,6 +15,7 @@
 
 mod apply;
 mod change_log;
+mod comparing;
 mod copied;
 mod currency;
 mod disk_budget;
@@ -136,7 +137,9 @@ impl Voter {
         crew.spawn_urgent(reads.clone().run());
         crew.spawn(watches.clone().run());
         let threads = QueryThreads::new(&context.env);
-        Arc::new(Voter { shared, proposers, reads, watches, snapshot_source, threads })
+        let voter = Arc::new(Voter { shared, proposers, reads, watches, snapshot_source, threads });
+        voter.crew().spawn(voter.clone().compare_states());
+        voter
     }
 
     /// The tasks that last for as long as this server votes.

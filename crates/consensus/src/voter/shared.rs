@@ -18,6 +18,7 @@ use shardwright_runtime::watch::Watch;
 use tokio::sync::mpsc;
 
 use super::change_log::ChangeLog;
+use super::comparing::Comparing;
 use super::currency::Currency;
 use super::disk_budget::DiskBudget;
 use super::estate::Estate;
@@ -41,6 +42,7 @@ pub(super) struct Shared {
     pub(super) crew: Crew,
     pub(super) index: Arc<dyn Index>,
     pub(super) disk_budget: Arc<DiskBudget>,
+    pub(super) comparing: Comparing,
     /// The driver's queue, to which every task adds.
     events: mpsc::Sender<Event>,
 
@@ -116,6 +118,7 @@ impl Shared {
             estate,
             index: index.clone(),
             disk_budget: Arc::new(disk_budget),
+            comparing: Comparing::default(),
             events,
             state,
             checkpoint,

@@ -11,6 +11,7 @@
 
 pub mod abandon;
 pub mod audit;
+mod digest;
 mod listing;
 mod live_values;
 pub mod lookahead;

@@ -7,6 +7,7 @@
 //!
 //! | module | the question that it answers |
 //! |---|---|
+//! | [`comparison`] | Which voters must stop, if their states differ? |
 //! | [`reads`] | Which reads may use a read index that the leader has sent? |
 //! | [`poll`] | When may a follower work out a read index for itself? |
 //! | [`confirmation`] | When may the leader give out a read index, or append an entry? |
@@ -21,6 +22,7 @@
 //! `tests/transcripts/failover.txt` is an annotated run of a change of leader.
 
 pub mod backpressure;
+pub mod comparison;
 pub mod confirmation;
 pub mod disk_budget;
 pub mod headway;

@@ -95,12 +95,12 @@ pub fn record(story: &mut Story, rng: &mut StdRng, now_ms: u64) -> Record {
 
 #[test]
 fn every_row_is_the_same_with_any_lanes_rounds_and_restarts() {
-    compare_lanes(record);
+    compare_lanes(20, record);
 }
 
 #[test]
 fn so_are_the_rows_of_versions() {
-    compare_lanes(|story, rng, now_ms| {
+    compare_lanes(20, |story, rng, now_ms| {
         let mut batch = match rng.random_range(0..40) {
             0 => story.batch(1, [delete("")]),
             1..10 => {
@@ -121,9 +121,9 @@ fn so_are_the_rows_of_versions() {
     });
 }
 
-pub fn compare_lanes(record: fn(&mut Story, &mut StdRng, u64) -> Record) {
+pub fn compare_lanes(seeds: u64, record: fn(&mut Story, &mut StdRng, u64) -> Record) {
     let mut steps_in_lanes = 0;
-    for seed in 0..20 {
+    for seed in 0..seeds {
         let (mut story, mut rng) = (Story::new(), StdRng::seed_from_u64(seed));
         (0..3).for_each(|_| _ = issue(&mut story, 0, None));
         let rule = LifecycleRule { is_enabled: true, objects: Some(LIFETIME), ..<_>::default() };

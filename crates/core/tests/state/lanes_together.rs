@@ -125,5 +125,6 @@ fn record(story: &mut Story, rng: &mut StdRng, now_ms: u64) -> Record {
 
 #[test]
 fn every_row_is_the_same_with_all_features_together() {
-    compare_lanes(record);
+    // Many of these runs fall back to one thread, so it takes more seeds to try the lanes as often.
+    compare_lanes(120, record);
 }

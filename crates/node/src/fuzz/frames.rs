@@ -174,7 +174,9 @@ impl Mutator {
                     continue;
                 }
                 Some(
-                    Body::Halted(_) | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
+                    Body::Halted(_)
+                    | Body::Dissents
+                    | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
                 ) => OUTSIDER,
                 Some(Body::Request(_, Request::Rejoin(..))) => UNTRUSTED,
                 _ => sent.from,

@@ -23,9 +23,9 @@ use shardwright_api::{NodeState, NodeStatus};
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::startup::{Action, Event, Startup};
 use shardwright_runtime::context::{Context, on_disk};
-use shardwright_runtime::divergence;
 use shardwright_runtime::rpc::message::Report;
 use shardwright_runtime::stop::Stop;
+use shardwright_runtime::{dissent, divergence};
 
 use self::directory::{Contents, retry_while_full};
 pub use self::directory::{abandon_history, format};
@@ -74,6 +74,7 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     on_disk(context, files::recall).await?;
     context.env.spawn(news::tell_peers(context.clone()));
     context.spawn_vital(divergence::publish(context.clone()));
+    context.spawn_vital(dissent::publish(context.clone()));
     recall_notes(context).await?;
 
     let is_superseded = on_disk(context, directory::is_superseded).await?;
@@ -118,7 +119,9 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
 async fn recall_notes(context: &Arc<Context>) -> Result<(), Stop> {
     let followed = on_disk(context, followed::recall).await?;
     *context.followed.lock() = followed;
-    let has_diverged = on_disk(context, divergence::recall).await?;
+    let has_diverged =
+        on_disk(context, |it| Ok::<_, Stop>(divergence::recall(it)? || dissent::recall(it)?))
+            .await?;
     if has_diverged {
         let position = on_disk(context, refounding::committed_position).await;
         context.startup_status.halted_position.set(position);

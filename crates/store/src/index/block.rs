@@ -10,6 +10,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::Entry;
 
@@ -89,6 +90,8 @@ pub struct Block {
     /// Each key in full, and then its value.
     raw: Bytes,
     spans: Box<[Span]>,
+    /// The hash of `raw`.
+    hash: u64,
 }
 
 impl Block {
@@ -117,7 +120,12 @@ impl Block {
                 has_value: value_bytes.is_some(),
             });
         }
-        Some(Block { raw: Bytes::copy_from_slice(&raw), spans: spans.into() })
+        Some(Block { raw: Bytes::copy_from_slice(&raw), spans: spans.into(), hash: xxh3_64(&raw) })
+    }
+
+    /// Whether its keys and values are still those that were decoded.
+    pub fn is_intact(&self) -> bool {
+        xxh3_64(&self.raw) == self.hash
     }
 
     pub fn len(&self) -> usize {

@@ -48,6 +48,7 @@ pub fn write_sealed(basis: &Basis, table_dir: &TableDir, lanes: &Lanes) -> Resul
     for builder in lanes.map(ranges, write_range) {
         run.append(builder?)?;
     }
+    sealed.iter().try_for_each(Shards::check_latest)?;
     Ok(run)
 }
 

@@ -7,6 +7,9 @@
 //! end, and a hash table finds a key. Keys are divided among *shards* by their hash, so that each lane
 //! can fill its own. They are sorted only when a scan needs it, and then only the *family* that it
 //! reaches: the keys with one first byte.
+//!
+//! A bit that flipped here would make this voter differ from the others for good. So each key and value
+//! is checked against its hash when it is read, and all are before a flush is committed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,9 +19,10 @@ use bytes::Bytes;
 use hashbrown::HashTable;
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use shardwright_core::lanes::Lanes;
-use shardwright_core::model::row_map::HashedRow;
+use shardwright_core::model::row_map::{self, HashedRow};
 
 use super::{Entries, Entry};
+use crate::{Result, StoreError};
 
 /// A scan releases its locks after this many keys, so that it does not hold up the writer.
 const SCAN_STEP_KEYS: usize = 32;
@@ -83,6 +87,7 @@ struct Value {
     version: u64,
     /// `None` is a tombstone.
     bytes: Option<Range<usize>>,
+    hash: u64,
     /// The key's value before this one.
     earlier: Option<Number>,
 }
@@ -130,9 +135,11 @@ impl Memtable {
     }
 
     /// The key's value or tombstone at `version`, if it had been written by then.
-    pub fn get(&self, key: &[u8], hash: u64, version: u64) -> Option<Option<Bytes>> {
+    pub fn get(&self, key: &[u8], hash: u64, version: u64) -> Result<Option<Option<Bytes>>> {
         let writes = self.shards[shard_of(hash)].read();
-        Some(writes.value(writes.find(key, hash)?, version)?.map(Bytes::copy_from_slice))
+        writes.by_hash.iter_hash(hash).try_for_each(|&key| writes.check(key, version))?;
+        let found = writes.find(key, hash).and_then(|key| writes.value(key, version));
+        Ok(found.map(|value| value.map(Bytes::copy_from_slice)))
     }
 
     pub fn read(&self) -> Shards<'_> {
@@ -145,7 +152,7 @@ impl Memtable {
         let (mut families, from) = (self.families(), from.clone());
         families.retain(|family| wanted.contains(family));
         let scan = move |family| self.scan_family(family, from.to_vec(), version);
-        Box::new(families.into_iter().flat_map(scan).map(Ok))
+        Box::new(families.into_iter().flat_map(scan))
     }
 
     /// Puts the new keys into their families, and lists those.
@@ -166,7 +173,7 @@ impl Memtable {
         family: u8,
         mut from: Vec<u8>,
         version: u64,
-    ) -> impl Iterator<Item = Entry> {
+    ) -> impl Iterator<Item = Result<Entry>> {
         let steps = std::iter::from_fn(move || {
             let (mut order, shards) = (self.order.lock(), self.read());
             let sorted = order.families.get_mut(&family)?.sort(&shards);
@@ -178,7 +185,10 @@ impl Memtable {
             let rest = &sorted[sorted.partition_point(is_before)..];
             let step = &rest[..rest.len().min(SCAN_STEP_KEYS)];
             from = [shards.key(step.last()?), &[0]].concat();
-            Some(shards.entries(step, version))
+            let check =
+                |place: &Place| shards.0[usize::from(place.shard)].check(place.key, version);
+            let damage = step.iter().try_for_each(check).err().map(Err);
+            Some(damage.into_iter().chain(shards.entries(step, version).into_iter().map(Ok)))
         });
         steps.flatten()
     }
@@ -218,6 +228,13 @@ impl Shards<'_> {
         })
     }
 
+    /// Fails if any of those has changed since it was written.
+    pub fn check_latest(&self) -> Result<()> {
+        self.0.iter().try_for_each(|writes| {
+            (0..writes.keys.len() as Number).try_for_each(|key| writes.check(key, u64::MAX))
+        })
+    }
+
     fn key(&self, place: &Place) -> &[u8] {
         self.0[usize::from(place.shard)].key(place.key)
     }
@@ -249,7 +266,8 @@ impl Writes {
             }
         };
         let bytes = value.map(|value| self.keep(value));
-        self.values.push(Value { version, bytes, earlier });
+        let hash = row_map::hash(value.unwrap_or_default());
+        self.values.push(Value { version, bytes, hash, earlier });
     }
 
     fn keep(&mut self, bytes: &[u8]) -> Range<usize> {
@@ -266,20 +284,53 @@ impl Writes {
     }
 
     fn value(&self, key: Number, version: u64) -> Option<Option<&[u8]>> {
+        self.value_at(key, version).map(|value| self.bytes_of(value))
+    }
+
+    fn bytes_of(&self, value: &Value) -> Option<&[u8]> {
+        value.bytes.clone().map(|range| &self.bytes[range])
+    }
+
+    fn check(&self, key: Number, version: u64) -> Result<()> {
+        let is_sound = |it: &Value| row_map::hash(self.bytes_of(it).unwrap_or_default()) == it.hash;
+        match row_map::hash(self.key(key)) == self.keys[key as usize].hash
+            && self.value_at(key, version).is_none_or(is_sound)
+        {
+            true => Ok(()),
+            false => Err(StoreError::Damaged("a row has changed in this server's memory".into())),
+        }
+    }
+
+    fn value_at(&self, key: Number, version: u64) -> Option<&Value> {
         let mut value = &self.values[self.keys[key as usize].latest as usize];
         while value.version > version {
             value = &self.values[value.earlier? as usize];
         }
-        Some(value.bytes.clone().map(|range| &self.bytes[range]))
+        Some(value)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use shardwright_core::model::row_map;
     use xxhash_rust::xxh3::xxh3_64;
 
     use super::*;
+
+    #[test]
+    fn a_bit_that_flips_in_a_key_or_a_value_is_caught_by_every_reader() {
+        let row = HashedRow { hash: row_map::hash(b"key"), key: b"key", value: Some(b"value") };
+        for flipped in (0..8).map(Some).chain([None]) {
+            let memtable = Memtable::default();
+            memtable.write(&[row], &Lanes::ONE);
+            if let Some(at) = flipped {
+                memtable.shards[shard_of(row.hash)].write().bytes[at] ^= 2;
+            }
+            assert_eq!(memtable.get(row.key, row.hash, 1).is_err(), flipped.is_some());
+            assert_eq!(memtable.read().check_latest().is_err(), flipped.is_some());
+            let first = memtable.scan(&Bytes::new(), b"z", 1).next().unwrap();
+            assert_eq!(first.is_err(), flipped.is_some());
+        }
+    }
 
     #[test]
     fn keys_that_collide_in_the_filters_do_not_collide_in_the_memtable() {

@@ -207,8 +207,9 @@ impl Table {
                 group
             }
         };
-        let directory = blocks.get(&place(group.directory))?;
-        Some(blocks.get(&below(&directory)?)?.get(key))
+        let intact = |place| blocks.get(&place).filter(|block| block.is_intact());
+        let directory = intact(place(group.directory))?;
+        Some(intact(below(&directory)?)?.get(key))
     }
 
     /// The entries from `from` on.
@@ -324,7 +325,10 @@ impl Table {
     }
 
     fn block(&self, pointer: Pointer, policy: CachePolicy) -> Result<Arc<Block>> {
-        self.fetch(&self.caches.blocks, pointer, policy, || self.read_block(pointer))
+        let block =
+            self.fetch(&self.caches.blocks, pointer, policy, || self.read_block(pointer))?;
+        // A bit may have flipped while it was cached.
+        if block.is_intact() { Ok(block) } else { self.read_block(pointer) }
     }
 
     fn fetch<T: Part + ?Sized>(

@@ -38,9 +38,10 @@ impl LsmView {
         search: impl Fn(&Table, KeyHash) -> Result<Option<Option<Bytes>>>,
     ) -> Result<Option<Bytes>> {
         let hash = row_map::hash(key);
-        let in_memory = self.memtables().find_map(|(table, version)| table.get(key, hash, version));
-        if let Some(found) = in_memory {
-            return Ok(found);
+        for (table, version) in self.memtables() {
+            if let Some(found) = table.get(key, hash, version)? {
+                return Ok(found);
+            }
         }
         let hash = KeyHash::of(key);
         for table in self.tree.runs().filter_map(|run| run.table_for(key)) {

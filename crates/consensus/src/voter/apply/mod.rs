@@ -149,7 +149,8 @@ impl Applier {
     /// Applies a round of entries, and publishes the state. Returns whether it stopped at a
     /// snapshot for which there is no space.
     fn round(&mut self) -> Result<bool, Stop> {
-        let (mut bytes, round_bytes) = (0, self.round_bytes());
+        let (mut bytes, mut round_bytes) = (0, self.round_bytes());
+        let compared_at = self.shared.comparing.wanted_index();
         let mut lacks_room = false;
         let (mut round, mut puts) = (Vec::new(), Vec::new());
         while let Some(apply) = self.work.pop_front_if(|_| bytes < round_bytes) {
@@ -157,6 +158,9 @@ impl Applier {
                 Apply::Entries(mut entries) => {
                     while let Some(entry) = entries.pop_front_if(|_| bytes < round_bytes) {
                         bytes += cost(&entry.data);
+                        if compared_at == Some(entry.index) {
+                            round_bytes = bytes;
+                        }
                         round.push(entry);
                     }
                     if !entries.is_empty() {
@@ -242,7 +246,8 @@ impl Applier {
         let is_later = state.meta.applied >= self.shared.state.peek(|last| last.meta.applied);
         assert!(is_later, "the state that readers see never goes back");
         let seat = state.meta.seat();
-        self.shared.state.set(state);
+        self.shared.state.set(state.clone());
+        self.shared.comparing.offer(&state);
         if seat > context.peers.seat() {
             context.note_seat(seat, &set_view.numbering, &set_view.catalog);
         }

@@ -39,6 +39,7 @@ use shardwright_core::recovery::continuity::{Greeting, Origin};
 use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
+use shardwright_core::voting::comparison::{Comparison, Digest};
 use shardwright_core::voting::disk_budget::IndexRoom;
 use shardwright_core::voting::poll::Standing;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
@@ -134,6 +135,8 @@ pub enum Body {
     GivenUp(Vec<u64>),
     /// Which set votes, after its checksum. The receiver takes this while it starts, too.
     Signpost(u32, Box<Signpost>),
+    /// The sender has halted, because its state was outvoted.
+    Dissents,
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.
@@ -255,6 +258,8 @@ pub enum Notice {
     Poll(u64),
     /// That answer. Unlike a reply, it is dropped after a break in contact, as Raft's messages are.
     Polled(u64, Standing),
+    /// The receiver's state has differed from the others' in two comparisons, of which this is the second.
+    Outvoted(Comparison),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
@@ -356,6 +361,8 @@ pub enum Request {
     Inherit(Lineage),
     /// From the leader to an heir: answer once this entry is applied.
     IsHeirReady(u64),
+    /// Asks a voter for the digest of its state at a Raft index, with the slice of rows from this key on.
+    Digest { index: u64, from: Vec<u8> },
 }
 
 /// What a server asks of a helper.
@@ -577,6 +584,11 @@ pub enum Reply {
     Stream(StreamPart),
     Inherit(Bequest),
     IsHeirReady(Incarnation),
+    /// `next` is where the next slice begins. It is empty after the last.
+    Digest {
+        digest: Digest,
+        next: Vec<u8>,
+    },
 }
 
 impl Envelope {

@@ -1,4 +1,4 @@
-//! Cutting a server off from all but pings, once its history is known to have diverged.
+//! Cutting a server off from all but pings, once its history or its state is known to differ from the others'.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::recovery::choice::Choice;
+use shardwright_core::voting::comparison::Comparison;
 use shardwright_env::Lane;
 
 use super::Peers;
@@ -26,7 +27,46 @@ pub struct Divergence {
     pub index: u64,
 }
 
+/// The evidence that this voter's state is not the majority's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Dissent {
+    pub(crate) comparison: Comparison,
+    /// The servers of all sets, which must be told.
+    pub(crate) servers: Vec<ServerId>,
+}
+
 impl Peers {
+    pub(crate) fn halt_in_dissent(&self, dissent: Dissent) {
+        self.dissent.set(Some(Arc::new(dissent)));
+    }
+
+    pub(crate) fn dissent(&self) -> Option<Arc<Dissent>> {
+        self.dissent.get()
+    }
+
+    pub(crate) async fn dissented(&self) -> Arc<Dissent> {
+        self.dissent.wait(Clone::clone).await
+    }
+
+    pub(crate) fn show_dissent(&self, dissent: &Dissent) {
+        for &server in dissent.servers.iter().filter(|&&server| server != self.identity.me) {
+            self.send(server, Lane::Order, Body::Dissents);
+        }
+    }
+
+    pub(super) fn heard_of_dissent(&self, from: ServerId) {
+        if self.voters().contains(from) {
+            self.dissenters.lock().insert(from, self.env.now());
+        }
+    }
+
+    /// The voters that have lately said that they were outvoted.
+    pub(crate) fn dissenters(&self) -> Vec<ServerId> {
+        let mut dissenters = self.dissenters.lock();
+        dissenters.retain(|_, &mut at| self.env.since(at) < HALT_REPORT_TIME);
+        dissenters.keys().copied().collect()
+    }
+
     /// Halts this server, unless it has halted already.
     pub(crate) fn halt(&self, divergence: Divergence) {
         if !self.is_halted() {
@@ -36,7 +76,7 @@ impl Peers {
 
     /// Whether this server has halted.
     pub fn is_halted(&self) -> bool {
-        self.divergence.peek(Option::is_some)
+        self.divergence.peek(Option::is_some) || self.dissent.peek(Option::is_some)
     }
 
     /// The reason why this server has halted, if it has.
@@ -86,7 +126,7 @@ impl Peers {
 
     /// Refuses a request that has reached a halted server, and says why.
     pub(super) fn refuse_as_halted(&self, asker: ServerId, lane: Lane, id: u64) {
-        self.send(asker, lane, Body::Halted(Vec::new()));
+        self.send(asker, lane, self.dissent().map_or(Body::Halted(Vec::new()), |_| Body::Dissents));
         self.send(asker, lane, Body::Reply(id, Reply::Refused));
     }
 }
@@ -98,6 +138,7 @@ impl Body {
             self,
             Body::Ping { .. }
                 | Body::Halted(_)
+                | Body::Dissents
                 | Body::Recovered(_)
                 | Body::Reply(_, Reply::Refused)
         )

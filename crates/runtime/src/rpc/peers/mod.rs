@@ -61,6 +61,7 @@ use self::contacts::Contacts;
 use self::continuity::Doubts;
 use self::distance::Distance;
 use self::errands::Errands;
+pub(crate) use self::halt::Dissent;
 pub use self::halt::Divergence;
 use self::level::Levels;
 pub use self::link::SMALL_BYTES;
@@ -135,6 +136,10 @@ pub struct Peers {
     choice: Mutex<Option<Choice>>,
     /// The last voter to say that it has halted, and when.
     halted_peer: Mutex<Option<(ServerId, Moment)>>,
+    /// Set once this voter's state has been outvoted.
+    dissent: Watch<Option<Arc<Dissent>>>,
+    /// When each other voter last said that of itself.
+    dissenters: Mutex<BTreeMap<ServerId, Moment>>,
     is_shut_down: AtomicBool,
     generation: AtomicU32,
     /// A later generation that a peer has told this server of.
@@ -198,6 +203,8 @@ impl Peers {
             divergence: Watch::new(None),
             choice: Mutex::new(None),
             halted_peer: Mutex::new(None),
+            dissent: Watch::new(None),
+            dissenters: Mutex::default(),
             is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),
             later_generation: Watch::new(None),
@@ -252,6 +259,7 @@ impl Peers {
         }
         match body {
             Body::Halted(histories) => return self.heard_of_halt(from, histories),
+            Body::Dissents => return self.heard_of_dissent(from),
             Body::Moves(moves) => return self.told_of_moves(from, moves),
             Body::Signpost(sum, signpost) => return self.shown_signpost(from, sum, *signpost),
             _ if self.redirects(from, lane, &body) => return,
@@ -270,7 +278,11 @@ impl Peers {
             Body::Ping { stage, clock, report } => {
                 self.pinged(from, origin.run, stage, clock, *report)
             }
-            Body::Halted(_) | Body::Recovered(_) | Body::Moves(_) | Body::Signpost(..) => {}
+            Body::Halted(_)
+            | Body::Dissents
+            | Body::Recovered(_)
+            | Body::Moves(_)
+            | Body::Signpost(..) => {}
             Body::UnderWay(ids) => self.told_of_errands(from, ids),
             Body::GivenUp(ids) => self.errands.give_up(from, &ids),
             Body::PassOn { to, frame } => self.pass_on(from, to, frame),

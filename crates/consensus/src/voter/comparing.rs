@@ -1,0 +1,140 @@
+//! Comparing the voters' states, so that one which differs is [stopped](shardwright_runtime::dissent).
+//!
+//! Every few seconds the leader names a Raft index that is about to be applied, and a slice of the rows.
+//! Each voter's applier ends a round at that index, and another thread hashes that state. So nothing is
+//! added to the log, and no write waits. If the digests differ twice in a row, the leader shows them to
+//! the voters that must stop, of which it may be one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::stored::Format;
+use shardwright_core::state::query::Reach;
+use shardwright_core::state::read::State;
+use shardwright_core::voting::comparison::{Comparison, Digest};
+use shardwright_env::Lane;
+use shardwright_runtime::dissent;
+use shardwright_runtime::rpc::message::{Notice, Reply, Request};
+use shardwright_runtime::rpc::peers::Responder;
+use tokio::sync::oneshot;
+
+use super::Voter;
+
+const INTERVAL: Duration = Duration::from_secs(5);
+/// The leader names the index that it expects to reach after this long.
+const LEAD_TIME: Duration = Duration::from_millis(300);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// What a voter remembers from one comparison to the next.
+#[derive(Default)]
+pub(super) struct Comparing {
+    /// The index at which the state is wanted.
+    wanted: Mutex<Option<(u64, oneshot::Sender<State>)>>,
+    /// The last digest that this voter gave, and its index.
+    given: Mutex<Option<(u64, Digest)>>,
+    /// The first key of the current slice. Followers note it too, so that a new leader goes on there.
+    from: Mutex<Vec<u8>>,
+}
+
+impl Comparing {
+    /// The entry after which the applier should publish its state.
+    pub(super) fn wanted_index(&self) -> Option<u64> {
+        self.wanted.lock().as_ref().map(|&(index, _)| index)
+    }
+
+    /// Takes each state that the applier has published.
+    pub(super) fn offer(&self, state: &State) {
+        if let Some((_, sender)) = self.wanted.lock().take_if(|it| it.0 <= state.meta.applied) {
+            let _ = sender.send(state.clone());
+        }
+    }
+}
+
+impl Voter {
+    /// Answers [`Request::Digest`].
+    pub fn serve_digest(self: Arc<Self>, index: u64, from: Vec<u8>, responder: Responder) {
+        self.shared.context.clone().env.spawn(async move {
+            let reply = self.shared.context.env.timeout(ANSWER_TIMEOUT, self.digest(index, from));
+            responder.reply(reply.await.flatten().unwrap_or(Reply::Refused));
+        });
+    }
+
+    async fn digest(&self, index: u64, from: Vec<u8>) -> Option<Reply> {
+        let comparing = &self.shared.comparing;
+        let (sender, state) = oneshot::channel();
+        *comparing.wanted.lock() = Some((index, sender));
+        comparing.offer(&self.state());
+        comparing.from.lock().clone_from(&from);
+        let state = state.await.ok().filter(|state| state.meta.applied == index)?;
+        // Rows that cannot be read are the scrubber's concern.
+        let hash = move |state: &State| Ok(state.digest(&from).ok());
+        let (digest, next) = self.query(Reach::Listing, None, state, hash).await.ok()??;
+        *comparing.given.lock() = Some((index, digest));
+        Some(Reply::Digest { digest, next })
+    }
+
+    /// Stops serving, if the digest that this voter has just given is outvoted.
+    pub fn take_comparison(&self, comparison: Comparison) {
+        let context = &self.shared.context;
+        let me = context.identity.me;
+        let own = comparison.digests.get(&me).map(|&digest| (comparison.index, digest));
+        if own == *self.shared.comparing.given.lock()
+            && comparison.dissenters(context.identity.shape).is_some_and(|all| all.contains(&me))
+        {
+            let meta = self.state().meta;
+            let servers = meta.sets.keys().flat_map(|&set| meta.numbering.span(set).servers());
+            dissent::halt(context, comparison, servers.collect());
+        }
+    }
+
+    /// Leads the comparisons, while this voter is the leader.
+    pub(super) async fn compare_states(self: Arc<Self>) {
+        let context = &self.shared.context;
+        let mut suspects: Vec<ServerId> = Vec::new();
+        loop {
+            context.env.sleep(if suspects.is_empty() { INTERVAL } else { LEAD_TIME }).await;
+            if !self.is_leader() || context.peers.is_halted() || context.peers.level() < Format::V12
+            {
+                suspects.clear();
+                continue;
+            }
+            let (comparison, next) = self.gather_digests().await;
+            let Some(dissenters) = comparison.dissenters(context.identity.shape) else { continue };
+            if dissenters.is_empty() {
+                context.counters.compared_indexes.inc_by(next.is_empty().into());
+                *self.shared.comparing.from.lock() = next;
+            }
+            // Once this voter has halted it can tell nobody, so it comes last.
+            suspects.sort_by_key(|&voter| voter == context.identity.me);
+            for &voter in suspects.iter().filter(|voter| dissenters.contains(voter)) {
+                context.peers.notify(voter, Notice::Outvoted(comparison.clone()));
+            }
+            suspects = dissenters;
+        }
+    }
+
+    /// Also returns where the next slice begins.
+    async fn gather_digests(&self) -> (Comparison, Vec<u8>) {
+        let context = &self.shared.context;
+        let before = self.state().meta.applied;
+        context.env.sleep(LEAD_TIME).await;
+        let index = 2 * self.state().meta.applied - before;
+        let mut from = self.shared.comparing.from.lock().clone();
+        let ask = |voter| {
+            let request = Request::Digest { index, from: from.clone() };
+            context.env.timeout(ANSWER_TIMEOUT, context.peers.call(voter, Lane::Order, request))
+        };
+        let replies = join_all(context.identity.servers().map(ask)).await;
+        let mut comparison = Comparison { index, digests: Default::default() };
+        for (voter, reply) in context.identity.servers().zip(replies) {
+            if let Some(Reply::Digest { digest, next }) = reply {
+                comparison.digests.insert(voter, digest);
+                from = next;
+            }
+        }
+        (comparison, from)
+    }
+}

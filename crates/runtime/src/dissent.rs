@@ -1,0 +1,75 @@
+//! What a voter does when its state [differs](shardwright_core::voting::comparison) from the others'.
+//!
+//! It may be the only one that has an acknowledged write, so it is not refilled. It halts, as after a
+//! [divergence](crate::divergence), and saves the evidence, so that it halts again after a restart.
+//! While it runs, it tells every server, and they free no shares.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_core::model::ids::ServerId;
+use shardwright_core::recovery::disaster::predates;
+use shardwright_core::voting::comparison::Comparison;
+
+use crate::context::Context;
+use crate::notes;
+use crate::rpc::peers::Dissent;
+use crate::stop::Stop;
+
+/// The file in the data directory that holds the evidence.
+const OUTVOTED: &str = "outvoted";
+/// How often the other servers are told.
+const INTERVAL: Duration = Duration::from_secs(1);
+const ADVICE: &str = "see \"The voters' states differ\" in docs/runbooks/damage.md";
+
+/// Halts this voter. `servers` are those of all sets.
+pub fn halt(context: &Context, comparison: Comparison, servers: Vec<ServerId>) {
+    context.peers.halt_in_dissent(Dissent { comparison, servers });
+}
+
+/// Halts again if an earlier run did, and returns whether it has. It blocks on the disk.
+pub fn recall(context: &Context) -> Result<bool, Stop> {
+    // A recovery gives all voters one state.
+    let dissent = notes::recall::<Dissent>(context, OUTVOTED)?
+        .filter(|dissent| !predates(dissent.comparison.index, context.peers.generation()));
+    let Some(dissent) = dissent else { return Ok(false) };
+    context.has_recorded_divergence.set(true);
+    context.peers.halt_in_dissent(dissent);
+    Ok(true)
+}
+
+/// Waits until this voter has been outvoted. It then saves the evidence, and keeps telling the others.
+pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
+    let dissent = context.peers.dissented().await;
+    tracing::error!(event = "state_differs", "{}", explain(&dissent));
+    let mut is_saved = false;
+    loop {
+        if !is_saved {
+            is_saved = notes::save_note(&context, OUTVOTED, Dissent::clone(&dissent)).await?;
+            context.has_recorded_divergence.set(true);
+        }
+        context.peers.show_dissent(&dissent);
+        context.env.sleep(INTERVAL).await;
+    }
+}
+
+/// Says so if this server, or a voter that it hears, has been outvoted.
+pub(crate) fn problem(context: &Context) -> Option<String> {
+    if let Some(dissent) = context.peers.dissent() {
+        return Some(explain(&dissent));
+    }
+    let named = context.peers.dissenters().into_iter().map(|voter| format!("server {voter}"));
+    let named = named.reduce(|a, b| format!("{a} and {b}"))?;
+    Some(format!("the voters' states differ, which has stopped {named}; {ADVICE}"))
+}
+
+fn explain(dissent: &Dissent) -> String {
+    let Comparison { index, digests } = &dissent.comparison;
+    let digests =
+        digests.iter().map(|(voter, [a, b, c, ..])| format!("{voter}={a:02x}{b:02x}{c:02x}"));
+    format!(
+        "the voters' states differ, and no majority has this server's, so it has stopped and keeps \
+         its files; their digests at Raft index {index} were {}; {ADVICE}",
+        Vec::from_iter(digests).join(", ")
+    )
+}

@@ -1,0 +1,83 @@
+//! The voters compare their states. One that differs stops and keeps its files, and a sound one never does.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use shardwright_api::Key;
+use shardwright_client::Status;
+use shardwright_core::model::index::Index;
+use shardwright_core::model::rows;
+use shardwright_store::{IndexSizes, LsmIndex, OsDisk};
+
+use crate::harness::{BUCKET, Cluster, KIB, Values};
+
+/// Gives a stopped voter a row that no record has written.
+fn plant_row(cluster: &Cluster, id: usize) {
+    let disk = Arc::new(OsDisk::open(cluster.data_dir(id)).unwrap());
+    let index = LsmIndex::open(disk, cluster.owner(id), IndexSizes::default()).unwrap();
+    let key = Key { bucket: "other".into(), key: format!("only on {id}") };
+    index.write(vec![(rows::object(&key), Some(vec![1]))]);
+    index.seal();
+    assert!(index.flush().unwrap());
+}
+
+async fn with_rows_planted_in(ids: &[usize]) -> (Cluster, Values) {
+    let mut cluster = Cluster::new(3).await;
+    let values = Values::write(&cluster.client(), [KIB, 100 * KIB]).await;
+    for &id in ids {
+        cluster.recovered().await;
+        cluster.kill(&[id]);
+    }
+    ids.iter().for_each(|&id| plant_row(&cluster, id));
+    cluster.start(ids);
+    (cluster, values)
+}
+
+async fn says(cluster: &mut Cluster, id: usize, text: &str) {
+    let has_it = |status: &Status| status.problem.as_ref().is_some_and(|it| it.contains(text));
+    cluster.until(id, text, has_it).await;
+}
+
+#[tokio::test]
+async fn a_voter_with_another_row_stops_and_is_named_until_its_disk_is_replaced() {
+    let (mut cluster, mut values) = with_rows_planted_in(&[1]).await;
+    says(&mut cluster, 1, "no majority has this server's").await;
+    says(&mut cluster, 0, "has stopped server 1;").await;
+    assert!(cluster.at(1).health().await.is_err());
+    values.merge(Values::write(&cluster.client_of(&[0, 2]), [KIB]).await);
+
+    cluster.kill(&[1]);
+    cluster.start(&[1]);
+    says(&mut cluster, 1, "no majority has this server's").await;
+    assert!(cluster.data_dir(1).join("outvoted").exists());
+
+    cluster.kill(&[1]);
+    cluster.wipe(&[1]);
+    cluster.start(&[1]);
+    cluster.rejoined(1, 2).await;
+    cluster.until(0, "no problem", |status| status.problem.is_none()).await;
+    values.check(&cluster.client_of(&[1])).await;
+}
+
+#[tokio::test]
+async fn writes_stop_if_no_majority_agrees() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.kill(&[1, 2]);
+    plant_row(&cluster, 1);
+    cluster.start(&[1]);
+    for id in [0, 1] {
+        says(&mut cluster, id, "no majority has this server's").await;
+    }
+    assert!(cluster.at(0).put(BUCKET, "key", Bytes::from("value")).await.is_err());
+}
+
+#[tokio::test]
+async fn restarts_and_an_empty_disk_raise_no_alarm() {
+    let (mut cluster, _) = with_rows_planted_in(&[]).await;
+    cluster.kill(&cluster.all());
+    cluster.wipe(&[2]);
+    cluster.start(&cluster.all());
+    cluster.rejoined(2, 2).await;
+    Values::write(&cluster.client(), [KIB; 50]).await;
+    cluster.compared().await;
+}
