@@ -50,6 +50,7 @@ mod multipart;
 mod objects;
 mod odd_requests;
 mod old_directories;
+mod once;
 mod operations;
 mod order;
 mod origin;

@@ -80,9 +80,9 @@ async fn a_write_that_is_repeated_after_a_change_of_versioning_tells_the_same_id
         client.set_versioning(BUCKET, then).await.unwrap();
         assert_eq!(write_all().await, ids);
 
-        // A client that removed `null` would remove another's write.
+        // The id is remembered, and so outlasts its version.
         client.delete_version(BUCKET, &format!("{key}-DELETE"), &ids[1], false).await.unwrap();
-        assert_ne!(write("DELETE").await.as_deref(), Some("null"));
+        assert_eq!(write("DELETE").await.as_ref(), Some(&ids[1]));
     }
 }
 

@@ -85,6 +85,8 @@ pub enum Condition {
     Leased(UploadId),
     /// The key still holds the write at this position (a copy onto itself).
     Unchanged(Position),
+    /// Likewise, and that still has these tags (a copy onto itself that keeps them).
+    UnchangedWithTags(Box<(Position, Tags)>),
 }
 
 impl Condition {
@@ -100,6 +102,9 @@ impl Condition {
             (Condition::Differs(tags), Some(held)) => !tags.contains(&held.attributes.etag),
             (Condition::MatchesFields(expected), Some(held)) => expected.fits(held),
             (Condition::Unchanged(position), Some(held)) => *position == held.position,
+            (Condition::UnchangedWithTags(read), Some(held)) => {
+                read.0 == held.position && read.1 == held.attributes.tags
+            }
         };
         (!holds).then_some(Refusal::ConditionFailed)
     }
@@ -146,7 +151,7 @@ pub enum Command {
     Trim { before: Position },
     /// A step of a multipart upload to a key. Only the one that completes it takes a position.
     Multipart { key: Key, step: Box<Step> },
-    /// A put, a delete or a part of which a load balancer may have sent several copies. The first
+    /// A write of which a client or a load balancer may have sent several copies. The first
     /// to be ordered is carried out, and the others get its result.
     Once { id: WriteId, command: Box<Command> },
     /// Carries out a write in its sender's name, unless that has lost the right to the bucket meanwhile.
@@ -159,6 +164,19 @@ pub enum Command {
     Version { key: Key, id: Option<VersionId>, change: VersionChange },
     /// Like `CreateBucket`, for a bucket that has versioning and Object Lock from its start.
     CreateLockedBucket { bucket: String, is_public: bool },
+    /// Like `Once`. A copy whose request had another body is refused, even if that has the same MD5.
+    Sealed { id: WriteId, seal: Seal, command: Box<Command> },
+    /// Stands in for a write that a server cannot make, or that is called off. If another copy was ordered
+    /// first, this gets its answer. Otherwise it is refused, and with an id so are all later copies. The
+    /// other fields are the write's.
+    Refuse {
+        refusal: Refusal,
+        key: Option<Key>,
+        etag: Option<Etag>,
+        idempotency_key: Option<String>,
+    },
+    /// Like `CreateBucket` or `CreateLockedBucket`, for a bucket that has tags from its start.
+    CreateTaggedBucket { bucket: String, is_public: bool, has_locks: bool, tags: Tags },
 }
 
 /// Adds the SHA-256 of an append's value to its idempotency key, since two values can be made to have
@@ -173,6 +191,9 @@ pub fn unseal(idempotency_key: &str) -> (&str, Option<Etag>) {
     let tag = |hex| u128::from_str_radix(hex, 16).ok().map(|half| Etag::of(half.to_be_bytes()));
     idempotency_key.split_once('\0').map_or((idempotency_key, None), |(key, hex)| (key, tag(hex)))
 }
+
+/// The first half of the SHA-256 of a request's body.
+pub type Seal = [u8; 16];
 
 /// What the copies of one write have in common.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,6 +246,7 @@ impl Command {
         match self.plain() {
             Command::CreateBucket { bucket, .. }
             | Command::CreateLockedBucket { bucket, .. }
+            | Command::CreateTaggedBucket { bucket, .. }
             | Command::DeleteBucket { bucket } => Some(bucket),
             command => command.key().map(|key| &*key.bucket),
         }
@@ -241,7 +263,9 @@ impl Command {
     /// The command without its id, if it has one.
     pub fn plain(&self) -> &Command {
         match self {
-            Command::Once { command, .. } | Command::Limited { command, .. } => command.plain(),
+            Command::Once { command, .. }
+            | Command::Sealed { command, .. }
+            | Command::Limited { command, .. } => command.plain(),
             command => command,
         }
     }
@@ -249,7 +273,9 @@ impl Command {
     /// The same, for changing.
     pub fn plain_mut(&mut self) -> &mut Command {
         match self {
-            Command::Once { command, .. } | Command::Limited { command, .. } => command.plain_mut(),
+            Command::Once { command, .. }
+            | Command::Sealed { command, .. }
+            | Command::Limited { command, .. } => command.plain_mut(),
             command => command,
         }
     }
@@ -257,8 +283,37 @@ impl Command {
     /// The id that its copies share, if it has one.
     pub fn id(&self) -> Option<WriteId> {
         match self {
-            Command::Once { id, .. } => Some(*id),
+            Command::Once { id, .. } | Command::Sealed { id, .. } => Some(*id),
             Command::Limited { command, .. } => command.id(),
+            _ => None,
+        }
+    }
+
+    /// The seal of its request's body, if it has one.
+    pub fn seal(&self) -> Option<Seal> {
+        match self {
+            Command::Sealed { seal, .. } => Some(*seal),
+            Command::Limited { command, .. } => command.seal(),
+            _ => None,
+        }
+    }
+
+    /// The tag of the value that it stores, if it carries one.
+    pub fn etag(&self) -> Option<Etag> {
+        match (self.plain(), self.step()) {
+            (Command::Put { attributes, .. } | Command::Append { attributes, .. }, _)
+            | (_, Some(Step::Part { attributes, .. })) => Some(attributes.etag),
+            (Command::Refuse { etag, .. }, _) => *etag,
+            _ => None,
+        }
+    }
+
+    /// The idempotency key of an append, with its [seal](seal()).
+    pub fn idempotency_key(&self) -> Option<&str> {
+        match self.plain() {
+            Command::Append { idempotency_key, .. } | Command::Refuse { idempotency_key, .. } => {
+                idempotency_key.as_deref()
+            }
             _ => None,
         }
     }
@@ -271,6 +326,7 @@ impl Command {
             | Command::Disown { key }
             | Command::Version { key, .. }
             | Command::Multipart { key, .. } => Some(key),
+            Command::Refuse { key, .. } => key.as_ref(),
             _ => None,
         }
     }
@@ -298,17 +354,20 @@ impl Command {
             | Command::Put { .. }
             | Command::Append { .. }
             | Command::CreateLockedBucket { .. }
+            | Command::CreateTaggedBucket { .. }
             | Command::Place { .. } => true,
             Command::Version { change, .. } => {
                 matches!(change, VersionChange::Tag(tags) if !tags.is_empty())
             }
             Command::DeleteBucket { .. } | Command::Delete { .. } | Command::Trim { .. } => false,
-            Command::Disown { .. } => false,
+            Command::Disown { .. } | Command::Refuse { .. } => false,
             Command::Multipart { step, .. } => match **step {
                 Step::Begin { .. } | Step::Part { .. } => true,
                 Step::Complete { .. } | Step::Abort { .. } => false,
             },
-            Command::Once { command, .. } | Command::Limited { command, .. } => command.adds_rows(),
+            Command::Once { command, .. }
+            | Command::Sealed { command, .. }
+            | Command::Limited { command, .. } => command.adds_rows(),
         }
     }
 }
@@ -353,4 +412,13 @@ pub enum Change {
     Raise { level: u8, ignores_down: bool },
     /// Has the voters hand their role to a set, once it has copied the index. Naming their own calls that off.
     MoveVoters { set: u16 },
+    /// A change that may have been sent several times, like [`Command::Once`].
+    Once { id: WriteId, seal: Option<Seal>, change: Box<Change> },
+}
+
+impl Change {
+    /// The change without its id, if it has one.
+    pub fn plain(&self) -> &Change {
+        if let Change::Once { change, .. } = self { change.plain() } else { self }
+    }
 }

@@ -53,6 +53,7 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         match refusal {
             Refusal::IndexFull => Error::IndexFull,
+            Refusal::Full => Error::Full,
             refusal => Error::Refused(refusal),
         }
     }
@@ -164,4 +165,12 @@ pub enum Refusal {
         "the bucket would exceed its quota, which counts old versions and unfinished uploads too"
     )]
     QuotaExceeded,
+    #[error("the write has been called off")]
+    CalledOff,
+    #[error("the cluster is full")]
+    Full,
+    #[error("a token cannot name a version")]
+    TokenNamesVersion,
+    #[error("a retention must end in the future")]
+    RetentionPassed,
 }

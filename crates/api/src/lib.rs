@@ -24,6 +24,7 @@ mod paged;
 mod position;
 mod quota;
 mod read;
+mod receipt;
 mod stamp;
 mod status;
 mod streams;
@@ -53,7 +54,7 @@ pub use backup::{
 pub use checksummed::{Checksummed, checksum};
 pub use command::{
     Attributes, Change, Command, Condition, Etag, ExpectedFields, Key, LEASE_HEADER, LEASE_KEY,
-    MAX_STORED_HEADERS, Sent, WriteId, seal, unseal,
+    MAX_STORED_HEADERS, Seal, Sent, WriteId, seal, unseal,
 };
 pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, NoncurrentRule, Policy,
@@ -78,6 +79,9 @@ pub use quota::Quota;
 pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogFilter, LogRequest, Name, Op, Select,
     Span, UNCOUNTED_PIECE_BYTES,
+};
+pub use receipt::{
+    CALL_OFF_HEADER, LEVEL_HEADER, ONCE_HEADER, Receipt, SETTLED_HEADER, SETTLING_LEVEL,
 };
 pub use stamp::{Stamp, Writer};
 pub use status::{
@@ -119,11 +123,25 @@ pub trait Service: Send + Sync + 'static {
 
     /// Performs a write that carries no value. Beginning a multipart upload takes no position, so
     /// the number returned for that is the upload's id.
-    async fn execute(&self, command: Command) -> Result<Position>;
+    async fn commit(&self, command: Command) -> Result<Receipt>;
+
+    /// The same, for a caller that needs only the position.
+    async fn execute(&self, command: Command) -> Result<Position> {
+        Ok(self.commit(command).await?.position)
+    }
 
     /// Performs up to 1,000 writes that carry no value, in their order and with no other between
     /// them. Each succeeds or is refused on its own.
-    async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>>;
+    async fn commit_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Receipt, Refusal>>>;
+
+    /// The same, for a caller that needs only the positions.
+    async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>> {
+        let results = self.commit_all(commands).await?;
+        Ok(results.into_iter().map(|result| result.map(|it| it.position)).collect())
+    }
+
+    /// The cluster's level, as far as this server has heard. It never falls.
+    fn level(&self) -> u8;
 
     /// Creates or deletes a bucket, or trims the log, unless a revocation of the author's key is
     /// ordered first. This server has seen the write by the time it returns.
@@ -333,5 +351,10 @@ pub trait Upload: Send {
     }
 
     /// Commits `command` (a put, an append or a part) with the bytes pushed so far as its value.
-    async fn finish(self: Box<Self>, command: Command) -> Result<Position>;
+    async fn commit(self: Box<Self>, command: Command) -> Result<Receipt>;
+
+    /// The same, for a caller that needs only the position.
+    async fn finish(self: Box<Self>, command: Command) -> Result<Position> {
+        Ok(self.commit(command).await?.position)
+    }
 }

@@ -47,6 +47,7 @@ struct Shared {
     cluster: Option<ClusterIdentity>,
     /// For HTTPS: the connector, and the name that the server's certificate must have.
     tls: Option<(TlsConnector, ServerName<'static>)>,
+    level: Mutex<Option<u8>>,
     idle: Mutex<Vec<(Instant, Connection)>>,
 }
 
@@ -101,6 +102,7 @@ impl Endpoint {
             signer: Signer::new(config),
             cluster: config.cluster,
             idle: Mutex::default(),
+            level: Mutex::default(),
         })))
     }
 
@@ -112,6 +114,11 @@ impl Endpoint {
     /// Either `http` or `https`.
     pub fn scheme(&self) -> &'static str {
         if self.0.tls.is_some() { "https" } else { "http" }
+    }
+
+    /// The level that its last answer has told, or 0 if that told none.
+    pub(crate) fn level(&self) -> Option<u8> {
+        *self.0.level.lock()
     }
 
     pub(crate) fn timeout(&self) -> Duration {
@@ -140,7 +147,9 @@ impl Endpoint {
         let sent_bytes = Arc::new(AtomicU64::new(0));
         let message = self.sign(request, &sent_bytes)?;
         let (response, connection) = self.transmit(message, &sent_bytes).await?;
-        Ok(Answer::new(response, connection, self.clone()))
+        let answer = Answer::new(response, connection, self.clone());
+        *self.0.level.lock() = Some(answer.header(shardwright_api::LEVEL_HEADER).unwrap_or(0));
+        Ok(answer)
     }
 
     /// Sends a message, and waits for the head of its answer.

@@ -4,13 +4,17 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use hyper::Method;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
+use shardwright_api::{CALL_OFF_HEADER, ONCE_HEADER, SETTLING_LEVEL};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::Answer;
+use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
+use crate::write_ids::WriteId;
 use crate::{Config, Endpoint, Error, KeyRouter, Result, Routed};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
@@ -25,7 +29,13 @@ const HEALTHY_FOR: Duration = Duration::from_secs(1);
 /// [routes by key](crate::Client::routing_by_key).
 ///
 /// A request that no server received, or that was turned away with `503 SlowDown`, is always
-/// tried again, with backoff. After an attempt whose outcome is unknown:
+/// tried again, with backoff.
+///
+/// A cluster at level 12 or above lets a write to an object or a bucket be *settled*. Its attempts share an
+/// id, and it is repeated until one gets the log's answer. If a repeat is refused, or time runs out, the
+/// write is called off. So unless the result is [`Error::Unknown`], no attempt can take effect later.
+///
+/// For other requests and other stores, after an attempt whose outcome is unknown:
 ///
 /// | request | repeated? | why |
 /// |---|---|---|
@@ -42,6 +52,8 @@ const HEALTHY_FOR: Duration = Duration::from_secs(1);
 pub struct Failover {
     servers: Arc<RwLock<Arc<Servers>>>,
     config: Arc<Config>,
+    /// The highest level that an answer has told, or 0 for another kind of store.
+    level: Arc<Mutex<Option<u8>>>,
     routes_by_key: bool,
     retries: Retries,
 }
@@ -79,33 +91,86 @@ struct Server {
 }
 
 impl Route for Failover {
-    async fn exchange(&self, request: &Request) -> Result<Answer> {
-        let began = Instant::now();
-        let mut backoff = FIRST_BACKOFF;
+    async fn exchange(&self, plain: &Request) -> Result<Answer> {
+        let mut pace = Pace::new(self);
+        let mut identified: Option<(WriteId, Request)> = None;
         let mut unknown_outcome = None;
-        let mut failures = 0;
         loop {
-            let error = match self.attempt(request).await {
+            let may_repeat = identified.is_some() || self.may_repeat(plain);
+            let wants_id = identified.is_none() && plain.takes_id() && unknown_outcome.is_none();
+            let attempt = async {
+                let is_news = plain.effect == Effect::Overwrite && self.level.lock().is_none();
+                let chosen = self.choose(plain, !may_repeat || is_news).await?;
+                if wants_id && *self.level.lock() >= Some(SETTLING_LEVEL) {
+                    let id = WriteId::new();
+                    let request = plain.clone().header_if(ONCE_HEADER, Some(&id.text));
+                    identified = Some((id, request));
+                }
+                self.send(chosen, identified.as_ref().map_or(plain, |(_, request)| request)).await
+            };
+            let error = match attempt.await {
                 Ok(answer) => return Ok(answer),
                 Err(error) => error,
             };
-            if error.may_have_happened() && request.effect != Effect::Read {
+            if error.may_have_happened() && plain.effect != Effect::Read {
                 unknown_outcome = Some(error.clone());
             }
-            let allowed = unknown_outcome.is_none() || self.may_repeat(request);
-            if !allowed || !error.is_transient() || began.elapsed() >= self.retries.give_up_after {
+            let allowed = unknown_outcome.is_none() || may_repeat || identified.is_some();
+            if !allowed || !error.is_transient() || !pace.go_on(&error).await {
                 // A later refusal says nothing about an earlier attempt.
-                return Err(unknown_outcome.unwrap_or(error));
-            }
-            failures += 1;
-            if matches!(error, Error::Overloaded(_))
-                || failures % self.servers.read().all.len().min(MAX_ROUND) == 0
-            {
-                sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-                backoff = MAX_BACKOFF.min(backoff * 2);
+                return Err(match (unknown_outcome, &identified) {
+                    (Some(unknown), Some((_, request))) => match self.call_off(request, pace).await
+                    {
+                        true => unsent(error),
+                        false => unknown,
+                    },
+                    (unknown, _) => unknown.unwrap_or(error),
+                });
             }
         }
     }
+}
+
+/// When a request is tried again.
+struct Pace {
+    began: Instant,
+    give_up_after: Duration,
+    backoff: Duration,
+    failures: usize,
+    round: usize,
+}
+
+impl Pace {
+    fn new(route: &Failover) -> Pace {
+        let round = route.servers.read().all.len().min(MAX_ROUND);
+        Pace {
+            began: Instant::now(),
+            give_up_after: route.retries.give_up_after,
+            backoff: FIRST_BACKOFF,
+            failures: 0,
+            round,
+        }
+    }
+
+    /// Waits until the next attempt is due, unless it is time to give up.
+    async fn go_on(&mut self, error: &Error) -> bool {
+        if self.began.elapsed() >= self.give_up_after {
+            return false;
+        }
+        self.failures += 1;
+        if matches!(error, Error::Overloaded(_)) || self.failures.is_multiple_of(self.round) {
+            sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
+            self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+        }
+        true
+    }
+}
+
+/// The server for an attempt.
+struct Chosen {
+    servers: Arc<Servers>,
+    index: usize,
+    routed: Option<Routed>,
 }
 
 impl Failover {
@@ -117,7 +182,7 @@ impl Failover {
         let servers =
             Servers::new(addresses.iter().map(|it| it.as_ref().into()).collect(), config)?;
         let (servers, config) = (Arc::new(servers.into()), Arc::new(config.clone()));
-        Ok(Failover { servers, config, routes_by_key: false, retries })
+        Ok(Failover { servers, config, level: Arc::default(), routes_by_key: false, retries })
     }
 
     pub(crate) fn by_key(self) -> Failover {
@@ -153,16 +218,48 @@ impl Failover {
         }
     }
 
-    async fn attempt(&self, request: &Request) -> Result<Answer> {
+    /// Returns whether no attempt at this write has taken effect, nor ever will.
+    async fn call_off(&self, write: &Request, mut pace: Pace) -> bool {
+        let mut request = write.clone().payload(Bytes::new().into());
+        request.headers.retain(|(name, _)| name == ONCE_HEADER);
+        let request = request.header_if(CALL_OFF_HEADER, Some(true));
+        loop {
+            let attempt = async { self.send(self.choose(&request, true).await?, &request).await };
+            match attempt.await {
+                Ok(answer) => return answer.status == 204,
+                Err(error) if error.is_transient() && pace.go_on(&error).await => {}
+                Err(_) => return false,
+            }
+        }
+    }
+
+    /// With `must_answer`, it fails unless the server has answered in the last second, or does so now.
+    async fn choose(&self, request: &Request, must_answer: bool) -> Result<Chosen> {
         let servers = self.servers()?;
         let routed = self.route_by_key(&servers, request);
         let index = routed.as_ref().map_or_else(|| *servers.current.lock(), |routed| routed.server);
         let Server { endpoint, answered, .. } = &servers.all[index];
         let trusted = answered.lock().is_some_and(|answered| answered.elapsed() < HEALTHY_FOR);
-        if !trusted && !self.may_repeat(request) {
+        if !trusted && must_answer {
             check_health(endpoint).await.inspect_err(|_| self.leave(&servers, index))?;
+            self.note_level(endpoint);
         }
+        Ok(Chosen { servers, index, routed })
+    }
+
+    fn note_level(&self, endpoint: &Endpoint) {
+        let mut level = self.level.lock();
+        *level = endpoint.level().max(*level);
+    }
+
+    async fn send(
+        &self,
+        Chosen { servers, index, routed }: Chosen,
+        request: &Request,
+    ) -> Result<Answer> {
+        let Server { endpoint, answered, .. } = &servers.all[index];
         let mut result = endpoint.exchange(request).await;
+        self.note_level(endpoint);
         match &result {
             Err(error) if error.is_transient() => self.leave(&servers, index),
             _ => *answered.lock() = Some(Instant::now()),

@@ -53,6 +53,7 @@ mod tags;
 mod trust;
 mod version_listing;
 mod versions;
+mod write_ids;
 
 use std::time::Duration;
 

@@ -182,7 +182,8 @@ impl<R: Route> Client<R> {
             let rules = pieces.filter_map(|rest| Some(Rule::parse(rest.split_once("</Rule>")?.0)));
             let mut lifecycle = Lifecycle(rules.collect::<Result<_>>()?);
             edit(&mut lifecycle)?;
-            let write = (lifecycle.request(bucket)?.effect(Effect::Idempotent))
+            let write = lifecycle
+                .request(bucket)?
                 .header_if("if-none-match", xml.is_empty().then_some("*"))
                 .header_if("if-match", etag)
                 .header_if(MINIMUM_SIZE, minimum_size);

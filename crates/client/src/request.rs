@@ -33,6 +33,7 @@ pub(crate) enum Effect {
     Conditional,
 }
 
+#[derive(Clone)]
 pub struct Request {
     pub(crate) method: Method,
     pub(crate) path: String,
@@ -99,6 +100,15 @@ impl Request {
 
     pub(crate) fn streamed(self) -> Request {
         Request { streamed: true, ..self }
+    }
+
+    /// Whether a cluster would honour an id. Its own routes for keys, backups and the log take none, or
+    /// need none.
+    pub(crate) fn takes_id(&self) -> bool {
+        match self.path.starts_with("/shardwright/") {
+            true => self.effect == Effect::Overwrite,
+            false => self.effect != Effect::Read,
+        }
     }
 
     pub(crate) fn query(&self) -> String {

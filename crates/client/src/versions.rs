@@ -142,8 +142,7 @@ impl<R: Route> Client<R> {
         id: &str,
         bypass: bool,
     ) -> Result<Option<Position>> {
-        let effect = if id == "null" { Effect::Overwrite } else { Effect::Idempotent };
-        let request = version(Method::DELETE, bucket, key, id)?.effect(effect);
+        let request = version(Method::DELETE, bucket, key, id)?.effect(Effect::Overwrite);
         Ok(self
             .route
             .exchange(&request.header_if(BYPASS, bypass.then_some(true)))

@@ -11,9 +11,9 @@ use shardwright_api::{
     Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, BucketUsage, Change, Client,
     ClusterIdentity, Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring,
     Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Mending, Meter, Name,
-    ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Refusal, Result, Secret,
-    Select, Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing,
-    UploadsRequest, VersionListing, VersionsRequest, WriteClass,
+    ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Receipt, Refusal, Result,
+    Secret, Select, Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload,
+    UploadListing, UploadsRequest, VersionListing, VersionsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -81,7 +81,12 @@ impl Service for Node {
         self.serve(async |server| server.gateway.begin_upload(client, size, class).await).await
     }
 
-    async fn execute(&self, command: Command) -> Result<Position> {
+    fn level(&self) -> u8 {
+        let applied = self.server.peek(|server| Some(server.as_ref()?.order.set_view().level));
+        applied.unwrap_or(Format::BASE).max(self.context.peers.level()).0
+    }
+
+    async fn commit(&self, command: Command) -> Result<Receipt> {
         self.serve(async |server| {
             server.loss_search().check_parts(&command).await?;
             server.gateway.execute(command).await
@@ -89,7 +94,7 @@ impl Service for Node {
         .await
     }
 
-    async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>> {
+    async fn commit_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Receipt, Refusal>>> {
         self.serve(async |server| server.gateway.execute_all(commands).await).await
     }
 
@@ -100,15 +105,19 @@ impl Service for Node {
     async fn change(&self, author: Author, change: Change) -> Result<()> {
         // Every voter would write a setting to its log, however large it is, before finding that it is
         // refused or changes nothing. A current catalog's answer is as linearizable as the state machine's.
-        if let Change::Configure { bucket, setting } = &change {
+        if let Change::Configure { bucket, setting } = change.plain() {
             let catalog = self.serve(async |server| Ok(server.order.current().await.catalog));
             let catalog = catalog.await?;
             catalog.keyring.check(&author)?;
-            if catalog.configured(bucket, setting.clone(), Some(&author))?.is_none() {
-                return Ok(());
+            match catalog.configured(bucket, setting.clone(), Some(&author)) {
+                Err(Refusal::TooMuchConfig) => return Err(Refusal::TooMuchConfig.into()),
+                // Only the log knows whether another copy has taken effect, and can stop a later one.
+                _ if matches!(change, Change::Once { .. }) => {}
+                Ok(None) => return Ok(()),
+                changed => drop(changed?),
             }
         }
-        if let Change::Raise { level, ignores_down } = change {
+        if let Change::Raise { level, ignores_down } = *change.plain() {
             let current = self.serve(async |server| Ok(server.order.current().await.level)).await?;
             if Format(level) > current
                 && upgrade::obstacle(&self.cluster_status().await, Format(level), ignores_down)
@@ -117,7 +126,7 @@ impl Service for Node {
                 return Err(Refusal::NotUpgraded.into());
             }
         }
-        if let Change::GiveUpLostWrites = change {
+        if let Change::GiveUpLostWrites = change.plain() {
             self.serve(async |server| rescue::check_over(server.loss_search()).await).await?;
         }
         self.commit_and_catch_up(Action::Change(author, change)).await.map(drop)

@@ -14,7 +14,7 @@ use s3s::xml::Serializer;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Attributes, Checksummed, Client, Command, Condition, Download, Error, Info, Key, Lock, Name,
-    Position, Refusal, Service, Span, Tags, VersionId, Versioning, WriteClass,
+    Receipt, Refusal, Service, Span, Tags, VersionId, Versioning, WriteClass,
 };
 use tokio::time::timeout;
 
@@ -34,7 +34,8 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Finding, Reply};
 use crate::request::COPY_SOURCE;
-use crate::{tags, version};
+use crate::writer::Writer;
+use crate::{tags, version, write_id};
 
 /// A copy of this size or more is a bulk write. The threshold is lower than for a PUT, because a
 /// client can request any number of copies without sending their bytes.
@@ -77,7 +78,7 @@ impl Copy {
     pub async fn run(
         self,
         service: Arc<dyn Service>,
-        caller: Caller,
+        (caller, writer): (Caller, Writer),
         client: Client,
         request: &HeaderMap,
         query: &Query<'_>,
@@ -95,8 +96,14 @@ impl Copy {
             tenure::confirm(&*service, &grantee, &self.source.bucket, found).await?;
         }
         let download = download?;
+        if matches!(caller, Caller::Token(_))
+            && self.version.is_some()
+            && download.info.version.is_some()
+        {
+            return Err(from_service(Refusal::TokenNamesVersion.into()));
+        }
         let (source, key) = (source.lasting(&download.info), self.target.clone());
-        let before = version::Before::write_to(&*service, &key.bucket);
+        let before = version::Before::write(&*service);
         let mut headers = HeaderMap::new();
         version::announce(&download.info, version::SOURCE_ID, &mut headers);
         let lock = lock::asked_by(&*service, request)?;
@@ -107,11 +114,15 @@ impl Copy {
                 ("CopyObjectResult", self.object((&download.info, relation), request, lock)?)
             }
         };
-        let copying = Box::pin(transfer(service.clone(), caller, client, source, download, target));
-        let (position, mut reply) = answer(root, limits.keep_alive_time, copying).await?;
+        let tags =
+            if let Target::Object { tags, .. } = &target { tags.clone() } else { Tags::new() };
+        let copying =
+            Box::pin(transfer(service.clone(), (caller, writer), client, source, download, target));
+        let (receipt, mut reply) = answer(root, limits.keep_alive_time, copying).await?;
         reply.headers_mut().extend(headers);
-        match position {
-            Some(position) => before.written(&*service, (&key, position), reply).await,
+        tags::attach(tags, &mut reply);
+        match receipt {
+            Some(receipt) => before.written(&*service, (&key, receipt), reply).await,
             None => Ok(reply),
         }
     }
@@ -151,8 +162,11 @@ impl Copy {
             other => return Err(s3_error!(InvalidArgument, "{other:?} is not a directive")),
         };
         let condition = conditions::of_write(request)?;
-        let condition =
-            if relation == Relation::Apart { condition } else { guarded(condition, source)? };
+        let condition = if relation == Relation::Apart {
+            condition
+        } else {
+            guarded(condition, source, tags.is_none())?
+        };
         let algorithm = asked.or(stored::checksums(kept)?.first().map(|sum| sum.algorithm));
         let tags = tags.unwrap_or_else(|| source.attributes.tags.clone());
         Ok(Target::Object { key: self.target, headers, condition, algorithm, lock, tags })
@@ -161,14 +175,28 @@ impl Copy {
 
 /// The condition of a copy onto itself. It replaces only the very write that it has read, so it undoes
 /// no other, and the client's own condition can be judged against that write here.
-fn guarded(asked: Condition, source: &Info) -> S3Result<Condition> {
+fn guarded(asked: Condition, source: &Info, keeps_tags: bool) -> S3Result<Condition> {
     if let Condition::Leased(_) = asked {
         return Err(s3_error!(NotImplemented, "a copy onto itself cannot have a lease"));
     }
     match asked.refusal(Some(source)) {
         Some(refusal) => Err(from_service(refusal.into())),
+        None if keeps_tags => Ok(Condition::UnchangedWithTags(
+            (source.position, source.attributes.tags.clone()).into(),
+        )),
         None => Ok(Condition::Unchanged(source.position)),
     }
+}
+
+/// Before level 12 the log cannot compare tags, so they are compared at the last moment before it.
+async fn for_level(service: &dyn Service, source: &Name, guard: Condition) -> S3Result<Condition> {
+    if !matches!(guard, Condition::UnchangedWithTags(_)) || write_id::settles(service) {
+        return Ok(guard);
+    }
+    let now = service.head(source).await.map_err(source_failed)?;
+    guard
+        .refusal(Some(&now))
+        .map_or(Ok(Condition::Unchanged(now.position)), |_| Err(source_changed()))
 }
 
 enum Target {
@@ -230,12 +258,12 @@ fn parse_range(text: &str) -> S3Result<(u64, u64)> {
         .ok_or_else(|| s3_error!(InvalidArgument, "{COPY_SOURCE}-range must be bytes=FIRST-LAST"))
 }
 
-/// The position of the copy, if it is an object, and what to tell the client.
-type Copied = S3Result<(Option<Position>, Document)>;
+/// The receipt of the copy, if it is an object, and what to tell the client.
+type Copied = S3Result<(Option<Receipt>, Document)>;
 
 async fn transfer(
     service: Arc<dyn Service>,
-    caller: Caller,
+    (caller, writer): (Caller, Writer),
     client: Client,
     source: Name,
     Download { info, range, mut body, .. }: Download,
@@ -273,28 +301,28 @@ async fn transfer(
     let verified = checksums.verify(&[])?;
     let is_object = matches!(target, Target::Object { .. });
     let checksum_type = verified.checksums.first().filter(|_| is_object).map(|sum| sum.kind());
-    let position = match target {
+    let receipt = match target {
         Target::Part(slot) => {
-            upload.finish(slot.fill(&verified).by(caller.sender())).await.map(|_| None)
+            writer.store(&*service, upload, slot.fill(&verified)).await.map(|_| None)
         }
         Target::Object { key, headers, condition, lock, tags, .. } => {
-            let is_guarded = matches!(condition, Condition::Unchanged(_));
+            let condition = for_level(&*service, &source, condition).await?;
+            let is_guarded =
+                matches!(condition, Condition::Unchanged(_) | Condition::UnchangedWithTags(_));
             let attributes = Attributes { lock, tags, ..stored::attributes(headers, &verified) };
-            match upload
-                .finish(Command::Put { key, attributes, condition }.by(caller.sender()))
-                .await
+            match writer.store(&*service, upload, Command::Put { key, attributes, condition }).await
             {
                 Err(Error::Refused(Refusal::ConditionFailed | Refusal::NoSuchKey))
                     if is_guarded =>
                 {
                     return Err(source_changed());
                 }
-                position => position.map(Some),
+                receipt => receipt.map(Some),
             }
         }
     };
     let document = describe(&verified, service.time().latest_ms);
-    Ok((position.map_err(from_service)?, document.text_if("ChecksumType", checksum_type)))
+    Ok((receipt.map_err(from_service)?, document.text_if("ChecksumType", checksum_type)))
 }
 
 fn describe(verified: &Verified, now_ms: u64) -> Document {
@@ -319,10 +347,10 @@ async fn answer(
     root: &'static str,
     keep_alive: Duration,
     mut copy: BoxFuture<'static, Copied>,
-) -> S3Result<(Option<Position>, Reply)> {
+) -> S3Result<(Option<Receipt>, Reply)> {
     if let Ok(copied) = timeout(keep_alive, &mut copy).await {
-        let (position, document) = copied?;
-        return Ok((position, document.reply(root)));
+        let (receipt, document) = copied?;
+        return Ok((receipt, document.reply(root)));
     }
     let rest = stream::unfold(Some(copy), move |copy| async move {
         let mut copy = copy?;

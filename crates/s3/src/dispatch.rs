@@ -18,6 +18,7 @@ use crate::bucket::config::Configs;
 use crate::bucket::{Buckets, modes, quota, version_listing};
 use crate::options::BeforeRevoking;
 use crate::query::SIGNATURE_PARAMETERS;
+use crate::writer::{Admin, Writer};
 
 use crate::budget::documents::{self, ENTRY_BYTES, PAGE_BYTES, PAGE_ENTRIES, STATUS_BYTES};
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
@@ -141,16 +142,17 @@ impl Dispatcher {
             Operation::Attributes(key) => {
                 Box::pin(attributes::get(service, key, &head.headers, query)).await
             }
-            // A second attempt may read another version of the source, so it is not the same write.
-            Operation::Copy(_) if payload.write_id.is_some() => Err(s3_error!(
-                InvalidRequest,
-                "a copy cannot have a Shardwright-Write-Id; behind a load balancer, send \
-                 x-amz-copy-source as a header"
-            )),
             Operation::Copy(copy) => {
                 let service = self.service.clone();
-                Box::pin(copy.run(service, caller, client, &head.headers, query, &self.limits))
-                    .await
+                Box::pin(copy.run(
+                    service,
+                    (caller, payload.writer()),
+                    client,
+                    &head.headers,
+                    query,
+                    &self.limits,
+                ))
+                .await
             }
 
             Operation::PutPart(key) => {
@@ -160,8 +162,15 @@ impl Dispatcher {
                 Box::pin(multipart::read_part(service, client, key, head, query)).await
             }
             Operation::Multipart(verb, key) => {
-                Box::pin(multipart::answer(service, caller.sender(), verb, key, request, &document))
-                    .await
+                Box::pin(multipart::answer(
+                    service,
+                    payload.writer(),
+                    verb,
+                    key,
+                    request,
+                    &document,
+                ))
+                .await
             }
             Operation::ListUploads(bucket) => {
                 Box::pin(multipart::list_uploads(service, bucket, query)).await
@@ -170,15 +179,23 @@ impl Dispatcher {
             Operation::ListVersions(bucket) => {
                 Box::pin(version_listing::list(service, bucket, query)).await
             }
-            Operation::Xml => Box::pin(delegate(&self.buckets, request, caller, document)).await,
-            Operation::Config => Box::pin(delegate(&self.configs, request, caller, document)).await,
+            Operation::Xml => {
+                Box::pin(delegate(&self.buckets, request, (caller, payload.writer()), document))
+                    .await
+            }
+            Operation::Config => {
+                Box::pin(delegate(&self.configs, request, (caller, payload.writer()), document))
+                    .await
+            }
             Operation::GetModes(bucket) => Box::pin(modes::get(service, &bucket, query)).await,
             Operation::GetQuota(bucket) => Box::pin(quota::get(service, &bucket)).await,
             Operation::PutQuota(bucket) => {
-                Box::pin(quota::put(service, caller.author()?, bucket, query)).await
+                Box::pin(quota::put(service, Admin::new(&caller, payload.writer())?, bucket, query))
+                    .await
             }
             Operation::PutMode(bucket) => {
-                Box::pin(modes::put(service, caller.author()?, bucket, query)).await
+                Box::pin(modes::put(service, Admin::new(&caller, payload.writer())?, bucket, query))
+                    .await
             }
 
             Operation::Append => {
@@ -191,7 +208,9 @@ impl Dispatcher {
                 let pool = payload.budgets().documents.clone();
                 Box::pin(log::read(service, connection, pool, caller, request, is_closing)).await
             }
-            Operation::Trim => Box::pin(log::trim(service, caller.author()?, query)).await,
+            Operation::Trim => {
+                Box::pin(log::trim(service, Admin::new(&caller, payload.writer())?, query)).await
+            }
             Operation::History => {
                 let history = service.history(query.parsed("from")?).await;
                 Ok(reply::json(&history.map_err(from_service)?))
@@ -228,7 +247,10 @@ impl Dispatcher {
                 Ok(reply::json(&service.lost(query.get("after")).await.map_err(from_service)?))
             }
             Operation::Change(change) => {
-                service.change(caller.author()?, change).await.map_err(from_service)?;
+                Admin::new(&caller, payload.writer())?
+                    .change(service, change)
+                    .await
+                    .map_err(from_service)?;
                 Ok(reply::empty(StatusCode::NO_CONTENT))
             }
             Operation::Keys(operation) => {
@@ -312,7 +334,7 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
 async fn delegate(
     to: &S3Service,
     Request { head, query, .. }: &Request<'_>,
-    caller: Caller,
+    (caller, writer): (Caller, Writer),
     document: Bytes,
 ) -> S3Result<Reply> {
     let is_policy = query.has("policy");
@@ -339,6 +361,7 @@ async fn delegate(
     *request.uri_mut() = uri.map_err(|_| s3_error!(InvalidURI, "the URI is too long"))?;
     *request.headers_mut() = headers;
     request.extensions_mut().insert(caller);
+    request.extensions_mut().insert(writer);
     let answered = to.call(request).await;
     let mut reply =
         answered.map_err(|error| S3Error::with_source(S3ErrorCode::InternalError, error.into()))?;

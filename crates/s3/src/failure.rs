@@ -45,6 +45,7 @@ pub fn answer(request: &Parts, path: &str, mut failure: S3Error) -> Reply {
     *reply.status_mut() = failure.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
     reply.headers_mut().insert(reply::REQUEST_ID, reply::text(id));
     let headers = reply.headers_mut();
+    headers.extend(failure.headers().cloned().unwrap_or_default());
     match refusal {
         Some(Refusal::BadRange { size }) => {
             headers.insert(CONTENT_RANGE, reply::text(format!("bytes */{size}")));

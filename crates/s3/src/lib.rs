@@ -57,6 +57,7 @@ mod request;
 mod resumable;
 mod router;
 mod server;
+mod settling;
 mod silence;
 mod socket;
 mod soup_sink;
@@ -69,6 +70,7 @@ mod version;
 mod virtual_hosts;
 mod waiting;
 mod write_id;
+mod writer;
 mod xml;
 
 use std::io;

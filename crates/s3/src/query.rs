@@ -207,6 +207,15 @@ impl<'a> Query<'a> {
         self.0.iter().map(|p| (&*p.name, &*p.value))
     }
 
+    /// What it asks for, however it is spelled, ordered and signed.
+    pub fn canonical(&self) -> String {
+        let mut parameters = Vec::from_iter(self.iter());
+        parameters.retain(|(name, _)| {
+            !SIGNATURE_PARAMETERS.contains(name) && !is_header(name) && *name != "x-id"
+        });
+        form_urlencoded::Serializer::new(String::new()).extend_pairs(parameters).finish()
+    }
+
     pub fn get(&self, wanted: &str) -> Option<&str> {
         self.iter().find(|(name, _)| *name == wanted).map(|(_, value)| value)
     }

@@ -15,7 +15,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::{ClusterIdentity, Key, Right, Service, Time};
+use shardwright_api::{CALL_OFF_HEADER, ClusterIdentity, Key, LEVEL_HEADER, Right, Service, Time};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -45,7 +45,7 @@ use crate::soup_sink::{self, Challenged};
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
-use crate::{failure, hoisted, query, virtual_hosts, write_id};
+use crate::{failure, hoisted, query, settling, virtual_hosts, write_id};
 
 pub struct Router {
     service: Arc<dyn Service>,
@@ -263,6 +263,7 @@ impl Router {
         // Asked last, so that an answer from after a recovery never has the earlier generation.
         let cluster = reply::text(self.service.cluster_identity().to_string());
         reply.headers_mut().insert(ClusterIdentity::HEADER, cluster);
+        reply.headers_mut().insert(LEVEL_HEADER, u16::from(self.service.level()).into());
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
         counted.answered(&reply, raw_body.sent_bytes());
@@ -305,6 +306,10 @@ impl Router {
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
+            // A server that is starting has yet to hear of the rules.
+            if config::preflight(service, head, path).is_err() {
+                Caller::Anonymous.confirm(service).await?;
+            }
             return config::preflight(service, head, path);
         }
         Challenged::restore(head, raw_body);
@@ -342,11 +347,17 @@ impl Router {
         self.watch_for_revocation(raw_body, &caller);
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
-        payload.write_id = write_id::of(request, &caller, service)?;
+        let once = write_id::of(request, &caller, service)?;
+        settling::check(service, &operation, request, once.as_ref())?;
+        payload.identify(service, once);
+        if head.headers.contains_key(CALL_OFF_HEADER) {
+            return Box::pin(settling::call_off(service, request, payload.writer())).await;
+        }
         payload.grantee = if request.reads() { caller.grantee() } else { caller.sender() };
         let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
+        let bearer = (request.reads() && request.query.has("versionId")).then(|| caller.clone());
         let input = Contender::input_of(&operation, &payload);
         let contender = Contender::enter(service, &operation, request, &mut payload)?;
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
@@ -362,12 +373,18 @@ impl Router {
             Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))
                 .await?;
         }
+        if let Some(caller) = bearer {
+            access::check_versions(service, &caller, request).await?;
+        }
         if let Some(caller) = waiter
             && let Some(keyring) = Box::pin(waiting::keyring_after(service, &outcome)).await?
         {
             access::authorise_read_again(service, &caller, request, &keyring)?;
         } else if let Some(caller) = visitor {
             Box::pin(access::confirm_open(service, &caller, request, &outcome)).await?;
+        }
+        if let Some(once) = &payload.once {
+            once.announce(&mut outcome);
         }
         outcome
     }

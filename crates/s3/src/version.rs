@@ -1,13 +1,11 @@
 //! The ids of versions, in requests and in answers.
 
-use std::sync::Arc;
-
 use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    BucketConfig, Error, Info, Key, Line, ListRequest, LogRequest, Name, Op, Position, Refusal,
-    Service, VersionId, Versioning, VersionsRequest,
+    Error, Info, Key, Line, ListRequest, LogRequest, Name, Op, Position, Receipt, Refusal,
+    SETTLING_LEVEL, Service, VersionId, Versioning, VersionsRequest,
 };
 
 use crate::query::Query;
@@ -32,54 +30,44 @@ pub fn of_bucket(service: &dyn Service, bucket: &str) -> Versioning {
     service.bucket(bucket).map_or(Versioning::Off, |config| config.versioning)
 }
 
-/// A bucket's configuration before a write. An outcome is only a position, so the write's id follows from
-/// the configuration, unless that has changed meanwhile, or the write repeats an earlier one.
+/// A write that is about to be made. From level 12 on, its receipt has its version's id. Before that an
+/// outcome is only a position, and the version must be looked up.
 pub struct Before {
-    config: Option<Arc<BucketConfig>>,
-    /// If that keeps versions: a position after which it was in force.
-    position: Position,
+    has_receipt: bool,
 }
 
 impl Before {
-    pub fn write_to(service: &dyn Service, bucket: &str) -> Before {
-        let config = service.bucket(bucket).filter(|it| it.versioning != Versioning::Off);
-        let position = config.as_ref().map(|_| service.position()).unwrap_or_default();
-        Before { config, position }
+    pub fn write(service: &dyn Service) -> Before {
+        Before { has_receipt: service.level() >= SETTLING_LEVEL }
     }
 
-    /// The id of the value or the marker that the write at this position has added.
-    pub async fn id_at(
+    /// The id of the value or the marker that the write has added.
+    pub async fn id_in(
         &self,
         service: &dyn Service,
-        (key, position): (&Key, Position),
+        (key, receipt): (&Key, Receipt),
         is_delete: bool,
     ) -> S3Result<Option<VersionId>> {
-        let now = service.bucket(&key.bucket).filter(|it| it.versioning != Versioning::Off);
-        let Some(now) = now else { return Ok(None) };
-        let likely = now.versioning.id_at(position, is_delete);
-        let is_repeat = position <= self.position;
-        if !is_repeat && self.config.as_ref().is_some_and(|before| Arc::ptr_eq(before, &now)) {
-            return Ok(likely);
+        if self.has_receipt
+            || receipt.version.is_some()
+            || of_bucket(service, &key.bucket) == Versioning::Off
+        {
+            return Ok(receipt.version);
         }
-        match Box::pin(look_up(service, key, position, is_delete)).await.map_err(unknown)? {
-            Some(id) => Ok(Some(id)),
-            // The version is gone already, and `null` may be another's id by now.
-            None if is_repeat => Ok(likely.filter(|&id| id != VersionId::Null)),
-            None => Ok(self.config.as_ref().map(|_| VersionId::Null)),
-        }
+        Box::pin(look_up(service, key, receipt.position, is_delete)).await.map_err(unknown)
     }
 
     /// Tells which position and which id a new object has been given.
     pub async fn written(
         &self,
         service: &dyn Service,
-        (key, position): (&Key, Position),
+        (key, receipt): (&Key, Receipt),
         mut reply: Reply,
     ) -> S3Result<Reply> {
-        if let Some(id @ VersionId::Value(_)) = self.id_at(service, (key, position), false).await? {
+        if let Some(id @ VersionId::Value(_)) = self.id_in(service, (key, receipt), false).await? {
             reply.headers_mut().insert(ID, reply::text(id.to_string()));
         }
-        Ok(reply::at(position, reply))
+        Ok(reply::at(receipt.position, reply))
     }
 }
 
@@ -108,8 +96,8 @@ async fn look_up(
     if let Err(Error::Refused(_)) = found { Ok(None) } else { found }
 }
 
-/// The id of the version whose tags were changed at this position, if its bucket has versions. Only the
-/// log tells which was current then.
+/// The id of the version whose tags were changed at this position, if its bucket has versions. Before
+/// level 12, only the log tells which was current then.
 pub async fn changed_at(
     service: &dyn Service,
     bucket: &str,
@@ -154,10 +142,13 @@ pub async fn marker(service: &dyn Service, key: &Key, id: Option<VersionId>) -> 
     }
 }
 
-/// The failure of a read of a key that has no current value. It tells whether a marker hides one.
-pub async fn missing(service: &dyn Service, key: &Key) -> S3Error {
-    let mut error = from_service(Refusal::NoSuchKey.into());
-    if let Some(id) = marker(service, key, None).await {
+/// The failure of a read of a key. If that has no current value, it tells whether a marker hides one.
+pub async fn failed_read(service: &dyn Service, name: &Name, error: Error) -> S3Error {
+    let is_missing = error == Error::Refused(Refusal::NoSuchKey);
+    let mut error = from_service(error);
+    if let (true, Name::Key(key)) = (is_missing, name)
+        && let Some(id) = Box::pin(marker(service, key, None)).await
+    {
         error.set_source(Box::new(Refusal::DeleteMarker { id }));
     }
     error

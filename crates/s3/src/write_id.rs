@@ -1,35 +1,84 @@
-//! The id that a front or a load balancer gives to a write, so that it can send the write to a second
-//! server and still have it take effect only once (`core/src/state/machine/repeats.rs`).
+//! The id that a client, a front or a load balancer gives to a write, so that it can send the write to
+//! a second server and still have it take effect only once (`core/src/state/machine/repeats.rs`).
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 pub use shardwright_api::is_playlist;
-use shardwright_api::{FIRST_KEY_SERIAL, Sent, Service, WriteId};
+use shardwright_api::{
+    FIRST_KEY_SERIAL, ONCE_HEADER, SETTLED_HEADER, SETTLING_LEVEL, Sent, Service, WriteId,
+};
 
 use crate::auth::caller::Caller;
 use crate::head::header;
+use crate::reply::Reply;
 use crate::request::Request;
 
 /// Its value is `TIME BALANCER UNIQUE [PROCESS COUNT]`. The time is in milliseconds since 1970, or in
 /// seconds with three decimals, since each balancer can write only one of those.
 pub const HEADER: &str = "shardwright-write-id";
-/// How far the id of a signed write may be dated ahead. Ids are remembered for longer than this. So
-/// whoever holds a presigned URL cannot make its key's later writes look older than forgotten ones.
+/// How far the id of a signed write may be dated ahead. So whoever holds a presigned URL cannot make
+/// its key's later playlists look older for long.
 const MAX_LEAD_MS: u64 = 5 * 60_000;
 
-/// The id of a request, if it has one.
-pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result<Option<WriteId>> {
-    let head = request.head;
-    let Some(text) = header(&head.headers, HEADER)? else { return Ok(None) };
+/// A request's id.
+#[derive(Clone)]
+pub struct Once {
+    pub id: WriteId,
+    /// Whether it is the client's own, from [`ONCE_HEADER`].
+    pub is_own: bool,
+    /// Whether the request has the answer that the log gives to all its copies.
+    pub is_settled: Arc<AtomicBool>,
+}
+
+impl Once {
+    /// The id of one of several writes of the request.
+    pub fn nth(&self, number: usize) -> Once {
+        let hash =
+            Sha256::new_with_prefix(self.id.digest).chain_update((number as u64).to_be_bytes());
+        let digest = *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes");
+        Once { id: WriteId { digest, ..self.id }, ..self.clone() }
+    }
+
+    /// Says so in the answer, if that is the log's.
+    pub fn announce(&self, outcome: &mut S3Result<Reply>) {
+        let settled = [(HeaderName::from_static(SETTLED_HEADER), HeaderValue::from_static("true"))];
+        match outcome {
+            _ if !self.is_settled.load(Ordering::Relaxed) => {}
+            Ok(reply) => reply.headers_mut().extend(settled),
+            Err(error) => error.set_headers(HeaderMap::from_iter(settled)),
+        }
+    }
+}
+
+/// Whether the cluster has reached [`SETTLING_LEVEL`].
+pub fn settles(service: &dyn Service) -> bool {
+    service.level() >= SETTLING_LEVEL
+}
+
+/// The id of a write, if it has one. The client's own goes before a proxy's, since more copies share it.
+pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result<Option<Once>> {
+    let Request { head, query, .. } = request;
+    let is_own = head.headers.contains_key(ONCE_HEADER);
+    let name = if is_own { ONCE_HEADER } else { HEADER };
+    let Some(text) = header(&head.headers, name)?.filter(|_| !request.reads()) else {
+        return Ok(None);
+    };
     let serial = match caller {
         Caller::Anonymous => return Ok(None),
         Caller::Token(token) => token.serial,
         Caller::FoundingKey(key) | Caller::Key(key) => FIRST_KEY_SERIAL | short_hash(&key.id),
     };
     let (sent, balancer) = parse(text).ok_or_else(|| {
-        s3_error!(InvalidArgument, "{HEADER} must be TIME BALANCER UNIQUE [PROCESS COUNT]")
+        s3_error!(InvalidArgument, "{name} must be TIME BALANCER UNIQUE [PROCESS COUNT]")
     })?;
-    if serial >= FIRST_KEY_SERIAL && sent.ms > service.time().latest_ms.saturating_add(MAX_LEAD_MS)
+    if serial >= FIRST_KEY_SERIAL
+        && !is_own
+        && sent.ms > service.time().latest_ms.saturating_add(MAX_LEAD_MS)
     {
         return Err(s3_error!(InvalidArgument, "the clock of whoever set {HEADER} is ahead"));
     }
@@ -41,13 +90,19 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
         }
         *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
     };
-    let is_playlist = is_playlist(request.key);
-    Ok(Some(WriteId {
+    // A copy may reach a server of the last release, which hashes the query as it is spelled.
+    let target = match is_own || settles(service) {
+        true => query.canonical(),
+        false => head.uri.query().unwrap_or_default().into(),
+    };
+    let is_playlist = !is_own && is_playlist(request.key) && query.beyond(&["versionId"]).is_none();
+    let id = WriteId {
         token: serial,
         sent,
-        digest: hash(&[head.method.as_str(), head.uri.query().unwrap_or_default(), text]),
-        series: (is_playlist && !request.query.has("uploadId")).then(|| hash(&[balancer])),
-    }))
+        digest: hash(&[head.method.as_str(), &target, text]),
+        series: is_playlist.then(|| hash(&[balancer])),
+    };
+    Ok(Some(Once { id, is_own, is_settled: Arc::default() }))
 }
 
 fn short_hash(text: &str) -> u64 {

@@ -36,9 +36,10 @@ pub fn refusal(status: u16) -> Vec<u8> {
 
 /// An answer as if it came from a store that is not Shardwright.
 pub fn disguised(mut answer: Vec<u8>) -> Vec<u8> {
-    let name = ClusterIdentity::HEADER.as_bytes();
-    if let Some(at) = answer.windows(name.len()).position(|window| window == name) {
-        answer[at] = b'y';
+    for name in [ClusterIdentity::HEADER, shardwright_api::LEVEL_HEADER].map(str::as_bytes) {
+        if let Some(at) = answer.windows(name.len()).position(|window| window == name) {
+            answer[at] = b'y';
+        }
     }
     answer
 }

@@ -54,7 +54,11 @@ impl Proposals {
         let bytes = postcard::experimental::serialized_size(record).ok()?;
         let _turn = self.hedges.try_acquire().ok().filter(|_| bytes <= HEDGED_BYTES)?;
         let reply = uplink.ask_second(Lane::Read, RelayRequest::Propose(record.clone())).await;
-        reply
-            .filter(|it| matches!(it, RelayReply::Propose(Effect::Decided(Outcome::Applied(_)), _)))
+        reply.filter(|it| {
+            matches!(
+                it,
+                RelayReply::Propose(Effect::Decided(Outcome::Applied(_) | Outcome::Answered(_)), _)
+            )
+        })
     }
 }

@@ -133,7 +133,7 @@ impl Contest {
         // A playlist that a key or a restore has put, or that is older than the mode, has no summary. The
         // gateway must compare the two itself, and say which version it has seen.
         let is_blind = matches!((self.content, content), (Content::Unknown, Content::Playlist(_)))
-            && !matches!(condition, Condition::Unchanged(_));
+            && !matches!(condition, Condition::Unchanged(_) | Condition::UnchangedWithTags(_));
         let ruling = match is_playlist(key) {
             true => match self.judge_playlist(bid.input, window_of(content), now_ms) {
                 Ruling::Wins if is_blind => Ruling::NeedsMerging,

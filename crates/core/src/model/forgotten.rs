@@ -1,12 +1,13 @@
 //! What is kept of a token's writes once their ids are forgotten: enough to refuse every late copy.
 //!
 //! Each balancer is judged by its own clock and count, so that one whose clock is behind another's,
-//! or has been set back, still has its new writes taken.
+//! or has been set back, still has its new writes taken. From format 12 on, each has a row. That joins
+//! its token's common bound only when it has been silent for a week, and its dates are a week old.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::Sent;
 
-/// The most balancers, or runs of one, that are told apart for a token.
+/// The most balancers, or runs of one, that were told apart for a token before format 12.
 const MOST_SENDERS: usize = 16;
 
 /// Bounds on the forgotten writes of one token.
@@ -18,7 +19,26 @@ pub(crate) struct Forgotten {
     others_ms: Option<u64>,
 }
 
+/// The bound on the forgotten writes of one sender with one token.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Sender {
+    /// Their greatest time and count.
+    pub(crate) latest: Sent,
+    /// The day of the [`IdClock`](super::id_page::IdClock) on which it may be merged.
+    pub(crate) due_day: u64,
+}
+
+/// Whether a write may be among those whose greatest time and count are `latest`.
+pub(crate) fn bounds(latest: Sent, sent: Sent) -> bool {
+    latest.sender == sent.sender && latest.ms >= sent.ms && latest.count >= sent.count
+}
+
 impl Forgotten {
+    /// Holds a sender's last date against all senders.
+    pub(crate) fn merge(&mut self, latest: Sent) {
+        self.others_ms = self.others_ms.max(Some(latest.ms));
+    }
+
     pub(crate) fn add(&mut self, sent: Sent) {
         match self.latest.iter_mut().find(|latest| latest.sender == sent.sender) {
             Some(latest) => {
@@ -33,9 +53,6 @@ impl Forgotten {
     }
 
     pub(crate) fn may_include(&self, sent: Sent) -> bool {
-        let bounds = |latest: &Sent| {
-            latest.sender == sent.sender && latest.ms >= sent.ms && latest.count >= sent.count
-        };
-        self.others_ms >= Some(sent.ms) || self.latest.iter().any(bounds)
+        self.others_ms >= Some(sent.ms) || self.latest.iter().any(|&latest| bounds(latest, sent))
     }
 }

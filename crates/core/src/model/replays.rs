@@ -88,8 +88,14 @@ pub(crate) fn row(value_row: &[u8]) -> Vec<u8> {
 
 /// The row that marks an append's idempotency key, if it has one.
 pub(crate) fn idempotency(command: &Command) -> Option<Vec<u8>> {
-    let Command::Append { idempotency_key: Some(key), .. } = command.plain() else { return None };
-    Some([b"vi", unseal(key).0.as_bytes()].concat())
+    match (command.idempotency_key(), command.plain()) {
+        (Some(key), _) => Some([b"vi", unseal(key).0.as_bytes()].concat()),
+        // An append's id stands in for its key. No client's key has a zero byte.
+        (None, Command::Append { .. } | Command::Refuse { key: None, .. }) => {
+            Some([&b"vi\0"[..], &command.id()?.digest].concat())
+        }
+        _ => None,
+    }
 }
 
 pub(crate) fn new_position(old: Position) -> Vec<u8> {

@@ -5,6 +5,9 @@
 //! | `B` | the tables of [backups](super::backups) |
 //! | `N`, `O` | the [versions](super::versions) of keys, other than their current values |
 //! | `U` bucket | its [`UploadUsage`], if it has any unfinished uploads |
+//! | `Wc` | the clock by which write ids age |
+//! | `Wd` day, token, sender | nothing: the senders, by when they may be merged into `k` |
+//! | `Ws` token, sender | when it sent the latest of its writes whose ids are forgotten |
 //! | `a` position | an appended [`Value`] |
 //! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery of format 10 |
 //! | `c` bucket | its [`Usage`], if it has any objects |
@@ -65,6 +68,16 @@ pub(crate) const READER_BITS: u32 = 40;
 /// The id of a new reader that signs with this access key.
 pub fn new_reader(key_id: &str, random: u64) -> u64 {
     u64::from(checksum(key_id.as_bytes())) << READER_BITS | random >> (u64::BITS - READER_BITS)
+}
+
+pub(crate) const ID_CLOCK: &[u8] = b"Wc";
+
+pub(crate) fn sender(token: TokenSerial, sender: u64) -> Vec<u8> {
+    [&b"Ws"[..], &token.to_be_bytes(), &sender.to_be_bytes()].concat()
+}
+
+pub(crate) fn sender_by_day(day: u64, token: TokenSerial, sender: u64) -> Vec<u8> {
+    [&b"Wd"[..], &day.to_be_bytes(), &token.to_be_bytes(), &sender.to_be_bytes()].concat()
 }
 
 /// An object, an appended value or a part.

@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Position, Refusal};
+use shardwright_api::{Position, Receipt, Refusal};
 
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
@@ -25,6 +25,29 @@ pub enum Outcome {
     /// That does not decide the batch, so its shares are kept and it may be proposed with new
     /// covers. A session remembers this outcome only for a batch that is malformed.
     Uncovered,
+    /// Like `Applied`, if some write has a version to tell.
+    Answered(Arc<[Result<Receipt, Refusal>]>),
+}
+
+impl Outcome {
+    /// The outcome of a batch whose writes had these results.
+    pub fn of(results: impl Iterator<Item = Result<Receipt, Refusal>> + Clone) -> Outcome {
+        match results.clone().flatten().any(|receipt| receipt.version.is_some()) {
+            true => Outcome::Answered(results.collect()),
+            false => Outcome::Applied(results.map(|it| it.map(|it| it.position)).collect()),
+        }
+    }
+
+    /// The result of each write, if the batch was applied.
+    pub fn results(&self) -> Option<Arc<[Result<Receipt, Refusal>]>> {
+        match self {
+            Outcome::Applied(results) => {
+                Some(results.iter().map(|it| it.map(Receipt::from)).collect())
+            }
+            Outcome::Answered(results) => Some(results.clone()),
+            Outcome::Uncovered => None,
+        }
+    }
 }
 
 /// A hash of a batch's writes, and of the moment at which it began. Before format 11 it is zero.

@@ -10,8 +10,8 @@ use shardwright_api::{
 
 use crate::model::catalog::Catalog;
 use crate::model::catalog_pages::PageId;
-use crate::model::forgotten::Forgotten;
-use crate::model::id_page::IdPage;
+use crate::model::forgotten::{Forgotten, Sender};
+use crate::model::id_page::{IdClock, IdPage};
 use crate::model::ids::SetId;
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
@@ -44,6 +44,12 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'N' if name.contains(&0) => exactly::<Anchors>(row),
         b'O' if rows::name_in(key).is_ok() => exactly::<Value>(row),
         b'U' => exactly::<UploadUsage>(row),
+        b'W' => match (name.first()?, name.len()) {
+            (b'c', 1) => exactly::<IdClock>(row),
+            (b'd', 25) => exactly::<()>(row),
+            (b's', 17) => exactly::<Sender>(row),
+            _ => None,
+        },
         b'a' if is_number => exactly::<Value>(row),
         b'b' if is_number => exactly::<Fallback>(row),
         b'c' => exactly::<Usage>(row),

@@ -29,10 +29,12 @@ pub struct Event {
 
 pub(crate) fn describe_command(command: &Command) -> String {
     match command {
-        Command::CreateBucket { bucket, is_public } => {
+        Command::CreateBucket { bucket, is_public }
+        | Command::CreateTaggedBucket { bucket, is_public, has_locks: false, .. } => {
             format!("create the bucket {bucket} with the ACL {}", acl(*is_public))
         }
-        Command::CreateLockedBucket { bucket, is_public } => {
+        Command::CreateLockedBucket { bucket, is_public }
+        | Command::CreateTaggedBucket { bucket, is_public, .. } => {
             format!("create the bucket {bucket} with Object Lock and the ACL {}", acl(*is_public))
         }
         Command::DeleteBucket { bucket } => format!("delete the bucket {bucket}"),
@@ -44,6 +46,7 @@ pub(crate) fn describe_command(command: &Command) -> String {
 /// `next_token` is the serial number that a new token would get.
 pub(crate) fn describe_change(change: &Change, next_token: TokenSerial) -> String {
     match change {
+        Change::Once { change, .. } => describe_change(change, next_token),
         Change::Drain { set } => format!("drain set {set}"),
         Change::Keep { set } => format!("stop draining set {set}"),
         Change::ReserveSet { set } => format!("reserve the id of set {set}"),

@@ -26,6 +26,7 @@ mod records;
 mod repeats;
 mod replays;
 mod schedule;
+mod senders;
 mod sets;
 mod stamps;
 mod story;

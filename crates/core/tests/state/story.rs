@@ -127,15 +127,18 @@ impl Story {
         commands: impl IntoIterator<Item = Command>,
     ) -> Vec<Result<Position, Refusal>> {
         let batch = self.batch(1, commands);
-        let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
-        results.to_vec()
+        self.positions(&batch)
+    }
+
+    fn positions(&mut self, batch: &Batch) -> Vec<Result<Position, Refusal>> {
+        let results = self.outcome(batch).and_then(|it| it.results()).expect("it is applied");
+        results.iter().map(|result| result.map(|it| it.position)).collect()
     }
 
     /// Applies one write that the leader has ordered at this time.
     pub fn write_dated(&mut self, time: Time, command: Command) -> Result<Position, Refusal> {
         let batch = Batch { ordered: Some(time), ..self.batch(1, [command]) };
-        let Some(Outcome::Applied(results)) = self.outcome(&batch) else { panic!("not applied") };
-        results[0]
+        self.positions(&batch)[0]
     }
 
     /// How many rows the tables with these letters have.

@@ -5,7 +5,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
-    Checksummed, Client, Command, Error, Name, Position, Refusal, Result, StreamedPut, Upload,
+    Checksummed, Client, Command, Error, Name, Position, Receipt, Refusal, Result, StreamedPut,
+    Upload,
 };
 use shardwright_core::flaws::Flaw;
 use shardwright_runtime::context::Context;
@@ -85,7 +86,7 @@ impl Upload for Published {
         self.upload.on_stall().await
     }
 
-    async fn finish(self: Box<Self>, command: Command) -> Result<Position> {
+    async fn commit(self: Box<Self>, command: Command) -> Result<Receipt> {
         let Published { upload, streaming, recording, size, rivals } = *self;
         let tape = &recording.0;
         tape.set_whole();
@@ -99,9 +100,9 @@ impl Upload for Published {
             Command::Put { attributes, .. } => Some(attributes.etag),
             _ => None,
         };
-        let outcome = upload.finish(command).await;
+        let outcome = upload.commit(command).await;
         tape.end(match outcome {
-            Ok(position) => StreamEnd::Committed { position, size },
+            Ok(Receipt { position, .. }) => StreamEnd::Committed { position, size },
             Err(Error::Refused(Refusal::Duplicate { position, etag }))
                 if Some(etag) == own_etag =>
             {

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_api::{Error, Position, Refusal, Result};
+use shardwright_api::{Error, Receipt, Refusal, Result};
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::ids::PackId;
 use shardwright_env::Class;
@@ -27,7 +27,7 @@ const PACKINGS: usize = 3;
 
 /// The result of a write, and where its value was put.
 pub(super) struct Committed {
-    pub(super) result: Result<Position, Refusal>,
+    pub(super) result: Result<Receipt, Refusal>,
     pub(super) pack: PackId,
     pub(super) offset: u32,
 }

@@ -5,7 +5,9 @@
 
 use std::sync::Arc;
 
-use shardwright_api::{Change, Client, Command, Error, Position, Refusal, Result, Versioning};
+use shardwright_api::{
+    Change, Client, Command, Error, Position, Receipt, Refusal, Result, Versioning,
+};
 use shardwright_core::model::record::Action;
 use shardwright_env::{Class, Env};
 use shardwright_runtime::budget::{Budget, Reservation};
@@ -22,7 +24,7 @@ const BUCKET_PERCENT: u64 = 75;
 /// Deleting or configuring a bucket counts as this many writes, for the work that it is to apply.
 const BUCKET_CHANGE_WRITES: usize = 256;
 
-type Results = Arc<[Result<Position, Refusal>]>;
+type Results = Arc<[Result<Receipt, Refusal>]>;
 
 pub(super) fn memory(env: &Env) -> Budget {
     Budget::with_threshold(env.clone(), MEMORY_BYTES, BUCKET_PERCENT)
@@ -30,7 +32,7 @@ pub(super) fn memory(env: &Env) -> Budget {
 
 impl Gateway {
     /// Performs a client's command that has no value, such as a delete.
-    pub(crate) async fn execute(self: &Arc<Self>, command: Command) -> Result<Position> {
+    pub(crate) async fn execute(self: &Arc<Self>, command: Command) -> Result<Receipt> {
         self.order.room().check_write(self.adds_rows(&command))?;
         let memory = self.admit_valueless(command.bucket(), 1).await?;
         // A multipart command's layout can be tens of kilobytes, so it gets a record of its own.
@@ -45,7 +47,7 @@ impl Gateway {
         &self,
         command: Command,
         memory: Reservation,
-    ) -> Result<Position> {
+    ) -> Result<Receipt> {
         let pending = PendingWrite::valueless(Action::Client(command));
         Ok(self.valueless.submit(pending, memory, None).await?.result?)
     }
@@ -54,7 +56,7 @@ impl Gateway {
     pub(crate) async fn execute_all(
         self: &Arc<Self>,
         commands: Vec<Command>,
-    ) -> Result<Vec<Result<Position, Refusal>>> {
+    ) -> Result<Vec<Result<Receipt, Refusal>>> {
         let Some(first) = commands.first() else { return Ok(Vec::new()) };
         self.order.room().check_write(commands.iter().any(|command| self.adds_rows(command)))?;
         let memory = self.admit_valueless(first.bucket(), commands.len()).await?;
@@ -66,17 +68,17 @@ impl Gateway {
     pub(crate) async fn administer(self: &Arc<Self>, action: Action) -> Result<Position> {
         self.order.room().check_write(action.adds_rows())?;
         let (bucket, writes) = match &action {
-            Action::Change(_, Change::Configure { bucket, .. }) => {
+            Action::Change(_, change) if let Change::Configure { bucket, .. } = change.plain() => {
                 (Some(&**bucket), BUCKET_CHANGE_WRITES)
             }
-            Action::Administer(_, command) => match &**command {
+            Action::Administer(_, command) => match command.plain() {
                 Command::DeleteBucket { bucket } => (Some(&**bucket), BUCKET_CHANGE_WRITES),
                 command => (command.bucket(), 1),
             },
             _ => (None, 1),
         };
         let memory = self.admit_valueless(bucket, writes).await?;
-        Ok(self.commit_alone(vec![action], memory).await?[0]?)
+        Ok(self.commit_alone(vec![action], memory).await?[0]?.position)
     }
 
     /// In a bucket with versions a delete adds a marker, and so must not use the voters' reserve.

@@ -21,7 +21,6 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{Finding, Reply};
 use crate::request::{Request, copy_source};
-use crate::version;
 
 /// The right that a request requires of its caller.
 #[derive(Clone, Copy)]
@@ -120,6 +119,25 @@ fn only_adds(Request { head, query, .. }: &Request) -> bool {
     (head.method != Method::DELETE || query.has("uploadId")) && query.beyond(&known).is_none()
 }
 
+/// Ids are easy to guess. A viewer must not read what has been deleted, nor an encoder destroy it.
+/// Versioning may begin at any moment, so a read is checked again afterwards, and a write in the log.
+pub async fn check_versions(
+    service: &dyn Service,
+    caller: &Caller,
+    request: &Request<'_>,
+) -> S3Result<()> {
+    let Caller::Token(_) = caller else { return Ok(()) };
+    let source = copy_source(&request.head.headers)?.filter(|(_, id)| id.is_some());
+    let target = request.query.has("versionId").then_some(request.bucket);
+    for bucket in [target, source.as_ref().map(|(key, _)| &*key.bucket)].into_iter().flatten() {
+        let config = service.current_bucket(bucket).await.map_err(from_service)?;
+        if config.is_some_and(|config| config.versioning != Versioning::Off) {
+            return Err(from_service(Refusal::TokenNamesVersion.into()));
+        }
+    }
+    Ok(())
+}
+
 /// Why a request is allowed.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Basis {
@@ -138,8 +156,8 @@ pub async fn authorise(
     let need = Need::of(request);
     if !need.is_met(service, caller).await? {
         // The keyring and the bucket configurations are replicated together. So confirming the
-        // keyring also reveals a bucket that has been closed, and the check is repeated.
-        if need.is_public(service, query) {
+        // keyring also reveals a bucket that has been closed, or one that a starting server has yet to hear of.
+        if matches!(need, Need::Object(Right::Read, ..) | Need::Bucket(Right::Read, _)) {
             caller.confirm(service).await?;
             if need.is_public(service, query) {
                 return Ok(Basis::OpenBucket);
@@ -158,14 +176,7 @@ pub async fn authorise(
         ));
     }
     let source = copy_source(&head.headers)?;
-    // Ids are easy to guess. A viewer must not read what has been deleted, nor an encoder destroy it.
-    let has_versions = |bucket| version::of_bucket(service, bucket) != Versioning::Off;
-    if matches!(caller, Caller::Token(_))
-        && (query.has("versionId") && has_versions(request.bucket)
-            || matches!(&source, Some((key, Some(_))) if has_versions(&key.bucket)))
-    {
-        return Err(s3_error!(AccessDenied, "a token cannot name a version"));
-    }
+    check_versions(service, caller, request).await?;
     if let Some((source, _)) = &source
         && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
     {

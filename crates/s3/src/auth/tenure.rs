@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use s3s::S3Result;
-use shardwright_api::{Bucket, Grantee, Keyring, Line, Position, Refusal, Service};
+use shardwright_api::{Bucket, Grantee, Keyring, Line, Op, Position, Refusal, Service};
 
 use crate::auth::caller::Caller;
 use crate::head::RESERVED;
@@ -57,6 +57,7 @@ pub async fn hide_lines(
     lines: &mut Vec<Line>,
 ) -> S3Result<()> {
     let (id, held) = (caller.id().unwrap_or_default(), service.keyring().keyring);
+    lines.retain(|line| caller.may_read_all() || !matches!(line.op, Op::Trim { .. }));
     lines.retain(|line| {
         line.op
             .bucket()

@@ -12,8 +12,7 @@ use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::{
-    Checksummed, Command, Grantee, Mending, Service, StreamedPut, Streams, Upload, WriteClass,
-    WriteId,
+    Checksummed, Grantee, Mending, Service, StreamedPut, Streams, Upload, WriteClass,
 };
 use tokio::time::{Instant, sleep};
 
@@ -28,6 +27,8 @@ use crate::head::header;
 use crate::media::summary::Summary;
 use crate::raw_body::RawBody;
 use crate::reply::error::{custom, from_service};
+use crate::write_id::Once;
+use crate::writer::{self, Patient, Writer};
 
 /// While a client sends nothing, its upload is told this often, so that it can give up its memory.
 const STALL_NOTICE_PERIOD: Duration = Duration::from_millis(250);
@@ -46,8 +47,12 @@ pub struct Payload<'a> {
     pub checksums: Checksums,
     /// The class of the write that stores it. If this is `None`, the value's size decides.
     pub class: Option<WriteClass>,
-    /// The id that a load balancer has given to the write.
-    pub write_id: Option<WriteId>,
+    /// The write's id.
+    pub once: Option<Once>,
+    /// Whether the hash goes with that id.
+    is_sealed: bool,
+    /// Whether the value is read to its end even if there is no room for it.
+    pub is_patient: bool,
     /// Its sender, if that is limited to some buckets.
     pub grantee: Option<Grantee>,
     /// The put that stores it, if readers may follow that.
@@ -87,7 +92,9 @@ impl<'a> Payload<'a> {
             sha256: None,
             checksums: Checksums::expected_by(headers)?,
             class: None,
-            write_id: None,
+            once: None,
+            is_sealed: false,
+            is_patient: false,
             grantee: None,
             streamed: None,
             summary: None,
@@ -97,14 +104,26 @@ impl<'a> Payload<'a> {
         })
     }
 
-    /// The request's write, with its id and its sender.
-    pub fn attribute(&mut self, command: Command) -> Command {
-        command.once(self.write_id).by(match (self.grantee.take(), &self.summary) {
+    /// Gives the request its id. The content must not have been read yet.
+    pub fn identify(&mut self, service: &dyn Service, once: Option<Once>) {
+        self.is_sealed = writer::may_have_copies(service, once.as_ref(), false);
+        self.is_patient = self.is_sealed;
+        self.once = once;
+        if self.is_sealed {
+            self.compute_sha256();
+        }
+    }
+
+    /// What makes the request's writes, once the content has been read.
+    pub fn writer(&self) -> Writer {
+        let sender = match (self.grantee.clone(), &self.summary) {
             (Some(Grantee::Token(serial)), Some(it)) => {
                 Some(Grantee::Encoder(serial, it.content.into()))
             }
             (grantee, _) => grantee,
-        })
+        };
+        let seal = self.sha256.filter(|_| self.is_sealed).and_then(|it| it.first_chunk().copied());
+        Writer { sender, once: self.once.clone(), seal }
     }
 
     /// Has the content hashed, whether or not it is signed. It must not have been read yet.
@@ -127,7 +146,9 @@ impl<'a> Payload<'a> {
         let connection = self.connection().clone();
         let mut stalled = StalledUpload::new(&connection, self.budgets().slow_uploads.clone());
         let upload = service.upload_as(connection.client(), self.declared_bytes, self.class);
-        let mut upload = upload.await.map_err(from_service)?;
+        let upload = upload.await;
+        let upload = if self.is_patient { Patient::around(upload) } else { upload };
+        let mut upload = upload.map_err(from_service)?;
         if let Some((streams, put)) = self.streamed.take().map(|streamed| *streamed) {
             upload = streams.publish(connection.client(), put, upload);
         }

@@ -9,9 +9,8 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Condition, Refusal, Service};
+use shardwright_api::{BucketConfig, BucketSetting, Change, Condition, Refusal, Service};
 
-use crate::auth::caller::Caller;
 use crate::bucket::owner::owner;
 use crate::bucket::{cors, lifecycle, policy, versioning};
 use crate::head::split;
@@ -19,6 +18,7 @@ use crate::object::conditions;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::writer::Admin;
 use crate::{aliases, tags};
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
@@ -66,11 +66,14 @@ pub struct Configs(pub Arc<dyn Service>);
 impl Configs {
     async fn set<T: Default>(
         &self,
-        author: Author,
+        admin: Admin,
         bucket: String,
         setting: BucketSetting,
     ) -> S3Result<S3Response<T>> {
-        self.0.change(author, Change::Configure { bucket, setting }).await.map_err(from_service)?;
+        admin
+            .change(&*self.0, Change::Configure { bucket, setting })
+            .await
+            .map_err(from_service)?;
         Ok(S3Response::new(T::default()))
     }
 
@@ -106,9 +109,9 @@ impl S3 for Configs {
         &self,
         request: S3Request<PutBucketCorsInput>,
     ) -> S3Result<S3Response<PutBucketCorsOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let rules = cors::from_xml(request.input.cors_configuration.cors_rules)?;
-        self.set(author, request.input.bucket, BucketSetting::Cors(rules)).await
+        self.set(admin, request.input.bucket, BucketSetting::Cors(rules)).await
     }
 
     async fn get_bucket_cors(
@@ -127,15 +130,15 @@ impl S3 for Configs {
         &self,
         request: S3Request<DeleteBucketCorsInput>,
     ) -> S3Result<S3Response<DeleteBucketCorsOutput>> {
-        let author = Caller::of(&request).author()?;
-        self.set(author, request.input.bucket, BucketSetting::Cors(Vec::new())).await
+        let admin = Admin::of(&request)?;
+        self.set(admin, request.input.bucket, BucketSetting::Cors(Vec::new())).await
     }
 
     async fn put_bucket_lifecycle_configuration(
         &self,
         request: S3Request<PutBucketLifecycleConfigurationInput>,
     ) -> S3Result<S3Response<PutBucketLifecycleConfigurationOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let PutBucketLifecycleConfigurationInput {
             bucket,
             lifecycle_configuration,
@@ -146,7 +149,7 @@ impl S3 for Configs {
         let varies_by_class = lifecycle::varies_by_class(size)?;
         let expected = self.expected_rules(&bucket, &request.headers).await?;
         self.set::<()>(
-            author,
+            admin,
             bucket,
             BucketSetting::Rules { lifecycle, varies_by_class, expected },
         )
@@ -180,19 +183,19 @@ impl S3 for Configs {
         &self,
         request: S3Request<DeleteBucketLifecycleInput>,
     ) -> S3Result<S3Response<DeleteBucketLifecycleOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let expected = self.expected_rules(&request.input.bucket, &request.headers).await?;
         let none = BucketSetting::Rules { lifecycle: Vec::new(), varies_by_class: false, expected };
-        self.set(author, request.input.bucket, none).await
+        self.set(admin, request.input.bucket, none).await
     }
 
     async fn put_bucket_versioning(
         &self,
         request: S3Request<PutBucketVersioningInput>,
     ) -> S3Result<S3Response<PutBucketVersioningOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let state = versioning::from_xml(request.input.versioning_configuration)?;
-        self.set(author, request.input.bucket, BucketSetting::Versioning(state)).await
+        self.set(admin, request.input.bucket, BucketSetting::Versioning(state)).await
     }
 
     async fn get_bucket_versioning(
@@ -207,7 +210,7 @@ impl S3 for Configs {
         &self,
         request: S3Request<PutObjectLockConfigurationInput>,
     ) -> S3Result<S3Response<PutObjectLockConfigurationOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let PutObjectLockConfigurationInput { bucket, object_lock_configuration, .. } =
             request.input;
         let state = versioning::locks_from_xml(object_lock_configuration.unwrap_or_default())?;
@@ -217,7 +220,7 @@ impl S3 for Configs {
                 "Object Lock needs versioning to be enabled"
             ));
         }
-        self.set(author, bucket, BucketSetting::Versioning(state)).await
+        self.set(admin, bucket, BucketSetting::Versioning(state)).await
     }
 
     async fn get_object_lock_configuration(
@@ -233,9 +236,9 @@ impl S3 for Configs {
         &self,
         request: S3Request<PutBucketTaggingInput>,
     ) -> S3Result<S3Response<PutBucketTaggingOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let tags = tags::from_xml(request.input.tagging.tag_set, tags::MOST_ON_BUCKET)?;
-        self.set(author, request.input.bucket, BucketSetting::Tags(tags)).await
+        self.set(admin, request.input.bucket, BucketSetting::Tags(tags)).await
     }
 
     async fn get_bucket_tagging(
@@ -253,18 +256,18 @@ impl S3 for Configs {
         &self,
         request: S3Request<DeleteBucketTaggingInput>,
     ) -> S3Result<S3Response<DeleteBucketTaggingOutput>> {
-        let author = Caller::of(&request).author()?;
-        self.set(author, request.input.bucket, BucketSetting::Tags(Default::default())).await
+        let admin = Admin::of(&request)?;
+        self.set(admin, request.input.bucket, BucketSetting::Tags(Default::default())).await
     }
 
     async fn put_bucket_policy(
         &self,
         request: S3Request<PutBucketPolicyInput>,
     ) -> S3Result<S3Response<PutBucketPolicyOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let PutBucketPolicyInput { bucket, policy, .. } = request.input;
         let setting = BucketSetting::Policy(Some(policy::parse(&bucket, policy)?));
-        let mut response = self.set(author, bucket, setting).await?;
+        let mut response = self.set(admin, bucket, setting).await?;
         response.status = Some(StatusCode::NO_CONTENT);
         Ok(response)
     }
@@ -282,21 +285,21 @@ impl S3 for Configs {
         &self,
         request: S3Request<DeleteBucketPolicyInput>,
     ) -> S3Result<S3Response<DeleteBucketPolicyOutput>> {
-        let author = Caller::of(&request).author()?;
-        self.set(author, request.input.bucket, BucketSetting::Policy(None)).await
+        let admin = Admin::of(&request)?;
+        self.set(admin, request.input.bucket, BucketSetting::Policy(None)).await
     }
 
     async fn put_bucket_acl(
         &self,
         request: S3Request<PutBucketAclInput>,
     ) -> S3Result<S3Response<PutBucketAclOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let is_public = match (request.input.acl, request.input.access_control_policy) {
             (Some(canned), None) => canned.as_str() == BucketCannedACL::PUBLIC_READ,
             (None, Some(acl)) => policy::is_public(owner(), &acl.grants.unwrap_or_default())?,
             _ => return Err(s3_error!(InvalidRequest, "give either x-amz-acl or a document")),
         };
-        self.set(author, request.input.bucket, BucketSetting::Public(is_public)).await
+        self.set(admin, request.input.bucket, BucketSetting::Public(is_public)).await
     }
 
     async fn get_bucket_acl(

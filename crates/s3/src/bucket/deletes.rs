@@ -3,12 +3,13 @@
 use futures::future::{join_all, try_join_all};
 use s3s::dto::{self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ObjectIdentifier};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Condition, Grantee, Key, Position, Refusal, Service};
+use shardwright_api::{Condition, Key, Position, Refusal, Service};
 
 use crate::object::conditions;
 use crate::object::deletion::Deletion;
 use crate::reply::error::from_service;
 use crate::version;
+use crate::writer::Writer;
 
 const MAX_KEYS: usize = 1000;
 const MAX_KEY_BYTES: usize = 1024;
@@ -16,7 +17,7 @@ const MAX_KEY_BYTES: usize = 1024;
 /// The answer, and the position of the last delete that took effect.
 pub async fn delete_objects(
     service: &dyn Service,
-    by: Option<Grantee>,
+    writer: Writer,
     may_bypass: bool,
     input: DeleteObjectsInput,
 ) -> S3Result<(DeleteObjectsOutput, Option<Position>)> {
@@ -39,14 +40,12 @@ pub async fn delete_objects(
         }
     }
 
-    let prepared = join_all(preparing).await.into_iter();
-    let (deletions, commands): (Vec<_>, _) =
-        prepared.map(|(it, command)| (it, command.by(by.clone()))).unzip();
-    let results = service.execute_all(commands).await.map_err(from_service)?;
+    let (deletions, commands): (Vec<_>, _) = join_all(preparing).await.into_iter().unzip();
+    let results = writer.commit_all(service, commands).await.map_err(from_service)?;
     if !results.is_empty() && results.iter().all(|result| *result == Err(Refusal::NoSuchBucket)) {
         return Err(from_service(Refusal::NoSuchBucket.into()));
     }
-    let last = results.iter().flatten().max().copied();
+    let last = results.iter().flatten().map(|receipt| receipt.position).max();
     let markers =
         deletions.iter().zip(&results).map(|(it, result)| it.marker(service, result.ok()));
     let markers = try_join_all(Vec::from_iter(markers)).await?;

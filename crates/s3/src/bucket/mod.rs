@@ -31,7 +31,8 @@ use crate::auth::tenure;
 use crate::object::lock::{self, Subject};
 use crate::reply::error::from_service;
 use crate::tags::OfNewBucket;
-use crate::{reply, tags, version};
+use crate::writer::{Admin, Writer};
+use crate::{reply, tags, version, write_id};
 
 /// S3's first region. Clients rely on its special cases, such as an empty location constraint.
 const CLASSIC_REGION: &str = "us-east-1";
@@ -47,7 +48,7 @@ impl S3 for Buckets {
         &self,
         request: S3Request<CreateBucketInput>,
     ) -> S3Result<S3Response<CreateBucketOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let tags =
             request.extensions.get().map(|OfNewBucket(tags)| tags.clone()).unwrap_or_default();
         let CreateBucketInput {
@@ -64,7 +65,15 @@ impl S3 for Buckets {
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
         let is_public =
             acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
+        // Before level 12, the tags need a record of their own.
+        let is_whole = tags.is_empty() || write_id::settles(&*self.service);
         let create = match object_lock_enabled_for_bucket {
+            has_locks if is_whole && !tags.is_empty() => Command::CreateTaggedBucket {
+                bucket: bucket.clone(),
+                is_public,
+                has_locks: has_locks == Some(true),
+                tags: tags.clone(),
+            },
             Some(true) => Command::CreateLockedBucket { bucket: bucket.clone(), is_public },
             _ => Command::CreateBucket { bucket: bucket.clone(), is_public },
         };
@@ -75,11 +84,11 @@ impl S3 for Buckets {
             Refusal::BucketHasOtherAcl => acl.is_none(),
             _ => false,
         };
-        match self.service.administer(author.clone(), create).await {
-            Ok(position) if tags.is_empty() => Ok(at(position, output)),
+        match admin.administer(&*self.service, create).await {
+            Ok(position) if is_whole => Ok(at(position, output)),
             Ok(position) => {
                 let change = Change::Configure { bucket, setting: BucketSetting::Tags(tags) };
-                self.service.change(author, change).await.map_err(without_tags)?;
+                admin.nth(1).change(&*self.service, change).await.map_err(without_tags)?;
                 Ok(at(position, output))
             }
             Err(Error::Refused(refusal)) if self.region == CLASSIC_REGION && is_repeat(refusal) => {
@@ -99,9 +108,9 @@ impl S3 for Buckets {
         &self,
         request: S3Request<DeleteBucketInput>,
     ) -> S3Result<S3Response<DeleteBucketOutput>> {
-        let author = Caller::of(&request).author()?;
+        let admin = Admin::of(&request)?;
         let command = Command::DeleteBucket { bucket: request.input.bucket };
-        let position = self.service.administer(author, command).await.map_err(from_service)?;
+        let position = admin.administer(&*self.service, command).await.map_err(from_service)?;
         Ok(at(position, DeleteBucketOutput {}))
     }
 
@@ -172,7 +181,7 @@ impl S3 for Buckets {
         Ok(
             match deletes::delete_objects(
                 &*self.service,
-                Caller::of(&request).sender(),
+                Writer::of(&request),
                 lock::may_bypass(Caller::of(&request), &request.input.bucket, &request.headers),
                 request.input,
             )
@@ -188,8 +197,9 @@ impl S3 for Buckets {
         &self,
         request: S3Request<GetObjectRetentionInput>,
     ) -> S3Result<S3Response<GetObjectRetentionOutput>> {
+        let writer = Writer::of(&request);
         let GetObjectRetentionInput { bucket, key, version_id, .. } = request.input;
-        let retention = Some(self.subject(bucket, key, version_id).retention().await?);
+        let retention = Some(self.subject(writer, bucket, key, version_id).retention().await?);
         Ok(S3Response::new(GetObjectRetentionOutput { retention }))
     }
 
@@ -198,8 +208,9 @@ impl S3 for Buckets {
         request: S3Request<PutObjectRetentionInput>,
     ) -> S3Result<S3Response<PutObjectRetentionOutput>> {
         let caller = Caller::of(&request).clone();
+        let writer = Writer::of(&request);
         let PutObjectRetentionInput { bucket, key, version_id, retention, .. } = request.input;
-        let subject = self.subject(bucket, key, version_id);
+        let subject = self.subject(writer, bucket, key, version_id);
         Ok(at(subject.retain(&caller, &request.headers, retention).await?, Default::default()))
     }
 
@@ -207,8 +218,9 @@ impl S3 for Buckets {
         &self,
         request: S3Request<GetObjectLegalHoldInput>,
     ) -> S3Result<S3Response<GetObjectLegalHoldOutput>> {
+        let writer = Writer::of(&request);
         let GetObjectLegalHoldInput { bucket, key, version_id, .. } = request.input;
-        let legal_hold = Some(self.subject(bucket, key, version_id).legal_hold().await?);
+        let legal_hold = Some(self.subject(writer, bucket, key, version_id).legal_hold().await?);
         Ok(S3Response::new(GetObjectLegalHoldOutput { legal_hold }))
     }
 
@@ -217,8 +229,10 @@ impl S3 for Buckets {
         request: S3Request<PutObjectLegalHoldInput>,
     ) -> S3Result<S3Response<PutObjectLegalHoldOutput>> {
         let caller = Caller::of(&request).clone();
+        let writer = Writer::of(&request);
         let PutObjectLegalHoldInput { bucket, key, version_id, legal_hold, .. } = request.input;
-        let position = self.subject(bucket, key, version_id).hold(&caller, legal_hold).await?;
+        let position =
+            self.subject(writer, bucket, key, version_id).hold(&caller, legal_hold).await?;
         Ok(at(position, Default::default()))
     }
 
@@ -240,11 +254,11 @@ impl S3 for Buckets {
         &self,
         request: S3Request<PutObjectTaggingInput>,
     ) -> S3Result<S3Response<PutObjectTaggingOutput>> {
-        let caller = Caller::of(&request).clone();
+        let writer = Writer::of(&request);
         let PutObjectTaggingInput { bucket, key, version_id, tagging, .. } = request.input;
         let tags = tags::from_xml(tagging.tag_set, tags::MOST_ON_OBJECT)?;
         let (position, version_id) =
-            self.subject(bucket, key, version_id).tag(&caller, tags).await?;
+            self.subject(writer, bucket, key, version_id).tag(tags).await?;
         Ok(at(position, PutObjectTaggingOutput { version_id }))
     }
 
@@ -252,10 +266,10 @@ impl S3 for Buckets {
         &self,
         request: S3Request<DeleteObjectTaggingInput>,
     ) -> S3Result<S3Response<DeleteObjectTaggingOutput>> {
-        let caller = Caller::of(&request).clone();
+        let writer = Writer::of(&request);
         let DeleteObjectTaggingInput { bucket, key, version_id, .. } = request.input;
         let (position, version_id) =
-            self.subject(bucket, key, version_id).tag(&caller, Default::default()).await?;
+            self.subject(writer, bucket, key, version_id).tag(Default::default()).await?;
         Ok(at(position, DeleteObjectTaggingOutput { version_id }))
     }
 
@@ -286,8 +300,14 @@ impl S3 for Buckets {
 }
 
 impl Buckets {
-    fn subject(&self, bucket: String, key: String, version_id: Option<String>) -> Subject<'_> {
-        Subject { service: &*self.service, key: Key { bucket, key }, version_id }
+    fn subject(
+        &self,
+        writer: Writer,
+        bucket: String,
+        key: String,
+        version_id: Option<String>,
+    ) -> Subject<'_> {
+        Subject { service: &*self.service, writer, key: Key { bucket, key }, version_id }
     }
 
     async fn existing(&self, bucket: String, key: String, id: Option<String>) -> S3Result<Key> {

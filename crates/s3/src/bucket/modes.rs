@@ -3,12 +3,13 @@
 
 use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Author, BucketConfig, BucketSetting, Change, Mode, Service};
+use shardwright_api::{BucketConfig, BucketSetting, Change, Mode, Service};
 
 use crate::bucket::config;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::writer::Admin;
 
 const MAX_PREFIX_BYTES: usize = 1024;
 
@@ -24,7 +25,7 @@ pub async fn get(service: &dyn Service, bucket: &str, query: &Query<'_>) -> S3Re
 /// Answers a PUT with one of the three settings.
 pub async fn put(
     service: &dyn Service,
-    author: Author,
+    admin: Admin,
     bucket: String,
     query: &Query<'_>,
 ) -> S3Result<Reply> {
@@ -40,7 +41,7 @@ pub async fn put(
             ));
         }
     };
-    service.change(author, Change::Configure { bucket, setting }).await.map_err(from_service)?;
+    admin.change(service, Change::Configure { bucket, setting }).await.map_err(from_service)?;
     Ok(reply::empty(StatusCode::NO_CONTENT))
 }
 

@@ -2,11 +2,12 @@
 
 use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Author, BucketSetting, Change, Service};
+use shardwright_api::{BucketSetting, Change, Service};
 
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::writer::Admin;
 
 pub async fn get(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
     Ok(reply::json(&service.usage(bucket).await.map_err(from_service)?))
@@ -15,7 +16,7 @@ pub async fn get(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
 /// Changes the limits that the query names, and leaves the other.
 pub async fn put(
     service: &dyn Service,
-    author: Author,
+    admin: Admin,
     bucket: String,
     query: &Query<'_>,
 ) -> S3Result<Reply> {
@@ -34,9 +35,9 @@ pub async fn put(
     if settings == [None, None] {
         return Err(s3_error!(InvalidArgument, "give bytes, objects or both"));
     }
-    for setting in settings.into_iter().flatten() {
+    for (number, setting) in settings.into_iter().flatten().enumerate() {
         let change = Change::Configure { bucket: bucket.clone(), setting };
-        service.change(author.clone(), change).await.map_err(from_service)?;
+        admin.nth(number).change(service, change).await.map_err(from_service)?;
     }
     Ok(reply::empty(StatusCode::NO_CONTENT))
 }

@@ -2,7 +2,7 @@
 //! and only their order tells which is newer.
 
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Info, Service, VersionListing, VersionsRequest};
+use shardwright_api::{Info, Service, VersionId, VersionListing, Versioning, VersionsRequest};
 
 use crate::bucket::listing;
 use crate::bucket::owner::owner;
@@ -27,6 +27,13 @@ pub async fn list(service: &dyn Service, bucket: String, query: &Query<'_>) -> S
         service.versions(request).await.map_err(from_service)?;
 
     let (next_key, next_id) = next.unzip();
+    // The client may remove the null version before it asks for the next page. Its position still says where that begins.
+    let next_id = match (next_id, versions.last()) {
+        (Some(Some(VersionId::Null)), Some((_, last))) => {
+            Some(Versioning::Enabled.id_at(last.position, last.state().is_marker))
+        }
+        _ => next_id,
+    };
     let mut document = Document::default()
         .text("Name", keys.bucket)
         .text("Prefix", encode(keys.prefix))

@@ -14,7 +14,7 @@ use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
-    Author, Command, Error, Grantee, Line, LogFilter, LogRequest, Position, Refusal, Service, seal,
+    Command, Error, Grantee, Line, LogFilter, LogRequest, Position, Refusal, Service, seal,
 };
 use tokio::time::{Instant, timeout};
 
@@ -33,6 +33,7 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
+use crate::writer::{self, Admin, Writer};
 
 const DEFAULT_LIMIT: u64 = 1000;
 /// Only a follower of one bucket gets heartbeats unasked. Others may take any line for a write.
@@ -58,22 +59,25 @@ pub async fn append(
     let headers = stored::encode(request)?;
     if idempotency_key.is_some() {
         payload.compute_sha256();
+        payload.is_patient = writer::may_have_copies(service, None, true);
     }
     let (upload, verified) = payload.upload(service).await?;
     let idempotency_key = idempotency_key.zip(payload.sha256).map(|(key, hash)| seal(&key, hash));
     let attributes = stored::attributes(headers, &verified);
     let sender = caller.id().map(|id| Grantee::Unlimited(id.into()));
-    let position = upload.finish(Command::Append { attributes, idempotency_key }.by(sender)).await;
-    let mut reply = written(position.map_err(from_service)?);
+    let writer = Writer { sender, ..payload.writer() };
+    let receipt =
+        writer.store(service, upload, Command::Append { attributes, idempotency_key }).await;
+    let mut reply = written(receipt.map_err(from_service)?.position);
     reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));
     Ok(reply)
 }
 
-pub async fn trim(service: &dyn Service, author: Author, query: &Query<'_>) -> S3Result<Reply> {
+pub async fn trim(service: &dyn Service, admin: Admin, query: &Query<'_>) -> S3Result<Reply> {
     let before = query.parsed("before")?;
     let before =
         before.ok_or_else(|| s3_error!(InvalidArgument, "a trim needs before=POSITION"))?;
-    let position = service.administer(author, Command::Trim { before }).await;
+    let position = admin.administer(service, Command::Trim { before }).await;
     Ok(written(position.map_err(from_service)?))
 }
 

@@ -9,6 +9,7 @@ use shardwright_api::{
 
 use super::summary::window_of;
 use super::{dash, hls};
+use crate::writer::Writer;
 
 #[derive(Clone)]
 pub struct Merged {
@@ -29,6 +30,17 @@ impl Merged {
         client: Client,
         class: Option<WriteClass>,
     ) -> Result<(Position, Etag)> {
+        self.put_by(Writer::default(), service, client, class).await
+    }
+
+    /// The same, for a request that may have an id.
+    pub async fn put_by(
+        self,
+        writer: Writer,
+        service: &dyn Service,
+        client: Client,
+        class: Option<WriteClass>,
+    ) -> Result<(Position, Etag)> {
         let Merged { input, key, headers, lock, tags, text, replaces } = self;
         let mut md5 = Md5State::new();
         md5.update(&text);
@@ -38,7 +50,8 @@ impl Merged {
         let content = window_of(&text).map(Content::Playlist).unwrap_or_default();
         let mut upload = service.upload_as(client, Some(text.len() as u64), class).await?;
         upload.push(text.into()).await?;
-        Ok((upload.finish(put.by(Some(Grantee::Encoder(input, content.into())))).await?, etag))
+        let writer = Writer { sender: Some(Grantee::Encoder(input, content.into())), ..writer };
+        Ok((writer.store(service, upload, put).await?.position, etag))
     }
 }
 

@@ -30,6 +30,7 @@ use crate::object::{self, conditions::Read};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
+use crate::version;
 use crate::waiting::{NotYet, Settled};
 
 const CACHE_BYTES: u64 = 32 << 20;
@@ -122,7 +123,10 @@ impl Playlists {
         };
         let (download, digest, whole) = loop {
             let download = service.get_selected(connection.client(), &name, &select).await;
-            let download = download.map_err(from_service)?;
+            let download = match download {
+                Ok(download) => download,
+                Err(error) => return Err(version::failed_read(service, &name, error).await),
+            };
             if let (Some(end), Name::Key(key)) = (download.ignored_end, &name) {
                 self.endings.watch(key, end, None);
             }

@@ -19,7 +19,7 @@ use super::hls;
 use super::merge::{Merged, merged};
 use super::playlists::Whole;
 use super::spares::{self, Spare};
-use super::summary::Summary;
+use super::summary::{Summary, window_of};
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
@@ -28,6 +28,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
+use crate::writer::Writer;
 
 const OUTCOME: &str = "x-shardwright-outcome";
 const MAX_KEY_BYTES: usize = 1024;
@@ -197,6 +198,7 @@ impl Contender {
     /// Puts a playlist that has what is new in the encoder's, and does not go back.
     async fn merge(
         &self,
+        writer: Writer,
         service: &dyn Service,
         payload: &mut Payload<'_>,
     ) -> S3Result<Option<(Outcome, Reply)>> {
@@ -206,7 +208,17 @@ impl Contender {
         if let Some(refusal) = self.condition.refusal(Some(&held.info)) {
             return Err(from_service(refusal.into()));
         }
-        let Some(text) = merged(own, &held.text, service.time().latest_ms) else { return Ok(None) };
+        let Some(text) = merged(own, &held.text, service.time().latest_ms) else {
+            // An end that changes nothing now must not end the stream when a copy of it comes late.
+            if window_of(own).is_some_and(|window| window.has_ended) {
+                match writer.refuse_unless_made(service, self.key.clone(), Refusal::CalledOff).await
+                {
+                    Ok(_) | Err(Error::Refused(_)) => {}
+                    Err(error) => return Err(from_service(error)),
+                }
+            }
+            return Ok(None);
+        };
         let outcome = if text == own { Outcome::Won } else { Outcome::Merged };
         let (key, headers) = (self.key.clone(), self.headers.clone());
         let merged = Merged {
@@ -218,7 +230,7 @@ impl Contender {
             text,
             replaces: held.info.position,
         };
-        let stored = merged.put(service, connection.client(), payload.class).await;
+        let stored = merged.put_by(writer, service, connection.client(), payload.class).await;
         let (position, etag) = stored.map_err(from_service)?;
         Ok(Some((outcome, reply::at(position, tagged(StatusCode::OK, etag)))))
     }
@@ -229,10 +241,17 @@ impl Contender {
         service: &dyn Service,
         payload: &mut Payload<'_>,
     ) -> S3Result<Option<(Outcome, Reply)>> {
-        for _ in 0..MERGE_ATTEMPTS {
-            match self.merge(service, payload).await {
+        for attempt in 0..MERGE_ATTEMPTS {
+            match self.merge(payload.writer().nth(attempt), service, payload).await {
                 Err(error) if refusal_in(&error) == Some(Refusal::ConditionFailed) => {}
-                Err(error) if refusal_in(&error) == Some(Refusal::NoSuchKey) => break,
+                Err(error)
+                    if matches!(
+                        refusal_in(&error),
+                        Some(Refusal::NoSuchKey | Refusal::CalledOff)
+                    ) =>
+                {
+                    break;
+                }
                 merged => return merged,
             }
         }

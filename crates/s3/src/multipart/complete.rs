@@ -10,8 +10,8 @@ use s3s::dto::{CompletedMultipartUpload, CompletedPart};
 use s3s::xml::{Deserialize, Deserializer};
 use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{
-    Attributes, Condition, Error, Etag, Grantee, Info, Key, Layout, Name, PartsRequest, Pending,
-    Position, Refusal, Service, Step, UploadId, VersionId,
+    Attributes, Condition, Error, Etag, Info, Key, Layout, Name, PartsRequest, Pending, Receipt,
+    Refusal, Service, Step, Tags, UploadId, VersionId,
 };
 
 use super::scheme::{Scheme, TYPE};
@@ -22,7 +22,8 @@ use crate::object::{conditions, stored};
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply::Reply;
 use crate::reply::error::from_service;
-use crate::{version, xml};
+use crate::writer::Writer;
+use crate::{tags, version, xml};
 
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_OBJECT_BYTES: u64 = 5 << 40;
@@ -36,7 +37,7 @@ type Wanted = BTreeMap<u16, CompletedPart>;
 
 pub async fn complete(
     service: &dyn Service,
-    by: Option<Grantee>,
+    writer: &Writer,
     key: Key,
     upload: UploadId,
     request: &HeaderMap,
@@ -44,12 +45,12 @@ pub async fn complete(
 ) -> S3Result<Reply> {
     let wanted = parse(document)?;
     let condition = conditions::of_write(request)?;
-    let (etag, before) = (etag_of(&wanted), version::Before::write_to(service, &key.bucket));
+    let (etag, before) = (etag_of(&wanted), version::Before::write(service));
     for _ in 0..ATTEMPTS {
         let (pending, held) = match list(service, &key, upload).await {
             Err(Error::Refused(Refusal::NoSuchUpload)) => {
-                let (position, reply) = repeat(service, by, &key, upload, etag).await?;
-                return before.written(service, (&key, position), reply).await;
+                let (receipt, reply) = repeat(service, writer, &key, upload, etag).await?;
+                return before.written(service, (&key, receipt), reply).await;
             }
             listed => listed.map_err(from_service)?,
         };
@@ -59,14 +60,16 @@ pub async fn complete(
         let UploadOptions { scheme, mut headers, lock, tags } = UploadOptions::of(&pending)?;
         let sum = checksum(scheme, &parts, request)?;
         stored::add_checksums(&mut headers, sum.as_slice());
-        let attributes = Attributes { etag, headers, lock, tags };
+        let attributes = Attributes { etag, headers, lock, tags: tags.clone() };
         let replaced = pending.replaced;
         let condition = condition.clone();
         let step = Step::Complete { layout, replaced, attributes, condition };
-        match perform(service, by.clone(), &key, step).await {
+        match perform(service, writer, &key, step).await {
             Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
-            position => {
-                return before.written(service, (&key, position?), answer(&key, etag, sum)).await;
+            receipt => {
+                return before
+                    .written(service, (&key, receipt?), answer(&key, etag, sum, tags))
+                    .await;
             }
         }
     }
@@ -76,30 +79,35 @@ pub async fn complete(
 /// Gives the answer of an earlier completion with the same parts, if there was one.
 async fn repeat(
     service: &dyn Service,
-    by: Option<Grantee>,
+    writer: &Writer,
     key: &Key,
     upload: UploadId,
     etag: Etag,
-) -> S3Result<(Position, Reply)> {
+) -> S3Result<(Receipt, Reply)> {
     let layout = Layout::new(upload, []);
     let attributes = Attributes { etag, ..Attributes::default() };
     let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
-    let position = perform(service, by, key, step).await?;
+    let receipt @ Receipt { position, .. } = perform(service, writer, key, step).await?;
     // Only the object knows its checksum, and it may have been replaced since.
-    let sum = match service.head(&Name::of(key.clone(), Some(VersionId::Value(position)))).await {
-        Ok(info) if info.position == position => stored::checksums(&info.attributes.headers)?.pop(),
-        Ok(_) | Err(Error::Refused(_)) => None,
-        Err(error) => return Err(from_service(error)),
-    };
-    Ok((position, answer(key, etag, sum)))
+    let (sum, tags) =
+        match service.head(&Name::of(key.clone(), Some(VersionId::Value(position)))).await {
+            Ok(info) if info.position == position => {
+                (stored::checksums(&info.attributes.headers)?.pop(), info.attributes.tags)
+            }
+            Ok(_) | Err(Error::Refused(_)) => Default::default(),
+            Err(error) => return Err(from_service(error)),
+        };
+    Ok((receipt, answer(key, etag, sum, tags)))
 }
 
-fn answer(key: &Key, etag: Etag, sum: Option<Checksum>) -> Reply {
+fn answer(key: &Key, etag: Etag, sum: Option<Checksum>, tags: Tags) -> Reply {
     let location = format!("/{}/{}", key.bucket, utf8_percent_encode(&key.key, ESCAPED_IN_PATH));
     let document = document_for(key).text("Location", location).text("ETag", format!("\"{etag}\""));
     let document =
         document.checksums(sum.as_slice()).text_if("ChecksumType", sum.map(|sum| sum.kind()));
-    document.reply("CompleteMultipartUploadResult")
+    let mut reply = document.reply("CompleteMultipartUploadResult");
+    tags::attach(tags, &mut reply);
+    reply
 }
 
 /// A client that has sent a part twice may list it twice. As with the part, the later one counts.
@@ -237,6 +245,8 @@ fn checksum(
 
 #[cfg(test)]
 mod tests {
+    use shardwright_api::Position;
+
     use super::*;
 
     #[test]

@@ -12,10 +12,9 @@ mod upload;
 
 use hyper::header::ETAG;
 use hyper::{HeaderMap, StatusCode};
-use s3s::S3Result;
+use s3s::{S3ErrorCode, S3Result};
 use shardwright_api::{
-    Command, Grantee, Key, PartsRequest, Position, Service, Step, UploadId, WriteClass,
-    upload_id_text,
+    Command, Key, PartsRequest, Position, Service, Step, UploadId, WriteClass, upload_id_text,
 };
 
 pub use self::list::uploads as list_uploads;
@@ -30,7 +29,8 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
-use crate::tags;
+use crate::writer::Writer;
+use crate::{tags, write_id};
 
 /// What a request does to an upload, other than put a part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,19 +43,23 @@ pub enum Verb {
 
 pub async fn answer(
     service: &dyn Service,
-    by: Option<Grantee>,
+    mut writer: Writer,
     verb: Verb,
     key: Key,
     Request { head, query, .. }: &Request<'_>,
     document: &[u8],
 ) -> S3Result<Reply> {
+    // A completion takes effect once by itself. Before level 12, its id would keep it from trying again.
+    writer.once.take_if(|_| verb == Verb::Complete && !write_id::settles(service));
+    let writer = &writer;
     match verb {
-        Verb::Begin => begin(service, by, key, &head.headers).await,
+        Verb::Begin => begin(service, writer, key, &head.headers).await,
         Verb::Complete => {
-            complete::complete(service, by, key, upload_id(query)?, &head.headers, document).await
+            complete::complete(service, writer, key, upload_id(query)?, &head.headers, document)
+                .await
         }
         Verb::Abort => {
-            perform(service, by, &key, Step::Abort { upload: upload_id(query)? }).await?;
+            perform(service, writer, &key, Step::Abort { upload: upload_id(query)? }).await?;
             Ok(reply::empty(StatusCode::NO_CONTENT))
         }
         Verb::ListParts => list::parts(service, key, upload_id(query)?, query).await,
@@ -64,7 +68,7 @@ pub async fn answer(
 
 async fn begin(
     service: &dyn Service,
-    by: Option<Grantee>,
+    writer: &Writer,
     key: Key,
     request: &HeaderMap,
 ) -> S3Result<Reply> {
@@ -78,7 +82,7 @@ async fn begin(
         lock::check_bucket(service, &key.bucket).await?;
     }
     let Position(upload) =
-        perform(service, by, &key, Step::Begin { headers: options.encode() }).await?;
+        perform(service, writer, &key, Step::Begin { headers: options.encode() }).await?.position;
     let mut reply = document_for(&key)
         .text("UploadId", upload_id_text(upload))
         .reply("InitiateMultipartUploadResult");
@@ -122,12 +126,18 @@ pub async fn put_part(
     query: &Query<'_>,
     payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
-    let slot = Slot::find(service, key, query).await?;
+    let slot = match Slot::find(service, key.clone(), query).await {
+        // Another copy may have been stored before the upload ended.
+        Err(error) if payload.is_patient && *error.code() == S3ErrorCode::NoSuchUpload => {
+            Slot { key, upload: upload_id(query)?, number: part_number(query)?, algorithm: None }
+        }
+        slot => slot?,
+    };
     payload.checksums.also_compute(slot.algorithm);
     // A part belongs to a large object, so it is a bulk write however small it is.
     payload.class.get_or_insert(WriteClass::Bulk);
     let (upload, verified) = payload.upload(service).await?;
-    upload.finish(payload.attribute(slot.fill(&verified))).await.map_err(from_service)?;
+    payload.writer().store(service, upload, slot.fill(&verified)).await.map_err(from_service)?;
 
     let mut reply = reply::empty(StatusCode::OK);
     reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));

@@ -12,7 +12,6 @@ use crate::checksum::{self, Algorithm};
 use crate::object::conditions::Read;
 use crate::object::stored;
 use crate::query::Query;
-use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::{object, version};
 
@@ -33,7 +32,12 @@ pub async fn read(
     // another.
     for _ in 0..ATTEMPTS {
         let wanted = ObjectPartsRequest { key: key.clone(), version, after: number - 1, limit: 1 };
-        let found = service.object_parts(wanted).await.map_err(from_service)?;
+        let found = match service.object_parts(wanted).await {
+            Ok(found) => found,
+            Err(error) => {
+                return Err(version::failed_read(service, &Name::of(key, version), error).await);
+            }
+        };
         // As with a range, a condition takes precedence over a part that does not exist.
         if Read::of(&request.headers)?.is_cached(&found.info)? {
             return object::answer(object::without_bytes(found.info), request, query);

@@ -4,14 +4,14 @@
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Grantee, Key, Lock, Pending, Position, Refusal, Service, Step, Tags, UploadId,
-    parse_upload_id,
+    Command, Key, Lock, Pending, Receipt, Refusal, Service, Step, Tags, UploadId, parse_upload_id,
 };
 
 use super::scheme::Scheme;
 use crate::document::Document;
 use crate::query::Query;
 use crate::reply::error::from_service;
+use crate::writer::Writer;
 
 pub const MAX_PARTS: u16 = 10_000;
 
@@ -51,12 +51,12 @@ impl UploadOptions {
 
 pub async fn perform(
     service: &dyn Service,
-    by: Option<Grantee>,
+    writer: &Writer,
     key: &Key,
     step: Step,
-) -> S3Result<Position> {
+) -> S3Result<Receipt> {
     let command = Command::Multipart { key: key.clone(), step: Box::new(step) };
-    service.execute(command.by(by)).await.map_err(from_service)
+    writer.commit(service, command).await.map_err(from_service)
 }
 
 pub fn document_for(key: &Key) -> Document {

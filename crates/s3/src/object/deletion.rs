@@ -2,11 +2,11 @@
 
 use s3s::S3Result;
 use shardwright_api::{
-    Command, Condition, Key, Position, Refusal, Service, VersionChange, VersionId,
+    Command, Condition, Key, Receipt, Refusal, Service, VersionChange, VersionId,
 };
 
 use super::conditions;
-use crate::version;
+use crate::{version, write_id};
 
 /// A delete of a key, or of one of its versions.
 pub struct Deletion {
@@ -19,7 +19,7 @@ pub struct Deletion {
 }
 
 impl Deletion {
-    /// A null version's id does not show whether it is a marker, so this looks it up.
+    /// A null version's id does not show whether it is a marker, so before level 12 this looks it up.
     pub async fn prepare(
         service: &dyn Service,
         (key, id): (Key, Option<VersionId>),
@@ -27,11 +27,13 @@ impl Deletion {
         may_bypass: bool,
     ) -> (Deletion, Command) {
         let marker = match id {
-            Some(VersionId::Null) => Box::pin(version::marker(service, &key, id)).await,
+            Some(VersionId::Null) if !write_id::settles(service) => {
+                Box::pin(version::marker(service, &key, id)).await
+            }
             _ => id.filter(|id| matches!(id, VersionId::Marker(_))),
         };
         let allows_missing_key = conditions::allows_missing_key(&condition);
-        let before = version::Before::write_to(service, &key.bucket);
+        let before = version::Before::write(service);
         let deletion = Deletion { key: key.clone(), before, id, marker, allows_missing_key };
         let command = match id {
             Some(_) => Command::Version {
@@ -50,15 +52,17 @@ impl Deletion {
             || refusal == Refusal::NoSuchKey && self.allows_missing_key
     }
 
-    /// The marker that it has added or removed, given its position if it took one.
+    /// The marker that it has added or removed, given its receipt if it took effect.
     pub async fn marker(
         &self,
         service: &dyn Service,
-        position: Option<Position>,
+        receipt: Option<Receipt>,
     ) -> S3Result<Option<VersionId>> {
-        match position.filter(|_| self.id.is_none()) {
-            Some(position) => self.before.id_at(service, (&self.key, position), true).await,
-            None => Ok(self.marker),
+        match receipt {
+            Some(receipt) if self.id.is_none() => {
+                self.before.id_in(service, (&self.key, receipt), true).await
+            }
+            _ => Ok(self.marker.or(receipt.and_then(|it| it.version))),
         }
     }
 }

@@ -5,8 +5,8 @@ use hyper::header::HeaderValue;
 use s3s::dto::{ObjectLockLegalHold, ObjectLockRetention};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Command, Key, Lock, Name, Position, Refusal, Retention, RetentionMode, Right, Service, Tags,
-    VersionChange,
+    Command, Key, Lock, Name, Position, Receipt, Refusal, Retention, RetentionMode, Right, Service,
+    Tags, VersionChange,
 };
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -15,7 +15,8 @@ use crate::auth::caller::Caller;
 use crate::bucket::config;
 use crate::head::header;
 use crate::reply::error::from_service;
-use crate::{reply, version};
+use crate::writer::Writer;
+use crate::{reply, version, write_id};
 
 const MODE: &str = "x-amz-object-lock-mode";
 const UNTIL: &str = "x-amz-object-lock-retain-until-date";
@@ -25,13 +26,28 @@ pub const HEADERS: [&str; 3] = [MODE, UNTIL, LEGAL_HOLD];
 
 /// The lock that a new object is to have from its start.
 pub fn asked_by(service: &dyn Service, request: &HeaderMap) -> S3Result<Option<Lock>> {
+    let lock = parse(request)?;
+    if has_passed(service, lock) {
+        Err(from_service(Refusal::RetentionPassed.into()))
+    } else {
+        Ok(lock)
+    }
+}
+
+/// Whether a lock has a retention that has ended already.
+pub fn has_passed(service: &dyn Service, lock: Option<Lock>) -> bool {
+    lock.and_then(|it| it.retention).is_some_and(|it| it.until_ms <= service.time().earliest_ms)
+}
+
+/// Like [`asked_by`], whenever its retention ends.
+pub fn parse(request: &HeaderMap) -> S3Result<Option<Lock>> {
     let invalid = |name| s3_error!(InvalidArgument, "{name} is missing or not valid");
     let retention = match (header(request, MODE)?, header(request, UNTIL)?) {
         (None, None) => None,
         (mode, until) => {
             let mode = mode.and_then(RetentionMode::named).ok_or_else(|| invalid(MODE))?;
             let until = until.and_then(|text| OffsetDateTime::parse(text, &Rfc3339).ok());
-            Some(retention(service, mode, until.ok_or_else(|| invalid(UNTIL))?)?)
+            Some(retention(mode, until.ok_or_else(|| invalid(UNTIL))?))
         }
     };
     let parse_hold = |status| is_on(status).ok_or_else(|| invalid(LEGAL_HOLD));
@@ -39,17 +55,10 @@ pub fn asked_by(service: &dyn Service, request: &HeaderMap) -> S3Result<Option<L
     Ok(Some(Lock { retention, legal_hold }).filter(|lock| *lock != Lock::default()))
 }
 
-fn retention(
-    service: &dyn Service,
-    mode: RetentionMode,
-    until: OffsetDateTime,
-) -> S3Result<Retention> {
+fn retention(mode: RetentionMode, until: OffsetDateTime) -> Retention {
     let until_ns = u128::try_from(until.unix_timestamp_nanos()).unwrap_or(0);
     let until_ms = until_ns.div_ceil(1_000_000).try_into().unwrap_or(u64::MAX);
-    if until_ms <= service.time().earliest_ms {
-        return Err(s3_error!(InvalidArgument, "a retention must end in the future"));
-    }
-    Ok(Retention { mode, until_ms })
+    Retention { mode, until_ms }
 }
 
 fn status(is_on: bool) -> &'static str {
@@ -86,6 +95,7 @@ fn is_admin(caller: &Caller, bucket: &str) -> bool {
 /// The version that `?retention`, `?legal-hold` or `?tagging` is about.
 pub struct Subject<'a> {
     pub service: &'a dyn Service,
+    pub writer: Writer,
     pub key: Key,
     pub version_id: Option<String>,
 }
@@ -118,12 +128,17 @@ impl Subject<'_> {
             Some((Some(mode), Some(until)))
                 if let Some(mode) = RetentionMode::named(mode.as_str()) =>
             {
-                Some(retention(self.service, mode, until.into())?)
+                Some(retention(mode, until.into()))
             }
             _ => return Err(s3_error!(MalformedXML, "give GOVERNANCE or COMPLIANCE, and a date")),
         };
         let may_bypass = may_bypass(caller, &self.key.bucket, request);
-        self.change(caller, VersionChange::Retain { retention, may_bypass }).await
+        if has_passed(self.service, Some(Lock { retention, legal_hold: None })) {
+            let refusal =
+                self.writer.refuse_unless_made(self.service, self.key, Refusal::RetentionPassed);
+            return Ok(refusal.await.map_err(from_service)?.position);
+        }
+        Ok(self.change(VersionChange::Retain { retention, may_bypass }).await?.position)
     }
 
     /// Only an administrator may lift a hold, or it would stop nobody who may delete.
@@ -137,7 +152,7 @@ impl Subject<'_> {
             Some(false) if !is_admin(caller, &self.key.bucket) => {
                 Err(s3_error!(AccessDenied, "only an admin of the bucket may lift a legal hold"))
             }
-            Some(is_on) => self.change(caller, VersionChange::Hold(is_on)).await,
+            Some(is_on) => Ok(self.change(VersionChange::Hold(is_on)).await?.position),
         }
     }
 
@@ -149,19 +164,22 @@ impl Subject<'_> {
     }
 
     /// Replaces its tags. Returns the position of that, and the version's id.
-    pub async fn tag(self, caller: &Caller, tags: Tags) -> S3Result<(Position, Option<String>)> {
-        let position = self.change(caller, VersionChange::Tag(tags)).await?;
-        let id = match self.version_id {
-            None => version::changed_at(self.service, &self.key.bucket, position).await?,
+    pub async fn tag(self, tags: Tags) -> S3Result<(Position, Option<String>)> {
+        let has_receipt = write_id::settles(self.service);
+        let Receipt { position, version } = self.change(VersionChange::Tag(tags)).await?;
+        let id = match self.version_id.or(version.map(|id| id.to_string())) {
+            None if !has_receipt => {
+                version::changed_at(self.service, &self.key.bucket, position).await?
+            }
             named => named,
         };
         Ok((position, id))
     }
 
-    async fn change(&self, caller: &Caller, change: VersionChange) -> S3Result<Position> {
+    async fn change(&self, change: VersionChange) -> S3Result<Receipt> {
         let id = version::parse(self.version_id.as_deref())?;
-        let command = Command::Version { key: self.key.clone(), id, change }.by(caller.sender());
-        self.service.execute(command).await.map_err(from_service)
+        let command = Command::Version { key: self.key.clone(), id, change };
+        self.writer.commit(self.service, command).await.map_err(from_service)
     }
 }
 

@@ -40,7 +40,12 @@ pub async fn put(
 ) -> S3Result<Reply> {
     let condition = conditions::of_write(request)?;
     let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
-    let lock = lock::asked_by(service, request)?;
+    let lock = lock::parse(request)?;
+    // The retention may have lain ahead when another copy was stored.
+    let has_passed = lock::has_passed(service, lock);
+    if has_passed && !payload.is_patient {
+        return Err(from_service(Refusal::RetentionPassed.into()));
+    }
     let tags = tags::asked_by(request)?;
     // Nobody should follow such a segment, and a sound rival must not wait for it.
     if !request.contains_key(DEFECT) {
@@ -49,11 +54,18 @@ pub async fn put(
     let (upload, verified) = payload.upload(service).await?;
     let attributes =
         Attributes { lock, tags: tags.clone(), ..stored::attributes(headers, &verified) };
-    let before = version::Before::write_to(service, &key.bucket);
+    let before = version::Before::write(service);
     let put = Command::Put { key: key.clone(), attributes, condition };
-    let position = upload.finish(payload.attribute(put)).await.map_err(from_service)?;
+    let receipt = match has_passed {
+        true => {
+            Box::pin(payload.writer().refuse(service, Some(key.clone()), Refusal::RetentionPassed))
+                .await
+        }
+        false => payload.writer().store(service, upload, put).await,
+    };
+    let receipt = receipt.map_err(from_service)?;
 
-    let mut reply = before.written(service, (&key, position), reply::empty(StatusCode::OK)).await?;
+    let mut reply = before.written(service, (&key, receipt), reply::empty(StatusCode::OK)).await?;
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
     tags::attach(tags, &mut reply);
     checksum::announce(&verified.checksums, reply.headers_mut());
@@ -70,16 +82,16 @@ pub async fn delete(
     let (id, condition) = (version::asked_by(query)?, conditions::of_delete(&head.headers)?);
     let may_bypass = id.is_some() && lock::may_bypass(caller, bucket, &head.headers);
     let (deletion, command) = Deletion::prepare(service, (key, id), condition, may_bypass).await;
-    let position = match service.execute(payload.attribute(command)).await {
+    let receipt = match payload.writer().commit(service, command).await {
         Err(Error::Refused(refusal)) if deletion.forgives(refusal) => None,
-        position => Some(position.map_err(from_service)?),
+        receipt => Some(receipt.map_err(from_service)?),
     };
     let mut done = reply::empty(StatusCode::NO_CONTENT);
     done.headers_mut().extend(id.map(|id| (version::ID, reply::text(id.to_string()))));
-    if let Some(marker) = deletion.marker(service, position).await? {
+    if let Some(marker) = deletion.marker(service, receipt).await? {
         version::announce_marker(marker, done.headers_mut());
     }
-    Ok(position.into_iter().fold(done, |done, position| reply::at(position, done)))
+    Ok(receipt.into_iter().fold(done, |done, receipt| reply::at(receipt.position, done)))
 }
 
 /// Answers a GET or a HEAD, of an object or of a position in the log.
@@ -114,10 +126,10 @@ pub async fn fetch(
         Method::HEAD => service.head(name).await.map(without_bytes),
         _ => service.get_selected(client, name, &|info| read.select(info)).await,
     };
-    if let (Err(Error::Refused(Refusal::NoSuchKey)), Name::Key(key)) = (&download, name) {
-        return Err(Box::pin(version::missing(service, key)).await);
+    match download {
+        Ok(download) => Ok(download),
+        Err(error) => Err(version::failed_read(service, name, error).await),
     }
-    download.map_err(from_service)
 }
 
 /// Whether several encoders may write a key, as far as this server has heard.

@@ -45,7 +45,10 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::Gone | Refusal::Renumbered { .. } => custom(StatusCode::GONE, "Gone"),
         Refusal::Trimmed { .. } => custom(StatusCode::GONE, "Trimmed"),
         Refusal::IdempotencyMismatch => custom(StatusCode::CONFLICT, "IdempotencyMismatch"),
-        Refusal::IndexFull => custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage"),
+        Refusal::CalledOff => custom(StatusCode::CONFLICT, "CalledOff"),
+        Refusal::IndexFull | Refusal::Full => {
+            custom(StatusCode::INSUFFICIENT_STORAGE, "InsufficientStorage")
+        }
         Refusal::QuotaExceeded => custom(StatusCode::FORBIDDEN, "QuotaExceeded"),
         Refusal::NoSuchSet => custom(StatusCode::NOT_FOUND, "NoSuchSet"),
         Refusal::SetExists => custom(StatusCode::CONFLICT, "SetExists"),
@@ -60,7 +63,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::TooMuchConfig | Refusal::TooMuchConfigForKey => {
             standard(S3ErrorCode::InvalidRequest)
         }
-        Refusal::BadCursor => standard(S3ErrorCode::InvalidArgument),
+        Refusal::BadCursor | Refusal::RetentionPassed => standard(S3ErrorCode::InvalidArgument),
         Refusal::TooManyBuckets => standard(S3ErrorCode::TooManyBuckets),
         Refusal::Revoked => standard(S3ErrorCode::InvalidAccessKeyId),
         Refusal::NoSuchUpload => standard(S3ErrorCode::NoSuchUpload),
@@ -70,7 +73,9 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         | Refusal::GoesBack { .. } => standard(S3ErrorCode::OperationAborted),
         Refusal::NoSuchVersion => standard(S3ErrorCode::NoSuchVersion),
         Refusal::DeleteMarker { .. } => standard(S3ErrorCode::MethodNotAllowed),
-        Refusal::Locked | Refusal::MayOnlyAdd => standard(S3ErrorCode::AccessDenied),
+        Refusal::Locked | Refusal::MayOnlyAdd | Refusal::TokenNamesVersion => {
+            standard(S3ErrorCode::AccessDenied)
+        }
         Refusal::NoObjectLock => standard(S3ErrorCode::InvalidRequest),
         Refusal::VersioningStays => standard(S3ErrorCode::InvalidBucketState),
         Refusal::NoSuchSnapshot => custom(StatusCode::NOT_FOUND, "NoSuchSnapshot"),

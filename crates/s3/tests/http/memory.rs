@@ -89,7 +89,10 @@ impl State {
                 return Err(Refusal::NoObjectLock);
             }
             Command::Limited { command, .. } => return self.apply(*command, value),
-            Command::Once { .. } => unreachable!("no test here sends a write's id"),
+            Command::Once { .. } | Command::Sealed { .. } | Command::Refuse { .. } => {
+                unreachable!("no test here sends a write's id")
+            }
+            Command::CreateTaggedBucket { .. } => unreachable!("this service is at level 11"),
             Command::Disown { .. } => unreachable!("no test here has redundant encoders"),
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
                 let was_public = self.configs.get(&bucket).is_some_and(|config| config.is_public);
@@ -221,8 +224,12 @@ impl Service for Memory {
         })
     }
 
-    async fn execute(&self, command: Command) -> Result<Position> {
-        self.with(|state| state.apply(command, Bytes::new()))
+    fn level(&self) -> u8 {
+        11
+    }
+
+    async fn commit(&self, command: Command) -> Result<Receipt> {
+        self.with(|state| state.apply(command, Bytes::new()).map(Receipt::from))
     }
 
     fn keyring(&self) -> HeldKeyring {
@@ -378,9 +385,12 @@ impl Service for Memory {
         self.status()
     }
 
-    async fn execute_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Position, Refusal>>> {
+    async fn commit_all(&self, commands: Vec<Command>) -> Result<Vec<Result<Receipt, Refusal>>> {
         let mut state = self.state.lock();
-        Ok(commands.into_iter().map(|command| state.apply(command, Bytes::new())).collect())
+        Ok(commands
+            .into_iter()
+            .map(|command| state.apply(command, Bytes::new()).map(Receipt::from))
+            .collect())
     }
 
     async fn administer(&self, author: Author, command: Command) -> Result<Position> {
@@ -444,13 +454,13 @@ impl Upload for Pending {
         if checksum(&self.1) == expected { Ok(()) } else { Err(Error::Corrupted) }
     }
 
-    async fn finish(self: Box<Self>, command: Command) -> Result<Position> {
+    async fn commit(self: Box<Self>, command: Command) -> Result<Receipt> {
         let Pending(memory, value) = *self;
         memory.with(|state| {
             if let Some((command, value)) = state.overtaking.take() {
                 state.apply(command, value).expect("it has no condition");
             }
-            state.apply(command, value.into())
+            state.apply(command, value.into()).map(Receipt::from)
         })
     }
 }

@@ -127,7 +127,9 @@ pub fn holds(condition: &Condition, held: Option<Etag>) -> bool {
     match condition {
         Condition::Always => true,
         Condition::Leased(_) => unreachable!("no client takes a lease"),
-        Condition::Unchanged(_) => unreachable!("no client copies"),
+        Condition::Unchanged(_) | Condition::UnchangedWithTags(_) => {
+            unreachable!("no client copies")
+        }
         Condition::Absent => held.is_none(),
         Condition::Present => held.is_some(),
         Condition::Matches(tags) => held.is_some_and(|tag| tags.contains(&tag)),
@@ -209,7 +211,10 @@ impl<'a> Model<'a> {
             Command::Trim { before } => Verdict::Takes(Op::Trim { before }),
             Command::Multipart { .. } => unreachable!("an upload is recorded as its put"),
             Command::Limited { .. } => unreachable!("every simulated client may write all buckets"),
-            Command::Once { .. } => unreachable!("no simulated client is behind a balancer"),
+            Command::CreateTaggedBucket { .. } => unreachable!("no simulated bucket has tags"),
+            Command::Once { .. } | Command::Sealed { .. } | Command::Refuse { .. } => {
+                unreachable!("no simulated client is behind a balancer")
+            }
         }
     }
 

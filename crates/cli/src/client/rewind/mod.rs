@@ -7,10 +7,11 @@ mod moment;
 mod plan;
 
 use std::io::{self, Write};
+use std::sync::OnceLock;
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use shardwright_client::{Client, Condition, Error, Position};
 use time::OffsetDateTime;
 
@@ -22,7 +23,7 @@ use crate::progress::bar;
 use crate::terminal::printable;
 
 const WRITES_AT_ONCE: usize = 32;
-/// How often a key is written, if servers fail or somebody else changes it.
+/// How often a key is written, if somebody else changes it.
 const ATTEMPTS: usize = 8;
 
 #[derive(Args)]
@@ -113,18 +114,23 @@ impl Rewind {
                 )
             })
         };
-        stream::iter(&changes)
-            .map(make)
-            .buffer_unordered(WRITES_AT_ONCE)
-            .try_collect::<()>()
-            .await?;
+        // After a failure no write is begun, but those that are under way are settled.
+        let failure = OnceLock::new();
+        stream::iter(changes.iter().take_while(|_| failure.get().is_none()))
+            .for_each_concurrent(WRITES_AT_ONCE, async |change| {
+                if let Err(error) = make(change).await {
+                    failure.get_or_init(|| error);
+                }
+            })
+            .await;
+        failure.into_inner().map_or(Ok(()), Err)?;
         Ok(format!(
             "rewound {name} to position {position}: restored {restored} objects ({bytes}) and deleted {deleted}"
         ))
     }
 }
 
-/// Each attempt has a condition, so an unanswered one that lands late does not replace another value.
+/// It fails if the client cannot settle an attempt, since that may land after the rewind has been undone.
 async fn make(client: &Client, bucket: &str, change: &Change) -> Result<(), Error> {
     let Change { key, version, replaced } = change;
     let mut held = replaced.clone();
@@ -134,14 +140,11 @@ async fn make(client: &Client, bucket: &str, change: &Change) -> Result<(), Erro
             Some(it) => client.make_current(bucket, key, &it.version_id, unchanged).await,
             None => client.delete_if(bucket, key, unchanged).await.map(drop),
         };
-        let is_open = |it: &Error| it.may_have_happened() || matches!(it.status(), Some(404 | 412));
-        if attempt == ATTEMPTS || !made.as_ref().is_err_and(is_open) {
+        let has_changed = |it: &Error| matches!(it.status(), Some(404 | 412));
+        if attempt == ATTEMPTS || !made.as_ref().is_err_and(has_changed) {
             return made;
         }
         held = client.head_with_metadata(bucket, key).await?.map(|(info, _)| info.etag);
-        if held != *replaced && held.as_ref() == version.as_ref().map(|it| &it.etag) {
-            break;
-        }
     }
     Ok(())
 }

@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use sha2::{Digest, Sha256};
 use shardwright_api::VersionId;
 use shardwright_client::{
     Client, Error, ListedVersion, LogOp, LogQuery, LogScope, Position, Refusal, VersionsOptions,
@@ -136,12 +137,24 @@ impl Plan {
             Some(it) => {
                 (&it.etag, it.size) == (&latest.etag, latest.size)
                     && headers(it).await?.1 == headers(&latest).await?.1
+                    && sha256(client, bucket, it).await? == sha256(client, bucket, &latest).await?
             }
         };
         let replaced = (!latest.is_marker).then_some(latest.etag);
         self.changes.extend((!is_right).then_some(Change { key: latest.key, version, replaced }));
         Ok(())
     }
+}
+
+/// Two values can be made to have one MD5, so only their bytes show that they are the same.
+async fn sha256(client: &Client, bucket: &str, version: &ListedVersion) -> Result<[u8; 32]> {
+    let download = client.download_version(bucket, &version.key, &version.version_id, None).await?;
+    let mut download = download.context("a version was removed while it was being compared")?;
+    let mut hash = Sha256::new();
+    while let Some(bytes) = download.chunk().await? {
+        hash.update(bytes);
+    }
+    Ok(hash.finalize().into())
 }
 
 fn position_in(id: &str) -> Option<Position> {

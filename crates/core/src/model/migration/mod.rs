@@ -25,8 +25,8 @@ use shardwright_api::{
 };
 
 use self::convert::Upgrade;
-use crate::model::forgotten::Forgotten;
-use crate::model::id_page::{IdPage, PageHead};
+use crate::model::forgotten::{Forgotten, Sender};
+use crate::model::id_page::{Held, IdClock, IdPage, PageHead};
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::Record;
@@ -74,6 +74,8 @@ stored! {
     PartGc;
     TokenRecord;
     Forgotten;
+    Sender;
+    IdClock;
     Sent;
     (Position, Etag);
     (Result<Position, Refusal>, Option<Etag>);
@@ -97,6 +99,6 @@ impl Upgrade<PageHead> for (WriteId, u64) {
 
 impl Upgrade<IdPage> for (WriteId, u64) {
     fn upgrade(self) -> IdPage {
-        IdPage { ordered_ms: self.1, ids: vec![(self.0, None)] }
+        IdPage { ordered_ms: self.1, ids: vec![(self.0, Held::Apart)] }
     }
 }

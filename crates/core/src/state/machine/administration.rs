@@ -31,6 +31,12 @@ impl Machine {
         command: Command,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
+        let seal = command.seal();
+        if let Command::Once { id, command } | Command::Sealed { id, command, .. } = command {
+            return self.apply_once((id, None, seal), incoming, |machine, incoming| {
+                machine.administer(author, *command, incoming)
+            });
+        }
         if let Err(refusal) = self.meta.catalog.keyring.check(&author) {
             return Ok(Verdict::Refused(refusal));
         }
@@ -42,11 +48,10 @@ impl Machine {
             _ if command.bucket().is_some_and(|it| !keyring.still_grants_key(&author, it)) => {
                 Verdict::Refused(Refusal::Revoked)
             }
-            Command::CreateBucket { bucket, is_public } => {
-                self.create_bucket(bucket, (is_public, false), incoming.time_ms, by)
-            }
-            Command::CreateLockedBucket { bucket, is_public } => {
-                self.create_bucket(bucket, (is_public, true), incoming.time_ms, by)
+            Command::CreateBucket { .. }
+            | Command::CreateLockedBucket { .. }
+            | Command::CreateTaggedBucket { .. } => {
+                self.create_bucket(command, incoming.time_ms, by)
             }
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket, by)?,
             command => self.apply_command(command, incoming)?,
@@ -57,7 +62,17 @@ impl Machine {
         Ok(verdict)
     }
 
-    pub(super) fn apply_change(&mut self, author: Author, change: Change) -> Result<Verdict> {
+    pub(super) fn apply_change(
+        &mut self,
+        author: Author,
+        change: Change,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        if let Change::Once { id, seal, change } = change {
+            return self.apply_once((id, None, seal), incoming, |machine, incoming| {
+                machine.apply_change(author, *change, incoming)
+            });
+        }
         if let Err(refusal) = self.meta.catalog.keyring.check(&author) {
             return Ok(Verdict::Refused(refusal));
         }
@@ -89,6 +104,7 @@ impl Machine {
     /// Applies an administrative change, and returns whether anything changed.
     fn change(&mut self, author: &Author, change: Change) -> Answer<bool> {
         Ok(match change {
+            Change::Once { .. } => unreachable!("its id has been taken off"),
             Change::Drain { set } => self.drain(set, false),
             Change::Keep { set } => self.stop_draining(set),
             Change::ReserveSet { set } => self.reserve_set(SetId(set))?,

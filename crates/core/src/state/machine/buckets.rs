@@ -1,6 +1,8 @@
 //! Buckets, their configuration, and the count of what they hold.
 
-use shardwright_api::{Author, BucketConfig, BucketSetting, Op, Position, Refusal, Versioning};
+use shardwright_api::{
+    Author, BucketConfig, BucketSetting, Command, Op, Position, Refusal, Tags, Versioning,
+};
 
 use super::Machine;
 use super::writes::Verdict;
@@ -24,11 +26,20 @@ pub(super) struct UsageChange {
 impl Machine {
     pub(super) fn create_bucket(
         &mut self,
-        bucket: String,
-        (is_public, has_locks): (bool, bool),
+        command: Command,
         time_ms: u64,
         by: Option<&str>,
     ) -> Verdict {
+        let (bucket, is_public, has_locks, tags) = match command {
+            Command::CreateBucket { bucket, is_public } => (bucket, is_public, false, Tags::new()),
+            Command::CreateLockedBucket { bucket, is_public } => {
+                (bucket, is_public, true, Tags::new())
+            }
+            Command::CreateTaggedBucket { bucket, is_public, has_locks, tags } => {
+                (bucket, is_public, has_locks, tags)
+            }
+            _ => unreachable!("no other command creates a bucket"),
+        };
         let Catalog { buckets, configs, .. } = &*self.meta.catalog;
         if buckets.contains_key(&bucket) {
             if has_locks && !self.meta.catalog.versioning(&bucket).has_locks() {
@@ -49,7 +60,10 @@ impl Machine {
             .buckets
             .insert(bucket.clone(), BucketEntry { created_at, created_ms: time_ms });
         let locks = has_locks.then_some(BucketSetting::Versioning(Versioning::Locked(None)));
-        for setting in is_public.then_some(BucketSetting::Public(true)).into_iter().chain(locks) {
+        let tags = (!tags.is_empty()).then_some(BucketSetting::Tags(tags));
+        for setting in
+            [is_public.then_some(BucketSetting::Public(true)), locks, tags].into_iter().flatten()
+        {
             if let Err(refusal) = self.configure(bucket.clone(), setting, None) {
                 self.catalog().buckets.remove(&bucket);
                 self.catalog().set_config(&bucket, BucketConfig::default());

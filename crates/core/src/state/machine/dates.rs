@@ -3,7 +3,7 @@
 //! A write is dated by the leader's [`Time`], and never before a time that is known to have passed.
 //! That is enough for nearly every key. But a date can lie ahead: it was given while the time was in
 //! doubt, or by an earlier build with a fast clock. Such a date moves only its own key. An overwrite
-//! is dated after it, and a delete leaves it in a tombstone until its second has passed. So an object
+//! is dated no earlier, and a delete leaves it in a tombstone until its second has passed. So an object
 //! also knows whether it shares its second with an earlier value of its key.
 //!
 //! A batch of an earlier build has no `Time`. Its writes get its gateway's date, as they always did.
@@ -52,7 +52,9 @@ pub(super) fn note_time(passed_ms: &mut u64, time: Time) -> u64 {
 impl Machine {
     /// Takes note of the time at which a batch was ordered, and returns the date of its writes.
     pub(super) fn advance_time(&mut self, time: Time, writes: usize) -> Result<u64> {
+        let before_ms = self.meta.passed_ms;
         let date_ms = note_time(&mut self.meta.passed_ms, time);
+        self.skip_leap(before_ms)?;
         self.remove_passed_tombstones(TOMBSTONES_PER_BATCH + writes)?;
         Ok(date_ms)
     }
@@ -70,8 +72,8 @@ impl Machine {
         }
         let last_ms = replaced_ms.max(self.take_tombstone(&rows::tombstone_name(row))?);
         let Some(last_ms) = last_ms else { return Ok(Date::first(now_ms)) };
-        // HTTP's dates have whole seconds, and the next one may be long in coming.
-        let is_ahead = last_ms > now_ms.saturating_add(JITTER_MS);
+        // Before format 12, each overwrite of a date that lay ahead added a second, so it could run away.
+        let is_ahead = self.meta.format < Format::V12 && last_ms > now_ms.saturating_add(JITTER_MS);
         let ms = if is_ahead { last_ms.saturating_add(1000) } else { now_ms.max(last_ms) };
         Ok(Date {
             ms,

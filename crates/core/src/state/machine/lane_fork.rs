@@ -20,7 +20,7 @@ use crate::model::rows::Extent;
 /// The [tables](crate::model::rows) in which each row belongs to one lane.
 const DIVIDED: &[u8] = b"odglphNO";
 /// Those that no run changes before its lanes have ended.
-const CONSTANT: &[u8] = b"cUktuqr";
+const CONSTANT: &[u8] = b"cUWktuqr";
 
 /// What a key's lane leaves to others, since all keys share it.
 #[derive(Default)]

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use shardwright_api::{Op, Position, Refusal};
+use shardwright_api::{Op, Position, Receipt, Refusal};
 
 use super::buckets::UsageChange;
 use super::lane_fork::{Base, Deferred, spans_lanes};
@@ -53,7 +53,7 @@ pub(super) struct Lane {
 
 /// What one step has done, beside changing rows.
 pub(super) struct Done {
-    pub(super) result: std::result::Result<Position, Refusal>,
+    pub(super) result: std::result::Result<Receipt, Refusal>,
     pub(super) op: Option<Op>,
     pub(super) id: Option<NewId>,
     pub(super) absorbed: Vec<u8>,
@@ -104,7 +104,7 @@ fn decide_lane(base: &Base, steps: &[(&Admitted, usize)], positions: &[Position]
         (meta.applied, meta.passed_ms, meta.position) =
             (entry.index, entry.passed_ms, positions[number]);
         fork.is_batch_timed = matches!(entry.record, Record::Batch(_));
-        let expected = Ok(positions[number + 1]);
+        let expected = Ok(positions[number + 1].into());
         let result = match entry.record {
             Record::Batch(batch) => {
                 let write = &batch.writes[at];

@@ -61,7 +61,7 @@ fn write_history(base: &Base, entries: &[Admitted], decided: &Decided) -> Result
             return Err(spans_lanes());
         }
         if !decided.is_as_expected {
-            ledger.outcomes.push(Outcome::Applied(done.clone().map(|it| it.result).collect()));
+            ledger.outcomes.push(Outcome::of(done.clone().map(|it| it.result)));
         }
         let (mut stamps, writes) = match entry.record {
             Record::Batch(batch) => (Stamps::at(entry.time_ms), &batch.writes[..]),

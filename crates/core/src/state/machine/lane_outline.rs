@@ -10,6 +10,7 @@ use shardwright_api::{Command, Name};
 use super::dates;
 use super::{Committed, Machine, Payload};
 use crate::flaws::Flaw;
+use crate::model::id_page::IdClock;
 use crate::model::index::Result;
 use crate::model::record::{Action, Batch, Record};
 use crate::model::row_map;
@@ -81,7 +82,7 @@ fn step_of_command(command: &Command) -> Option<Step> {
         }
         Command::Limited { command, .. } => step_of_command(command),
         Command::Disown { key } => Some(Step::new(&rows::object(key), false)),
-        Command::Once { id, command } => Some(Step {
+        Command::Once { id, command } | Command::Sealed { id, command, .. } => Some(Step {
             id: Some(row_map::hash(&id.digest)),
             series: id.series.map(|series| row_map::hash(&series)),
             ..step_of_command(command).filter(|inner| inner.id.is_none())?
@@ -105,7 +106,8 @@ impl Step {
 impl Machine {
     /// How many of the next entries form a run.
     pub(super) fn run_length(&mut self, entries: &[Decoded]) -> Result<usize> {
-        let oldest_id_ms = self.oldest_id_ms()?.unwrap_or(self.meta.passed_ms);
+        let clock = self.id_clock()?;
+        let oldest_id_ms = self.oldest_id_ms()?.unwrap_or(clock.at(self.meta.passed_ms));
         let meta = &self.meta;
         let is_usual = meta.format >= Format::V11
             && meta.losses.replays == 0
@@ -128,9 +130,10 @@ impl Machine {
                 let before_ms = passed_ms;
                 dates::note_time(&mut passed_ms, *time);
                 // The time may move less, since some batches may not be admitted.
-                let age_ms =
-                    passed_ms.abs_diff(oldest_id_ms).max(meta.passed_ms.abs_diff(oldest_id_ms));
+                let age_at = |passed_ms| clock.at(passed_ms).abs_diff(oldest_id_ms);
+                let age_ms = age_at(passed_ms).max(age_at(meta.passed_ms));
                 if passed_ms < before_ms
+                    || meta.format >= Format::V12 && IdClock::is_leap(meta.passed_ms, passed_ms)
                     || meta.tombstones > 0
                         && self.are_tombstones_due(meta.tombstones_from_ms, passed_ms)
                     || self.ids_to_forget(age_ms, ids, 1, false) > 0

@@ -33,6 +33,7 @@ mod repeats;
 mod replays;
 mod restores;
 mod round;
+mod senders;
 mod sessions;
 mod sets;
 mod snapshots;
@@ -313,7 +314,7 @@ impl Machine {
             let writes = batch.writes.len();
             let results = self.apply_writes(&mut batch, gateway)?;
             assert_eq!(results.len(), writes, "each write of a batch gets one result");
-            Outcome::Applied(results.into())
+            Outcome::of(results.iter().copied())
         } else {
             Outcome::Uncovered
         };

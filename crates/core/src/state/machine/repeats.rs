@@ -1,45 +1,53 @@
-//! Carrying out only one of the copies of a write that a load balancer has sent to several servers.
+//! Carrying out only one of the copies of a write that has been sent to several servers.
 //!
 //! A paused server may propose its copy at any later time, so no memory of ids is long enough. When
 //! an id is forgotten, its token therefore keeps the time at which that write was sent, and an
 //! unknown write that its balancer sent no later is refused. Those times are never compared with a
 //! server's, so a balancer's clock need not be right, and a token can shut out only itself.
 
-use shardwright_api::{Command, Etag, Position, Refusal, Sent, Step, WriteId};
+use shardwright_api::{Command, Etag, Receipt, Refusal, Seal, Sent, WriteId};
 
 use super::Machine;
-use super::write_ids::is_listed;
 use super::writes::{Incoming, Verdict};
-use crate::model::forgotten::Forgotten;
+use crate::model::id_page::Remembered;
 use crate::model::index::Result;
 use crate::model::rows;
 
 impl Machine {
+    /// Answers a copy of a write as the first was answered. If this is the first, `apply` decides it.
     pub(super) fn apply_once(
         &mut self,
-        id: WriteId,
-        command: Command,
+        (id, etag, seal): (WriteId, Option<Etag>, Option<Seal>),
         incoming: &mut Incoming,
+        apply: impl FnOnce(&mut Machine, &mut Incoming) -> Result<Verdict>,
     ) -> Result<Verdict> {
-        let etag = etag_of(&command);
-        if let Some((first, first_etag)) = self.recall(&id)? {
-            let result = if etag == first_etag { first } else { Err(Refusal::IdempotencyMismatch) };
-            return Ok(result.map_or_else(Verdict::Refused, Verdict::Done));
+        if let Some(first) = self.recall(&id)? {
+            let is_same_request = seal.is_some() && seal == first.seal;
+            return Ok(match (first.result, first.etag) {
+                // The server has merged the same playlist with a later one than the first time.
+                (Ok(Receipt { position, .. }), Some(stored))
+                    if is_same_request && differ(etag, first.etag) =>
+                {
+                    Verdict::Refused(Refusal::Duplicate { position, etag: stored })
+                }
+                _ if !is_same_request && (differ(etag, first.etag) || differ(seal, first.seal)) => {
+                    Verdict::Refused(Refusal::IdempotencyMismatch)
+                }
+                (result, _) => result.map_or_else(Verdict::Refused, Verdict::Repeated),
+            });
         }
         if self.may_be_forgotten(&id)? {
             return Ok(Verdict::Refused(Refusal::TooLate));
         }
         let verdict = match self.latest_of_series(&id)? {
             Some(latest) if latest.is_after(id.sent) => Verdict::Refused(Refusal::Overtaken),
-            _ => self.apply_command(command, incoming)?,
+            _ => apply(self, incoming)?,
         };
-        let result = match verdict {
-            Verdict::New(_) => Ok(self.meta.position + 1),
-            Verdict::Done(position) => Ok(position),
-            Verdict::Created(number) => Ok(Position(number)),
-            Verdict::Refused(refusal) => Err(refusal),
-        };
-        self.remember_id(id, (result, etag))?;
+        let result = self.receipt(&verdict, incoming);
+        // That refusal only tells the gateway to read the parts again.
+        if result != Err(Refusal::PartsChanged) {
+            self.remember_id(id, Remembered { result, etag, seal })?;
+        }
         Ok(verdict)
     }
 
@@ -53,26 +61,17 @@ impl Machine {
     pub(super) fn remember(
         &mut self,
         command: &Command,
-        result: std::result::Result<Position, Refusal>,
+        result: std::result::Result<Receipt, Refusal>,
     ) -> Result<()> {
         if let Some(id) = command.id()
             && !self.is_remembered(command)?
         {
-            self.remember_id(id, (result, etag_of(command.plain())))?;
+            self.remember_id(
+                id,
+                Remembered { result, etag: command.etag(), seal: command.seal() },
+            )?;
         }
         Ok(())
-    }
-
-    /// A token that has expired or been revoked keeps no rows, so its last writes are judged by
-    /// those of all tokens.
-    fn may_be_forgotten(&self, id: &WriteId) -> Result<bool> {
-        if id.sent.ms > self.meta.forgotten_ms {
-            return Ok(false);
-        }
-        match self.buffer.get::<Forgotten>(&rows::forgotten_writes(id.token))? {
-            Some(forgotten) => Ok(forgotten.may_include(id.sent)),
-            None => Ok(!is_listed(id.token, &self.buffer)?),
-        }
     }
 
     fn latest_of_series(&self, id: &WriteId) -> Result<Option<Sent>> {
@@ -80,13 +79,7 @@ impl Machine {
     }
 }
 
-fn etag_of(command: &Command) -> Option<Etag> {
-    match command {
-        Command::Put { attributes, .. } => Some(attributes.etag),
-        Command::Multipart { step, .. } => match &**step {
-            Step::Part { attributes, .. } => Some(attributes.etag),
-            _ => None,
-        },
-        _ => None,
-    }
+/// What one copy lacks shows nothing: it calls the write off, or is from before format 12.
+fn differ<T: PartialEq>(one: Option<T>, other: Option<T>) -> bool {
+    one.zip(other).is_some_and(|(one, other)| one != other)
 }

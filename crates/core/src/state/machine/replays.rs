@@ -5,8 +5,8 @@
 //! refused for now, and a write that replaces its value cancels it.
 
 use shardwright_api::{
-    Command, Condition, Grantee, Key, Name, Op, Pending, Position, Refusal, Step, VersionChange,
-    VersionId, Versioning, Writer,
+    Command, Condition, Grantee, Key, Name, Op, Pending, Position, Receipt, Refusal, Step,
+    VersionChange, VersionId, Versioning, Writer,
 };
 
 use super::Machine;
@@ -59,7 +59,7 @@ impl Machine {
         action: Action,
         incoming: &mut Incoming,
         ops: &mut Vec<Op>,
-    ) -> Answer<Position> {
+    ) -> Answer<Receipt> {
         let mut superseded = Vec::new();
         if self.meta.losses.replays > 0
             && let Some(command) = action.command()
@@ -138,7 +138,7 @@ impl Machine {
         if let Some(row) = replays::idempotency(command) {
             return Ok(self.buffer.get::<()>(&row)?.is_some());
         }
-        if let Command::DeleteBucket { bucket } = command {
+        if let Command::DeleteBucket { bucket } = command.plain() {
             let first = replays::row(&ByKey::Objects.start(bucket, ""));
             return Ok(self.view().scan(&first, &rows::after_all(&first)).next().is_some());
         }
@@ -235,7 +235,7 @@ impl Machine {
         let writer = replay.author.as_ref().map_or(sender, |author| Writer::Key(author.id()));
         let result = self.apply_action(action, incoming, &mut ops)?;
         self.remember(&replay.command, result)?;
-        if let (Ok(new), Some(was)) = (result, replay.positions.first()) {
+        if let (Ok(Receipt { position: new, .. }), Some(was)) = (result, replay.positions.first()) {
             for &old in &replay.positions {
                 self.buffer.put(replays::new_position(old), &Some(new));
             }

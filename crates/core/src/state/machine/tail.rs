@@ -14,8 +14,8 @@
 use std::collections::BTreeSet;
 
 use shardwright_api::{
-    Change, Command, Condition, Name, Op, Position, Refusal, Step, UploadId, VersionChange,
-    VersionId, Versioning,
+    Change, Command, Condition, Name, Op, Position, Receipt, Refusal, Step, UploadId,
+    VersionChange, VersionId, Versioning,
 };
 
 use super::Machine;
@@ -105,7 +105,7 @@ impl Machine {
         action: Action,
         incoming: &mut Incoming,
         ops: &mut Vec<Op>,
-    ) -> Answer<Position> {
+    ) -> Answer<Receipt> {
         let Incoming { time_ms, gateway, .. } = *incoming;
         let mut unused = incoming.extents.clone();
         let before = self.meta.position;
@@ -114,8 +114,8 @@ impl Machine {
         let position = (self.meta.position > before).then_some(self.meta.position);
         match (action.command().cloned(), result) {
             _ if is_copy => {}
-            (Some(command), Ok(number)) => match command.step() {
-                Some(Step::Begin { .. }) => self.note(|| Note::Begun(number.0, command)),
+            (Some(command), Ok(receipt)) => match command.step() {
+                Some(Step::Begin { .. }) => self.note(|| Note::Begun(receipt.position.0, command)),
                 // It has repeated an append or a completion.
                 None | Some(Step::Complete { .. }) if position.is_none() => {}
                 _ => {
@@ -133,15 +133,16 @@ impl Machine {
                 self.note(|| Note::Refused(command, refusal))
             }
             (None, Ok(_)) => match action {
-                Action::Move { .. }
-                | Action::Change(
-                    _,
-                    Change::IssueToken { .. }
-                    | Change::Reopen { .. }
-                    | Change::GiveUpLostWrites
-                    | Change::GiveUpAppend(_)
-                    | Change::Backup { .. },
-                ) => {}
+                Action::Move { .. } => {}
+                Action::Change(_, ref change)
+                    if matches!(
+                        change.plain(),
+                        Change::IssueToken { .. }
+                            | Change::Reopen { .. }
+                            | Change::GiveUpLostWrites
+                            | Change::GiveUpAppend(_)
+                            | Change::Backup { .. },
+                    ) => {}
                 action => self.note(|| Note::Other(action)),
             },
             (_, Err(_)) => {}
@@ -209,7 +210,9 @@ impl Machine {
         replay.number = self.losses().replays_made;
         // The writes whose values this one has removed, with their bucket or their lines.
         let earlier = match replay.command.plain() {
-            Command::CreateBucket { .. } | Command::CreateLockedBucket { .. } => Vec::new(),
+            Command::CreateBucket { .. }
+            | Command::CreateLockedBucket { .. }
+            | Command::CreateTaggedBucket { .. } => Vec::new(),
             Command::DeleteBucket { bucket } => {
                 self.replays_under(&ByKey::Objects.start(bucket, ""))?
             }

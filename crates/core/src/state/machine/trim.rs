@@ -128,7 +128,11 @@ impl Machine {
         for run in ops.chunk_by(|a, b| a.bucket() == b.bucket()) {
             next = next.saturating_add(run.len() as u64);
             match &run[run.len() - 1] {
-                Op::DeleteBucket { bucket } if !self.meta.catalog.keyring.has_reader_of(bucket) => {
+                // Any key may read one bucket's lines, so from format 12 on its note outlasts it.
+                Op::DeleteBucket { bucket }
+                    if self.meta.format < Format::V12
+                        && !self.meta.catalog.keyring.has_reader_of(bucket) =>
+                {
                     self.buffer.remove(ByPosition::History.last_removed(bucket));
                 }
                 op if let Some(bucket) = op.bucket() => {

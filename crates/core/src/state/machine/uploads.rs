@@ -6,7 +6,8 @@
 //! values take the same path when one record deletes or replaces many of them.
 
 use shardwright_api::{
-    Attributes, Condition, Info, Key, Layout, Op, Pending, Refusal, Step, UploadId,
+    Attributes, Condition, Etag, Info, Key, Layout, Op, Pending, Position, Refusal, Step, UploadId,
+    VersionId, Versioning,
 };
 
 use super::dates::Date;
@@ -19,6 +20,7 @@ use crate::model::index::{IndexError, Result};
 use crate::model::record::RECORD_EXTENTS;
 use crate::model::rows::{self, PartGc, Value};
 use crate::model::seal::checksum;
+use crate::model::stored::Format;
 
 /// Deleting a bucket aborts up to this many pending uploads. With more, it counts as not empty.
 const MOST_ABORTED: usize = 1024;
@@ -108,7 +110,7 @@ impl Machine {
         (layout, replaced): (Layout, u64),
         mut attributes: Attributes,
         condition: &Condition,
-        incoming: &Incoming,
+        incoming: &mut Incoming,
     ) -> Result<Verdict> {
         let upload_row = rows::upload(&key, layout.upload);
         let etag = attributes.etag;
@@ -116,8 +118,7 @@ impl Machine {
         // client's key has.
         let receipt = format!("\0{:x}.{:x}", layout.upload, checksum(&upload_row));
         let Some(mut pending) = self.buffer.get::<Pending>(&upload_row)? else {
-            let first = self.find_idempotency_key(&receipt)?.filter(|&(_, first)| first == etag);
-            return first.map_or(Ok(NO_SUCH_UPLOAD), |(position, _)| self.answer_repeat(position));
+            return self.repeat_completion(&receipt, etag, incoming);
         };
         let Some((parts, size)) = layout.measure().filter(|_| replaced == pending.replaced) else {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
@@ -160,8 +161,29 @@ impl Machine {
         );
         self.buffer.remove(upload_row);
         self.count_upload(&key.bucket, &mut pending, None)?;
-        self.record_idempotency_key(receipt, etag);
+        let version = incoming.version.filter(|_| self.meta.format >= Format::V12);
+        self.record_idempotency_key(receipt + suffix_for(version), etag);
         Ok(Verdict::New(Op::Put { key, size, etag }))
+    }
+
+    /// Gives the answer of the completion that has ended an upload, if that had the same parts.
+    fn repeat_completion(
+        &mut self,
+        receipt: &str,
+        etag: Etag,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        for versioning in [Versioning::Off, Versioning::Suspended, Versioning::Enabled] {
+            let key = [receipt, suffix_for(versioning.id_at(Position(0), false))].concat();
+            if let Some((first, _)) = self.find_idempotency_key(&key)?.filter(|it| it.1 == etag) {
+                let verdict = self.answer_repeat(first)?;
+                if let Verdict::Done(position) = verdict {
+                    incoming.version = versioning.id_at(position, false);
+                }
+                return Ok(verdict);
+            }
+        }
+        Ok(NO_SUCH_UPLOAD)
     }
 
     pub(super) fn abort(&mut self, bucket: &str, row: Vec<u8>, mut pending: Pending) -> Result<()> {
@@ -249,4 +271,9 @@ impl Machine {
         }
         Ok(true)
     }
+}
+
+/// How a completion's idempotency key ends. That tells its repeats which kind of version it made.
+fn suffix_for(version: Option<VersionId>) -> &'static str {
+    version.map_or("", |id| if id == VersionId::Null { ".n" } else { ".v" })
 }

@@ -14,7 +14,7 @@ use super::writes::{Incoming, Verdict};
 use crate::flaws::Flaw;
 use crate::model::index::Result;
 use crate::model::rows::{self, Value};
-use crate::model::stored;
+use crate::model::stored::{self, Format};
 use crate::model::versions::{self, Anchors};
 use crate::state::read::Answer;
 
@@ -34,7 +34,7 @@ impl Machine {
         (key, row): (&Key, &[u8]),
         condition: &Condition,
         new: Option<&mut Attributes>,
-        incoming: &Incoming,
+        incoming: &mut Incoming,
     ) -> Answer<Opening> {
         let (versioning, is_delete) = (self.versioning(key, incoming), new.is_none());
         match (versioning, new) {
@@ -83,6 +83,7 @@ impl Machine {
                 Successor { position: self.meta.position + 1, since_ms: incoming.time_ms };
             self.relink(key, latest, |state| state.successor = Some(successor))?;
         }
+        incoming.version = Some(id);
         let state = VersionState { id, is_marker: is_delete, older, successor: None };
         Ok(Ok(Opening { replaced_ms, version: Some(Box::new(state)) }))
     }
@@ -133,6 +134,13 @@ impl Machine {
             _ if !self.meta.catalog.buckets.contains_key(&key.bucket) => {
                 return refused(Refusal::NoSuchBucket);
             }
+            _ if incoming.has_token
+                && id.is_some()
+                && versioning != Versioning::Off
+                && self.meta.format >= Format::V12 =>
+            {
+                return refused(Refusal::TokenNamesVersion);
+            }
             VersionChange::Delete { condition, .. }
                 if versioning == Versioning::Off && id == Some(VersionId::Null) =>
             {
@@ -159,9 +167,14 @@ impl Machine {
                 if let Some(refusal) = self.refusal(&key.bucket, &condition, Some(&version.info))? {
                     return refused(refusal);
                 }
+                // A marker has no ETag, though its row has one of zeros.
+                if state.is_marker && names_etag(&condition) && self.meta.format >= Format::V12 {
+                    return refused(Refusal::ConditionFailed);
+                }
                 if version.is_locked(passed_ms, may_bypass) {
                     return refused(Refusal::Locked);
                 }
+                incoming.version = state.is_marker.then_some(state.id);
                 return self.remove_version(&key, &version).map(Verdict::New);
             }
             _ if state.is_marker => return refused(Refusal::DeleteMarker { id: state.id }),
@@ -180,6 +193,7 @@ impl Machine {
                 version.info.attributes.lock.get_or_insert_default().legal_hold = Some(is_on);
             }
         }
+        incoming.version = (versioning != Versioning::Off).then_some(state.id);
         self.absorb(&stored::unmarked(&version.info.attributes));
         self.buffer.put(versions::row_of(&key, &version), &version);
         Ok(Verdict::New(Op::ChangeVersion { key, id: state.id, written_at }))
@@ -260,5 +274,12 @@ impl Machine {
             }
         }
         Ok(())
+    }
+}
+
+fn names_etag(condition: &Condition) -> bool {
+    match condition {
+        Condition::MatchesFields(expected) => expected.tags.is_some(),
+        condition => matches!(condition, Condition::Matches(_)),
     }
 }

@@ -14,7 +14,7 @@ use super::buffer::WriteBuffer;
 use super::id_table::{IdHash, IdTable};
 use crate::flaws::Flaw;
 use crate::model::forgotten::Forgotten;
-use crate::model::id_page::{IdPage, PageHead, Remembered};
+use crate::model::id_page::{Brief, Held, IdClock, IdPage, PageHead, Remembered};
 use crate::model::index::{IndexError, Result};
 use crate::model::row_map::RowMap;
 use crate::model::rows;
@@ -55,12 +55,14 @@ pub(super) struct WriteIds {
     is_unsaved: bool,
     /// The time of the first page, if it has been read.
     oldest_ms: Option<u64>,
+    /// The clock's row, if it has been read.
+    clock: Option<IdClock>,
 }
 
 impl WriteIds {
     /// A copy for a lane. The last page must have been saved.
     pub(super) fn for_reading(&self) -> WriteIds {
-        WriteIds { table: self.table.clone(), ..WriteIds::default() }
+        WriteIds { table: self.table.clone(), clock: self.clock, ..WriteIds::default() }
     }
 
     fn table_mut(&mut self) -> Option<&mut IdTable> {
@@ -80,8 +82,12 @@ impl Machine {
         let numbers = self.meta.write_ids.clone();
         for number in self.id_table()?.pages(IdHash::of(id), &numbers) {
             match self.id_page(number)?.ids.iter().find(|(known, _)| known.digest == id.digest) {
-                Some((_, None)) => return self.buffer.get(&rows::write_result(id)),
-                Some(&(_, remembered)) => return Ok(remembered),
+                Some((_, Held::Apart)) => {
+                    let brief = self.buffer.get::<Brief>(&rows::write_result(id))?;
+                    return Ok(brief.map(Into::into));
+                }
+                Some(&(_, Held::Brief(brief))) => return Ok(Some(brief.into())),
+                Some(&(_, Held::Whole(remembered))) => return Ok(Some(remembered)),
                 None => {}
             }
         }
@@ -89,13 +95,13 @@ impl Machine {
     }
 
     pub(super) fn remember_id(&mut self, id: WriteId, remembered: Remembered) -> Result<()> {
-        if let (Some(series), Ok(_)) = (id.series, remembered.0) {
+        if let (Some(series), Ok(_)) = (id.series, remembered.result) {
             self.buffer.put(rows::series(series), &id.sent);
         }
         if self.meta.format < Format::V11 {
-            self.buffer.put(rows::write_result(&id), &remembered);
+            self.buffer.put(rows::write_result(&id), &remembered.brief());
         }
-        let new = NewId { id, remembered, ordered_ms: self.meta.passed_ms };
+        let new = NewId { id, remembered, ordered_ms: self.id_clock()?.at(self.meta.passed_ms) };
         match &mut self.deferred {
             Some(deferred) => deferred.id = Some(new),
             None => self.add_ids(&[new])?,
@@ -114,7 +120,12 @@ impl Machine {
             }
             let (number, page) =
                 ids.last.get_or_insert_with(|| (meta.write_ids.end, IdPage::new(ordered_ms)));
-            page.ids.push((id, has_pages.then_some(remembered)));
+            let held = match meta.format {
+                format if format >= Format::V12 => Held::Whole(remembered),
+                Format::V11 => Held::Brief(remembered.brief()),
+                _ => Held::Apart,
+            };
+            page.ids.push((id, held));
             ids.is_unsaved = true;
             meta.write_ids.end += 1;
             (IdHash::of(&id), *number)
@@ -122,6 +133,31 @@ impl Machine {
         // In a loop of their own, the cache misses overlap.
         let table = ids.table_mut().expect("it was made above");
         pages.into_iter().for_each(|(hash, number)| table.insert(hash, number));
+        Ok(())
+    }
+
+    pub(super) fn id_clock(&mut self) -> Result<IdClock> {
+        if self.write_ids.clock.is_none() {
+            self.write_ids.clock = Some(self.buffer.get(rows::ID_CLOCK)?.unwrap_or_default());
+        }
+        Ok(self.write_ids.clock.expect("it has been read"))
+    }
+
+    pub(super) fn set_id_clock(&mut self, clock: IdClock) {
+        self.write_ids.clock = Some(clock);
+        self.buffer.put(rows::ID_CLOCK, &clock);
+    }
+
+    /// Keeps the ids from ageing by a leap of the time, which was `before_ms` until this entry.
+    pub(super) fn skip_leap(&mut self, before_ms: u64) -> Result<()> {
+        if self.meta.format >= Format::V12
+            && IdClock::is_leap(before_ms, self.meta.passed_ms)
+            && self.meta.write_ids.end > 0
+        {
+            let mut clock = self.id_clock()?;
+            clock.skip(before_ms, self.meta.passed_ms);
+            self.set_id_clock(clock);
+        }
         Ok(())
     }
 
@@ -171,12 +207,15 @@ impl Machine {
         if let Some(table) = self.write_ids.table_mut() {
             table.sweep(&self.meta.write_ids);
         }
+        if self.meta.format >= Format::V12 {
+            self.bound_senders(&forgotten)?;
+        }
         let lanes = &self.lanes;
         let count =
             if lanes.share(forgotten.len() * ID_WEIGHT_BYTES) { lanes.count as u64 } else { 1 };
         let in_lane = |lane| {
             let own = forgotten.iter().filter(|id| id.token % count == lane);
-            traces_of(own.collect(), &self.buffer)
+            traces_of(own.collect(), &self.buffer, self.meta.format)
         };
         for changes in lanes.map(0..count, in_lane) {
             self.buffer.extend(&changes?);
@@ -187,9 +226,9 @@ impl Machine {
     /// Returns the ids that they had.
     fn remove_old_pages(&mut self, writes: usize) -> Result<Vec<WriteId>> {
         let Range { start: first, end } = self.meta.write_ids;
+        let now_ms = self.id_clock()?.at(self.meta.passed_ms);
         let is_due = |machine: &Machine, ordered_ms: u64| {
-            let (age_ms, start) =
-                (machine.meta.passed_ms.abs_diff(ordered_ms), machine.meta.write_ids.start);
+            let (age_ms, start) = (now_ms.abs_diff(ordered_ms), machine.meta.write_ids.start);
             ((start - first) as usize)
                 < machine.ids_to_forget(age_ms, end - start, writes, start > first)
         };
@@ -219,8 +258,8 @@ impl Machine {
         let mut forgotten =
             Vec::with_capacity((self.meta.write_ids.start - first).min(1 << 17) as usize);
         for pages in self.lanes.map(pages.chunks(DECODED_PAGES), decode) {
-            for (id, remembered) in pages?.iter().flat_map(|page| &page.ids) {
-                if remembered.is_none() {
+            for (id, held) in pages?.iter().flat_map(|page| &page.ids) {
+                if let Held::Apart = held {
                     self.buffer.remove(rows::write_result(id));
                 }
                 forgotten.push(*id);
@@ -264,11 +303,11 @@ fn missing() -> IndexError {
 }
 
 /// The changes to their tokens' and their series' rows when these ids are forgotten, oldest first.
-fn traces_of(mut ids: Vec<&WriteId>, buffer: &WriteBuffer) -> Result<RowMap> {
+fn traces_of(mut ids: Vec<&WriteId>, buffer: &WriteBuffer, format: Format) -> Result<RowMap> {
     let mut changes = RowMap::default();
     ids.sort_by_key(|id| id.token);
     for of_token in ids.chunk_by(|one, other| one.token == other.token) {
-        if is_listed(of_token[0].token, buffer)? {
+        if format < Format::V12 && is_listed(of_token[0].token, buffer)? {
             let row = rows::forgotten_writes(of_token[0].token);
             let mut forgotten: Forgotten = buffer.get(&row)?.unwrap_or_default();
             of_token.iter().for_each(|id| forgotten.add(id.sent));

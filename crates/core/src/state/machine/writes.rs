@@ -3,7 +3,7 @@
 
 use shardwright_api::{
     Attributes, Command, Condition, Etag, Grantee, Info, Key, LEASE_KEY, Name, Op, Pending,
-    Position, Refusal, Right, VersionState, Versioning,
+    Position, Receipt, Refusal, Right, VersionId, VersionState, Versioning,
 };
 
 use super::Machine;
@@ -31,6 +31,8 @@ pub(super) enum Verdict {
     /// It takes no position, and is answered with the id of the upload or the token that it
     /// created.
     Created(u64),
+    /// It is a copy of the write that got this answer.
+    Repeated(Receipt),
     Refused(Refusal),
 }
 
@@ -47,6 +49,12 @@ pub(super) struct Incoming {
     pub(super) may_only_add: bool,
     /// If a recovery is replaying it: its bucket's versioning when it was first made.
     pub(super) replayed_under: Option<Versioning>,
+    /// The id of its sender, if that is a key for all buckets.
+    pub(super) appender: Option<Box<str>>,
+    /// Whether its sender is a token.
+    pub(super) has_token: bool,
+    /// The [version](Receipt::version) to tell its sender, once it has been decided.
+    pub(super) version: Option<VersionId>,
 }
 
 impl Incoming {
@@ -73,6 +81,9 @@ impl Incoming {
             is_limited: false,
             may_only_add: false,
             replayed_under: None,
+            appender: None,
+            has_token: false,
+            version: None,
         }
     }
 }
@@ -82,7 +93,7 @@ impl Machine {
         &mut self,
         batch: &mut Batch,
         gateway: ServerId,
-    ) -> Result<Vec<std::result::Result<Position, Refusal>>> {
+    ) -> Result<Vec<std::result::Result<Receipt, Refusal>>> {
         if let Some(time) = batch.ordered {
             batch.time_ms = self.advance_time(time, batch.writes.len())?;
             self.forget_write_ids(batch.writes.len())?;
@@ -121,7 +132,7 @@ impl Machine {
         action: Action,
         mut incoming: Incoming,
         ops: &mut Vec<Op>,
-    ) -> Answer<Position> {
+    ) -> Answer<Receipt> {
         let result = match self.tail {
             None => self.apply_beside_replays(action, &mut incoming, ops)?,
             Some(_) => self.rehearse(action, &mut incoming, ops)?,
@@ -136,7 +147,7 @@ impl Machine {
         action: Action,
         incoming: &mut Incoming,
         ops: &mut Vec<Op>,
-    ) -> Answer<Position> {
+    ) -> Answer<Receipt> {
         let verdict = match action {
             Action::Client(command) => self.apply_command(command, incoming)?,
             Action::Move { name, pack, offset } => {
@@ -144,19 +155,34 @@ impl Machine {
             }
             Action::Pin { reader, from, to } => self.pin(reader, from, to)?,
             Action::NoRoom => Verdict::Refused(Refusal::IndexFull),
-            Action::Change(author, change) => self.apply_change(author, change)?,
+            Action::Change(author, change) => self.apply_change(author, change, incoming)?,
             Action::Administer(author, command) => self.administer(author, *command, incoming)?,
         };
-        Ok(match verdict {
-            Verdict::New(op) => {
-                ops.push(op);
-                self.meta.position += 1;
-                Ok(self.meta.position)
-            }
-            Verdict::Done(position) => Ok(position),
+        let result = self.receipt(&verdict, incoming);
+        if let Verdict::New(op) = verdict {
+            ops.push(op);
+            self.meta.position += 1;
+        }
+        Ok(result)
+    }
+
+    /// The answer to the write that has just been decided, before it takes its position.
+    pub(super) fn receipt(
+        &self,
+        verdict: &Verdict,
+        incoming: &Incoming,
+    ) -> std::result::Result<Receipt, Refusal> {
+        let position = match *verdict {
+            Verdict::New(_) => self.meta.position + 1,
+            Verdict::Done(position) => position,
             // A stored outcome has one number for each write, which is usually a position.
-            Verdict::Created(id) => Ok(Position(id)),
-            Verdict::Refused(refusal) => Err(refusal),
+            Verdict::Created(id) => Position(id),
+            Verdict::Repeated(receipt) => return Ok(receipt),
+            Verdict::Refused(refusal) => return Err(refusal),
+        };
+        Ok(Receipt {
+            position,
+            version: incoming.version.filter(|_| self.meta.format >= Format::V12),
         })
     }
 
@@ -180,12 +206,12 @@ impl Machine {
         command: Command,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
+        let seal = command.seal();
         match command {
-            Command::CreateBucket { bucket, is_public } => {
-                Ok(self.create_bucket(bucket, (is_public, false), incoming.time_ms, None))
-            }
-            Command::CreateLockedBucket { bucket, is_public } => {
-                Ok(self.create_bucket(bucket, (is_public, true), incoming.time_ms, None))
+            Command::CreateBucket { .. }
+            | Command::CreateLockedBucket { .. }
+            | Command::CreateTaggedBucket { .. } => {
+                Ok(self.create_bucket(command, incoming.time_ms, None))
             }
             Command::Version { key, id, change } => self.change_version(key, id, change, incoming),
             Command::DeleteBucket { bucket } => self.delete_bucket(bucket, None),
@@ -194,7 +220,7 @@ impl Machine {
             }
             Command::Delete { key, condition } => self.replace(key, &condition, None, incoming),
             Command::Append { attributes, idempotency_key } => {
-                self.append(attributes, idempotency_key, None, incoming)
+                self.append(attributes, idempotency_key, incoming.appender.take(), incoming)
             }
             Command::Trim { before } => {
                 let before = before.min(self.meta.position + 1);
@@ -203,14 +229,13 @@ impl Machine {
                 Ok(Verdict::New(Op::Trim { before }))
             }
             Command::Multipart { key, step } => self.step(key, *step, incoming),
-            Command::Limited { by: Grantee::Unlimited(id), command } => match *command {
-                Command::Append { attributes, idempotency_key } => {
-                    self.append(attributes, idempotency_key, Some(id.into()), incoming)
-                }
-                command => self.apply_command(command, incoming),
-            },
+            Command::Limited { by: Grantee::Unlimited(id), command } => {
+                incoming.appender = Some(id.into());
+                self.apply_command(*command, incoming)
+            }
             Command::Limited { by, command } => {
                 incoming.is_limited = true;
+                incoming.has_token = matches!(by, Grantee::Token(_) | Grantee::Encoder(..));
                 incoming.bid = self.bid_of(&by, &command);
                 let keyring = &self.meta.catalog.keyring;
                 if let Grantee::Key(author) = &by {
@@ -224,7 +249,16 @@ impl Machine {
             }
             Command::Place { position, attributes } => self.place(position, attributes, incoming),
             Command::Disown { key } => self.disown(&key, incoming),
-            Command::Once { id, command } => self.apply_once(id, *command, incoming),
+            Command::Once { id, command } | Command::Sealed { id, command, .. } => {
+                self.apply_once((id, command.etag(), seal), incoming, |machine, incoming| {
+                    machine.apply_command(*command, incoming)
+                })
+            }
+            Command::Refuse { refusal, etag, idempotency_key, .. } => {
+                let repeat =
+                    idempotency_key.zip(etag).map(|(key, etag)| self.repeated_append(&key, etag));
+                Ok(repeat.transpose()?.flatten().unwrap_or(Verdict::Refused(refusal)))
+            }
         }
     }
 
@@ -330,20 +364,27 @@ impl Machine {
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         let position = self.meta.position + 1;
-        if let Some((key, seal)) = idempotency_key.as_deref().map(shardwright_api::unseal) {
-            let own_tag = seal.unwrap_or(attributes.etag);
-            match self.find_idempotency_key(key)? {
-                // An earlier release may have stored the first, by its MD5.
-                Some((first, tag)) if tag == own_tag || tag == attributes.etag => {
-                    return self.answer_repeat(first);
-                }
-                Some(_) => return Ok(Verdict::Refused(Refusal::IdempotencyMismatch)),
-                None => self.record_idempotency_key(key.into(), own_tag),
+        if let Some(sealed) = idempotency_key {
+            if let Some(verdict) = self.repeated_append(&sealed, attributes.etag)? {
+                return Ok(verdict);
             }
+            let (key, seal) = shardwright_api::unseal(&sealed);
+            self.record_idempotency_key(key.into(), seal.unwrap_or(attributes.etag));
         }
         let (size, etag) =
             self.store_value(ByPosition::Appends.key(position), attributes, appender, incoming);
         Ok(Verdict::New(Op::Append { size, etag }))
+    }
+
+    /// The answer to an append whose idempotency key has been used before.
+    fn repeated_append(&mut self, sealed_key: &str, etag: Etag) -> Result<Option<Verdict>> {
+        let (key, seal) = shardwright_api::unseal(sealed_key);
+        let Some((first, tag)) = self.find_idempotency_key(key)? else { return Ok(None) };
+        // An earlier release may have stored the first, by its MD5.
+        match Some(tag) == seal || tag == etag {
+            true => self.answer_repeat(first).map(Some),
+            false => Ok(Some(Verdict::Refused(Refusal::IdempotencyMismatch))),
+        }
     }
 
     /// The position and tag of the write that used an idempotency key.

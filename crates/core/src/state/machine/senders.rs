@@ -1,0 +1,104 @@
+//! Keeping a [bound](crate::model::forgotten) for each sender of write ids, and merging those of
+//! senders that have long been silent.
+
+use std::collections::BTreeMap;
+
+use shardwright_api::{Sent, TokenSerial, WriteId};
+
+use super::Machine;
+use super::write_ids::is_listed;
+use crate::model::forgotten::{self, Forgotten, Sender};
+use crate::model::index::{IndexError, Result};
+use crate::model::rows;
+
+const DAY_MS: u64 = 86_400_000;
+const SILENT_DAYS: u64 = 7;
+/// A batch merges up to this many senders, and two more for each id that it forgets.
+const MERGED_PER_BATCH: usize = 16;
+
+impl Machine {
+    /// Whether a write whose id is not remembered may have been ordered even so.
+    pub(super) fn may_be_forgotten(&self, id: &WriteId) -> Result<bool> {
+        if id.sent.ms > self.meta.forgotten_ms {
+            return Ok(false);
+        }
+        let own = self.buffer.get::<Sender>(&rows::sender(id.token, id.sent.sender))?;
+        if own.is_some_and(|own| forgotten::bounds(own.latest, id.sent)) {
+            return Ok(true);
+        }
+        match self.buffer.get::<Forgotten>(&rows::forgotten_writes(id.token))? {
+            Some(forgotten) => Ok(forgotten.may_include(id.sent)),
+            // A token that has expired or been revoked has lost that row, so its last writes are
+            // judged by those of all tokens.
+            None => Ok(!is_listed(id.token, &self.buffer)?),
+        }
+    }
+
+    /// Raises the bounds of the senders whose ids have just been forgotten.
+    pub(super) fn bound_senders(&mut self, forgotten: &[WriteId]) -> Result<()> {
+        let today = self.id_clock()?.at(self.meta.passed_ms) / DAY_MS;
+        let mut latest = BTreeMap::new();
+        for id in forgotten {
+            let sent = latest.entry((id.token, id.sent.sender)).or_insert(id.sent);
+            *sent = greatest(*sent, id.sent);
+        }
+        for ((token, _), sent) in latest {
+            self.bound_sender(token, sent, today)?;
+        }
+        self.merge_silent_senders(today, MERGED_PER_BATCH + 2 * forgotten.len())
+    }
+
+    fn bound_sender(&mut self, token: TokenSerial, sent: Sent, today: u64) -> Result<()> {
+        let (row, due_day) = (rows::sender(token, sent.sender), today + SILENT_DAYS);
+        let old = self.buffer.get::<Sender>(&row)?;
+        let old_day = old.as_ref().map(|old| old.due_day);
+        if old_day != Some(due_day) {
+            if let Some(day) = old_day {
+                self.buffer.remove(rows::sender_by_day(day, token, sent.sender));
+            }
+            self.buffer.put(rows::sender_by_day(due_day, token, sent.sender), &());
+        }
+        let latest = old.map_or(sent, |old| greatest(old.latest, sent));
+        self.buffer.put(row, &Sender { latest, due_day });
+        Ok(())
+    }
+
+    fn merge_silent_senders(&mut self, today: u64, most: usize) -> Result<()> {
+        let mut clock = self.id_clock()?;
+        if clock.swept_day >= today {
+            return Ok(());
+        }
+        let invalid = || IndexError::Invalid("a sender of write ids has no row".into());
+        let [from, to] = [clock.swept_day, today].map(|day| rows::sender_by_day(day, 0, 0));
+        let due = self.view().scan(&from, &to).take(most).collect::<Result<Vec<_>>>()?;
+        if due.len() < most {
+            clock.swept_day = today;
+            self.set_id_clock(clock);
+        }
+        for (key, _) in due {
+            let (_, &[_, token, sender]) = key.as_rchunks() else { return Err(invalid()) };
+            let [token, sender] = [token, sender].map(u64::from_be_bytes);
+            let row = rows::sender(token, sender);
+            let Sender { latest, .. } = self.buffer.get(&row)?.ok_or_else(invalid)?;
+            let is_listed = is_listed(token, &self.buffer)?;
+            // A date from a fast clock must not be held against the others.
+            if is_listed && latest.ms.saturating_add(SILENT_DAYS * DAY_MS) > self.meta.passed_ms {
+                self.bound_sender(token, latest, today)?;
+                continue;
+            }
+            self.buffer.remove(key);
+            self.buffer.remove(row);
+            if is_listed {
+                let row = rows::forgotten_writes(token);
+                let mut common: Forgotten = self.buffer.get(&row)?.unwrap_or_default();
+                common.merge(latest);
+                self.buffer.put(row, &common);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn greatest(one: Sent, other: Sent) -> Sent {
+    Sent { ms: one.ms.max(other.ms), count: one.count.max(other.count), ..one }
+}

@@ -1,0 +1,73 @@
+//! At level 12, no sender's clock and no server's harms another's writes.
+
+use shardwright_api::{Command, FIRST_KEY_SERIAL, Refusal, Sent, Time, WriteId};
+use shardwright_core::model::record::Record;
+use shardwright_core::model::stored::Format;
+
+use crate::story::{Story, delete};
+
+const NOW_MS: u64 = 1 << 40;
+
+fn story() -> Story {
+    let mut story = Story::new();
+    story.apply(Record::Found(Format::V12));
+    story
+}
+
+fn write_of(sender: u64, ms: u64) -> Command {
+    let digest = (u128::from(sender) << 64 | u128::from(ms)).to_be_bytes();
+    let sent = Sent { ms, sender, count: 1 };
+    delete("k").once(Some(WriteId { token: FIRST_KEY_SERIAL, sent, digest, series: None }))
+}
+
+/// Has the cluster take a write every ten seconds for so long, and returns the time after that.
+fn serve(story: &mut Story, seconds: u64) -> Time {
+    for _ in 0..seconds / 10 {
+        let mut batch = story.batch(1, [Command::DeleteBucket { bucket: "none".into() }]);
+        batch.ordered = Some(Time::exactly(story.state.meta.passed_ms + 10_000));
+        batch.release.below = batch.id.sequence;
+        story.outcome(&batch).unwrap();
+    }
+    Time::exactly(story.state.meta.passed_ms)
+}
+
+#[test]
+fn however_many_senders_are_ahead_only_their_own_copies_are_refused() {
+    let mut story = story();
+    for sender in 0..40 {
+        story.write_dated(Time::exactly(NOW_MS), write_of(sender, u64::MAX)).unwrap();
+    }
+    let now = serve(&mut story, 900);
+    for sender in 0..40 {
+        assert_eq!(story.write_dated(now, write_of(sender, u64::MAX)), Err(Refusal::TooLate));
+    }
+    story.write_dated(now, write_of(40, NOW_MS - 3_600_000)).unwrap();
+}
+
+#[test]
+fn a_silent_sender_loses_its_row_after_a_week_unless_its_date_lies_ahead() {
+    let mut story = story();
+    for write in [write_of(1, NOW_MS), write_of(2, u64::MAX)] {
+        story.write_dated(Time::exactly(NOW_MS), write).unwrap();
+    }
+    let now = serve(&mut story, 8 * 86_400 + 900);
+    story.write_dated(now, write_of(2, 7)).unwrap_err();
+    story.write_dated(now, write_of(3, now.latest_ms)).unwrap();
+    let now = serve(&mut story, 900);
+    let rows = story.state.all_rows().unwrap();
+    assert_eq!(rows.iter().filter(|(key, _)| key.starts_with(b"Ws")).count(), 2);
+    assert_eq!(story.write_dated(now, write_of(1, NOW_MS)), Err(Refusal::TooLate));
+    story.write_dated(now, write_of(4, now.latest_ms - 86_400_000)).unwrap();
+}
+
+#[test]
+fn a_leap_of_the_time_does_not_age_an_id() {
+    let mut story = story();
+    let in_doubt = Time { earliest_ms: NOW_MS - 3_600_000, latest_ms: NOW_MS };
+    let first = story.write_dated(in_doubt, write_of(1, NOW_MS)).unwrap();
+    for ms in [NOW_MS, NOW_MS + 86_400_000, NOW_MS] {
+        assert_eq!(story.write_dated(Time::exactly(ms), write_of(1, NOW_MS)), Ok(first));
+    }
+    let now = serve(&mut story, 900);
+    assert_eq!(story.write_dated(now, write_of(1, NOW_MS)), Err(Refusal::TooLate));
+}

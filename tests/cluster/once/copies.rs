@@ -1,0 +1,161 @@
+//! Copies of a write that share an id.
+
+use std::time::Duration;
+
+use shardwright_client::Versioning;
+
+use super::{ask, bearer, new_id, ok, run, tagging};
+use crate::harness::{BUCKET, Cluster, Request, SHARES, Shim, colliding, eventually};
+
+#[tokio::test]
+async fn a_late_copy_of_any_kind_of_write_gets_the_first_answer_and_undoes_nothing() {
+    let cluster = &Cluster::new(1).await;
+    ok(cluster, "PUT held", &["x-amz-bucket-object-lock-enabled: true"], "").await;
+    ok(cluster, "PUT held/k", &[], "value").await;
+    let hold = |status| format!("<LegalHold><Status>{status}</Status></LegalHold>");
+    let (scratch, keep) = (&*tagging("scratch"), &*tagging("keep"));
+    let deletes = "<Delete><Object><Key>j</Key></Object><Object><Key>k</Key></Object></Delete>";
+    for (line, body, later, later_body, read, kept) in [
+        ("POST held?delete", deletes, "PUT held/k", "later", "GET held/k", "later"),
+        ("PUT held/k?tagging", scratch, "PUT held/k?tagging", keep, "GET held/k?tagging", "keep"),
+        (
+            "PUT held/k?legal-hold",
+            &hold("OFF"),
+            "PUT held/k?legal-hold",
+            &hold("ON"),
+            "GET held/k?legal-hold",
+            ">ON<",
+        ),
+        ("PUT B?tagging", scratch, "PUT B?tagging", keep, "GET B?tagging", "keep"),
+        (
+            "PUT B?quota&bytes=500&objects=500",
+            "",
+            "PUT B?quota&objects=777",
+            "",
+            "GET B?quota",
+            "777",
+        ),
+        ("PUT other", "", "PUT B/k", "later", "GET other", "other"),
+        ("DELETE other", "", "PUT other", "", "GET other", "other"),
+        ("POST B/k?uploads", "", "PUT B/k", "later", "GET B/k", "later"),
+        ("POST shardwright/log", "event", "PUT B/k", "later", "GET B/k", "later"),
+        (
+            "DELETE shardwright/log?before=999999",
+            "",
+            "POST shardwright/log",
+            "later",
+            "GET shardwright/log",
+            "append",
+        ),
+    ] {
+        let id = new_id();
+        let first = ok(cluster, line, &[&id], body).await;
+        ok(cluster, later, &[], later_body).await;
+        assert_eq!(ok(cluster, line, &[&id], body).await.gist(), first.gist(), "{line}");
+        assert!(ok(cluster, read, &[], "").await.text.contains(kept), "{line}");
+    }
+    let refused = ask(cluster, "DELETE shardwright/keys/any", &[&new_id()], "").await;
+    assert!(refused.text.contains("cannot have a write id"), "{refused:?}");
+}
+
+#[tokio::test]
+async fn presigned_copies_take_effect_once() {
+    let cluster = &Cluster::new(1).await;
+    let (id, url) = (new_id(), format!("http://{}/{BUCKET}/k", cluster.endpoint(0)));
+    let put = async |lifetime_s| {
+        let url = Request::new("PUT", &url)
+            .presigned(&cluster.credentials(), Duration::from_secs(lifetime_s));
+        eventually("the put", async || {
+            let answer = Request::new("PUT", &url).header(&id).chunked("first").send().await;
+            anyhow::ensure!(answer.0 == 200, "{answer:?}");
+            Ok(())
+        })
+        .await;
+    };
+    put(600).await;
+    ok(cluster, "PUT B/k", &[], "later").await;
+    put(601).await;
+    assert_eq!(ok(cluster, "GET B/k", &[], "").await.text, "later");
+}
+
+#[tokio::test]
+async fn a_copy_tells_the_first_version_id_although_the_version_and_its_versioning_are_gone() {
+    let cluster = &Cluster::new(1).await;
+    let client = cluster.client();
+    for then in [Versioning::Enabled, Versioning::Suspended, Versioning::Enabled] {
+        let upload = client.begin_upload(BUCKET, "c", None).await.unwrap();
+        let etag = client.put_part(&upload, 1, "part").await.unwrap().etag;
+        let parts = format!(
+            "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>"
+        );
+        let (id, complete) = (new_id(), format!("POST B/c?uploadId={}", upload.upload_id));
+        let write = async || {
+            [
+                ok(cluster, "PUT B/a", &[&id], "value").await,
+                ok(cluster, "DELETE B/b", &[&id], "").await,
+                ok(cluster, &complete, &[], &parts).await,
+            ]
+        };
+        let firsts = write().await;
+        client.set_versioning(BUCKET, then).await.unwrap();
+        for it in client.list_all_versions(BUCKET, "").await.unwrap() {
+            client.delete_version(BUCKET, &it.key, &it.version_id, false).await.unwrap();
+        }
+        for (copy, first) in write().await.iter().zip(&firsts) {
+            assert_eq!(copy.gist().1, first.gist().1);
+        }
+    }
+}
+
+#[tokio::test]
+async fn other_bytes_with_the_same_md5_are_no_copy() {
+    let (cluster, id) = (&Cluster::new(1).await, new_id());
+    ok(cluster, "PUT B/k", &[&id], colliding('A')).await;
+    assert_eq!(ask(cluster, "PUT B/k", &[&id], colliding('E')).await.status, 409);
+}
+
+#[tokio::test]
+async fn copies_get_one_answer_although_the_disks_fill_or_empty_between_them() {
+    let (cluster, shim) = &Shim::cluster(1, &[]).await;
+    let (id, value) = (new_id(), vec![7; 100_000]);
+    let write = async || {
+        [
+            ok(cluster, "PUT B/k", &[&id], &value).await,
+            ok(cluster, "POST shardwright/log", &["Idempotency-Key: a"], &value).await,
+        ]
+    };
+    let firsts = write().await;
+    shim.fill(0, SHARES);
+    let refused = eventually("a refusal", async || {
+        let id = new_id();
+        anyhow::ensure!(ask(cluster, "PUT B/j", &[&id], &value).await.status == 507);
+        Ok(id)
+    })
+    .await;
+    for (copy, first) in write().await.iter().zip(&firsts) {
+        assert_eq!(copy.gist(), first.gist());
+    }
+    shim.make_room(0);
+    eventually("room", async || Ok(cluster.at(0).put(BUCKET, "j", "later").await?)).await;
+    let late = ask(cluster, "PUT B/j", &[&refused], &value).await;
+    assert_eq!((late.status, late.header("x-shardwright-settled")), (507, "true"));
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_merged_playlist_does_not_replace_a_newer_one() {
+    let cluster = &Cluster::new(1).await;
+    run(cluster, "bucket ingest B live/ --redundant").await;
+    let (one, other) = (bearer(cluster).await, bearer(cluster).await);
+    let playlist = |first, last, end: &str| {
+        let segments =
+            String::from_iter((first..=last).map(|n: u32| format!("#EXTINF:6.0,\n{n}.ts\n")));
+        format!("#EXTM3U\n#EXT-X-TARGETDURATION:6\n#EXT-X-MEDIA-SEQUENCE:{first}\n{segments}{end}")
+    };
+    let (put, id) = ("PUT B/live/index.m3u8", new_id());
+    ok(cluster, put, &[&other], playlist(11, 14, "")).await;
+    let first = ok(cluster, put, &[&one, &id], playlist(10, 15, "")).await;
+    let range = "#EXT-X-DATERANGE:ID=\"ad\",START-DATE=\"2027-01-01T00:00:00Z\"\n";
+    ok(cluster, put, &[&one, &new_id()], playlist(11, 15, range)).await;
+    assert_eq!(ok(cluster, put, &[&one, &id], playlist(10, 15, "")).await.gist(), first.gist());
+    assert!(ok(cluster, "GET B/live/index.m3u8", &[], "").await.text.contains(range));
+}
