@@ -12,14 +12,15 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
-    Arrivals, CloseSignal, Host, Latest, Link, ObjectWrite, Silence, WRITE_ID_HEADER, may_drop_body,
+    Arrivals, CloseSignal, Host, Latest, Link, ObjectWrite, Silence, may_drop_body,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::unconstrained;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 
 use crate::challenged::Challenged;
+use crate::credentials;
 use crate::gateway::{Awaited, Gateway, ready};
 use crate::http1::{self, Framing, Head, Input};
 use crate::order::Predecessors;
@@ -28,11 +29,12 @@ use crate::tape::{Recorder, Tape};
 
 /// The most requests that are read ahead of their answers.
 const MAX_UNANSWERED: usize = 4096;
+/// The same, beyond a write whose credential no server has accepted. Answers take memory outside the spool.
+const MAX_UNPROVEN: usize = 32;
 /// What a spooled write costs beside its head and its body.
 const WRITE_BYTES: usize = 4 << 10;
 /// So much of a refused body is read and discarded. After that, the connection is closed.
 const MAX_DISCARDED_BYTES: usize = 32 << 20;
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 /// After a stop, an encoder that keeps its connection busy may begin further writes for this long.
 const STOP_GRACE: Duration = Duration::from_secs(5);
 /// GStreamer's `souphttpclientsink` silently drops the rest of its stream once it has heard nothing for
@@ -113,7 +115,7 @@ impl Conversation<'_> {
         let mut predecessors = Predecessors::default();
         let mut challenged: Option<Challenged> = None;
         while self.await_request(&mut input, close).await {
-            let mut head = match input.head().await {
+            let mut head = match self.gateway.patiently(input.head()).await {
                 Ok(head) => head,
                 Err(error) => {
                     if error.kind() == ErrorKind::InvalidData {
@@ -126,9 +128,9 @@ impl Conversation<'_> {
             if let Some(challenged) = challenged.take() {
                 challenged.restore(&mut head.parts, &mut input);
             }
-            challenged = Challenged::keep(&head, &mut input).await;
+            challenged = Challenged::keep(&head, &mut input, self.gateway).await;
             let head_bytes = head.bytes;
-            let (mut recorder, owed, sent) = self.begin(head, &mut predecessors).await;
+            let (mut recorder, owed, mut sent) = self.begin(head, &mut predecessors).await;
             let (is_spooled, is_last, is_read) =
                 (owed.is_spooled, owed.is_last, owed.method.is_safe());
             // Yielding here would let a later connection's write be taken before this one's next.
@@ -137,9 +139,19 @@ impl Conversation<'_> {
             } else if unconstrained(owe.send(owed)).await.is_err() {
                 break;
             }
-            recorder.reserve(2 * head_bytes + WRITE_BYTES).await;
-            if record(&mut input, recorder).await.is_err() {
+            let tape = recorder.tape().clone();
+            recorder.charge(2 * head_bytes + WRITE_BYTES);
+            if record(&mut input, recorder, self.gateway).await.is_err() {
                 break;
+            }
+            if is_spooled
+                && !tape.is_proven()
+                && self.unanswered.load(Ordering::Relaxed) > MAX_UNPROVEN
+            {
+                tokio::select! {
+                    _ = &mut sent => {}
+                    () = tape.proven() => {}
+                }
             }
             if !is_spooled {
                 // A read may wait for minutes, and ends with its client, or with the front.
@@ -166,9 +178,9 @@ impl Conversation<'_> {
             return false;
         }
         let idle = async {
-            sleep(IDLE_TIMEOUT).await;
+            self.gateway.lose_patience().await;
             while self.unanswered.load(Ordering::Relaxed) > 0 {
-                sleep(IDLE_TIMEOUT).await;
+                self.gateway.lose_patience().await;
             }
         };
         tokio::select! {
@@ -196,6 +208,10 @@ impl Conversation<'_> {
             is_spooled && version == Version::HTTP_11 && may_drop_body(&parts.headers);
         self.prepare(&mut parts);
         let (recorder, reply) = if let Some(write) = write {
+            // It may be a stranger's, so it must not hold its key's place while it waits.
+            if !credentials::is_checkable(&parts) {
+                predecessors.settled().await;
+            }
             gateway.spool(parts, write, turn, predecessors)
         } else if let Some(reply) = gateway.own_answer(&parts) {
             // Whether the client sends its body all the same cannot be known.
@@ -224,7 +240,6 @@ impl Conversation<'_> {
     /// Makes a head fit to be passed on. A signature covers the rest, so that stays as it is.
     fn prepare(&self, head: &mut Parts) {
         http1::remove_hop_headers(&mut head.headers);
-        head.headers.remove(WRITE_ID_HEADER);
         let address = self.link.client_address().to_canonical().to_string();
         head.headers.append("x-forwarded-for", address.try_into().expect("an address is ASCII"));
     }
@@ -287,12 +302,14 @@ impl Conversation<'_> {
 async fn record(
     input: &mut Input<impl AsyncRead + Unpin>,
     mut recorder: Recorder,
+    gateway: &Gateway,
 ) -> io::Result<()> {
     let mut discarded_bytes = 0;
     while discarded_bytes <= MAX_DISCARDED_BYTES {
-        let (piece, is_last) = input.piece().await?;
+        let (piece, is_last) = gateway.patiently(input.piece()).await?;
         discarded_bytes += if recorder.tape().is_settled() { piece.len() } else { 0 };
-        recorder.push(piece, is_last).await;
+        recorder.push(piece, is_last);
+        recorder.await_room().await;
         if is_last {
             return Ok(());
         }

@@ -11,18 +11,20 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt};
-use http::StatusCode;
+use http::header::EXPECT;
 use http::request::Parts;
+use http::{HeaderValue, StatusCode};
 use shardwright_api::Refusal;
 use shardwright_client::{Error, Forwarded, Routed};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::http1;
 use crate::reply::Reply;
 use crate::servers::{Health, Server, Servers};
-use crate::tape::Tape;
+use crate::tape::{Player, Tape};
+use crate::{credentials, http1};
 
 /// How often a request that has no answer looks at its servers' health.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -34,6 +36,8 @@ static SLOW_WRITE_COPIES: Semaphore = Semaphore::const_new(4);
 const STUCK_WRITE: Duration = Duration::from_secs(30);
 /// Any attempt is given up once its server has been silent for this long.
 const SILENT_SERVER: Duration = Duration::from_secs(10);
+/// A body is sent after this long, even if its server has not asked for it.
+const CONTINUE_WAIT: Duration = Duration::from_secs(1);
 const MAX_PARALLEL: usize = 3;
 /// There is a pause after every so many failed attempts.
 const ROUND: u32 = 3;
@@ -41,6 +45,8 @@ const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// No further attempt begins once a request that is not spooled is this old.
 const PASSING_TIMEOUT: Duration = Duration::from_secs(5);
+
+pub type Pieces = BoxStream<'static, std::io::Result<Bytes>>;
 
 /// When a request may be sent again.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -63,6 +69,7 @@ pub struct Source {
     pub answer: Forwarded,
     pub server: Arc<Server>,
     _routed: Routed,
+    _player: Player,
 }
 
 pub struct Delivery<'a> {
@@ -80,6 +87,7 @@ pub struct Delivery<'a> {
 struct Attempt {
     server: Arc<Server>,
     began: Instant,
+    player: Player,
     outcome: BoxFuture<'static, Result<Reply<Body>, Error>>,
     _copy: Option<SemaphorePermit<'static>>,
 }
@@ -91,8 +99,24 @@ impl<'a> Delivery<'a> {
     }
 
     /// Whether the request may have taken effect by another attempt than the one that was answered.
-    pub fn is_in_doubt(&self) -> bool {
-        self.has_lost_track || !self.attempts.is_empty() && self.tape.is_whole()
+    fn is_in_doubt(&self) -> bool {
+        self.has_lost_track || !self.attempts.is_empty() && self.tape.can_end()
+    }
+
+    /// Gives up the attempts that are left, and says whether the request is in doubt after that.
+    pub fn finish(self) -> bool {
+        let had_attempts = !self.attempts.is_empty();
+        drop(self.attempts);
+        self.has_lost_track || had_attempts && self.tape.can_end()
+    }
+
+    /// Whether another attempt may yet take effect, although this one was refused.
+    fn may_be_overruled(&self, reply: &Reply) -> bool {
+        self.repeat == Repeat::UntilJudged
+            && self.is_in_doubt()
+            && !reply.is_settled()
+            && (reply.status == StatusCode::INSUFFICIENT_STORAGE
+                || reply.field("Code") == "QuotaExceeded")
     }
 
     pub async fn run(&mut self) -> Reply<Body> {
@@ -112,7 +136,8 @@ impl<'a> Delivery<'a> {
             let (failure, may_have_happened) = match self.next_outcome().await {
                 Ok(Reply { status, headers, body: Body::Whole(body) }) => {
                     let reply = Reply { status, headers, body };
-                    if !is_transient(&reply) || self.repeat == Repeat::IfUnsent {
+                    let is_final = !is_transient(&reply) && !self.may_be_overruled(&reply);
+                    if is_final || self.repeat == Repeat::IfUnsent {
                         return reply.map(Body::Whole);
                     }
                     refusals += 1;
@@ -126,7 +151,7 @@ impl<'a> Delivery<'a> {
                 }
             };
             self.failed.last().inspect(|server| server.watch());
-            self.has_lost_track |= may_have_happened && self.tape.is_whole();
+            self.has_lost_track |= may_have_happened && self.tape.can_end();
             let has_time = began.elapsed() < PASSING_TIMEOUT;
             let may_go_on = match self.repeat {
                 Repeat::UntilJudged => true,
@@ -168,13 +193,27 @@ impl<'a> Delivery<'a> {
                 return outcome;
             }
             self.attempts.iter().for_each(|attempt| attempt.server.watch());
+            self.make_room();
             self.hedge();
+        }
+    }
+
+    /// Goes on with only one attempt, if the spool cannot keep the body and a sound server is taking it.
+    fn make_room(&mut self) {
+        let is_taking = |attempt: &Attempt| {
+            attempt.server.is_sound()
+                && (self.tape.is_proven() || !credentials::can_be_proven(self.head))
+        };
+        if let Some(at) = self.attempts.iter().position(is_taking)
+            && self.tape.leave_to(&self.attempts[at].player)
+        {
+            self.attempts = vec![self.attempts.swap_remove(at)];
         }
     }
 
     /// For how long a whole write has been waiting for this attempt, with no byte moving.
     fn stalled_for(&self, attempt: &Attempt) -> Duration {
-        match self.repeat == Repeat::UntilJudged && self.tape.is_whole() {
+        match self.repeat == Repeat::UntilJudged && self.tape.can_end() {
             true => attempt.began.max(self.tape.moved_at()).elapsed(),
             false => Duration::ZERO,
         }
@@ -216,8 +255,8 @@ impl<'a> Delivery<'a> {
         };
         let chosen = self.servers.choose(self.head.uri.path(), worst, is_untried);
         let Some((server, routed)) = chosen else { return false };
-        let body = http1::has_body(&self.head.headers).then(|| self.tape.play().boxed());
-        let request = http::Request::from_parts(self.head.clone(), body);
+        let player = Player::default();
+        let (request, _player) = (self.request(&player), player.clone());
         let repeat = self.repeat;
         let asked = server.clone();
         let outcome = Box::pin(async move {
@@ -229,14 +268,47 @@ impl<'a> Delivery<'a> {
             let (status, headers) = (answer.status(), answer.take_headers());
             let body = match repeat == Repeat::UntilJudged || status.is_server_error() {
                 true => Body::Whole(answer.bytes().await?),
-                false => {
-                    Body::Arriving(Box::new(Source { answer, server: asked, _routed: routed }))
-                }
+                false => Body::Arriving(Box::new(Source {
+                    answer,
+                    server: asked,
+                    _routed: routed,
+                    _player,
+                })),
             };
             Ok(Reply { status, headers, body })
         });
-        self.attempts.push(Attempt { server, began: Instant::now(), outcome, _copy: copy });
+        self.attempts.push(Attempt { server, began: Instant::now(), player, outcome, _copy: copy });
         true
+    }
+
+    /// An unproven write asks before it sends its body. The server's `100 Continue` then shows that it
+    /// accepts the credential, and a refusal does not wait for the body's end.
+    fn request(&self, player: &Player) -> http::Request<Option<Pieces>> {
+        let mut request = http::Request::from_parts(self.head.clone(), None);
+        if !http1::has_body(&self.head.headers) {
+            return request;
+        }
+        let (tape, body) = (self.tape.clone(), self.tape.play(player));
+        let asks = self.repeat == Repeat::UntilJudged
+            && !tape.is_proven()
+            && !tape.can_end()
+            && credentials::can_be_proven(self.head);
+        if asks {
+            let tape = tape.clone();
+            request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
+            hyper::ext::on_informational(&mut request, move |interim| {
+                if interim.status() == StatusCode::CONTINUE {
+                    tape.prove();
+                }
+            });
+        }
+        let invited = async move {
+            if asks {
+                let _ = timeout(CONTINUE_WAIT, tape.proven_or_ready()).await;
+            }
+            body
+        };
+        request.map(|_| Some(invited.flatten_stream().boxed()))
     }
 }
 

@@ -7,23 +7,26 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{self, BoxStream};
+use futures::stream;
 use futures::{StreamExt, future};
 use http::header::{CONTENT_LENGTH, CONTENT_RANGE, ETAG, RANGE};
 use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
 use tokio::time::timeout;
 
-use crate::delivery::{Body, Delivery, Repeat, Source, TICK};
+use crate::credentials;
+use crate::delivery::{Body, Delivery, Pieces, Repeat, Source, TICK};
 use crate::reply::Reply;
 use crate::servers::Servers;
 use crate::tape::Recorder;
 
 const POSITION: &str = "x-shardwright-position";
+const PROVISIONAL: &str = "x-shardwright-provisional";
+/// An upload goes elsewhere once its server is silent. After this long, its viewers are cut off so that
+/// they can follow it.
+const SILENT_UPLOAD: Duration = Duration::from_millis(1500);
 /// A body that no other server can continue is given up once its server has been silent for this long.
 const SILENT_SERVER: Duration = Duration::from_secs(10);
-
-pub type Pieces = BoxStream<'static, io::Result<Bytes>>;
 
 struct Download {
     servers: Arc<Servers>,
@@ -31,6 +34,7 @@ struct Download {
     source: Box<Source>,
     /// For a value, its position and the bytes that have yet to come.
     rest: Option<(HeaderValue, Range<u64>)>,
+    is_provisional: bool,
 }
 
 pub fn whole(body: Bytes) -> Pieces {
@@ -40,13 +44,15 @@ pub fn whole(body: Bytes) -> Pieces {
 /// Turns the body of the answer to `head` into a stream.
 pub fn stream(reply: Reply<Body>, servers: Arc<Servers>, head: Parts) -> Reply<Pieces> {
     let rest = part_in(&reply).filter(|_| head.method == Method::GET);
+    let is_provisional = reply.headers.contains_key(PROVISIONAL);
     reply.map(|body| match body {
         Body::Whole(bytes) => whole(bytes),
         Body::Arriving(source) => {
             let next = async |mut download: Download| {
                 Ok(download.next().await?.map(|piece| (piece, download)))
             };
-            stream::try_unfold(Download { servers, head, source, rest }, next).boxed()
+            stream::try_unfold(Download { servers, head, source, rest, is_provisional }, next)
+                .boxed()
         }
     })
 }
@@ -87,8 +93,16 @@ impl Download {
                     return Err(io::ErrorKind::TimedOut.into());
                 }
                 Err(_) => {
-                    self.source.server.watch();
-                    if self.source.server.is_silent_for(Duration::ZERO)
+                    let server = self.source.server.clone();
+                    server.watch();
+                    // In an election every server may seem silent.
+                    if self.is_provisional
+                        && server.is_silent_for(SILENT_UPLOAD)
+                        && self.servers.has_sound_one()
+                    {
+                        return Err(io::ErrorKind::TimedOut.into());
+                    }
+                    if server.is_silent_for(Duration::ZERO)
                         && let Some(piece) = self.resume().await
                     {
                         return Ok(Some(piece));
@@ -102,14 +116,25 @@ impl Download {
     /// failure this is not tried again.
     async fn resume(&mut self) -> Option<Bytes> {
         let (position, rest) = self.rest.take().filter(|(_, rest)| !rest.is_empty())?;
-        let range = format!("bytes={}-{}", rest.start, rest.end - 1);
-        self.head.headers.insert(RANGE, range.try_into().ok()?);
+        // A signature may cover the range. That is then asked for again, and what has been sent is skipped.
+        if !credentials::signs_header(&self.head, RANGE.as_str()) {
+            let range = format!("bytes={}-{}", rest.start, rest.end - 1);
+            self.head.headers.insert(RANGE, range.try_into().ok()?);
+        }
         let no_body = Recorder::new(None);
         let mut delivery = Delivery::new(&self.servers, &self.head, no_body.tape(), Repeat::Freely);
         let reply = delivery.run().await;
-        part_in(&reply).filter(|(found, part)| *found == position && *part == rest)?;
+        let (_, part) =
+            part_in(&reply).filter(|(found, part)| *found == position && part.end == rest.end)?;
         let Body::Arriving(mut source) = reply.body else { return None };
-        let piece = timeout(SILENT_SERVER, source.answer.piece()).await.ok()?.ok()??;
+        let mut sent_bytes = rest.start.checked_sub(part.start)?;
+        let piece = loop {
+            let piece = timeout(SILENT_SERVER, source.answer.piece()).await.ok()?.ok()??;
+            match sent_bytes.checked_sub(piece.len() as u64) {
+                Some(more_bytes) => sent_bytes = more_bytes,
+                None => break piece.slice(sent_bytes as usize..),
+            }
+        };
         self.rest = Some((position, rest.start + piece.len() as u64..rest.end));
         self.source = source;
         Some(piece)

@@ -1,8 +1,9 @@
 //! What becomes of one request: it is answered here, spooled, or passed on.
 
+use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
@@ -11,21 +12,26 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
-use shardwright_api::Refusal;
-use shardwright_s3::proxying::{self, ObjectWrite, Turn, WRITE_ID_HEADER, is_playlist};
-use tokio::time::{Instant, timeout};
+use shardwright_s3::proxying::{self, ObjectWrite, Turn, is_playlist};
+use tokio::time::{Instant, sleep, timeout};
 
-use crate::delivery::{Body, Delivery, Repeat, is_refusal};
-use crate::download::{self, Pieces};
+use crate::credentials;
+use crate::delivery::{Delivery, Pieces, Repeat};
+use crate::download;
 use crate::order::{Order, Place, Predecessors};
 use crate::reply::Reply;
 use crate::servers::Servers;
 use crate::spool::Spool;
-use crate::tape::{Recorder, Tape};
+use crate::tape::Recorder;
+use crate::writer::Writer;
 
 /// The most failed writes that are logged in a second. Anybody can send one.
 const WARNINGS_PER_S: u32 = 20;
 const FINISH_NOTICE_PERIOD: Duration = Duration::from_secs(5);
+/// A client may send nothing for so many periods in a row. An encoder does so for the length of a
+/// segment, both between requests and within one.
+const SILENT_PERIODS: u32 = 12;
+const SILENCE_PERIOD: Duration = Duration::from_secs(5);
 
 /// An answer that is being fetched.
 pub type Awaited = BoxFuture<'static, Reply<Pieces>>;
@@ -39,11 +45,7 @@ pub struct Gateway {
     pub stopped_at: OnceLock<Instant>,
     servers: Arc<Servers>,
     spool: Arc<Spool>,
-    name: String,
-    /// What tells this process from earlier ones of its name.
-    run: u64,
-    /// The latest time in a write id. It does not go back when the clock does.
-    latest_ms: AtomicU64,
+    writer: Writer,
     stored_writes: AtomicU64,
     failed_writes: AtomicU64,
     /// When the present second began, and its warnings.
@@ -66,11 +68,9 @@ impl Gateway {
             order: Arc::default(),
             is_leaving: AtomicBool::new(false),
             stopped_at: OnceLock::new(),
+            writer: Writer::new(name, servers.clone()),
             servers,
             spool: Spool::new(spool_bytes),
-            name,
-            run: rand::random(),
-            latest_ms: AtomicU64::new(0),
             stored_writes: AtomicU64::new(0),
             failed_writes: AtomicU64::new(0),
             warnings: Mutex::new((Instant::now(), 0)),
@@ -108,7 +108,10 @@ impl Gateway {
             "stored_writes": self.stored_writes.load(Ordering::Relaxed),
             "failed_writes": self.failed_writes.load(Ordering::Relaxed),
         });
-        Reply::new(StatusCode::OK, "application/json", format!("{report}\n"))
+        // Balancers go by this status. An outage or a full spool is no reason to pass the front by.
+        let is_leaving = self.is_leaving.load(Ordering::Relaxed);
+        let status = if is_leaving { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+        Reply::new(status, "application/json", format!("{report}\n"))
     }
 
     /// Begins a write that goes on whether or not anybody waits for its answer.
@@ -121,11 +124,13 @@ impl Gateway {
     ) -> (Recorder, Awaited) {
         let recorder = Recorder::new(Some(self.spool.room(is_playlist(&write.path))));
         let tape = recorder.tape().clone();
-        let place = self.order.enter(write, &tape, turn, predecessors);
+        let is_checkable = credentials::is_checkable(&head);
+        let place = self.order.enter(write, is_checkable, &tape, turn, predecessors);
+        self.writer.recognise(&tape, &place);
         let gateway = self.clone();
         let stored = tokio::spawn(async move {
             let reply = tokio::select! {
-                () = place.await_turn() => gateway.store(head, &tape, &place).await,
+                reply = gateway.writer.write(&head, &tape, &place) => reply,
                 () = tape.cut() => Reply::cut_short(),
             };
             gateway.count(&place, &reply);
@@ -134,37 +139,25 @@ impl Gateway {
         (recorder, stored.map(|reply| reply.expect("a panic ends the process")).boxed())
     }
 
-    async fn store(&self, mut head: Parts, tape: &Tape, place: &Place) -> Reply {
-        head.headers.insert(proxying::ORDERED_HEADER, HeaderValue::from_static("true"));
-        // An id is dated when its upload begins, so the servers may find that of a long one too old.
-        // A playlist's date must stay, since it says which version is the newest.
-        let mut may_renew = !is_playlist(place.path());
-        loop {
-            head.headers.insert(WRITE_ID_HEADER, self.new_id(place.count()));
-            let mut delivery = Delivery::new(&self.servers, &head, tape, Repeat::UntilJudged);
-            let reply = delivery.run().await.map(|body| match body {
-                Body::Whole(bytes) => bytes,
-                Body::Arriving(_) => unreachable!("the answer to a write is read whole"),
-            });
-            if delivery.is_in_doubt() {
-                // A 4xx would say that nothing was written, but a credential may end between attempts.
-                let why = "a second attempt was denied, and the first may have taken effect";
-                let is_denied = reply.status == StatusCode::FORBIDDEN;
-                return if is_denied { Reply::unavailable(why) } else { reply };
-            }
-            let is_too_old = reply.status.is_server_error() && is_refusal(&reply, Refusal::TooLate);
-            if !(is_too_old && tape.has_start() && std::mem::take(&mut may_renew)) {
-                return reply;
-            }
+    /// Waits for as long as a client may be silent. An encoder that is held back on one connection falls
+    /// silent on its others, so the time begins anew whenever we may be the cause.
+    pub async fn lose_patience(&self) {
+        let mut periods = 0;
+        while periods < SILENT_PERIODS {
+            sleep(SILENCE_PERIOD).await;
+            let is_excused =
+                self.spool.is_catching_up(SILENCE_PERIOD) || !self.servers.are_serving().await;
+            periods = if is_excused { 0 } else { periods + 1 };
         }
     }
 
-    fn new_id(&self, count: u64) -> HeaderValue {
-        let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let ms = self.latest_ms.fetch_max(now_ms, Ordering::Relaxed).max(now_ms);
-        let Gateway { name, run, .. } = self;
-        let id = format!("{ms} {name} {:x} {run:x} {count}", rand::random::<u64>());
-        id.try_into().expect("the name is one word")
+    /// Reads from a client, unless that is silent for too long.
+    pub async fn patiently<T>(&self, read: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+        tokio::select! {
+            biased;
+            read = read => read,
+            () = self.lose_patience() => Err(io::ErrorKind::TimedOut.into()),
+        }
     }
 
     /// An encoder reads no answer, so this is the only trace of a write that has failed.

@@ -5,23 +5,27 @@
 //!
 //! 1. `conversation` reads requests as fast as they come, with `http1`, and answers them in order.
 //! 2. A body is recorded on a `tape`, whose memory comes from the `spool`.
-//! 3. `order` holds a write back until those that must precede it are stored.
+//! 3. `order` holds a write's end back until those that must precede it are stored.
 //! 4. `delivery` plays the tape to one of the `servers` while it is still being recorded, and to
-//!    others if that one fails. All copies have one write id, so only one takes effect.
+//!    others if that one fails. The `writer` gives all copies one write id, so only one takes effect.
 //!
-//! The front checks no credential: each request keeps its own, and the servers judge it.
+//! The front checks no credential: each request keeps its own, and the servers judge it. Until they
+//! have, a write gets little memory (`credentials`).
 
 mod challenged;
 mod conversation;
+mod credentials;
 mod delivery;
 mod download;
 mod gateway;
 mod http1;
+mod ids;
 mod order;
 mod reply;
 mod servers;
 mod spool;
 mod tape;
+mod writer;
 
 use std::io;
 use std::sync::Arc;

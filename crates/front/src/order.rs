@@ -8,22 +8,19 @@
 //! - a playlist is stored after the segments and the earlier playlists in or below its directory.
 //!
 //! A segment waits only for earlier segments, and a playlist only for segments and earlier playlists,
-//! so there is no cycle.
+//! so there is no cycle. No wait has a deadline: an earlier write whose client has fallen silent is cut,
+//! and so never takes effect.
 
-use std::collections::BTreeMap;
+use std::borrow::Cow;
+use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use shardwright_s3::proxying::{Arrivals, ObjectWrite, Turn, is_playlist};
-use tokio::time::{Instant, timeout_at};
 
 use crate::tape::Tape;
 
-/// The longest wait for an earlier write that is still arriving, unless that is a playlist's segment.
-/// Its client may have given it up, and be sending it again.
-const ARRIVAL_WAIT: Duration = Duration::from_secs(15);
 /// A count is an arrival's number, with room for the requests that came together.
 const COUNT_SHIFT: u32 = 20;
 
@@ -40,6 +37,9 @@ pub struct Order {
 struct Entry {
     tape: Tape,
     is_delete: bool,
+    /// If a write [cannot be checked](crate::credentials::is_checkable), it may be a stranger's. It then
+    /// holds up only the writes of its key, and only once it is whole.
+    is_checkable: bool,
 }
 
 /// What the next write on a connection comes after.
@@ -64,6 +64,7 @@ pub struct Place {
     name: Name,
     turn: Turn,
     tape: Tape,
+    is_checkable: bool,
     on_connection: Vec<Tape>,
 }
 
@@ -71,6 +72,7 @@ impl Order {
     pub fn enter(
         self: &Arc<Self>,
         write: ObjectWrite,
+        is_checkable: bool,
         tape: &Tape,
         turn: Turn,
         last: &mut Predecessors,
@@ -82,9 +84,9 @@ impl Order {
         };
         let on_connection = on_connection.into_iter().flatten().collect();
         let name = (write.sender, write.path, last.count);
-        let entry = Entry { tape: tape.clone(), is_delete: write.is_delete };
+        let entry = Entry { tape: tape.clone(), is_delete: write.is_delete, is_checkable };
         self.writes.lock().insert(name.clone(), entry);
-        Place { order: self.clone(), name, turn, tape: tape.clone(), on_connection }
+        Place { order: self.clone(), name, turn, tape: tape.clone(), is_checkable, on_connection }
     }
 
     pub fn count_writes(&self) -> usize {
@@ -101,50 +103,48 @@ impl Order {
 }
 
 impl Place {
+    pub fn sender(&self) -> &[u8; 32] {
+        &self.name.0
+    }
+
     pub fn path(&self) -> &str {
         &self.name.1
     }
 
-    pub fn count(&self) -> u64 {
-        self.name.2
-    }
-
-    /// Waits until the write may be sent to a server.
+    /// Waits until the write may take effect.
     pub async fn await_turn(&self) {
-        let deadline = Instant::now() + ARRIVAL_WAIT;
         self.order.arrivals.read_before(self.turn.before).await;
         for tape in &self.on_connection {
             tape.settled().await;
         }
-        let mut below = self.count();
-        while let Some((count, tape)) = self.version_below(below) {
-            await_earlier(&tape, deadline).await;
-            below = count;
+        while let Some(tape) = self.earlier_version() {
+            tape.settled().await;
         }
-        if !is_playlist(self.path()) {
+        if !is_playlist(self.path()) || !self.is_checkable {
             return;
         }
         // They are noted before the playlist has ended, when the next segment may have begun.
-        let neighbours = self.neighbours();
-        if neighbours.is_empty() {
+        let (certain, arriving): (Vec<_>, Vec<_>) =
+            self.neighbours().into_iter().partition(|it| it.was_whole || is_playlist(&it.file));
+        for neighbour in certain {
+            neighbour.tape.settled().await;
+        }
+        if arriving.is_empty() {
             return;
         }
-        let text = self.tape.text().await;
-        for neighbour in neighbours {
-            if is_playlist(&neighbour.file) {
-                await_earlier(&neighbour.tape, deadline).await;
-            } else if neighbour.was_whole || may_name(&text, &neighbour) {
-                neighbour.tape.settled().await;
-            }
+        self.tape.allow_reserve();
+        let named = named_in(&self.tape.text().await, arriving);
+        for neighbour in named {
+            neighbour.tape.settled().await;
         }
     }
 
     /// The latest write to this key that has a lower count.
-    fn version_below(&self, count: u64) -> Option<(u64, Tape)> {
+    fn earlier_version(&self) -> Option<Tape> {
         let name = |count| (self.name.0, self.name.1.clone(), count);
         let writes = self.order.writes.lock();
-        let (name, entry) = writes.range(name(0)..name(count)).next_back()?;
-        Some((name.2, entry.tape.clone()))
+        let mut earlier = writes.range(name(0)..name(self.name.2)).map(|(_, entry)| entry);
+        Some(earlier.rfind(|entry| entry.is_checkable || entry.tape.is_whole())?.tape.clone())
     }
 
     /// The puts of other keys, in or below this playlist's directory, that it may have to wait for.
@@ -155,7 +155,9 @@ impl Place {
         writes
             .range((*sender, directory.to_owned(), 0)..)
             .take_while(|((of, other, _), _)| of == sender && other.starts_with(directory))
-            .filter(|((_, other, _), entry)| other != path && !entry.is_delete)
+            .filter(|((_, other, _), entry)| {
+                other != path && !entry.is_delete && entry.is_checkable
+            })
             .filter(|((_, other, count), _)| count < own_count || !is_playlist(other))
             .map(|((_, other, count), Entry { tape, .. })| Neighbour {
                 file: other.rsplit('/').next().unwrap_or_default().to_owned(),
@@ -184,32 +186,41 @@ struct Neighbour {
     tape: Tape,
 }
 
-async fn await_earlier(tape: &Tape, deadline: Instant) {
-    if timeout_at(deadline, tape.settled()).await.is_err() && tape.is_whole() {
-        tape.settled().await;
-    }
-}
-
-/// Whether a playlist may tell its readers that a segment which is still arriving is there. An encoder
-/// opens a segment's request seconds before it ends, and the playlist must not be that late.
-fn may_name(playlist: &str, segment: &Neighbour) -> bool {
+/// Those of the arriving segments that a playlist may tell its readers are there. An encoder opens a
+/// segment's request seconds before it ends, and the playlist must not be that late.
+fn named_in(playlist: &str, mut segments: Vec<Neighbour>) -> Vec<Neighbour> {
     if playlist.starts_with("#EXTM3U") {
-        // A part that is a range is announced while its segment grows.
-        let is_hint = |line: &str| {
-            line.starts_with("#EXT-X-PART:") && line.contains("BYTERANGE=")
-                || ["#EXT-X-PRELOAD-HINT", "#EXT-X-PREFETCH"]
-                    .iter()
-                    .any(|tag| line.starts_with(tag))
-        };
-        let is_file = |word| percent_decode_str(word).eq(segment.file.bytes());
-        let names = |line| str::split(line, ['/', '"', '?']).any(is_file);
-        playlist.lines().any(|line| !is_hint(line) && names(line))
+        let mut unnamed: HashSet<_> =
+            segments.iter().map(|it| it.file.clone().into_bytes()).collect();
+        for word in lines_of_whole_files(playlist).flat_map(|line| line.split(['/', '"', '?'])) {
+            unnamed.remove(&*Cow::from(percent_decode_str(word)));
+        }
+        segments.retain(|segment| !unnamed.contains(segment.file.as_bytes()));
     } else if playlist.contains("<MPD") {
         // It has a template in place of names. With an offset, its readers expect segments to be late.
-        segment.is_earlier && segment.had_begun && !playlist.contains("availabilityTime")
+        let offers_growing =
+            ["availabilityTime", "mediaRange="].iter().any(|it| playlist.contains(it));
+        segments.retain(|segment| segment.is_earlier && segment.had_begun && !offers_growing);
     } else {
-        segment.is_earlier
+        segments.retain(|segment| segment.is_earlier);
     }
+    segments
+}
+
+/// The lines of an HLS playlist, except hints, and ranges of a file that grows until the stream ends.
+fn lines_of_whole_files(playlist: &str) -> impl Iterator<Item = &str> {
+    let is_live = !playlist.contains("#EXT-X-ENDLIST");
+    let mut follows_range = false;
+    playlist.lines().filter(move |line| {
+        follows_range |= line.starts_with("#EXT-X-BYTERANGE");
+        let is_range = match line.starts_with('#') || line.is_empty() {
+            true => line.contains("BYTERANGE="),
+            false => std::mem::take(&mut follows_range),
+        };
+        let is_hint =
+            ["#EXT-X-PRELOAD-HINT", "#EXT-X-PREFETCH"].iter().any(|it| line.starts_with(it));
+        !(is_hint || is_range && is_live)
+    })
 }
 
 #[cfg(test)]
@@ -227,6 +238,10 @@ mod tests {
             ("#EXTM3U\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"7 a.ts\"\n", true, false),
             ("#EXTM3U\n#EXT-X-PART:URI=\"7 a.ts\",BYTERANGE=\"9@0\"\n", true, false),
             ("#EXTM3U\n#EXT-X-PART:URI=\"7 a.ts\"\n", true, true),
+            ("#EXTM3U\n#EXT-X-MAP:URI=\"7 a.ts\",BYTERANGE=\"9@0\"\n", true, false),
+            ("#EXTM3U\n#EXT-X-BYTERANGE:9@0\n#EXTINF:2,\n7 a.ts\n", true, false),
+            ("#EXTM3U\n#EXT-X-BYTERANGE:9@0\n6.ts\n7 a.ts\n", true, true),
+            ("#EXTM3U\n#EXT-X-BYTERANGE:9@0\n7 a.ts\n#EXT-X-ENDLIST\n", true, true),
             ("<MPD availabilityStartTime=\"\">", true, true),
             ("<MPD availabilityStartTime=\"\">", false, false),
             ("<MPD><SegmentTemplate availabilityTimeComplete=\"false\">", true, false),
@@ -234,7 +249,7 @@ mod tests {
             let tape = Recorder::new(None).tape().clone();
             let file = "7 a.ts".into();
             let segment = Neighbour { file, is_earlier: true, had_begun, was_whole: false, tape };
-            assert_eq!(may_name(playlist, &segment), waits, "{playlist}");
+            assert_eq!(named_in(playlist, vec![segment]).len(), usize::from(waits), "{playlist}");
         }
     }
 }

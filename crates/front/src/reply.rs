@@ -43,6 +43,11 @@ impl Reply {
         Reply::error(StatusCode::BAD_REQUEST, "IncompleteBody", why)
     }
 
+    /// Whether the log has decided it, so that every copy of the write gets the same.
+    pub fn is_settled(&self) -> bool {
+        self.headers.contains_key("x-shardwright-settled")
+    }
+
     /// The text of an element of a failure, such as its `Code`, or nothing.
     pub fn field(&self, name: &str) -> &str {
         let text = str::from_utf8(&self.body).unwrap_or_default();

@@ -24,6 +24,9 @@ const LONGEST_CHECK_PAUSE: Duration = Duration::from_secs(2);
 /// For so long after an answer, a server is given a request that has only one attempt without a check.
 const TRUSTED_FOR: Duration = Duration::from_millis(250);
 
+/// A server has recovered once it has been healthy for this long.
+const RECOVERY: Duration = Duration::from_secs(1);
+
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Good,
@@ -37,6 +40,10 @@ pub struct Server {
     /// Its health, and since when it has had that.
     health: Mutex<(Health, Instant)>,
     heard_at: Mutex<Option<Instant>>,
+    /// When it last passed a health check.
+    passed_at: Mutex<Option<Instant>>,
+    /// When it last failed one, and not only by being slow.
+    failed_at: Mutex<Option<Instant>>,
     is_watched: AtomicBool,
 }
 
@@ -104,6 +111,28 @@ impl Servers {
         let routed = tiers.into_iter().filter(|&(health, _)| health <= worst).find_map(route)?;
         Some((servers[routed.server].1.clone(), routed))
     }
+
+    /// Whether one of the healthiest servers is sound. It is checked, so a later call may know more.
+    pub fn has_sound_one(&self) -> bool {
+        self.choose("", Health::Silent, |_| true).is_some_and(|(server, _)| {
+            server.watch();
+            server.is_sound()
+        })
+    }
+
+    /// Finds out whether the cluster takes requests now.
+    pub async fn are_serving(&self) -> bool {
+        let found = async {
+            while !self.has_sound_one() {
+                sleep(CHECK_PAUSE).await;
+            }
+        };
+        timeout(CHECK_TIMEOUT, found).await.is_ok()
+    }
+}
+
+fn is_within(time: &Mutex<Option<Instant>>, period: Duration) -> bool {
+    time.lock().is_some_and(|at| at.elapsed() < period)
 }
 
 impl membership::Members for Servers {
@@ -128,7 +157,14 @@ impl membership::Members for Servers {
 impl Server {
     fn new(endpoint: Endpoint) -> Arc<Server> {
         let health = Mutex::new((Health::Good, Instant::now()));
-        Arc::new(Server { endpoint, health, heard_at: None.into(), is_watched: false.into() })
+        Arc::new(Server {
+            endpoint,
+            health,
+            heard_at: None.into(),
+            passed_at: None.into(),
+            failed_at: None.into(),
+            is_watched: false.into(),
+        })
     }
 
     pub fn health(&self) -> Health {
@@ -140,13 +176,18 @@ impl Server {
         health == Health::Silent && since.elapsed() >= time
     }
 
+    /// Whether it has just passed a health check, and has failed none lately.
+    pub fn is_sound(&self) -> bool {
+        is_within(&self.passed_at, TRUSTED_FOR) && !is_within(&self.failed_at, RECOVERY)
+    }
+
     pub fn note_answer(&self) {
         *self.heard_at.lock() = Some(Instant::now());
     }
 
     /// Whether it has just answered, or does so now.
     pub async fn is_alive(&self) -> bool {
-        let is_trusted = self.heard_at.lock().is_some_and(|at| at.elapsed() < TRUSTED_FOR);
+        let is_trusted = is_within(&self.heard_at, TRUSTED_FOR);
         let patience = if self.health() == Health::Good { SILENCE } else { CHECK_TIMEOUT };
         is_trusted || self.check(patience).await != Health::Silent
     }
@@ -177,7 +218,10 @@ impl Server {
             Ok(Err(error)) => self.set_health(Health::Silent, &error.to_string()),
             Err(_) => {}
         }
-        self.health()
+        let health = self.health();
+        let time = if health == Health::Good { &self.passed_at } else { &self.failed_at };
+        *time.lock() = Some(Instant::now());
+        health
     }
 
     fn set_health(&self, new: Health, why: &str) {

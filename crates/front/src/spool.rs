@@ -1,149 +1,289 @@
-//! The memory for writes that no server has acknowledged. A write that finds it full is not read
-//! until there is room, so TCP holds its encoder back.
+//! The memory for writes that no server has acknowledged. A write that finds it full is read no
+//! further until there is room, so TCP holds its encoder back.
 //!
 //! Half-received bodies could fill a plain pool, and then none would ever end. So a part is kept in
 //! reserve, for one body at a time to finish with. Playlists have a reserve of their own, since one
 //! may hold it while it waits for a segment.
+//!
+//! That body may be a recording of hours, or its encoder may be blocked on another connection. The
+//! spool is then *jammed*: nothing in it is about to be stored. So the largest upload that a healthy
+//! server is taking gives up its room.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::task::unconstrained;
+use tokio::time::Instant;
 
 /// The smallest spool.
 pub const MIN_SPOOL_BYTES: usize = 1 << 20;
 const MAX_BODY_BYTES: usize = 256 << 20;
 const MAX_PLAYLIST_BYTES: usize = 16 << 20;
+/// The most for all the writes whose credentials no server has accepted.
+const MAX_UNPROVEN_BYTES: usize = 64 << 20;
+/// A full spool is jammed once nothing has moved in it for this long.
+const JAM: Duration = Duration::from_millis(500);
 const WARNING_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct Spool {
     pub limit_bytes: usize,
-    used_bytes: AtomicUsize,
     common: Arc<Semaphore>,
+    /// An unproven write needs these permits as well as the common ones.
+    for_unproven: Arc<Semaphore>,
     for_segments: Reserve,
     for_playlists: Reserve,
-    held_back: AtomicUsize,
-    warned_at: Mutex<Option<Instant>>,
+    ledger: Mutex<Ledger>,
 }
 
-#[derive(Clone)]
 struct Reserve {
     bytes: usize,
     turn: Arc<Semaphore>,
 }
 
-/// One write's part of the spool, until it is dropped.
-pub struct Room {
-    spool: Arc<Spool>,
-    reserve: Reserve,
+struct Ledger {
+    rooms: HashMap<u64, Holding>,
+    last_room: u64,
+    used_bytes: usize,
+    held_back: usize,
+    /// How many of those are unproven. They cause no jam.
+    unproven_held_back: usize,
+    /// When room for segments was last freed, or their reserve taken.
+    moved_at: Instant,
+    warned_at: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Holding {
     bytes: usize,
     common: Option<OwnedSemaphorePermit>,
-    reserve_turn: Option<OwnedSemaphorePermit>,
+    unproven: Option<OwnedSemaphorePermit>,
+    reserve: Option<OwnedSemaphorePermit>,
+    is_for_playlist: bool,
+    /// Its write is whole, and waits for nothing but the servers.
+    is_leaving: bool,
+    /// When its write last offered to give it up.
+    offered_at: Option<Instant>,
+}
+
+/// Which memory a write may use.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Standing {
+    /// No server has accepted its credential.
+    Unproven,
+    /// It waits for writes that may need its reserve.
+    Waiting,
+    Due,
+}
+
+/// One write's part of the spool, until it is released or dropped.
+pub struct Room {
+    spool: Arc<Spool>,
+    number: u64,
+    pub is_for_playlist: bool,
 }
 
 impl Spool {
     pub fn new(limit_bytes: usize) -> Arc<Spool> {
-        let reserve = |bytes| Reserve { bytes, turn: Arc::new(Semaphore::new(1)) };
+        let permits = |count: usize| Arc::new(Semaphore::new(count.min(Semaphore::MAX_PERMITS)));
+        let reserve = |bytes| Reserve { bytes, turn: permits(1) };
         let for_segments = reserve(MAX_BODY_BYTES.min(limit_bytes / 2));
         let for_playlists = reserve(MAX_PLAYLIST_BYTES.min(limit_bytes / 8));
         let common_bytes = limit_bytes - for_segments.bytes - for_playlists.bytes;
         Arc::new(Spool {
             limit_bytes,
-            used_bytes: AtomicUsize::new(0),
-            common: Arc::new(Semaphore::new(common_bytes.min(Semaphore::MAX_PERMITS))),
+            common: permits(common_bytes),
+            for_unproven: permits(MAX_UNPROVEN_BYTES.min(common_bytes / 2)),
             for_segments,
             for_playlists,
-            held_back: AtomicUsize::new(0),
-            warned_at: Mutex::new(None),
+            ledger: Mutex::new(Ledger {
+                rooms: HashMap::new(),
+                last_room: 0,
+                used_bytes: 0,
+                held_back: 0,
+                unproven_held_back: 0,
+                moved_at: Instant::now(),
+                warned_at: None,
+            }),
         })
     }
 
     /// An empty room.
     pub fn room(self: &Arc<Self>, is_for_playlist: bool) -> Room {
-        let reserve = if is_for_playlist { &self.for_playlists } else { &self.for_segments };
-        let reserve = reserve.clone();
-        Room { spool: self.clone(), reserve, bytes: 0, common: None, reserve_turn: None }
+        let mut ledger = self.ledger.lock();
+        ledger.last_room += 1;
+        let number = ledger.last_room;
+        ledger.rooms.insert(number, Holding { is_for_playlist, ..Holding::default() });
+        Room { spool: self.clone(), number, is_for_playlist }
     }
 
     pub fn used_bytes(&self) -> usize {
-        self.used_bytes.load(Ordering::Relaxed)
+        self.ledger.lock().used_bytes
     }
 
     /// How many writes are waiting for room.
     pub fn held_back(&self) -> usize {
-        self.held_back.load(Ordering::Relaxed)
+        self.ledger.lock().held_back
     }
 
-    fn warn_of_fullness(&self) {
-        let mut warned_at = self.warned_at.lock();
-        if warned_at.is_none_or(|at| at.elapsed() >= WARNING_PERIOD) {
-            *warned_at = Some(Instant::now());
-            tracing::warn!(
-                event = "spool_full",
-                used_bytes = self.used_bytes(),
-                limit_bytes = self.limit_bytes,
-                "the spool is full, so encoders must wait until the servers have taken some of it"
-            );
-        }
+    /// Whether writes are waiting for room that is being freed, or has been within `period`.
+    pub fn is_catching_up(&self, period: Duration) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.held_back > 0 && ledger.is_moving(period)
+    }
+}
+
+impl Ledger {
+    fn is_moving(&self, period: Duration) -> bool {
+        self.moved_at.elapsed() < period
+            || self.rooms.values().any(|room| room.is_leaving && room.has_room_for_segments())
+    }
+}
+
+impl Holding {
+    fn has_room_for_segments(&self) -> bool {
+        self.common.is_some() || self.reserve.is_some() && !self.is_for_playlist
     }
 }
 
 impl Room {
     /// The most that it may grow to.
     pub fn limit_bytes(&self) -> usize {
-        self.reserve.bytes
+        self.reserve().bytes
     }
 
-    pub async fn grow_to(&mut self, bytes: usize) {
-        let more_bytes = bytes.saturating_sub(self.bytes);
-        if self.reserve_turn.is_none()
-            && unconstrained(self.acquire(more_bytes)).now_or_never().is_none()
-        {
-            let _counted = HeldBack::new(self.spool.clone());
-            self.acquire(more_bytes).await;
+    fn reserve(&self) -> &Reserve {
+        if self.is_for_playlist { &self.spool.for_playlists } else { &self.spool.for_segments }
+    }
+
+    fn with<T>(&self, change: impl FnOnce(&mut Holding) -> T) -> Option<T> {
+        self.spool.ledger.lock().rooms.get_mut(&self.number).map(change)
+    }
+
+    /// Waits until it has so many bytes, which is for ever if they are beyond its limit.
+    pub async fn grow_to(&self, bytes: usize, standing: Standing) {
+        if unconstrained(self.acquire(bytes, standing)).now_or_never().is_none() {
+            let _counted = HeldBack::new(&self.spool, standing);
+            self.acquire(bytes, standing).await;
         }
-        self.bytes += more_bytes;
-        self.spool.used_bytes.fetch_add(more_bytes, Ordering::Relaxed);
     }
 
-    async fn acquire(&mut self, bytes: usize) {
-        let permits = u32::try_from(bytes).expect("a room grows by one read at a time");
-        tokio::select! {
+    async fn acquire(&self, bytes: usize, standing: Standing) {
+        if bytes > self.limit_bytes() {
+            return std::future::pending().await;
+        }
+        let lack = self.with(|own| (bytes.saturating_sub(own.bytes), own.reserve.is_some()));
+        let Some((more_bytes @ 1.., has_reserve)) = lack else { return };
+        let take = async |pool: &Arc<Semaphore>, count: usize| {
+            let count = u32::try_from(count).expect("a room has at most 256 MiB");
+            pool.clone().acquire_many_owned(count).await.ok()
+        };
+        let pooled = async {
+            let unproven = match standing {
+                Standing::Unproven => take(&self.spool.for_unproven, more_bytes).await,
+                _ => None,
+            };
+            (unproven, take(&self.spool.common, more_bytes).await, None)
+        };
+        let (unproven, common, reserve) = tokio::select! {
             biased;
-            Ok(more) = self.spool.common.clone().acquire_many_owned(permits) => {
-                match &mut self.common {
-                    Some(common) => common.merge(more),
-                    None => self.common = Some(more),
-                }
+            () = async {}, if has_reserve => (None, None, None),
+            permits = pooled => permits,
+            turn = take(&self.reserve().turn, 1), if standing == Standing::Due => (None, None, turn),
+        };
+        let Ledger { rooms, used_bytes, moved_at, .. } = &mut *self.spool.ledger.lock();
+        let Some(own) = rooms.get_mut(&self.number) else { return };
+        own.bytes += more_bytes;
+        *used_bytes += more_bytes;
+        merge(&mut own.unproven, unproven);
+        merge(&mut own.common, common);
+        if reserve.is_some() {
+            own.reserve = reserve;
+            own.common = None;
+            if own.has_room_for_segments() {
+                *moved_at = Instant::now();
             }
-            Ok(turn) = self.reserve.turn.clone().acquire_owned() => self.reserve_turn = Some(turn),
+        }
+    }
+
+    /// Notes that a server has accepted the write's credential.
+    pub fn note_proven(&self) {
+        self.with(|own| own.unproven = None);
+    }
+
+    /// Notes that the write is whole, and waits for nothing but the servers.
+    pub fn note_leaving(&self) {
+        self.with(|own| own.is_leaving = true);
+    }
+
+    /// Notes that the write could do without its room, and says whether it must. A first offer is
+    /// never taken, so that larger uploads have time to make theirs.
+    pub fn offer(&self) -> bool {
+        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < JAM);
+        if !is_recent(self.with(|own| own.offered_at.replace(Instant::now())).flatten()) {
+            return false;
+        }
+        let ledger = self.spool.ledger.lock();
+        if ledger.held_back == ledger.unproven_held_back || ledger.is_moving(JAM) {
+            return false;
+        }
+        let offered = ledger.rooms.iter().filter(|(_, room)| is_recent(room.offered_at));
+        let largest = offered.map(|(&number, room)| (room.bytes, number)).max();
+        largest.is_some_and(|(_, number)| number == self.number)
+    }
+
+    pub fn release(&self) {
+        let mut ledger = self.spool.ledger.lock();
+        let Some(own) = ledger.rooms.remove(&self.number) else { return };
+        ledger.used_bytes -= own.bytes;
+        if own.is_leaving && own.has_room_for_segments() {
+            ledger.moved_at = Instant::now();
         }
     }
 }
 
 impl Drop for Room {
     fn drop(&mut self) {
-        self.spool.used_bytes.fetch_sub(self.bytes, Ordering::Relaxed);
+        self.release();
     }
 }
 
-struct HeldBack(Arc<Spool>);
-
-impl HeldBack {
-    fn new(spool: Arc<Spool>) -> HeldBack {
-        spool.warn_of_fullness();
-        spool.held_back.fetch_add(1, Ordering::Relaxed);
-        HeldBack(spool)
+fn merge(held: &mut Option<OwnedSemaphorePermit>, more: Option<OwnedSemaphorePermit>) {
+    match (held.as_mut(), more) {
+        (Some(held), Some(more)) => held.merge(more),
+        (None, more) => *held = more,
+        (_, None) => {}
     }
 }
 
-impl Drop for HeldBack {
+struct HeldBack<'a>(&'a Spool, Standing);
+
+impl HeldBack<'_> {
+    fn new(spool: &Spool, standing: Standing) -> HeldBack<'_> {
+        let mut ledger = spool.ledger.lock();
+        ledger.held_back += 1;
+        ledger.unproven_held_back += usize::from(standing == Standing::Unproven);
+        if ledger.warned_at.is_none_or(|at| at.elapsed() >= WARNING_PERIOD) {
+            ledger.warned_at = Some(Instant::now());
+            tracing::warn!(
+                event = "spool_full",
+                used_bytes = ledger.used_bytes,
+                limit_bytes = spool.limit_bytes,
+                "the spool is full, so encoders must wait until the servers have taken some of it"
+            );
+        }
+        HeldBack(spool, standing)
+    }
+}
+
+impl Drop for HeldBack<'_> {
     fn drop(&mut self) {
-        self.0.held_back.fetch_sub(1, Ordering::Relaxed);
+        let mut ledger = self.0.ledger.lock();
+        ledger.held_back -= 1;
+        ledger.unproven_held_back -= usize::from(self.1 == Standing::Unproven);
     }
 }
 
@@ -151,16 +291,37 @@ impl Drop for HeldBack {
 mod tests {
     use super::*;
 
+    fn grows(room: &Room, bytes: usize, standing: Standing) -> bool {
+        room.grow_to(bytes, standing).now_or_never().is_some()
+    }
+
     #[tokio::test]
     async fn one_body_can_finish_though_halves_of_others_fill_the_spool() {
         let spool = Spool::new(8000);
-        let grows = |room: &mut Room, bytes| room.grow_to(bytes).now_or_never().is_some();
-        let [mut first, mut second, mut playlist] = [false, false, true].map(|it| spool.room(it));
-        assert!(grows(&mut first, 1500) && grows(&mut second, 1500));
-        assert!(grows(&mut playlist, 1000) && grows(&mut first, 4000));
-        assert!(!grows(&mut second, 1501));
+        let grows = |room: &Room, bytes| grows(room, bytes, Standing::Due);
+        let [first, second, playlist] = [false, false, true].map(|it| spool.room(it));
+        assert!(grows(&first, 1500) && grows(&second, 1500));
+        assert!(grows(&playlist, 1000) && grows(&first, 4000));
+        assert!(grows(&second, 3000) && !grows(&second, 3001));
         drop(first);
-        assert!(grows(&mut second, 4000));
+        assert!(grows(&second, 4000));
         assert_eq!((spool.used_bytes(), spool.held_back()), (5000, 0));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_a_jam_makes_the_largest_upload_give_up_its_room() {
+        let spool = Spool::new(8000);
+        let [large, small, stranger] = [(); 3].map(|()| spool.room(false));
+        assert!(grows(&large, 4000, Standing::Due) && grows(&small, 1000, Standing::Due));
+        let mut unproven = Box::pin(stranger.grow_to(1501, Standing::Unproven));
+        assert!((&mut unproven).now_or_never().is_none());
+        tokio::time::advance(JAM).await;
+        assert!(!large.offer() && !large.offer(), "a stranger has jammed the spool");
+
+        let mut waiting = Box::pin(small.grow_to(3001, Standing::Due));
+        assert!((&mut waiting).now_or_never().is_none());
+        assert!(!small.offer() && large.offer());
+        large.note_leaving();
+        assert!(!small.offer() && !large.offer());
     }
 }

@@ -1,19 +1,22 @@
 //! A request's body, which any number of attempts can play from its start while it is being recorded.
 //!
-//! A tape has a limit. Beyond that it drops its oldest bytes once they have been played, so a body of
-//! any size passes through, but no further attempt can begin. A playing ends cleanly only if the
-//! client's body did, so no server takes a cut upload for a whole one.
+//! A tape that cannot keep its room in the spool is *left* to one attempt. From then on it drops the
+//! bytes which that has played, so a body of any size passes through, but no further attempt can begin.
+//!
+//! A playing ends cleanly only if the client's body did, so no server takes a cut upload for a whole
+//! one. It ends only once the write's turn has come, so an attempt may begin before that.
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::{Stream, stream};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::spool::Room;
+use crate::spool::{Room, Standing};
 
 /// What a piece costs beside its bytes.
 const PIECE_BYTES: usize = 64;
@@ -22,6 +25,11 @@ const PASSING_BYTES: usize = 256 << 10;
 
 #[derive(Clone)]
 pub struct Tape(Arc<watch::Sender<State>>);
+
+/// How many pieces an attempt has played. Its playing fails once this has been dropped, so an attempt
+/// that is given up before its end can never take effect.
+#[derive(Clone, Default)]
+pub struct Player(Arc<AtomicUsize>);
 
 /// How a recording has ended.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,105 +42,141 @@ struct State {
     pieces: VecDeque<Bytes>,
     /// The memory of those, and of the request's head.
     held_bytes: usize,
-    /// How many pieces have been dropped, and how many the furthest attempt has played.
+    /// How many pieces have been dropped.
     dropped: usize,
-    played: usize,
+    /// Without a room, pieces are dropped once this has played them.
+    player: Weak<AtomicUsize>,
     moved_at: Instant,
     has_begun: bool,
-    has_overflowed: bool,
+    /// The recorder waits for room.
+    is_held_back: bool,
+    /// A server has accepted the request's credential.
+    is_proven: bool,
+    may_use_reserve: bool,
+    has_turn: bool,
     end: Option<End>,
     /// The request has its answer, so no attempt needs the bytes.
     is_settled: bool,
-    room: Option<Room>,
+    room: Option<Arc<Room>>,
+}
+
+impl State {
+    fn standing(&self) -> Standing {
+        match (self.is_proven, self.may_use_reserve) {
+            (false, _) => Standing::Unproven,
+            (true, false) => Standing::Waiting,
+            (true, true) => Standing::Due,
+        }
+    }
+
+    fn is_too_large(&self) -> bool {
+        self.held_bytes > self.room.as_deref().map_or(PASSING_BYTES, Room::limit_bytes)
+    }
+
+    fn can_end(&self) -> bool {
+        self.has_turn && self.end == Some(End::Whole)
+    }
+
+    fn note_progress(&mut self) {
+        self.moved_at = Instant::now();
+        self.room.iter().filter(|_| self.can_end()).for_each(|room| room.note_leaving());
+    }
+
+    fn can_drop(&self) -> bool {
+        self.player.upgrade().is_some_and(|played| played.load(Ordering::Relaxed) > self.dropped)
+    }
+
+    /// Whether a playing that has come so far must wait. A server may store a body of a declared length
+    /// as soon as it has the last piece, so that is kept back too.
+    fn must_wait_at(&self, at: usize) -> bool {
+        let recorded = self.dropped + self.pieces.len();
+        match self.end {
+            _ if self.is_settled => false,
+            None => at >= recorded,
+            Some(End::Whole) => !self.has_turn && at + 1 >= recorded,
+            Some(End::Cut) => false,
+        }
+    }
 }
 
 /// The client's end of a tape. Dropping it cuts the body, unless that has been finished.
-pub struct Recorder {
-    tape: Tape,
-    room: Option<Room>,
-    limit_bytes: usize,
-}
+pub struct Recorder(Tape);
 
 impl Recorder {
+    /// A request with no room is not spooled, and has its turn at once.
     pub fn new(room: Option<Room>) -> Recorder {
         let state = State {
             pieces: VecDeque::new(),
             held_bytes: 0,
             dropped: 0,
-            played: 0,
+            player: Weak::new(),
             moved_at: Instant::now(),
             has_begun: false,
-            has_overflowed: false,
+            is_held_back: false,
+            is_proven: false,
+            may_use_reserve: false,
+            has_turn: room.is_none(),
             end: None,
             is_settled: false,
-            room: None,
+            room: room.map(Arc::new),
         };
-        let limit_bytes = room.as_ref().map_or(PASSING_BYTES, Room::limit_bytes);
-        Recorder { tape: Tape(Arc::new(watch::Sender::new(state))), room, limit_bytes }
+        Recorder(Tape(Arc::new(watch::Sender::new(state))))
     }
 
     pub fn tape(&self) -> &Tape {
-        &self.tape
+        &self.0
     }
 
-    /// Waits until the tape may hold so much more.
-    pub async fn reserve(&mut self, bytes: usize) {
-        while !self.make_way(bytes) {
-            self.tape.until(|state| state.is_settled || state.played > state.dropped).await;
-        }
-        let held_bytes = self.tape.0.borrow().held_bytes;
-        if let Some(room) = &mut self.room {
-            tokio::select! {
-                biased;
-                () = room.grow_to(held_bytes) => {}
-                () = self.tape.settled() => {}
-            }
-        }
-    }
-
-    /// Drops played pieces until so much more fits, and counts that as held if it does.
-    fn make_way(&self, bytes: usize) -> bool {
-        let mut fits = true;
-        self.tape.0.send_if_modified(|state| {
-            while fits && state.held_bytes + bytes > self.limit_bytes && !state.pieces.is_empty() {
-                state.has_overflowed = true;
-                fits = state.played > state.dropped;
-                if let Some(piece) = state.pieces.pop_front_if(|_| fits) {
-                    state.held_bytes -= piece.len() + PIECE_BYTES;
-                    state.dropped += 1;
-                }
-            }
-            state.held_bytes += if fits { bytes } else { 0 };
-            !fits
-        });
-        fits
+    /// Counts the memory that the request takes beside its body.
+    pub fn charge(&mut self, bytes: usize) {
+        self.0.0.send_modify(|state| state.held_bytes += bytes);
     }
 
     /// Adds a piece. If the body has a declared length, a server may store it as soon as it has the
     /// last piece, so that piece must make the tape whole in the same step.
-    pub async fn push(&mut self, piece: Bytes, is_last: bool) {
-        if self.tape.is_settled() {
-            self.room = None;
-            return;
-        }
-        self.tape.0.send_if_modified(|state| !std::mem::replace(&mut state.has_begun, true));
-        if !piece.is_empty() {
-            self.reserve(piece.len() + PIECE_BYTES).await;
-        }
-        self.tape.0.send_modify(|state| {
+    pub fn push(&mut self, piece: Bytes, is_last: bool) {
+        self.0.0.send_modify(|state| {
             if !state.is_settled {
-                state.pieces.extend((!piece.is_empty()).then_some(piece));
-                state.moved_at = Instant::now();
+                if !piece.is_empty() {
+                    state.held_bytes += piece.len() + PIECE_BYTES;
+                    state.pieces.push_back(piece);
+                }
+                state.has_begun = true;
                 state.end = is_last.then_some(End::Whole);
-                state.room = self.room.take_if(|_| is_last);
+                state.note_progress();
             }
         });
+    }
+
+    /// Waits until there is room for what the tape holds, so that more may be read from its client.
+    pub async fn await_room(&mut self) {
+        let tape = &self.0;
+        let need = || {
+            let state = tape.0.borrow();
+            Some((state.room.clone()?, state.held_bytes, state.standing()))
+        };
+        while let Some((room, bytes, standing)) = need() {
+            let changed = async {
+                tape.set_held_back(true);
+                tape.until(|state| state.room.is_none() || state.standing() != standing).await
+            };
+            tokio::select! {
+                biased;
+                () = room.grow_to(bytes, standing) => return tape.set_held_back(false),
+                () = changed => {}
+            }
+        }
+        let fits = |state: &State| state.pieces.is_empty() || !state.is_too_large();
+        while !fits(&tape.0.borrow()) {
+            tape.until(|state| fits(state) || state.can_drop()).await;
+            tape.drop_played();
+        }
     }
 }
 
 impl Drop for Recorder {
     fn drop(&mut self) {
-        self.tape.0.send_modify(|state| _ = state.end.get_or_insert(End::Cut));
+        self.0.0.send_modify(|state| _ = state.end.get_or_insert(End::Cut));
     }
 }
 
@@ -141,27 +185,117 @@ impl Tape {
         let _ = self.0.subscribe().wait_for(holds).await;
     }
 
+    fn set_held_back(&self, is_held_back: bool) {
+        self.0.send_if_modified(|state| {
+            std::mem::replace(&mut state.is_held_back, is_held_back) != is_held_back
+        });
+    }
+
+    fn drop_played(&self) {
+        self.0.send_modify(|state| {
+            while state.is_too_large()
+                && state.can_drop()
+                && let Some(piece) = state.pieces.pop_front()
+            {
+                state.held_bytes -= piece.len() + PIECE_BYTES;
+                state.dropped += 1;
+            }
+        });
+    }
+
     /// The body from its start, as it arrives.
-    pub fn play(&self) -> impl Stream<Item = io::Result<Bytes>> + Send + use<> {
-        stream::try_unfold((self.clone(), 0), async |(tape, at)| {
-            let has = |state: &State| at < state.dropped + state.pieces.len();
-            tape.until(|state| has(state) || state.end.is_some() || state.is_settled).await;
-            Ok(tape.piece(at)?.map(|piece| (piece, (tape, at + 1))))
+    pub fn play(&self, player: &Player) -> impl Stream<Item = io::Result<Bytes>> + Send + use<> {
+        let player = Arc::downgrade(&player.0);
+        self.0.send_modify(|state| state.player = player.clone());
+        stream::try_unfold((self.clone(), player, 0), async |(tape, player, at)| {
+            let mut changes = tape.0.subscribe();
+            let piece = {
+                let state = changes.wait_for(|state| !state.must_wait_at(at)).await;
+                let state = state.expect("the tape is the sender");
+                let is_over = state.is_settled || state.end == Some(End::Cut) || at < state.dropped;
+                let played = player.upgrade().filter(|_| !is_over);
+                played.ok_or(io::ErrorKind::UnexpectedEof)?.store(at + 1, Ordering::Relaxed);
+                state.pieces.get(at - state.dropped).cloned()
+            };
+            tape.0.send_if_modified(|state| {
+                state.moved_at = Instant::now();
+                state.room.is_none()
+            });
+            Ok(piece.map(|piece| (piece, (tape, player, at + 1))))
         })
     }
 
-    fn piece(&self, at: usize) -> io::Result<Option<Bytes>> {
-        let mut found = Err(io::ErrorKind::UnexpectedEof.into());
-        self.0.send_if_modified(|state| {
-            if state.is_settled || state.end == Some(End::Cut) || at < state.dropped {
-                return false;
+    /// Leaves the tape to an attempt at a healthy server, if it cannot keep its room. Says whether it has.
+    pub fn leave_to(&self, player: &Player) -> bool {
+        let is_left = self.0.send_if_modified(|state| {
+            let Some(room) = &state.room else { return false };
+            // An attempt at a playlist begins anew at its turn.
+            let is_left = state.end.is_none()
+                && (state.has_turn || !room.is_for_playlist)
+                && (state.is_too_large() || state.is_held_back && !state.is_proven || room.offer());
+            if is_left {
+                room.release();
+                state.room = None;
+                state.player = Arc::downgrade(&player.0);
             }
-            found = Ok(state.pieces.get(at - state.dropped).cloned());
-            state.played = state.played.max(at + 1);
-            state.moved_at = Instant::now();
-            state.has_overflowed
+            is_left
         });
-        found
+        if is_left {
+            self.drop_played();
+        }
+        is_left
+    }
+
+    /// Notes that a server has accepted the request's credential.
+    pub fn prove(&self) {
+        self.0.send_modify(|state| {
+            state.is_proven = true;
+            state.room.iter().for_each(|room| room.note_proven());
+        });
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.0.borrow().is_proven
+    }
+
+    pub async fn proven(&self) {
+        self.until(|state| state.is_proven).await
+    }
+
+    /// Waits until it is proven, or [can end](Tape::can_end) and so needs no proof before its answer.
+    pub async fn proven_or_ready(&self) {
+        self.until(|state| state.is_proven || state.can_end()).await
+    }
+
+    /// Lets it finish from the spool's reserve.
+    pub fn allow_reserve(&self) {
+        self.0.send_modify(|state| state.may_use_reserve = true);
+    }
+
+    /// Lets attempts play it to its end.
+    pub fn give_turn(&self) {
+        self.0.send_modify(|state| {
+            state.has_turn = true;
+            state.may_use_reserve = true;
+            state.note_progress();
+        });
+    }
+
+    pub async fn turn(&self) {
+        self.until(|state| state.has_turn).await
+    }
+
+    pub fn has_turn(&self) -> bool {
+        self.0.borrow().has_turn
+    }
+
+    /// Whether an attempt may have played it to its end.
+    pub fn can_end(&self) -> bool {
+        self.0.borrow().can_end()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.0.borrow().room.is_some()
     }
 
     /// Whether another attempt can begin.
@@ -185,7 +319,7 @@ impl Tape {
 
     /// Waits for the whole body, and returns it. One that is cut or too large is returned in part.
     pub async fn text(&self) -> String {
-        self.until(|state| state.end.is_some() || state.has_overflowed).await;
+        self.until(|state| state.end.is_some() || state.is_too_large()).await;
         let pieces = Vec::from_iter(self.0.borrow().pieces.iter().cloned());
         String::from_utf8_lossy(&pieces.concat()).into_owned()
     }
@@ -199,7 +333,7 @@ impl Tape {
         self.0.send_modify(|state| {
             state.is_settled = true;
             state.pieces = VecDeque::new();
-            state.room = None;
+            state.room.take().inspect(|room| room.release());
         });
     }
 
@@ -214,12 +348,28 @@ impl Tape {
 
 #[cfg(test)]
 mod tests {
-    use futures::TryStreamExt;
+    use futures::{FutureExt, TryStreamExt};
 
     use super::*;
+    use crate::spool::Spool;
+
+    #[tokio::test]
+    async fn the_last_piece_waits_for_the_turn_and_never_reaches_an_attempt_that_was_given_up() {
+        let mut recorder = Recorder::new(Some(Spool::new(8000).room(false)));
+        recorder.push("all".into(), true);
+        let players = [(); 2].map(|()| Player::default());
+        let [mut kept, mut given_up] = players.each_ref().map(|it| Box::pin(recorder.0.play(it)));
+        assert!(kept.try_next().now_or_never().is_none());
+        let [_kept, dropped] = players;
+        drop(dropped);
+        recorder.0.give_turn();
+        assert_eq!(kept.try_next().await.unwrap().unwrap(), "all");
+        assert!(given_up.try_next().await.is_err());
+    }
 
     async fn played(tape: &Tape) -> io::Result<Vec<u8>> {
-        Ok(tape.play().try_collect::<Vec<_>>().await?.concat())
+        let player = Player::default();
+        Ok(tape.play(&player).try_collect::<Vec<_>>().await?.concat())
     }
 
     #[tokio::test]
@@ -232,7 +382,8 @@ mod tests {
             let body = Vec::from_iter((1..=pieces).map(|number| vec![number; 10_000]));
             let record = async {
                 for piece in &body {
-                    recorder.push(piece.clone().into(), is_whole && piece[0] == pieces).await;
+                    recorder.push(piece.clone().into(), is_whole && piece[0] == pieces);
+                    recorder.await_room().await;
                 }
                 drop(recorder);
             };

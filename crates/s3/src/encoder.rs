@@ -33,8 +33,8 @@ use crate::head::{self, RESERVED};
 use crate::query;
 use crate::reply::Reply;
 
-/// By this a front says that it has held a playlist back for the segments that it names. Any other that is
-/// under way here may take a whole segment's time to arrive, and is not waited for.
+/// By this a front says that it keeps a write's end back until those before it are stored. Any other that is
+/// under way here may be waiting for this one, and is not waited for.
 pub const ORDERED_HEADER: &str = "shardwright-ordered";
 /// A playlist changes with every segment. One second still lets a cache shield the cluster.
 const PLAYLIST_CACHING: &str = "max-age=1";
@@ -132,12 +132,15 @@ impl Encoders {
         // This comes before routing, which will refuse a path that does not decode.
         let path = query::decode(request.uri().path()).unwrap_or_default().into_owned();
         let is_ordered = request.headers().contains_key(ORDERED_HEADER);
-        let is_growing: IsGrowing = if is_ordered { &|_| true } else { is_growing };
         let turn = arrival.take_turn();
         self.writes.lock().insert((token, turn.number), (path.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));
         arrival.note_entered();
-        if self.earlier(token, turn, &path, is_growing).is_none_or(|earlier| !earlier.is_empty()) {
+        if !is_ordered
+            && self
+                .earlier(token, turn, &path, is_growing)
+                .is_none_or(|earlier| !earlier.is_empty())
+        {
             let _counted = count_wait(request.headers());
             let _ =
                 timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path, is_growing)).await;

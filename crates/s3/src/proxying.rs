@@ -11,7 +11,7 @@ use sha2::{Digest, Sha256};
 pub use crate::agent::has_dropped_body;
 pub use crate::arrivals::{Arrivals, Turn};
 use crate::auth::sigv4::Signature;
-pub use crate::auth::token::{CHALLENGE, awaits_challenge};
+pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented_token};
 pub use crate::connections::CloseSignal;
 pub use crate::conversation::{BUFFER_BYTES as MAX_HEAD_BYTES, MAX_HEADERS};
 pub use crate::encoder::ORDERED_HEADER;

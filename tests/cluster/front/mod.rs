@@ -1,8 +1,10 @@
 //! `shardwright front` before real servers. `tests/interop` has it with real encoders, and with
 //! stand-in servers that fail on cue.
 
+mod long_uploads;
 mod passing;
 mod spool;
+mod strangers;
 
 use shardwright_client::LogQuery;
 use tokio::net::TcpStream;

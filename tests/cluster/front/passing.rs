@@ -75,13 +75,52 @@ async fn a_download_goes_on_from_another_server_and_never_mixes_two_versions() {
     }
 }
 
+#[tokio::test]
+async fn a_download_whose_range_is_signed_goes_on_from_another_server() {
+    let mut origin = Origin::new("").await;
+    let value = Value::fresh(40 * MIB).bytes();
+    origin.cluster.client().put(BUCKET, "film", value.clone()).await.unwrap();
+    let get = Request::get(&origin.front.url(&format!("/{BUCKET}/film"))).header("range: bytes=7-");
+    let head = get.signed(&origin.cluster.credentials()).head(0);
+    assert!(head.contains(";range;"), "{head}");
+    let before = count_gets(&origin.cluster).await;
+    let mut reader = origin.send(head.as_bytes()).await;
+    let mut answer = vec![0; 4096];
+    reader.read_exact(&mut answer).await.unwrap();
+    let after = count_gets(&origin.cluster).await;
+    let sources = Vec::from_iter((0..3).filter(|&id| after[id] != before[id]));
+    origin.cluster.kill(&sources);
+    origin.cluster.start(&sources);
+    origin.cluster.serving().await;
+
+    reader.read_to_end(&mut answer).await.unwrap();
+    let body = &answer[answer.windows(4).position(|it| it == b"\r\n\r\n").unwrap() + 4..];
+    assert!(!sources.is_empty() && *body == value[7..]);
+}
+
+#[tokio::test]
+async fn a_clients_own_write_id_reaches_the_servers() {
+    let origin = Origin::new("").await;
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let put = async || {
+        let put = Request::new("PUT", &origin.front.url(&format!("/{BUCKET}/live/key")))
+            .header(&format!("Authorization: Bearer {}", origin.token))
+            .header(&format!("Shardwright-Write-Id: {now_ms} client 1"));
+        assert_eq!(put.chunked("first").send().await.0, 200);
+    };
+    put().await;
+    origin.cluster.client().put(BUCKET, "live/key", "later").await.unwrap();
+    put().await;
+    assert_eq!(origin.stored("key").await.unwrap(), "later");
+}
+
 /// Each server's metrics of the GETs that it has answered.
-async fn count_gets(cluster: &Cluster) -> Vec<String> {
+pub async fn count_gets(cluster: &Cluster) -> Vec<String> {
     let mut counts = Vec::new();
     for id in cluster.all() {
         let url = format!("http://{}/shardwright/metrics", cluster.endpoint(id));
         let (_, metrics) = Request::get(&url).signed(&cluster.credentials()).send().await;
-        let is_count = |line: &&str| line.contains("\"get\"") && line.contains("status=\"200\"");
+        let is_count = |line: &&str| line.contains("\"get\"") && line.contains("status=\"20");
         counts.push(metrics.lines().filter(is_count).collect());
     }
     counts

@@ -1,7 +1,6 @@
 //! Reading requests. Whatever could be framed in two ways is refused.
 
 use std::io::{self, ErrorKind};
-use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
 use http::header::{CONNECTION, CONTENT_LENGTH, EXPECT, TRANSFER_ENCODING};
@@ -10,11 +9,8 @@ use http::{HeaderMap, Version};
 use httparse::Status;
 use shardwright_s3::proxying::{MAX_HEAD_BYTES, MAX_HEADERS};
 use tokio::io::{AsyncRead, AsyncReadExt};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
-/// How long a client may send nothing. An encoder does so for the length of a segment, both between
-/// requests and within one.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 const HEAD_READ_BYTES: usize = 4 << 10;
 const BODY_READ_BYTES: usize = 64 << 10;
 const MAX_CHUNK_LINE_BYTES: usize = 1 << 10;
@@ -68,9 +64,9 @@ impl<R: AsyncRead + Unpin> Input<R> {
 
     async fn read_more(&mut self, bytes: usize) -> io::Result<()> {
         self.buffer.reserve(bytes);
-        let silence = async {
+        let caught_up = async {
             self.caught_up_at = Instant::now();
-            sleep(SILENCE_TIMEOUT).await
+            std::future::pending().await
         };
         tokio::select! {
             biased;
@@ -78,7 +74,7 @@ impl<R: AsyncRead + Unpin> Input<R> {
                 0 => Err(ErrorKind::UnexpectedEof.into()),
                 _ => Ok(()),
             },
-            () = silence => Err(ErrorKind::TimedOut.into()),
+            never = caught_up => never,
         }
     }
 
