@@ -2,6 +2,8 @@
 //! whatever they do.
 
 mod cluster;
+mod encoders;
+mod repeats;
 mod scripted;
 mod streams;
 

@@ -17,7 +17,7 @@ use super::{Balancer, Program, with_each_program};
 use crate::harness::{KIB, MIB, Request, Site, eventually};
 
 const SERVERS: usize = 5;
-const TOKEN: &str = "Authorization: Bearer token";
+pub const TOKEN: &str = "Authorization: Bearer token";
 const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key/20270101/r/s3/aws4_request, \
     SignedHeaders=host, Signature=0";
 
@@ -42,7 +42,7 @@ struct Record {
 }
 
 /// A server answers with its id. But it never answers a GET of `/b/popular`, and it hangs up on the
-/// first request for any path under `/b/fatal/`.
+/// first request for any path under `/b/fatal/`. It has no room for the first two to a key `full`.
 async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> Option<()> {
     let mut stream = BufReader::new(stream);
     loop {
@@ -66,7 +66,9 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
                 record.requests.push((id, head.clone()));
             }
             let is_fatal = path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;
-            (if record.unhealthy.contains(&id) { 503 } else { 200 }, is_fatal)
+            let is_full = path.ends_with("/full") && record.servers_of(path).len() <= 2;
+            let status = if is_full { 507 } else { 200 };
+            (if record.unhealthy.contains(&id) { 503 } else { status }, is_fatal)
         };
         if is_fatal {
             while record.lock().unwrap().are_failures_held_back {
@@ -95,15 +97,16 @@ impl Record {
     }
 }
 
-struct Stage {
-    balancer: Balancer,
+pub struct Stage {
+    pub balancer: Balancer,
+    _front: Option<Balancer>,
     record: Arc<Mutex<Record>>,
     site: Site,
 }
 
 impl Stage {
     /// Hundreds of requests at once would take gigabytes of HAProxy's default buffers.
-    async fn new(program: Program, dead: &[usize]) -> Stage {
+    pub async fn new(program: Program, dead: &[usize]) -> Stage {
         let options = if program == Program::Haproxy { "--largest-segment 2M" } else { "" };
         Stage::with(program, dead, options).await
     }
@@ -127,14 +130,21 @@ impl Stage {
         let file = json!({ "access_key": "", "secret_key": "", "nodes": nodes });
         std::fs::write(site.path("cluster.json"), file.to_string()).unwrap();
         let balancer = Balancer::start(program, &site, SERVERS, options).await;
-        Stage { balancer, record, site }
+        Stage { balancer, _front: None, record, site }
     }
 
-    fn request(&self, method: &str, path: &str) -> Request {
+    pub async fn with_front(program: Program) -> Stage {
+        let Stage { balancer: front, record, site, .. } = Stage::new(Program::Front, &[]).await;
+        let options = format!("--largest-segment 0 --front {}", front.address);
+        let balancer = Balancer::start(program, &site, SERVERS, &options).await;
+        Stage { balancer, _front: Some(front), record, site }
+    }
+
+    pub fn request(&self, method: &str, path: &str) -> Request {
         Request::new(method, &self.balancer.url(path)).header("x-amz-date: 20270101T000000Z")
     }
 
-    fn servers_of(&self, path: &str) -> Vec<usize> {
+    pub fn servers_of(&self, path: &str) -> Vec<usize> {
         self.record.lock().unwrap().servers_of(path)
     }
 }
@@ -186,13 +196,16 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         ("POST", &[SIGNATURE], by_front),
         ("POST?uploads", &[TOKEN], 1),
         ("POST?a=b&upload%49d=1", &[TOKEN], 1),
+        ("PUT?tagging", &[TOKEN], 1),
+        ("DELETE?tagging", &[TOKEN], 1),
+        ("PUT?a=b", &[TOKEN], 2),
         ("POST", &[TOKEN], 2),
         ("PUT", &[], 1),
-        ("PUT", &[TOKEN, "If-None-Match: *"], by_front),
-        ("PUT", &[TOKEN, "If-Match: \"etag\""], by_front),
+        ("PUT", &[TOKEN, "If-None-Match: *"], 2),
+        ("PUT", &[TOKEN, "If-Match: \"etag\""], 2),
         ("PUT", &[TOKEN, "x-amz-copy-source: b/k"], 1),
         ("PUT", &[TOKEN], 2),
-        ("PUT", &[TOKEN, "Shardwright-Write-Id: 1 forged 1"], 2),
+        ("PUT", &[TOKEN, "Shardwright-Write-Id: 1 client 1"], 2),
         ("PUT", &["Authorization: Basic OnRva2Vu"], 2),
         ("DELETE", &[TOKEN], 2),
         ("GET", &[], 2),
@@ -210,7 +223,8 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
         assert!(if attempts == 2 { status == 200 } else { status >= 500 }, "{case}");
         if attempts == 2 && method != "GET" {
             let ids = stage.record.lock().unwrap().write_ids_of(&path);
-            assert!(ids.len() == 2 && ids[0] == ids[1] && !ids[0].contains("forged"), "{ids:?}");
+            assert!(ids.len() == 2 && ids[0] == ids[1], "{ids:?}");
+            assert_eq!(ids[0].ends_with(": 1 client 1"), headers.concat().contains("client"));
         }
         // nginx leaves out a server that has failed. Let all be back before the next one fails.
         let mut answering = BTreeSet::new();
@@ -322,26 +336,6 @@ async fn haproxy_repeats_the_reads_that_are_connecting_when_a_frozen_server_dies
     }
 }
 
-/// No balancer can do this.
-#[tokio::test]
-async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up() {
-    const WRITES: usize = 20;
-    let stage = Stage::new(Program::Front, &[]).await;
-    let put = "PUT /b/pipelined HTTP/1.1\r\nhost: h\r\ncontent-length: 1";
-    let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
-    encoder
-        .write_all(format!("{put}\r\n{TOKEN}\r\n\r\nx").repeat(WRITES).as_bytes())
-        .await
-        .unwrap();
-    drop(encoder);
-    eventually("all the writes", async || {
-        let count = stage.servers_of("/b/pipelined").len();
-        ensure!(count >= WRITES, "{count} of {WRITES} have reached a server");
-        Ok(())
-    })
-    .await;
-}
-
 async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Program) {
     let stage = Stage::new(program, &[]).await;
     let head = format!("PUT /b/cut HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\n{TOKEN}");
@@ -360,7 +354,7 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Pro
 }
 
 /// Begins a write, and returns once the balancer waits for its body.
-async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
+pub async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
     let head = format!("PUT {path} HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked");
     let head = format!("{head}\r\nexpect: 100-continue\r\n{TOKEN}\r\n\r\n");
     let mut encoder = BufReader::new(TcpStream::connect(&stage.balancer.address).await.unwrap());
@@ -372,7 +366,7 @@ async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
 }
 
 /// A reload stops the old process in this way.
-async fn stop_gracefully(stage: &Stage, program: Program) {
+pub async fn stop_gracefully(stage: &Stage, program: Program) {
     stage.balancer.process.signal(match program {
         Program::Haproxy => Signal::USR1,
         Program::Nginx => Signal::QUIT,
@@ -380,28 +374,6 @@ async fn stop_gracefully(stage: &Stage, program: Program) {
     });
     eventually("the port to close", async || {
         ensure!(TcpStream::connect(&stage.balancer.address).await.is_err());
-        Ok(())
-    })
-    .await;
-}
-
-/// HAProxy cannot do this.
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn the_front_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
-    let stage = Stage::new(Program::Front, &[]).await;
-    let paths = Vec::from_iter((0..40).map(|number| format!("/b/fatal/{number}")));
-    let mut encoders = Vec::new();
-    for path in &paths {
-        encoders.push(begin_write(&stage, path).await);
-    }
-    stop_gracefully(&stage, Program::Front).await;
-    for mut encoder in encoders {
-        // Like ffmpeg, each goes at once.
-        _ = encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await;
-    }
-    eventually("the second attempts", async || {
-        let sent = |times| paths.iter().filter(|it| stage.servers_of(it).len() >= times).count();
-        ensure!(sent(2) == paths.len(), "{} writes were sent, and {} again", sent(1), sent(2));
         Ok(())
     })
     .await;

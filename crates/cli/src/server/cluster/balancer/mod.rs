@@ -23,6 +23,8 @@ use crate::server::config::Config;
 const DEFAULT_PORT: u16 = 8080;
 /// How the names of segments and playlists end.
 const MEDIA_SUFFIXES: &str = "m3u8|mpd|ts|m4s|mp4|m4v|m4a|cmfv|cmfa|aac|vtt|webm";
+/// The parameters by which a write of an object changes something other than its value.
+const SUBRESOURCES: &str = "acl|delete|encryption|legal-hold|renameObject|restore|retention|select|tagging|uploadId|uploads";
 /// HAProxy cannot have a buffer of twice this.
 const MAX_SEGMENT_BYTES: usize = 128 << 20;
 /// Where Debian and its relatives keep the CA certificates that the system trusts.
@@ -50,8 +52,8 @@ pub struct Args {
     /// The largest write that HAProxy can send again. It costs this much memory for each request.
     #[arg(long, value_name = "BYTES", default_value = "16M", value_parser = parse_bytes)]
     largest_segment: usize,
-    /// A `shardwright front` on the balancer's machine, without TLS. Chunked uploads under streamed
-    /// prefixes pass through it as they arrive. Otherwise viewers get no chunk before the last.
+    /// A `shardwright front` on the balancer's machine, without TLS. HAProxy passes encoders'
+    /// connections to it, and nginx their chunked uploads under streamed prefixes.
     #[arg(long, value_name = "ADDRESS:PORT")]
     front: Option<SocketAddr>,
     #[command(flatten)]
@@ -145,10 +147,14 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
         args.front.is_none_or(|it| it.port() != listen.port()),
         "--front and the balancer need different ports"
     );
+    let carrier = carrier_address(listen);
+    let read_carrier = carrier_address(carrier);
     Ok(repeat_for_servers(&streamed::with_front(template, args.front), &cluster.nodes)
         .replace("{listen}", &listen.to_string())
-        .replace("{carrier}", &carrier_address(listen).to_string())
-        .replace("{read_carrier}", &carrier_address(carrier_address(listen)).to_string())
+        .replace("{carrier}", &carrier.to_string())
+        .replace("{read_carrier}", &read_carrier.to_string())
+        .replace("{shielded_carrier}", &carrier_address(read_carrier).to_string())
+        .replace("{subresources}", SUBRESOURCES)
         .replace("{buffer_bytes}", &buffer_bytes.to_string())
         .replace("{media}", MEDIA_SUFFIXES)
         .replace("{zone_kib}", &zone_kib.to_string())

@@ -1,0 +1,107 @@
+//! Writes that need a second attempt, or whose encoder has gone, before [stand-in servers](super::scripted).
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::io::AsyncWriteExt;
+
+use super::scripted::{Stage, TOKEN, begin_write, stop_gracefully};
+use super::{Program, with_each_program};
+use crate::harness::front::send_to;
+use crate::harness::{PATIENCE, expect_failure, within};
+
+const WRITES: usize = 20;
+/// What ffmpeg says with `-http_persistent`.
+const PERSISTENT: &str = "User-Agent: Lavf/59\r\nConnection: keep-alive\r\nIcy-MetaData: 1\r\n";
+/// How long an expected failure waits.
+const MOMENT: Duration = Duration::from_secs(3);
+
+with_each_program!(
+    ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up,
+    a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect,
+);
+
+async fn ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up(
+    program: Program,
+) {
+    let stage = Stage::new(program, &[]).await;
+    pipeline(&stage, "/b/fatal/pipelined", PERSISTENT).await;
+    have_arrived(&stage, "/b/fatal/pipelined", WRITES + 1, PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up() {
+    for stage in [Stage::new(Program::Front, &[]).await, Stage::with_front(Program::Haproxy).await]
+    {
+        pipeline(&stage, "/b/pipelined", "").await;
+        have_arrived(&stage, "/b/pipelined", WRITES, PATIENCE).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_balancer_by_itself_passes_on_any_clients_pipelined_writes() {
+    for program in [Program::Haproxy, Program::Nginx] {
+        let stage = Stage::new(program, &[]).await;
+        pipeline(&stage, "/b/pipelined", "").await;
+        have_arrived(&stage, "/b/pipelined", 1, PATIENCE).await.unwrap();
+        let verdict = have_arrived(&stage, "/b/pipelined", WRITES, MOMENT).await;
+        expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
+    }
+}
+
+async fn pipeline(stage: &Stage, path: &str, headers: &str) {
+    let put = format!("PUT {path} HTTP/1.1\r\nhost: h\r\n{headers}content-length: 1\r\n{TOKEN}");
+    send_to(&stage.balancer.address, format!("{put}\r\n\r\nx").repeat(WRITES).as_bytes()).await;
+}
+
+async fn have_arrived(stage: &Stage, path: &str, least: usize, time: Duration) -> Result<()> {
+    within(time, async || {
+        let count = stage.servers_of(path).len();
+        ensure!(count >= least, "{count} of {least} have reached a server");
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_front_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
+    let stage = Stage::new(Program::Front, &[]).await;
+    repeats_while_stopping(&stage, Program::Front, PATIENCE).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
+    let stage = Stage::with_front(Program::Haproxy).await;
+    repeats_while_stopping(&stage, Program::Haproxy, PATIENCE).await.unwrap();
+
+    let stage = Stage::new(Program::Haproxy, &[]).await;
+    let verdict = repeats_while_stopping(&stage, Program::Haproxy, MOMENT).await;
+    expect_failure("stopping-haproxy-skips-retry", "writes were sent", verdict);
+}
+
+async fn repeats_while_stopping(stage: &Stage, program: Program, time: Duration) -> Result<()> {
+    let paths = Vec::from_iter((0..40).map(|number| format!("/b/fatal/{number}")));
+    let mut encoders = Vec::new();
+    for path in &paths {
+        encoders.push(begin_write(stage, path).await);
+    }
+    stop_gracefully(stage, program).await;
+    for mut encoder in encoders {
+        // Like ffmpeg, each goes at once.
+        _ = encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await;
+    }
+    within(time, async || {
+        let sent = |times| paths.iter().filter(|it| stage.servers_of(it).len() >= times).count();
+        ensure!(sent(2) == paths.len(), "{} writes were sent, and {} again", sent(1), sent(2));
+        Ok(())
+    })
+    .await
+}
+
+async fn a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let put = async |path| stage.request("PUT", path).header(TOKEN).chunked("x").send().await.0;
+    assert_eq!(put("/b/full").await, 507);
+    // A front goes on until the write is settled, so that no later one can go first.
+    assert_eq!(put("/b/fatal/full").await, if program == Program::Front { 200 } else { 503 });
+}
