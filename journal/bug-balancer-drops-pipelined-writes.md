@@ -1,6 +1,6 @@
 # A balancer drops an encoder's pipelined writes when it hangs up
 
-No configuration of either program can mend this, so encoders now publish through [a proxy of our own](front.md).
+This is mended for ffmpeg, and for any client of HAProxy with `--front`. Other clients that pipeline need [a front](front.md).
 
 **How it shows.** An encoder sends several writes on one connection to HAProxy or nginx and closes it, as ffmpeg does with `-http_persistent` at the end of a stream. Only the first one or two reach a server. None of the others was acknowledged, but an encoder does not look.
 
@@ -32,6 +32,10 @@ We then tried to keep the failed answer from the program, and to send no answer.
 
 **Fix.** `shardwright front` reads all that an encoder sends, holds answers back as a server does, ignores a failure to send one, and ends TLS. The guide to balancers says that they cannot do this.
 
-**Cost.** One more process beside each encoder.
+A model that tested the admitted limits then found that a persistent ffmpeg stored 1 or 2 objects of 10 through HAProxy, even with `--front`. So HAProxy now passes an encoder's connection to its front as TCP.
+Without a front, both programs do what point 3 rejects, but only for a request with ffmpeg's `Icy-MetaData` and `Connection: keep-alive` that shows no sign of another proxy. nginx does not answer it. HAProxy passes the connection to itself, and keeps the answers in a buffer.
+nginx cannot choose between TCP and HTTP on one port.
 
-**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up` now goes through the front, as does `a_stream_outlasts_the_death_of_every_server_and_a_stop_and_keeps_its_order`.
+**Cost.** One more process, or an ffmpeg that hears of no refusal. Once HAProxy's buffer of `--largest-segment` is full of answers, they reach ffmpeg again.
+
+**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up`, and the expected failure `a_balancer_by_itself_passes_on_any_clients_pipelined_writes`.

@@ -24,10 +24,13 @@ Take any history in which a piece of sink A is added to the value of a later sin
 Now let A end before B starts, and let B's input go on with that piece's bytes. B then sends the same request, byte for byte, on a new connection, at the same time. That is a pipeline that is run twice, which must work.
 A server sees nothing but the requests, so it answers both histories alike. So every rule that refuses a splice refuses a restart, and one that refuses all splices must remember for ever each size at which a stream has stopped, in keys that are deleted too.
 
-We refuse where the earlier sink may well be alive: for a minute after its last piece, for 16 streams, and until somebody else writes or deletes the key. The expected failure sent `a`, a delete, `A` and `b`. Its twin, with `B` for `b`, must succeed, and has replaced it.
+At first we refused only for a minute after a stream's last piece, and until the key was deleted. A model that tested the admitted limits then mixed two real sinks' streams in both ways.
 
 ## How it works now
 
-### Details that the manual leaves out
+A restart gives way. The mark, `x-amz-meta-shardwright-stream`, keeps each size at which a stream of its sender has stopped, with no time limit. Beyond 16 sizes it refuses every later piece.
+The front, or the server if there is none, also remembers those sizes, so they outlast a delete. The cost is that a pipeline which is run again with its token and key gets 412 if it reaches exactly the size of an earlier run.
 
-- Sinks are told apart by token and address, which `x-amz-meta-shardwright-stream` keeps a hash of, so give each its own token. Two that share both get 412 if they reach the same size within a minute, as a restarted sink may; after a longer silence, 16 newer streams, or another client's write or delete, the earlier one counts as ended, and its next piece would pass for the later one's.
+That memory is not durable. Two streams can still mix if the key is deleted or replaced, and the front restarts, while the first sink is silent.
+
+**Tests.** `two_sinks_with_one_token_do_not_mix_their_streams_after_a_delete`, and `two_sinks_with_one_token_do_not_mix_their_streams_after_a_silence`.

@@ -1,6 +1,6 @@
 # HAProxy may make no second attempt while it is being stopped or reloaded
 
-HAProxy still does this, so encoders now publish through [a proxy of our own](front.md).
+HAProxy still does this, unless its file is printed with `--front`. It then passes encoders' connections to [a front](front.md).
 
 **How it shows.** An encoder's write is arriving when HAProxy is reloaded or stopped gracefully. The encoder hangs up after its last byte, as ffmpeg does, and the server that gets the write fails before it has stored it.
 HAProxy may then not send it to another. It was never acknowledged, but an encoder does not look.
@@ -14,4 +14,4 @@ A delay before forwarding made little difference.
 
 **Cost.** One more process beside each encoder.
 
-**Test.** `the_front_repeats_a_write_whose_server_fails_during_a_graceful_stop`.
+**Tests.** `the_front_repeats_a_write_whose_server_fails_during_a_graceful_stop`, and `haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop`, which is an expected failure without a front.

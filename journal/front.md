@@ -78,7 +78,7 @@ On starved cores that test had failed in 2 runs of 12, and then failed in none o
 ### Details that the manual leaves out
 
 - When a request has taken 0.1 s, the front checks its server's health. If that fails or takes 0.5 s, a second attempt begins at a healthy server.
-- An earlier write of the key that is still arriving is waited for up to 15 s.
+- An earlier write of the key is waited for [until it is stored or cut](front-without-deadlines.md).
 - Of the segments that are still arriving, an HLS playlist waits for the ones that it names, and a DASH manifest for the ones whose bytes had begun before it.
 - Half the spool, and an eighth for playlists, are a reserve, with which one write at a time can finish. All others share the remaining three eighths: by default 192 MiB, or 80 s of a 20 Mbit/s ladder.
 - Only beyond 16,384 connections, or a quarter of its limit on open files, does the front close some, beginning with the client that has the most.

@@ -12,7 +12,7 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
-use shardwright_s3::proxying::{self, ObjectWrite, Turn, is_playlist};
+use shardwright_s3::proxying::{self, ObjectWrite, StreamStops, Turn, is_playlist};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::credentials;
@@ -46,6 +46,7 @@ pub struct Gateway {
     servers: Arc<Servers>,
     spool: Arc<Spool>,
     writer: Writer,
+    stops: StreamStops,
     stored_writes: AtomicU64,
     failed_writes: AtomicU64,
     /// When the present second began, and its warnings.
@@ -69,6 +70,7 @@ impl Gateway {
             is_leaving: AtomicBool::new(false),
             stopped_at: OnceLock::new(),
             writer: Writer::new(name, servers.clone()),
+            stops: StreamStops::default(),
             servers,
             spool: Spool::new(spool_bytes),
             stored_writes: AtomicU64::new(0),
@@ -127,12 +129,18 @@ impl Gateway {
         let is_checkable = credentials::is_checkable(&head);
         let place = self.order.enter(write, is_checkable, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
+        let mut request = http::Request::from_parts(head, ());
+        let piece = self.stops.begin(&mut request);
+        let (head, ()) = request.into_parts();
         let gateway = self.clone();
         let stored = tokio::spawn(async move {
             let reply = tokio::select! {
                 reply = gateway.writer.write(&head, &tape, &place) => reply,
                 () = tape.cut() => Reply::cut_short(),
             };
+            if let Some(piece) = piece {
+                gateway.stops.end(piece, reply.status, &reply.headers);
+            }
             gateway.count(&place, &reply);
             reply.map(download::whole)
         });

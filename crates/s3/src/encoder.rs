@@ -32,6 +32,7 @@ use crate::auth::token;
 use crate::head::{self, RESERVED};
 use crate::query;
 use crate::reply::Reply;
+use crate::stream_stops::StreamStops;
 
 /// By this a front says that it keeps a write's end back until those before it are stored. Any other that is
 /// under way here may be waiting for this one, and is not waited for.
@@ -106,6 +107,7 @@ pub struct Encoders {
     pub arrivals: Arc<Arrivals>,
     /// The writes with tokens that are under way. There is at most one for each connection.
     writes: Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>,
+    stops: StreamStops,
 }
 
 struct QueueEntry<'a>(&'a Encoders, &'a Arrival, Ticket);
@@ -148,7 +150,14 @@ impl Encoders {
         if request.headers().get(CONTENT_TYPE).is_some_and(|given| given == DEFAULT_MEDIA_TYPE) {
             request.headers_mut().remove(CONTENT_TYPE);
         }
-        answer(request).await
+        // A front sees all of a stream's pieces, and this server perhaps only some.
+        let stops = Some(&self.stops).filter(|_| !is_ordered);
+        let piece = stops.and_then(|it| it.begin(&mut request));
+        let reply = answer(request).await;
+        if let Some(piece) = piece {
+            self.stops.end(piece, reply.status(), reply.headers());
+        }
+        reply
     }
 
     /// A write that ends may have had another behind it on its connection, so this looks again.

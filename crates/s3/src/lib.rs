@@ -63,6 +63,7 @@ mod socket;
 mod soup_sink;
 mod stream;
 mod stream_mark;
+mod stream_stops;
 mod supported;
 mod suspension;
 mod tags;

@@ -23,6 +23,7 @@ pub use crate::server::accept;
 pub use crate::silence::Silence;
 pub use crate::socket::Latest;
 pub use crate::soup_sink::is_direct as may_drop_body;
+pub use crate::stream_stops::StreamStops;
 pub use crate::write_id::{HEADER as WRITE_ID_HEADER, is_playlist};
 use crate::{hoisted, query, virtual_hosts};
 

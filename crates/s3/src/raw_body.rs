@@ -207,8 +207,8 @@ impl RawBody {
         Ok(())
     }
 
-    /// Has the first `length` bytes of a stream yielded before the body, which must be unread and have
-    /// a declared length.
+    /// Has the first `length` bytes of a stream yielded before the body, which must have a declared
+    /// length, and have yielded nothing.
     pub async fn prepend(
         &mut self,
         mut earlier: impl Stream<Item = S3Result<Bytes>> + Unpin,
@@ -223,12 +223,16 @@ impl RawBody {
         }
         self.length = self.length.map(|own| own.saturating_add(length));
         let memory = self.budgets.held_bodies.open(&self.connection);
+        let own = std::mem::take(&mut self.held);
         let mut left = length as usize;
         while left > 0 {
             let bytes = earlier.try_next().await?.ok_or_else(|| s3_error!(InternalError))?;
             let wanted = &bytes[..left.min(bytes.len())];
             self.keep(wanted, &memory).await?;
             left -= wanted.len();
+        }
+        for block in own {
+            self.keep(&block, &memory).await?;
         }
         memory.await_client();
         self.held_memory = Some(memory);

@@ -26,6 +26,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Finding};
 use crate::request::{COPY_SOURCE, Request};
 use crate::stream_mark::Mark;
+use crate::stream_stops::CONTESTED_HEADER;
 
 /// Whether a request comes straight from that sink. A proxy may use one connection for many clients,
 /// and a stranger's body must not be stored under another's token.
@@ -111,8 +112,7 @@ pub async fn make_whole(
     if let Some(grantee) = caller.grantee() {
         tenure::confirm(service, &grantee, &bucket, Finding::Version(info.position)).await?;
     }
-    let now_ms = service.time().earliest_ms;
-    let own = fresh.kept_with(&info, now_ms);
+    let own = fresh.kept_with(&info);
     let Some(earlier) = earlier else {
         headers.insert(IF_MATCH, reply::quoted(info.attributes.etag));
         own.map_or(fresh, |mark| mark.replacing(&info)).set_in(headers);
@@ -121,8 +121,12 @@ pub async fn make_whole(
     if info.size < start {
         return Err(s3_error!(PreconditionFailed, "the bytes before this range are missing"));
     }
-    let Some(mark) = own.filter(|mark| !mark.has_rival_at(start)) else {
-        return Err(s3_error!(PreconditionFailed, "this key has had another writer"));
+    let is_contested = headers.contains_key(CONTESTED_HEADER);
+    let Some(mark) = own.filter(|mark| !is_contested && !mark.has_rival_at(start)) else {
+        return Err(s3_error!(
+            PreconditionFailed,
+            "this key has had another stream: give each run of a sink a token or a key of its own"
+        ));
     };
     mark.set_in(headers);
     // A longer value may be this very write's. It then fails its condition, unless it has a write id

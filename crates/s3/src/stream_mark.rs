@@ -2,7 +2,7 @@
 //!
 //! Each piece comes on a new connection and names no stream. So a value keeps a [`Mark`] of its sender
 //! in its metadata. One sender's streams differ only in how far they have got. Where two have got
-//! equally far, neither may go on.
+//! equally far, neither may go on. Silence does not show that a stream has ended.
 
 use std::net::IpAddr;
 
@@ -15,9 +15,9 @@ use crate::object::stored;
 use crate::reply;
 
 const HEADER: &str = "x-amz-meta-shardwright-stream";
-/// A stream that has sent nothing for this long is taken to have ended.
-const RIVAL_MS: u64 = 60_000;
 const MAX_RIVALS: usize = 16;
+/// No piece continues a stream of this size, so it stands for the rivals that no longer fit.
+const ANY_SIZE: u64 = 0;
 
 /// Who has sent a value, and which other streams that sender may still be sending.
 pub struct Mark {
@@ -42,25 +42,27 @@ impl Mark {
     }
 
     /// A value's mark, if it has the same sender as this one.
-    pub fn kept_with(&self, value: &Info, now_ms: u64) -> Option<Mark> {
+    pub fn kept_with(&self, value: &Info) -> Option<Mark> {
         let mut headers = HeaderMap::new();
         stored::decode(&value.attributes.headers, &mut headers).ok()?;
         let (sender, rivals) = serde_json::from_slice(headers.get(HEADER)?.as_bytes()).ok()?;
-        let mut kept = Mark { sender, rivals };
-        kept.rivals.retain(|&(_, written_ms)| now_ms.saturating_sub(written_ms) < RIVAL_MS);
-        (sender == self.sender).then_some(kept)
+        (sender == self.sender).then_some(Mark { sender, rivals })
     }
 
     /// The mark of a new stream, which replaces the value that has this one.
     pub fn replacing(mut self, value: &Info) -> Mark {
+        self.rivals.retain(|&(size, _)| size != value.size);
         self.rivals.insert(0, (value.size, value.modified_ms));
-        self.rivals.truncate(MAX_RIVALS);
+        if self.rivals.len() > MAX_RIVALS {
+            self.rivals.truncate(MAX_RIVALS);
+            self.rivals[MAX_RIVALS - 1].0 = ANY_SIZE;
+        }
         self
     }
 
     /// Whether a piece that begins here may belong to a stream that has been replaced.
     pub fn has_rival_at(&self, start: u64) -> bool {
-        self.rivals.iter().any(|&(size, _)| size == start)
+        self.rivals.iter().any(|&(size, _)| size == start || size == ANY_SIZE)
     }
 
     /// Has a put store this mark.

@@ -3,6 +3,7 @@
 
 mod long_uploads;
 mod passing;
+mod sinks;
 mod spool;
 mod strangers;
 
