@@ -1,6 +1,6 @@
 # A balancer drops an encoder's pipelined writes when it hangs up
 
-This is mended for ffmpeg, and for any client of HAProxy with `--front`. Other clients that pipeline need [a front](front.md).
+This is mended for ffmpeg through nginx, and for any client of HAProxy with `--front`. Other clients that pipeline need [a front](front.md).
 
 **How it shows.** An encoder sends several writes on one connection to HAProxy or nginx and closes it, as ffmpeg does with `-http_persistent` at the end of a stream. Only the first one or two reach a server. None of the others was acknowledged, but an encoder does not look.
 
@@ -34,6 +34,7 @@ We then tried to keep the failed answer from the program, and to send no answer.
 
 A model that tested the admitted limits then found that a persistent ffmpeg stored 1 or 2 objects of 10 through HAProxy, even with `--front`. So HAProxy now passes an encoder's connection to its front as TCP.
 Without a front, both programs do what point 3 rejects, but only for a request with ffmpeg's `Icy-MetaData` and `Connection: keep-alive` that shows no sign of another proxy. nginx does not answer it. HAProxy passes the connection to itself, and keeps the answers in a buffer.
+With that, HAProxy passed on 20 writes of 20 that were 5 ms apart or had 500 KB each, but only 1 of 20 that came together with the hang-up. With the PROXY protocol between its passes it lost that one too.
 nginx cannot choose between TCP and HTTP on one port.
 
 **Cost.** One more process, or an ffmpeg that hears of no refusal. Once HAProxy's buffer of `--largest-segment` is full of answers, they reach ffmpeg again.

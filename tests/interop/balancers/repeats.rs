@@ -26,6 +26,11 @@ async fn ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_
 ) {
     let stage = Stage::new(program, &[]).await;
     pipeline(&stage, "/b/fatal/pipelined", PERSISTENT).await;
+    if program == Program::Haproxy {
+        let verdict = have_arrived(&stage, "/b/fatal/pipelined", WRITES + 1, MOMENT).await;
+        expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
+        return;
+    }
     have_arrived(&stage, "/b/fatal/pipelined", WRITES + 1, PATIENCE).await.unwrap();
 }
 
