@@ -17,6 +17,7 @@ mod front;
 mod minio;
 mod mirror;
 mod monitoring;
+mod other_stores;
 mod packages;
 mod presign;
 mod redundant;

@@ -358,3 +358,6 @@ pub trait Upload: Send {
         Ok(self.commit(command).await?.position)
     }
 }
+
+/// A read with this header gets the stored `Cache-Control` and `Expires`, even while caches get a shorter lifetime.
+pub const AS_STORED_HEADER: &str = "x-shardwright-as-stored";

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardwright_api::{Digest, Key, Span};
-use shardwright_client::{Client, ListOptions, Listed};
+use shardwright_client::{Client, Condition, ListOptions, Listed, Metadata};
 
 use crate::format::{PAGES, Piece, Record, padded};
 
@@ -99,8 +99,17 @@ impl Store {
     }
 
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
-        let put = self.client.put(&self.bucket, &self.key(name), bytes).await;
-        put.map(drop).with_context(|| format!("cannot write {}{name}", self.place()))
+        // A bucket that locks its objects may demand the MD5.
+        let (md5, key, headers) =
+            (<md5::Md5 as md5::Digest>::digest(&bytes).into(), self.key(name), Metadata::default());
+        let put = self.client.put_with_metadata(
+            &self.bucket,
+            &key,
+            (bytes.into(), md5),
+            &headers,
+            Condition::Always,
+        );
+        put.await.with_context(|| format!("cannot write {}{name}", self.place()))
     }
 
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {

@@ -69,7 +69,12 @@ impl Route for Endpoint {
         if !(200..300).contains(&answer.status) {
             // The status decides the outcome, even if the error's body is cut short.
             let _ = answer.buffer().await;
-            return Err(Error::from_answer(self.address(), answer.status, &answer.bytes));
+            let error = Error::from_answer(self.address(), answer.status, &answer.bytes);
+            let reads_object = request.is_for_object && request.method == hyper::Method::GET;
+            return Err(match answer.cluster() {
+                Some(_) => error,
+                None => error.of_other_store(reads_object),
+            });
         }
         if !request.streamed {
             answer.buffer().await?;

@@ -21,7 +21,7 @@ pub enum Error {
     /// A definite "no": a 4xx answer, 501 for a missing feature, or 507 from a full cluster.
     #[error("{0}")]
     Refused(Refusal),
-    /// `503 SlowDown`: the server turned the request away before starting on it.
+    /// `503 SlowDown` or 429: the server turned the request away before starting on it.
     #[error("{0}")]
     Overloaded(String),
     /// Any other 5xx answer, or none. A write may have happened, or may yet, once per attempt.
@@ -87,8 +87,20 @@ impl Error {
         let refusal = Refusal { status, ..parsed.unwrap_or_else(plain) };
         match status {
             503 if refusal.code == "SlowDown" => Error::Overloaded(refusal.to_string()),
+            429 => Error::Overloaded(refusal.to_string()),
             ..=499 | 501 | 507 => Error::Refused(refusal),
             _ => Error::Unknown(format!("{address}: {refusal}")),
+        }
+    }
+
+    /// Judges a refusal that names no cluster. A proxy's own 404 says nothing about an object.
+    pub(crate) fn of_other_store(self, reads_object: bool) -> Error {
+        match self.status() {
+            Some(404) if reads_object && self.has_code("") => {
+                Error::Unknown(format!("something other than the store has answered: {self}"))
+            }
+            Some(400) if self.has_code("RequestTimeout") => Error::NotSent(self.to_string()),
+            _ => self,
         }
     }
 

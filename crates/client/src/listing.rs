@@ -5,7 +5,7 @@ use percent_encoding::percent_decode_str;
 use serde::Deserialize;
 
 use crate::request::{Request, Route};
-use crate::{Client, Result};
+use crate::{Client, Error, Result};
 
 /// Which keys to list.
 #[derive(Clone, Debug, Default)]
@@ -22,7 +22,7 @@ pub struct ListOptions {
     pub limit: Option<usize>,
 }
 
-/// One page of keys, in byte order.
+/// One page of keys. A cluster gives them in byte order, but not every other store does.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listing {
     /// The keys.
@@ -54,11 +54,14 @@ struct KeysXml {
     contents: Vec<Listed>,
     common_prefixes: Vec<NameXml>,
     next_continuation_token: Option<String>,
+    is_truncated: Option<bool>,
+    /// Only an error has this, which a store may send with status 200.
+    code: Option<String>,
     encoding_type: Option<String>,
 }
 
-#[derive(Default, Deserialize)]
-#[serde(default, rename_all = "PascalCase")]
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
 struct AccountXml {
     buckets: BucketsXml,
 }
@@ -94,6 +97,18 @@ impl<R: Route> Client<R> {
             .param_if("continuation-token", options.page.as_ref())
             .param_if("max-keys", options.limit);
         let xml: KeysXml = self.route.exchange(&request).await?.xml()?;
+        if let Some(code) = xml.code {
+            return Err(Error::malformed(format!("the listing is the error {code}")));
+        }
+        let next = xml.next_continuation_token.filter(|token| !token.is_empty());
+        match xml.is_truncated {
+            None => return Err(Error::Invalid("the answer is not a listing of keys".into())),
+            Some(true) if next.is_none() || next == options.page => {
+                let why = "the store cuts its listing short, and gives no way to go on";
+                return Err(Error::Invalid(format!("{why}. It must support ListObjectsV2")));
+            }
+            Some(_) => {}
+        }
         let decode = |name: String| match xml.encoding_type {
             Some(_) => url_decoded(&name),
             None => name,
@@ -106,7 +121,7 @@ impl<R: Route> Client<R> {
         Ok(Listing {
             objects: xml.contents.into_iter().map(decoded).collect(),
             prefixes: xml.common_prefixes.into_iter().map(|prefix| decode(prefix.name)).collect(),
-            next: xml.next_continuation_token.filter(|token| !token.is_empty()),
+            next,
         })
     }
 

@@ -150,7 +150,11 @@ impl<R: Route> Client<R> {
         let request = metadata
             .add_to(Request::object(Method::PUT, bucket, key)?)
             .header_if("content-md5", Some(base64_simd::STANDARD.encode_to_string(md5)));
-        self.route.exchange(&conditional(request.payload(value), condition)).await.map(drop)
+        let answer = self.route.exchange(&conditional(request.payload(value), condition)).await?;
+        match answer.etag().is_empty() {
+            true => Err(Error::malformed("it has no ETag, so it is not from an S3 store")),
+            false => Ok(()),
+        }
     }
 
     /// Like [`Client::begin_upload`], for an object that will have these headers.
@@ -165,6 +169,8 @@ impl<R: Route> Client<R> {
 }
 
 /// A read that never waits for its key, even if the bucket makes reads wait by default.
+/// It gets the headers as they are stored.
 fn without_waiting(method: Method, bucket: &str, key: &str) -> Result<Request> {
-    Ok(Request::object(method, bucket, key)?.header_if("prefer", Some("wait=0")))
+    let request = Request::object(method, bucket, key)?.header_if("prefer", Some("wait=0"));
+    Ok(request.header_if(shardwright_api::AS_STORED_HEADER, Some(true)))
 }

@@ -134,6 +134,20 @@ impl<R: Route> Client<R> {
         Ok(Part { number, etag: self.route.exchange(&request.payload(value.into())).await?.etag() })
     }
 
+    /// Like [`Client::put_part`]. The store refuses the part unless its bytes have this MD5.
+    pub async fn put_part_with_md5(
+        &self,
+        upload: &Upload,
+        number: u16,
+        (value, md5): (Payload, [u8; 16]),
+    ) -> Result<Part> {
+        let request = upload
+            .request(Method::PUT)?
+            .param("partNumber", number)
+            .header_if("content-md5", Some(base64_simd::STANDARD.encode_to_string(md5)));
+        Ok(Part { number, etag: self.route.exchange(&request.payload(value)).await?.etag() })
+    }
+
     /// Writes the value that consists of these parts, in the order of their numbers.
     pub async fn complete_upload(
         &self,

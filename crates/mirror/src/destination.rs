@@ -31,6 +31,8 @@ const LEASES_ENDED_AT_ONCE: usize = 32;
 #[derive(Default)]
 pub struct Leases {
     are_offered: AtomicBool,
+    /// Each write is on the condition that its key is absent, which leaves no room for a lease.
+    only_adds: AtomicBool,
     /// By bucket, those whose writes have all been answered.
     idle: Mutex<HashMap<String, Vec<Lease>>>,
     /// Those that must be ended, each with the bucket and the key of its unanswered write.
@@ -40,6 +42,10 @@ pub struct Leases {
 impl Leases {
     pub fn offer(&self, are_offered: bool) {
         self.are_offered.store(are_offered, Ordering::Relaxed);
+    }
+
+    pub fn only_add(&self) {
+        self.only_adds.store(true, Ordering::Relaxed);
     }
 
     pub fn are_offered(&self) -> bool {
@@ -59,6 +65,7 @@ pub struct Destination {
     /// This client makes one attempt at each request, and turns to another server after a failure.
     pub client: Client,
     pub patience: Duration,
+    pub is_cluster: bool,
     /// How long the client waits for a silent server, and how many of the servers may have failed.
     silences: (Duration, usize),
     leases: Arc<Leases>,
@@ -71,6 +78,7 @@ impl Destination {
         Ok(Destination {
             client: Client::with_retries(&store.endpoints, &store.config, retries)?,
             patience: PATIENCE,
+            is_cluster: store.config.cluster.is_some(),
             silences: (store.config.timeout, store.endpoints.len() / 2),
             leases: leases.clone(),
             has_unanswered_write: AtomicBool::new(false),
@@ -92,7 +100,7 @@ impl Destination {
                 (began, silent_servers) = (Instant::now(), silent_servers - 1);
             }
             match outcome {
-                Err(error) if is_worth_repeating(&error) && began.elapsed() < self.patience => {}
+                Err(error) if error.is_transient() && began.elapsed() < self.patience => {}
                 outcome => return outcome,
             }
             sleep(backoff).await;
@@ -136,6 +144,9 @@ impl Destination {
     ) -> Result<T> {
         let attempt = &attempt;
         self.ask(|| async move {
+            if self.leases.only_adds.load(Ordering::Relaxed) {
+                return attempt(Condition::Absent).await;
+            }
             if self.leases.are_offered() {
                 return self.write_under_lease((bucket, key), attempt).await;
             }
@@ -205,11 +216,6 @@ impl Destination {
     pub fn take_unanswered_write(&mut self) -> bool {
         std::mem::take(self.has_unanswered_write.get_mut())
     }
-}
-
-/// Some stores say "slow down" with 429.
-fn is_worth_repeating(error: &Error) -> bool {
-    error.is_transient() || error.status() == Some(429)
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use crate::listing::{self, Page, Pair};
 use crate::schedule::{Approach, Key, MAX_FAILING_KEYS};
 use crate::state::{Bucket, Cursor, Progress, now_ms};
 use crate::stores::Stores;
-use crate::{Mirror, RETRY_DELAY};
+use crate::{Mirror, RETRY_DELAY, witness};
 
 const PAGE_LINES: usize = 1000;
 /// The log is polled and not followed as a stream, because a page that is short proves that it has
@@ -325,6 +325,9 @@ impl<'a> Feed<'a> {
             Bucket { keeps_extra, was_empty }
         });
         self.copier.confirm(name, None).await?;
+        if !destination.is_cluster && witness::shows_in_source(&self.copier, name).await? {
+            options.check_within_one_store()?;
+        }
         self.refused.0.remove(bucket);
         self.prepared.insert(bucket.into());
         self.has_unsaved_buckets = true;

@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use shardwright_client::{Error, Listed};
 use tokio::time::timeout;
 use tracing::warn;
 
 use crate::copier::{Copied, Copier};
-use crate::listing::{self, Page, Pair};
 use crate::schedule::Key;
 use crate::stores::Stores;
-use crate::{Mirror, STOP_TIMEOUT, history, is_other_cluster};
+use crate::{Mirror, STOP_TIMEOUT, history, is_other_cluster, listing, witness};
 
 struct Fill<'a> {
     mirror: &'a Mirror,
@@ -42,6 +42,7 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
          `shardwright backup restore` can bring such a cluster up to date"
     );
     mirror.shared.leases.offer(true);
+    mirror.shared.leases.only_add();
     let copier = |_| Copier::new(&stores.destination, &stores.source, &mirror.shared);
     let copiers = (0..options.workers).map(copier).collect::<Result<Vec<_>>>()?;
     let copy = mirror.copier(&stores)?.destination;
@@ -54,6 +55,13 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
     if buckets.is_empty() {
         let names = copiers[0].source.buckets().await.context("listing the copy's buckets")?;
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
+    }
+    let forward = mirror.copier(&stores)?;
+    for name in buckets.values() {
+        ensure!(
+            !witness::has_mark_of(&forward, name, cluster).await?,
+            "a copy can only fill a new cluster, and {name} is a copy of this one"
+        );
     }
     let fill = Fill { mirror, copiers, buckets };
     let outcome = fill.all().await;
@@ -80,8 +88,20 @@ impl Fill<'_> {
         }
         let add = async |copier: &Copier, Object { key, bucket, is_held }: &Object| {
             if !is_held {
-                let bytes = copier.copy(key, bucket).await?.context("it has left the copy")?;
-                self.mirror.totals.lock().count(&Copied::Object { bytes });
+                match copier.copy(key, bucket).await {
+                    // The value that is there may be from an attempt whose answer was lost.
+                    Err(error) if error.downcast_ref().and_then(Error::status) == Some(412) => {
+                        let is_same = copier.has_same_bytes(key, bucket).await?;
+                        ensure!(
+                            is_same,
+                            "it has been given another value meanwhile, which is kept"
+                        );
+                    }
+                    copied => {
+                        let bytes = copied?.context("it has left the copy")?;
+                        self.mirror.totals.lock().count(&Copied::Object { bytes });
+                    }
+                }
             }
             Ok(())
         };
@@ -96,11 +116,15 @@ impl Fill<'_> {
 
     /// Does `work` for every object of the copy, and then fails if that has failed for any.
     async fn each(&self, work: impl AsyncFn(&Copier, &Object) -> Result<()>) -> Result<()> {
-        let Copier { source: copy, destination: cluster, .. } = &self.copiers[0];
+        let copy = &self.copiers[0].source;
         for (bucket, name) in &self.buckets {
-            let attempt = async |(pair, copier): (Pair, _)| {
-                let key = Key { bucket: name.clone(), key: pair.key };
-                let object = Object { key, bucket, is_held: pair.original.is_some() };
+            let attempt = async |(listed, copier): (Listed, &Copier)| {
+                let (key, cluster) =
+                    (Key { bucket: name.clone(), key: listed.key }, &copier.destination);
+                let held =
+                    cluster.ask(|| cluster.client.head_with_metadata(bucket, &key.key)).await;
+                let object =
+                    Object { key, bucket, is_held: held.context("reading the cluster")?.is_some() };
                 match work(copier, &object).await {
                     Err(error) if !is_other_cluster(&error) => {
                         warn!("cannot fill in {:?} of bucket {bucket}: {error:#}", object.key.key);
@@ -110,14 +134,12 @@ impl Fill<'_> {
                     outcome => outcome,
                 }
             };
-            let mut after = Some(String::new());
-            while let Some(start) = after {
-                let held = cluster.ask(|| Page::read(&cluster.client, bucket, &start)).await;
-                let copied = Page::read(copy, name, &start).await.context("listing the copy")?;
-                let comparison = listing::compare(&held.context("listing the cluster")?, &copied);
-                after = comparison.end;
-                let pairs = comparison.keys.into_iter().filter(|pair| pair.copy.is_some());
-                let attempts = stream::iter(pairs.zip(self.copiers.iter().cycle())).map(attempt);
+            let mut next = Some(None);
+            while let Some(page) = next {
+                let listing = listing::walk(copy, name, page).await.context("listing the copy")?;
+                next = listing.next.map(Some);
+                let objects = listing.objects.into_iter().zip(self.copiers.iter().cycle());
+                let attempts = stream::iter(objects).map(attempt);
                 attempts.buffer_unordered(self.copiers.len()).try_collect::<()>().await?;
             }
         }

@@ -25,6 +25,7 @@ mod fill;
 mod guard;
 mod history;
 mod listing;
+mod names;
 mod sample;
 mod schedule;
 mod state;
@@ -159,6 +160,10 @@ pub struct Mirror {
     scheduled: Notify,
     shared: Arc<Shared>,
     totals: Mutex<Totals>,
+    /// Held while the destination's mark is replaced, so that it never goes back.
+    asking_history: tokio::sync::Mutex<()>,
+    /// The progress that the destination's mark covers. No more than this is saved.
+    covered: Mutex<Progress>,
     warned_at: Mutex<Option<Instant>>,
 }
 
@@ -209,6 +214,8 @@ impl Mirror {
             scheduled: Notify::new(),
             shared: Shared::new(options.state_dir.clone()),
             totals: Mutex::default(),
+            asking_history: Default::default(),
+            covered: Mutex::default(),
             warned_at: Mutex::default(),
             options,
         })
@@ -247,6 +254,7 @@ impl Mirror {
         };
         let (mut workers, sampler) = (Workers::new(self, &stores)?, self.copier(&stores)?);
         let feed = Feed::new(self, &stores)?;
+        *self.covered.lock() = self.schedule.lock().done().clone();
         // Record that this run has started, so that after a crash the next run expects late writes.
         self.save(false).await?;
         let catch_up = async {
@@ -254,12 +262,14 @@ impl Mirror {
             unanswered::recheck(self, &sampler, usize::MAX).await?;
             self.await_keys().await;
             self.check_none_given_up()?;
+            self.cover_progress(&sampler).await?;
             sample::check_every_bucket(self, &sampler, true).await
         };
         let outcome = tokio::select! {
             outcome = catch_up => outcome,
             error = workers.dispatch() => error,
             error = self.keep_saving() => error,
+            error = self.keep_covering(&sampler) => error,
             error = self.keep_sampling(&sampler) => error,
             never = self.keep_renewing(&sampler) => never,
             stopped = stop => stopped,
@@ -272,7 +282,7 @@ impl Mirror {
                 !outcome.as_ref().is_err_and(is_doubt) && sampler.renew_marks().await.is_ok();
         };
         let _ = timeout(STOP_TIMEOUT, join(renew, sampler.destination.tidy_up())).await;
-        let _ = timeout(MARK_TIMEOUT, sample::check_history(self, &sampler)).await;
+        let _ = timeout(MARK_TIMEOUT, self.cover_progress(&sampler)).await;
         let saved = self.save(is_drained).await;
         if let Some(witness) = self.shared.witness.get()
             && is_renewed
@@ -419,6 +429,18 @@ impl Mirror {
     }
 
     /// It returns only with an error.
+    async fn keep_covering(&self, copier: &Copier) -> Result<()> {
+        loop {
+            sleep(SAVE_INTERVAL).await;
+            match self.cover_progress(copier).await {
+                Err(error) if error.is::<Doubt>() || is_other_cluster(&error) => return Err(error),
+                Err(error) => self.warn(&error),
+                Ok(()) => {}
+            }
+        }
+    }
+
+    /// It returns only with an error.
     async fn keep_saving(&self) -> Result<()> {
         loop {
             sleep(SAVE_INTERVAL).await;
@@ -426,11 +448,17 @@ impl Mirror {
         }
     }
 
+    /// Takes a mark of the destination that covers all that has been copied.
+    async fn cover_progress(&self, copier: &Copier) -> Result<()> {
+        let progress = self.schedule.lock().done().clone();
+        sample::check_history(self, copier).await?;
+        *self.covered.lock() = progress;
+        Ok(())
+    }
+
     async fn save(&self, is_drained: bool) -> Result<()> {
-        let (progress, pending_keys) = {
-            let schedule = self.schedule.lock();
-            (schedule.done().clone(), schedule.pending())
-        };
+        let (progress, pending_keys) =
+            (self.covered.lock().clone(), self.schedule.lock().pending());
         if let Some(witness) = self.shared.witness.get() {
             let dates = witness.dates.lock().clone();
             self.state.known.lock().marked.extend(dates);

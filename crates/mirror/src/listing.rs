@@ -19,11 +19,11 @@ impl Page {
         let start_after = (!after.is_empty()).then(|| after.to_owned());
         let mut options = ListOptions { start_after, ..ListOptions::default() };
         loop {
-            let mut listing: Listing = match client.list(bucket, &options).await {
-                Err(error) if error.has_code("NoSuchBucket") => Default::default(),
-                listing => listing?,
-            };
-            listing.objects.retain(|it| it.size > 0 || !it.key.starts_with(witness::PREFIX));
+            let mut listing = list(client, bucket, &options).await?;
+            // Some stores list directory by directory. Such a page may lack keys of its range, but it
+            // never takes the cursor back.
+            listing.objects.retain(|it| it.key.as_str() > after);
+            listing.objects.sort_by(|one, other| one.key.cmp(&other.key));
             // A versioned bucket can give an empty page in the middle of its keys.
             if listing.next.is_none() || !listing.objects.is_empty() {
                 return Ok(Page { objects: listing.objects, has_more: listing.next.is_some() });
@@ -40,6 +40,20 @@ impl Page {
     pub fn end(&self) -> Option<&String> {
         self.objects.last().filter(|_| self.has_more).map(|last| &last.key)
     }
+}
+
+/// A page in the store's own order. Following [`Listing::next`] gives every key, whatever that order is.
+pub async fn walk(client: &Client, bucket: &str, page: Option<String>) -> Result<Listing> {
+    list(client, bucket, &ListOptions { page, ..ListOptions::default() }).await
+}
+
+async fn list(client: &Client, bucket: &str, options: &ListOptions) -> Result<Listing> {
+    let mut listing = match client.list(bucket, options).await {
+        Err(error) if error.has_code("NoSuchBucket") => Listing::default(),
+        listing => listing?,
+    };
+    listing.objects.retain(|it| !witness::is_mark(it));
+    Ok(listing)
 }
 
 /// The range of keys that two pages both cover.
@@ -79,7 +93,8 @@ impl Pair {
     pub fn approach(&self, keeps_extra: bool, spares: bool) -> Option<Approach> {
         match (&self.original, &self.copy) {
             (None, _) if keeps_extra => None,
-            (Some(_), Some(_)) if spares => Some(Approach::Spare),
+            // A key that the page lacks may yet be in the copy.
+            (Some(_), _) if spares => Some(Approach::Spare),
             (original, copy) if original == copy => Some(Approach::Compare),
             _ => Some(Approach::Replace),
         }

@@ -72,6 +72,7 @@ pub async fn check_next_page(mirror: &Mirror, copier: &Copier) -> Result<()> {
 
 /// A destination that is a cluster can say for all keys at once that it has not gone back.
 pub async fn check_history(mirror: &Mirror, copier: &Copier) -> Result<()> {
+    let _turn = mirror.asking_history.lock().await;
     let Known { destination_cluster, destination_mark, .. } = *mirror.state.known.lock();
     if destination_cluster.is_some() {
         let mark = history::pin_copy(&copier.destination, destination_mark).await?;
@@ -130,6 +131,7 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
                 ))
         })
     });
+    suspects.retain(|it| !copier.may_mistake(&it.key));
     suspects.sort_by_key(|it| &it.last_modified);
 
     for suspect in suspects.into_iter().take(MAX_SUSPECTS) {

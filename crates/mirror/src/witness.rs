@@ -5,7 +5,7 @@
 //! upload, which any store can hold, and which no reader of the copy sees. A mark is removed only when
 //! the source has shown that it continues from there, and a later one is in place.
 //!
-//! Where uploads are refused, the mark is an empty object. That is taken out when a run ends, and the
+//! Where uploads are refused or not listed, the mark is an empty object. That is taken out when a run ends, and the
 //! next run then judges the copy as it does one whose mark has been aborted: by all of its keys.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -15,15 +15,14 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
-use shardwright_client::{ClusterIdentity, Error, ListOptions, Mark, Position, Upload};
+use shardwright_client::{ClusterIdentity, Error, ListOptions, Listed, Mark, Position, Upload};
 
 use crate::copier::Copier;
 use crate::history::lacks_write;
-use crate::listing::Page;
 use crate::schedule::Key;
 use crate::state::Known;
 use crate::stores::Doubt;
-use crate::{Mirror, sample, unmarked};
+use crate::{Mirror, listing, sample, unmarked};
 
 pub const PREFIX: &str = ".shardwright-mark-";
 const LEAVING: &str = "leaving a mark in the copy";
@@ -74,7 +73,8 @@ impl Witness {
             let (found, date) = (list(copier, name).await?, known.marked.get(name));
             self.verify(copier, &found, |_| false).await?;
             let check = async {
-                let Some(date) = date else {
+                // Earlier releases stored an empty date if the store showed none.
+                let Some(date) = date.filter(|date| !date.is_empty()) else {
                     return unmarked::check(copier, (known, is_listing), &trail, (bucket, name))
                         .await;
                 };
@@ -120,11 +120,21 @@ impl Witness {
         let (mut begun, mut found) = (None, Vec::new());
         if !left.is_object {
             let begin = destination.ask(|| client.begin_upload(name, &key, None));
-            let (upload, listed) = tokio::join!(begin, uploads(copier, name));
+            // The first listing comes afterwards, to see that the store shows the mark, with a date.
+            let is_first = left.mark.is_none();
+            let (upload, listed) = match is_first {
+                true => (begin.await, uploads(copier, name).await),
+                false => tokio::join!(begin, uploads(copier, name)),
+            };
             begun = unless_refused(upload).context(LEAVING)?;
             let listed = unless_refused(listed).context(LISTING)?;
             left.is_object = begun.is_none() || listed.is_none();
             found = listed.unwrap_or_default();
+            let is_shown = found.iter().any(|it| it.key == key && !it.date.is_empty());
+            if let Some(upload) = begun.take_if(|_| is_first && !is_shown) {
+                left.is_object = true;
+                let _ = client.abort_upload(&upload).await;
+            }
         }
         if left.is_object {
             destination.ask(|| client.put(name, &key, "")).await.context(LEAVING)?;
@@ -199,8 +209,37 @@ impl Witness {
 
     fn note_date(&self, name: &str, found: &[Found]) {
         let latest = found.iter().map(|it| it.date.clone()).max();
-        self.dates.lock().insert(name.into(), latest.unwrap_or_default());
+        if let Some(latest) = latest.filter(|date| !date.is_empty()) {
+            self.dates.lock().insert(name.into(), latest);
+        }
     }
+}
+
+/// The cluster whose mark has this name, if it is the name of one.
+pub fn cluster_in(key: &str) -> Option<ClusterIdentity> {
+    let name = key.strip_prefix(PREFIX)?;
+    name.match_indices('-')
+        .find_map(|(at, _)| name[at + 1..].parse::<Mark>().ok().and(name[..at].parse().ok()))
+}
+
+pub fn is_mark(object: &Listed) -> bool {
+    object.size == 0 && cluster_in(&object.key).is_some()
+}
+
+pub async fn has_mark_of(copier: &Copier, name: &str, cluster: ClusterIdentity) -> Result<bool> {
+    let found = list(copier, name).await?;
+    Ok(found.iter().filter_map(|it| cluster_in(&it.key)).any(|it| it.id == cluster.id))
+}
+
+/// Whether a mark that was put in the copy as an object has appeared in the source's bucket of that name.
+pub async fn shows_in_source(copier: &Copier, name: &str) -> Result<bool> {
+    let found = unless_refused(objects(copier, name).await).context(LISTING)?;
+    for Found { key, .. } in found.unwrap_or_default() {
+        if copier.head_original(&Key { bucket: name.into(), key }).await?.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Those of a copy's marks that the store agrees to list.
@@ -228,8 +267,12 @@ async fn objects(copier: &Copier, name: &str) -> Result<Vec<Found>, Error> {
     let options = ListOptions { prefix: PREFIX.into(), ..ListOptions::default() };
     let listed =
         destination.ask(|| destination.client.list(name, &options)).await?.objects.into_iter();
-    let found = listed.map(|it| Found { key: it.key, date: it.last_modified, upload: None });
-    Ok(found.filter(|it| it.key.starts_with(PREFIX)).collect())
+    let found = listed.filter(is_mark).map(|it| Found {
+        key: it.key,
+        date: it.last_modified,
+        upload: None,
+    });
+    Ok(found.collect())
 }
 
 async fn remove(copier: &Copier, name: &str, mark: &Found) -> Result<(), Error> {
@@ -242,7 +285,7 @@ async fn remove(copier: &Copier, name: &str, mark: &Found) -> Result<(), Error> 
 
 fn unless_refused<T>(answer: Result<T, Error>) -> Result<Option<T>, Error> {
     match answer {
-        Err(error @ Error::Refused(_)) if error.status() != Some(429) => Ok(None),
+        Err(Error::Refused(_)) => Ok(None),
         answer => answer.map(Some),
     }
 }
@@ -255,11 +298,12 @@ async fn check_unchanged(
     (bucket, name): (&str, &str),
     date: &str,
 ) -> Result<()> {
-    let (destination, mut next) = (&copier.destination, Some(String::new()));
-    while let Some(after) = next {
-        let page = destination.ask(|| Page::read(&destination.client, name, &after)).await;
+    let (destination, mut next) = (&copier.destination, Some(None));
+    while let Some(token) = next {
+        let page =
+            destination.ask(|| listing::walk(&destination.client, name, token.clone())).await;
         let page = page.context("listing the copy")?;
-        next = page.end().cloned();
+        next = page.next.map(Some);
         for listed in
             page.objects.into_iter().filter(|it| second_of(&it.last_modified) > second_of(date))
         {

@@ -10,6 +10,7 @@ use tracing::warn;
 
 use crate::copier::{Copied, Copier, Differs};
 use crate::destination::PATIENCE;
+use crate::names::Unfit;
 use crate::schedule::{Key, Task};
 use crate::stores::{Doubt, Stores};
 use crate::{LATE_WRITE_WINDOW, Mirror, is_other_cluster};
@@ -96,7 +97,10 @@ impl<'a> Workers<'a> {
     fn finish(&mut self, Ended { mut copier, task, outcome }: Ended) -> Result<()> {
         let (mirror, now) = (self.mirror, Instant::now());
         let is_hopeless = |error: &anyhow::Error| {
-            mirror.options.once && (task.failures + 1 >= MAX_FAILURES || error.is::<Differs>())
+            mirror.options.once
+                && (task.failures + 1 >= MAX_FAILURES
+                    || error.is::<Differs>()
+                    || error.is::<Unfit>())
         };
         let is_unanswered = copier.take_unanswered_write();
         if is_unanswered {

@@ -3,6 +3,7 @@
 mod bad_keys;
 mod filling;
 mod late_writes;
+mod odd_stores;
 mod old_disks;
 mod own_etags;
 pub mod proxy;

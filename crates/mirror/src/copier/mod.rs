@@ -21,8 +21,9 @@ use tokio::sync::Semaphore;
 use crate::Store;
 use crate::destination::{Destination, Leases};
 use crate::guard::Guard;
+use crate::names::{self, Unfit};
 use crate::schedule::{Approach, Key, Task};
-use crate::witness::Witness;
+use crate::witness::{self, Witness};
 
 /// How many parts and large objects are in transit at once, whatever the number of workers.
 const LARGE_TRANSFERS: usize = 16;
@@ -104,6 +105,10 @@ impl Copier {
         copy_bucket: &str,
         complete: Option<Position>,
     ) -> Result<Copied> {
+        if let Some(unfit) = self.unfit(&key.key) {
+            ensure!(self.head_original(key).await?.is_none(), unfit);
+            return Ok(Copied::Nothing);
+        }
         self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
         if *approach != Approach::Replace
             && let Some(copy) = self.head_copy(key, copy_bucket).await?
@@ -124,6 +129,17 @@ impl Copier {
         }
         self.confirm(copy_bucket, None).await?;
         self.delete(key, copy_bucket).await
+    }
+
+    /// Why no request may name this key in the copy, if that is so.
+    fn unfit(&self, key: &str) -> Option<Unfit> {
+        let mark = witness::cluster_in(key).map(|_| Unfit::Mark);
+        mark.or(self.may_mistake(key).then_some(Unfit::Ambiguous))
+    }
+
+    /// Whether the destination may take this key for another.
+    pub fn may_mistake(&self, key: &str) -> bool {
+        !self.destination.is_cluster && names::is_ambiguous(key)
     }
 
     /// Comes between reading from the source, and changing a copy. The state directory and the copy then

@@ -115,7 +115,8 @@ impl Copier {
         if let Some(asked) = range.map(|range| range.end - range.start) {
             ensure!(value.size() == asked, "the source sent {} bytes for {asked}", value.size());
         }
-        let put = || self.destination.client.put_part(upload, number, value.clone());
+        let put =
+            || self.destination.client.put_part_with_md5(upload, number, (value.clone(), md5));
         Ok((self.destination.ask(put).await.context(DESTINATION)?, md5))
     }
 }

@@ -157,7 +157,14 @@ pub fn answer(download: Download, request: &Parts, query: &Query) -> S3Result<Re
         true => authenticate(info, StatusCode::NOT_MODIFIED, request, query)?,
         false => describe(info, read.range_of(info)?, request, query)?,
     };
-    caching::limit(download.standing, reply.headers_mut());
+    // A viewer must not be able to make a shared cache keep a stub.
+    let is_signed = request
+        .headers
+        .get(header::AUTHORIZATION)
+        .is_some_and(|it| it.as_bytes().starts_with(b"AWS4-"));
+    if !(is_signed && request.headers.contains_key(shardwright_api::AS_STORED_HEADER)) {
+        caching::limit(download.standing, reply.headers_mut());
+    }
     if request.method != Method::HEAD && !is_cached {
         *reply.body_mut() = reply::stream(download.body);
     }

@@ -1,0 +1,133 @@
+//! Stores, proxies and objects that are not what a mirror or a backup might take them for.
+
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use super::proxy::{disguised, refusal, refusing, serve, withholding};
+use super::{
+    assert_copied, assert_holds, command, command_through, go_back, keep_disk, put, put_in_one_part,
+};
+use crate::harness::mirror::{caught_up, put_raw, start};
+use crate::harness::{BUCKET, Cluster, backup, fails, succeeds};
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_fill_keeps_a_value_that_is_written_meanwhile() {
+    let (new, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&copy, "key other", "old").await;
+    let (proxy, mut withheld) = withholding(&copy, format!("GET /{BUCKET}/key"), |it| it).await;
+    let mut fill = start(&new, &mut command_through(&new, (&proxy, &copy), "--fill"));
+    let read = withheld.recv().await.unwrap();
+    put(&new, "key", "acknowledged").await;
+    _ = read.answer.send(read.request.send(copy.endpoint(0)).await);
+    assert_eq!(fill.exit().await.code(), Some(1));
+    assert_holds(&new, "key=acknowledged other=old").await;
+}
+
+#[tokio::test]
+async fn a_fill_without_the_state_directory_knows_the_source_by_its_mark() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    source.client().delete(BUCKET, "key").await.unwrap();
+    std::fs::remove_dir_all(source.site.path("mirror")).unwrap();
+    assert!(fails(&mut command(&source, &copy, "--fill")).await.contains("a copy of this one"));
+    assert_holds(&source, "key").await;
+}
+
+#[tokio::test]
+async fn an_object_whose_name_begins_like_a_mark_is_copied_and_stays() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, ".shardwright-mark-empty", "").await;
+    for key in [".shardwright-mark-notes", "second", "third"] {
+        put(&source, key, "value").await;
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        assert_copied(&source, &copy).await;
+    }
+}
+
+#[tokio::test]
+async fn a_segment_of_one_redundant_encoder_is_copied_with_its_own_lifetime() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    source
+        .client()
+        .set_mode(BUCKET, "live/", shardwright_client::Mode::Redundant(true))
+        .await
+        .unwrap();
+    assert_eq!(put_raw(&source, "live/1.ts", b"cache-control: max-age=86400\r\n").await, 200);
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let (_, headers) =
+        copy.client().head_with_metadata(BUCKET, "live/1.ts").await.unwrap().unwrap();
+    assert_eq!(headers.get("cache-control"), Some("max-age=86400"));
+}
+
+#[tokio::test]
+async fn a_copy_that_loses_the_last_delete_is_not_called_complete() {
+    let (source, mut copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "kept deleted", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    keep_disk(&mut copy).await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    let mirror = start(&source, &mut command(&source, &copy, ""));
+    caught_up(&source).await;
+    drop(mirror);
+    go_back(&mut copy).await;
+    assert!(fails(&mut command(&source, &copy, "--once")).await.contains("has lost writes"));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn neither_a_cut_listing_nor_a_web_page_passes_for_a_store() {
+    let cluster = Cluster::new(1).await;
+    let cut = "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>";
+    for (body, why) in [(cut, "cuts its listing short"), ("<html></html>", "not a listing")] {
+        let answer = format!(
+            "HTTP/1.1 200 OK\r\nconnection: close\r\ncontent-length: {}\r\n\r\n{body}",
+            body.len()
+        );
+        let store = serve(move |_| std::future::ready(answer.clone().into_bytes())).await;
+        let fill = command_through(&cluster, (&store, &cluster), &format!("{BUCKET} --fill"));
+        for mut command in [
+            fill,
+            backup::command(&cluster, (&store, &cluster.credentials()), "run --bucket backups"),
+        ] {
+            let said = fails(&mut command).await;
+            assert!(said.contains(why), "{said}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_demands_md5s_takes_a_backup_and_a_copy() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put_in_one_part(&source, "film", "frames").await;
+    let lacks_md5 = |head: &str| {
+        head.starts_with("PUT")
+            && !head.contains("content-length: 0\r")
+            && !head.contains("content-md5: ")
+    };
+    let proxy = refusing(&copy, 400, lacks_md5).await;
+    succeeds(&mut backup::command(&source, (&proxy, &copy.credentials()), "run --bucket backups"))
+        .await;
+    succeeds(&mut command_through(&source, (&proxy, &copy), "--once")).await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backup_is_verified_through_throttling_and_the_404_of_a_proxy() {
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let key = store.credentials();
+    put(&source, "key", "value").await;
+    succeeds(&mut backup::command(&source, (store.endpoint(0), &key), "run --bucket backups"))
+        .await;
+    for status in [404, 429] {
+        let (server, reads) = (store.endpoint(0).to_owned(), AtomicUsize::new(0));
+        let proxy = serve(move |request| {
+            let is_refused = request.head.starts_with("GET /backups/")
+                && reads.fetch_add(1, Ordering::Relaxed) < 3;
+            let server = server.clone();
+            async move {
+                if is_refused { refusal(status) } else { disguised(request.send(&server).await) }
+            }
+        });
+        succeeds(&mut backup::command(&source, (&proxy.await, &key), "verify --bucket backups"))
+            .await;
+    }
+}
