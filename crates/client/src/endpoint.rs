@@ -21,13 +21,12 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
-use tokio_rustls::TlsConnector;
 
 use crate::answer::Answer;
 use crate::payload::Body;
 use crate::request::{Request, Route};
 use crate::sign::Signer;
-use crate::{ClusterIdentity, Config, Error, Result};
+use crate::{ClusterIdentity, Config, Error, Result, Trust};
 
 const MAX_IDLE_CONNECTIONS: usize = 1024;
 /// Room for all that a value may keep, and for what a store and its proxies add.
@@ -45,9 +44,9 @@ struct Shared {
     timeout: Duration,
     signer: Signer,
     cluster: Option<ClusterIdentity>,
-    /// For HTTPS: the connector, and the name that the server's certificate must have.
-    tls: Option<(TlsConnector, ServerName<'static>)>,
     level: Mutex<Option<u8>>,
+    /// For HTTPS: the CAs, and the name that the server's certificate must have.
+    tls: Option<(Trust, ServerName<'static>)>,
     idle: Mutex<Vec<(Instant, Connection)>>,
 }
 
@@ -97,7 +96,8 @@ impl Endpoint {
         let authority = bare.parse::<hyper::http::uri::Authority>().map_err(|_| invalid())?;
         let secure = || {
             let name = ServerName::try_from(authority.host().trim_matches(['[', ']']).to_owned());
-            Ok((config.trust.connector()?, name.map_err(|_| invalid())?))
+            config.trust.connector()?;
+            Ok((config.trust.clone(), name.map_err(|_| invalid())?))
         };
         let port = authority.port_u16().unwrap_or(if is_secure { 443 } else { 80 });
         Ok(Endpoint(Arc::new(Shared {
@@ -230,7 +230,8 @@ impl Endpoint {
             .map_err(|elapsed| self.unreachable(&elapsed))?
             .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
             .map_err(|error| self.unreachable(&error))?;
-        let Some((connector, name)) = &self.0.tls else { return self.handshake(stream).await };
+        let Some((trust, name)) = &self.0.tls else { return self.handshake(stream).await };
+        let connector = trust.connector().map_err(|error| self.unreachable(&error))?;
         let secured = timeout(self.timeout(), Box::pin(connector.connect(name.clone(), stream)));
         let secured = secured.await.map_err(|elapsed| self.unreachable(&elapsed))?;
         Box::pin(self.handshake(secured.map_err(|error| self.unreachable(&error))?)).await

@@ -73,7 +73,7 @@ pub use error::{Error, Refusal, Result};
 pub use failover::{Failover, Retries};
 pub use forward::Forwarded;
 pub use leases::{Lease, Unfinished};
-pub use lifecycle::{Deadline, Expiry, KeyFilter, Lifecycle};
+pub use lifecycle::{Deadline, Deletion, Expiry, KeyFilter, Lifecycle};
 pub use listing::{ListOptions, Listed, Listing};
 pub use log::{Lines, LogLine, LogOp, LogQuery, LogScope};
 pub use metadata::Metadata;

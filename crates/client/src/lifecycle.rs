@@ -51,6 +51,19 @@ pub enum Deadline {
     Date(String),
 }
 
+/// One way in which a rule deletes values.
+#[derive(Clone, Copy, Debug)]
+pub struct Deletion<'a> {
+    /// Their keys.
+    pub keys: KeyFilter<'a>,
+    /// When it deletes them.
+    pub deadline: &'a Deadline,
+    /// Whether they are noncurrent versions, whose age counts from when they were replaced.
+    pub is_of_old_versions: bool,
+    /// Whether they must have certain tags.
+    pub needs_tags: bool,
+}
+
 /// A bucket's lifecycle rules.
 #[derive(Clone, Debug, Default)]
 pub struct Lifecycle(Vec<Rule>);
@@ -59,8 +72,11 @@ pub struct Lifecycle(Vec<Rule>);
 struct Rule {
     id: String,
     prefix: String,
-    /// It is `None` if the rule is disabled, goes by tags, or only aborts uploads.
+    needs_tags: bool,
+    /// When objects expire. It is `None` if the rule is disabled.
     deadline: Option<Deadline>,
+    /// The same for noncurrent versions.
+    noncurrent: Option<Deadline>,
     /// The content of its element.
     xml: String,
 }
@@ -74,14 +90,16 @@ struct RuleXml {
     prefix: Option<String>,
     filter: FieldsXml,
     expiration: FieldsXml,
+    noncurrent_version_expiration: FieldsXml,
 }
 
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 struct FieldsXml {
     prefix: String,
-    tag: Option<IgnoredAny>,
-    and: Option<IgnoredAny>,
+    tag: Vec<IgnoredAny>,
+    and: Option<Box<FieldsXml>>,
+    noncurrent_days: Option<u64>,
     days: Option<u64>,
     date: Option<String>,
 }
@@ -92,20 +110,61 @@ impl Rule {
     }
 
     fn parse(xml: &str) -> Result<Rule> {
-        let RuleXml { id, status, prefix, filter, expiration } =
+        let RuleXml { id, status, prefix, filter, expiration, noncurrent_version_expiration } =
             quick_xml::de::from_str(&format!("<Rule>{xml}</Rule>")).map_err(Error::malformed)?;
         let unit_s = if id.starts_with(IN_SECONDS) { 1 } else { 86_400 };
-        let age = expiration.days.map(|count| Deadline::Age(count.saturating_mul(unit_s)));
-        let is_for_all = status == "Enabled" && filter.tag.or(filter.and).is_none();
-        let deadline = age.or(expiration.date.map(Deadline::Date)).filter(|_| is_for_all);
-        Ok(Rule { id, prefix: prefix.unwrap_or(filter.prefix), deadline, xml: xml.into() })
+        let age = |count: u64| Deadline::Age(count.saturating_mul(unit_s));
+        let [deadline, noncurrent] = [
+            expiration.days.map(age).or(expiration.date.map(Deadline::Date)),
+            noncurrent_version_expiration.noncurrent_days.map(age),
+        ]
+        .map(|deadline| deadline.filter(|_| status == "Enabled"));
+        let filter = filter.and.as_deref().unwrap_or(&filter);
+        let prefix = prefix.unwrap_or_else(|| filter.prefix.clone());
+        Ok(Rule {
+            id,
+            prefix,
+            needs_tags: !filter.tag.is_empty(),
+            deadline,
+            noncurrent,
+            xml: xml.into(),
+        })
+    }
+
+    /// Removes an action. Returns whether it has others.
+    fn cut(&mut self, action: &str) -> bool {
+        if let Some((before, rest)) = self.xml.split_once(&format!("<{action}>"))
+            && let Some((_, after)) = rest.split_once(&format!("</{action}>"))
+        {
+            self.xml = [before, after].concat();
+        }
+        ["<AbortIncompleteMultipartUpload>", "Expiration>", "Transition>"]
+            .iter()
+            .any(|other| self.xml.contains(other))
     }
 }
 
 impl Lifecycle {
-    /// The keys and the deadline of each rule that deletes objects.
+    /// Every way in which these rules delete values.
+    pub fn deletions(&self) -> impl Iterator<Item = Deletion<'_>> {
+        self.0.iter().flat_map(|rule| {
+            let (keys, needs_tags) = (rule.keys(), rule.needs_tags);
+            let both = [(&rule.deadline, false), (&rule.noncurrent, true)];
+            both.into_iter().filter_map(move |(deadline, is_of_old_versions)| {
+                Some(Deletion {
+                    keys,
+                    deadline: deadline.as_ref()?,
+                    is_of_old_versions,
+                    needs_tags,
+                })
+            })
+        })
+    }
+
+    /// The keys and the deadline of each rule that deletes current objects, whatever their tags.
     pub fn deadlines(&self) -> impl Iterator<Item = (KeyFilter<'_>, &Deadline)> {
-        self.0.iter().filter_map(|rule| Some((rule.keys(), rule.deadline.as_ref()?)))
+        let plain = self.deletions().filter(|it| !it.is_of_old_versions && !it.needs_tags);
+        plain.map(|it| (it.keys, it.deadline))
     }
 
     /// Adds a rule. Only Shardwright counts it in seconds, and heeds its suffix.
@@ -121,20 +180,32 @@ impl Lifecycle {
              <Expiration><Days>{after_s}</Days></Expiration>"
         );
         let deadline = Some(Deadline::Age(after_s.into()));
-        self.0.push(Rule { id, prefix: prefix.into(), deadline, xml });
+        self.0.push(Rule {
+            id,
+            prefix: prefix.into(),
+            needs_tags: false,
+            deadline,
+            noncurrent: None,
+            xml,
+        });
     }
 
     /// Removes the deadlines of exactly these keys. A rule that also aborts uploads goes on doing so.
     pub fn remove(&mut self, keys: KeyFilter) {
         self.0.retain_mut(|rule| {
-            if rule.keys() != keys || rule.deadline.take().is_none() {
-                return true;
-            }
-            let (before, rest) = rule.xml.split_once("<Expiration>").unwrap_or_default();
-            rule.xml = [before, rest.split_once("</Expiration>").unwrap_or_default().1].concat();
-            rule.xml.contains("<AbortIncompleteMultipartUpload>")
-                || rule.xml.contains("<NoncurrentVersionExpiration>")
-                || rule.xml.contains("Transition>")
+            rule.keys() != keys
+                || rule.needs_tags
+                || rule.deadline.take().is_none()
+                || rule.cut("Expiration")
+        });
+    }
+
+    /// Removes all the deletions of exactly these keys, also by tags and of old versions.
+    pub fn keep(&mut self, keys: KeyFilter) {
+        self.0.retain_mut(|rule| {
+            rule.keys() != keys
+                || (rule.deadline.take().is_none() || rule.cut("Expiration"))
+                    && (rule.noncurrent.take().is_none() || rule.cut("NoncurrentVersionExpiration"))
         });
     }
 

@@ -32,6 +32,9 @@ pub struct LogLine {
     /// The id of the version that it removed or changed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub version_id: Option<String>,
+    /// Whether the version that it removed was the newest, so that the key's value may have changed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub was_latest: Option<bool>,
     /// The length of its value in bytes.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub size: Option<u64>,
@@ -143,11 +146,13 @@ impl Sent {
         enum Other {
             Heartbeat { position: Position },
         }
-        serde_json::from_slice(text).map(Sent::Line).or_else(|error| {
-            let Other::Heartbeat { position } =
-                serde_json::from_slice(text).map_err(|_| Error::malformed(error))?;
-            Ok(Sent::Heartbeat(position))
-        })
+        let line: Box<LogLine> = serde_json::from_slice(text).map_err(Error::malformed)?;
+        if line.op == LogOp::Unknown
+            && let Ok(Other::Heartbeat { position }) = serde_json::from_slice(text)
+        {
+            return Ok(Sent::Heartbeat(position));
+        }
+        Ok(Sent::Line(line))
     }
 }
 

@@ -125,7 +125,9 @@ impl Reader {
             .client
             .open(&self.bucket, &self.key, self.id.as_deref(), Some(rest))
             .await?)
-            .filter(|download| download.info == self.download.info)
+            .filter(|download| {
+                Info { lock: self.info().lock, ..download.info.clone() } == *self.info()
+            })
             .ok_or_else(|| Error::Unknown("the object changed while it was being read".into()))?;
         Ok(())
     }

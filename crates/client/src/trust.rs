@@ -1,8 +1,10 @@
 //! Which CAs the client trusts for HTTPS.
 
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
+use parking_lot::Mutex;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -11,21 +13,33 @@ use tokio_rustls::TlsConnector;
 
 use crate::{Error, Result};
 
-/// The CAs to trust: by default, the system's. They are loaded once, and shared by all clones.
+/// The CAs to trust: by default, the system's. They are shared by all clones.
 #[derive(Clone, Default)]
 pub struct Trust {
     file: Option<PathBuf>,
-    connector: Arc<OnceLock<Result<TlsConnector>>>,
+    loaded: Arc<Mutex<Option<Loaded>>>,
+}
+
+struct Loaded {
+    /// What the file held just before.
+    pem: Option<Vec<u8>>,
+    connector: TlsConnector,
 }
 
 impl Trust {
-    /// Trusts only the CAs in this PEM file.
+    /// Trusts only the CAs in this PEM file, as it is when each connection is made.
     pub fn only(file: impl Into<PathBuf>) -> Trust {
-        Trust { file: Some(file.into()), connector: Arc::default() }
+        Trust { file: Some(file.into()), loaded: Arc::default() }
     }
 
     pub(crate) fn connector(&self) -> Result<TlsConnector> {
-        self.connector.get_or_init(|| self.load()).clone()
+        let pem = self.file.as_ref().and_then(|file| fs::read(file).ok());
+        let mut loaded = self.loaded.lock();
+        match &*loaded {
+            // A file that has been moved away does not stop a running client.
+            Some(known) if known.pem == pem || pem.is_none() => Ok(known.connector.clone()),
+            _ => Ok(loaded.insert(Loaded { pem, connector: self.load()? }).connector.clone()),
+        }
     }
 
     fn load(&self) -> Result<TlsConnector> {

@@ -13,6 +13,7 @@ use shardwright_api::{Credential, Links, Name, Service, is_playlist};
 
 use crate::auth::caller::Caller;
 use crate::auth::keys::{self, KeyOperation};
+use crate::auth::sigv4::UrlExpiry;
 use crate::body::payload::Payload;
 use crate::bucket::config::Configs;
 use crate::bucket::{Buckets, modes, quota, version_listing};
@@ -106,6 +107,8 @@ impl Dispatcher {
             Box::pin(memory.grow(work_bytes + documents::parsed_bytes(&document)?)).await?;
             memory.await_server();
         }
+        // Its holder could otherwise choose when it acts, by sending a body slowly.
+        UrlExpiry::of(request).check(self.service.time())?;
         let reply = self.carry_out(operation, request, caller, payload, document).await?;
         Ok(match memory {
             Some(memory) => documents::attach(memory, reply),

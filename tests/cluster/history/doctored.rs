@@ -23,6 +23,7 @@ fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> Log
     let (key, etag) = (key.map(Into::into), value.map(Into::into));
     LogLine {
         was: None,
+        was_latest: None,
         time: None,
         author: None,
         cause: None,

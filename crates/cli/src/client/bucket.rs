@@ -26,7 +26,7 @@ pub enum Action {
         /// The bucket's name.
         bucket: String,
         /// Only the keys that start with this. May be repeated [default: all keys]
-        #[arg(long)]
+        #[arg(long, value_parser = parse_open_prefix)]
         prefix: Vec<String>,
     },
     /// Stop anonymous reading. Within five seconds, no server begins another such read.
@@ -63,7 +63,19 @@ pub enum Action {
     },
 }
 
+/// An unset variable must not open the whole bucket.
+fn parse_open_prefix(text: &str) -> Result<String, &'static str> {
+    match text {
+        "" => Err("the prefix is empty; to open all keys, leave out --prefix"),
+        _ => Ok(text.into()),
+    }
+}
+
 impl Bucket {
+    pub fn rewinds(&self) -> bool {
+        matches!(&self.action, Action::Rewind(rewind) if rewind.makes_changes())
+    }
+
     pub async fn run(self) -> Result<()> {
         let client = self.connect.client()?;
         let to_spread = match &self.action {

@@ -66,8 +66,13 @@ impl Connect {
         }
         let mut config = match self.cluster {
             Some(_) => Config::from(&self.cluster_file()?),
-            None => Config::new(variable("AWS_ACCESS_KEY_ID")?, variable("AWS_SECRET_ACCESS_KEY")?),
+            None => Config::new("", ""),
         };
+        // The file's admin key must never stand in for one that was given.
+        let [id, secret] = ["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY"];
+        if self.cluster.is_none() || env::var_os(id).or(env::var_os(secret)).is_some() {
+            (config.access_key, config.secret_key) = (variable(id)?, variable(secret)?);
+        }
         if let Ok(region) = env::var("AWS_REGION").or_else(|_| env::var("AWS_DEFAULT_REGION")) {
             config.region = region;
         }

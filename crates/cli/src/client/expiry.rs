@@ -1,7 +1,7 @@
 //! `bucket expire` and `bucket keep`. A rule that could not do what it says is refused.
 
 use clap::Args;
-use shardwright_client::{Client, Deadline, Error, Expiry, KeyFilter, Lifecycle, Result};
+use shardwright_client::{Client, Deadline, Deletion, Error, Expiry, KeyFilter, Lifecycle, Result};
 
 use crate::terminal::printable;
 
@@ -70,14 +70,16 @@ impl Keep {
             let before = lifecycle.clone();
             let is_named =
                 |it: &KeyFilter| it.prefix == prefix && ["", it.suffix].contains(&suffix);
-            let named = Vec::from_iter(before.deadlines().map(|rule| rule.0).filter(is_named));
+            let named = Vec::from_iter(before.deletions().map(|it| it.keys).filter(is_named));
             // A mistaken rule can be removed by its own prefix.
             if named.is_empty() {
                 check_prefix(prefix).map_err(|why| Error::Invalid(why.into()))?;
             }
-            named.into_iter().for_each(|keys| lifecycle.remove(keys));
-            match lifecycle.deadlines().find(|(other, _)| other.overlaps(keys)) {
-                Some(rule) => Err(overruled(&self.bucket, keys, rule)),
+            named.into_iter().for_each(|keys| lifecycle.keep(keys));
+            match lifecycle.deletions().find(|other| other.keys.overlaps(keys)) {
+                Some(other) => {
+                    Err(overruled(&self.bucket, keys, &describe_deletion(&self.bucket, other)))
+                }
                 None => Ok(()),
             }
         };
@@ -92,7 +94,7 @@ fn check_lasts(lifecycle: &Lifecycle, bucket: &str, keys: KeyFilter, wanted_s: u
     let mut wider = lifecycle.deadlines().filter(|(other, _)| is_exception(keys, *other));
     wider
         .find(|(_, deadline)| is_earlier(deadline))
-        .map_or(Ok(()), |rule| Err(overruled(bucket, keys, rule)))
+        .map_or(Ok(()), |rule| Err(overruled(bucket, keys, &describe(bucket, rule))))
 }
 
 fn check_shortens_none(
@@ -116,16 +118,19 @@ fn is_exception(narrow: KeyFilter, wide: KeyFilter) -> bool {
     wide.includes(narrow) || wide.overlaps(narrow) && narrow.prefix.len() > wide.prefix.len()
 }
 
-fn overruled(bucket: &str, keys: KeyFilter, rule: Rule) -> Error {
-    Error::Invalid(format!(
-        "{} would not last that long, because {}; nothing was changed",
-        pattern(bucket, keys),
-        describe(bucket, rule)
-    ))
+fn overruled(bucket: &str, keys: KeyFilter, rule: &str) -> Error {
+    let keys = pattern(bucket, keys);
+    Error::Invalid(format!("{keys} would not last that long, because {rule}; nothing was changed"))
+}
+
+fn describe_deletion(bucket: &str, deletion: Deletion) -> String {
+    let versions = if deletion.is_of_old_versions { " as an old version" } else { "" };
+    let tags = if deletion.needs_tags { " if it has the rule's tags" } else { "" };
+    describe(bucket, (deletion.keys, deletion.deadline)) + versions + tags
 }
 
 fn describe_all(bucket: &str, lifecycle: &Lifecycle) -> String {
-    let lines = Vec::from_iter(lifecycle.deadlines().map(|rule| describe(bucket, rule)));
+    let lines = Vec::from_iter(lifecycle.deletions().map(|it| describe_deletion(bucket, it)));
     if lines.is_empty() { format!("nothing in {bucket} expires") } else { lines.join("\n") }
 }
 

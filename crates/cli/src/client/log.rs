@@ -142,7 +142,7 @@ async fn tail(client: &Client, from: Option<Position>, view: &View) -> Result<()
     let from = match from {
         Some(from) => from,
         None => {
-            let recent = client.status().await?.position.saturating_sub(TAIL_LINES) + 1;
+            let recent = client.history(None).await?.mark.position.saturating_sub(TAIL_LINES) + 1;
             first_kept(client, recent, view).await?
         }
     };

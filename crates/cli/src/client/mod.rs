@@ -65,12 +65,14 @@ impl Command {
     pub fn run(self) -> Result<()> {
         let result = match self {
             Command::Status(status) => block_on(status.run()),
-            Command::MayStop(may_stop) => block_on(may_stop.run()),
+            Command::MayStop(may_stop) => return block_on(may_stop.run()),
             Command::Lost(lost) => block_on(lost.run()),
             Command::Put(put) => block_on(put.run()),
             Command::Get(get) => block_on(get.run()),
             Command::Ls(ls) => block_on(ls.run()),
             Command::Rm(rm) => block_on(rm.run()),
+            // It prints before it acts, so a closed pipe leaves its work undone.
+            Command::Bucket(bucket) if bucket.rewinds() => return block_on(bucket.run()),
             Command::Bucket(bucket) => block_on(bucket.run()),
             Command::Log(log) => block_on(log.run()),
             Command::Key(key) => block_on(key.run()),

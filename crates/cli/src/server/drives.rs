@@ -338,7 +338,10 @@ pub(super) fn save_key(file: &Path, key: &str, value: &impl serde::Serialize) ->
         let (file, old) = (file.canonicalize()?, file.metadata()?);
         let draft = file.with_extension("draft");
         fs::write(&draft, &text)?;
-        std::os::unix::fs::chown(&draft, Some(old.uid()), Some(old.gid()))?;
+        // An owner need not be in its file's group, which matters only if its rights differ from everybody's.
+        let group = Some(old.gid()).filter(|_| (old.mode() >> 3) & 7 != old.mode() & 7);
+        std::os::unix::fs::chown(&draft, Some(old.uid()), Some(old.gid()))
+            .or_else(|_| std::os::unix::fs::chown(&draft, Some(old.uid()), group))?;
         fs::set_permissions(&draft, old.permissions())?;
         fs::File::open(&draft)?.sync_all()?;
         fs::rename(draft, &file)?;

@@ -29,9 +29,12 @@ const ATTEMPTS: usize = 8;
 #[derive(Args)]
 #[command(group(ArgGroup::new("to").required(true)))]
 pub struct Rewind {
-    /// The keys that start with PREFIX. End it with a slash to mean a directory.
+    /// The object with this name, and all in the directory with this name.
     #[arg(value_name = "BUCKET[/PREFIX]")]
     name: Name,
+    /// Rewind every key that starts like the name, so that ch1 also means ch10/.
+    #[arg(long)]
+    prefix: bool,
     /// To just after the write at this position, as `log read` shows it.
     #[arg(long, group = "to", value_name = "POSITION")]
     to_position: Option<Position>,
@@ -47,6 +50,10 @@ pub struct Rewind {
 }
 
 impl Rewind {
+    pub fn makes_changes(&self) -> bool {
+        self.yes
+    }
+
     pub async fn run(self, client: &Client) -> Result<String> {
         let (name, Name { bucket, key: prefix, .. }) = (&self.name, &self.name);
         ensure!(
@@ -59,8 +66,13 @@ impl Rewind {
             None => self.to_position.expect("one of the two is required"),
         };
         ensure!(position <= end, "there is no position {position} yet: the last is {end}");
-        let Plan { changes, missing, is_checked } =
-            Plan::make(client, (bucket, prefix), position, end).await?;
+        let is_prefix = self.prefix || prefix.is_empty() || prefix.ends_with('/');
+        let is_meant = |key: &str| {
+            key.strip_prefix(prefix.as_str())
+                .is_some_and(|rest| is_prefix || rest.is_empty() || rest.starts_with('/'))
+        };
+        let Plan { changes, missing, is_checked, .. } =
+            Plan::make(client, (bucket, prefix), is_meant, position, end).await?;
 
         let mut out = io::stdout();
         for key in &missing {

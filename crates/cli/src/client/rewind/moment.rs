@@ -1,7 +1,7 @@
 //! Finding the position that the log had reached at a time.
 
 use anyhow::{Result, ensure};
-use shardwright_client::{Client, Error, LogLine, LogQuery, Position, Refusal};
+use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Position, Refusal};
 use time::format_description::well_known::Rfc3339;
 use time::{Duration, OffsetDateTime};
 
@@ -20,22 +20,57 @@ pub async fn position_at(client: &Client, time: OffsetDateTime, end: Position) -
     let (mut low, mut high, mut is_sure) = (0, end, true);
     while low < high {
         let from = high - (high - low) / 2;
-        // A recovery's line has no time.
-        let lines = match client.read_log(LogQuery { limit: Some(2), ..LogQuery::from(from) }).await
-        {
-            Err(Error::Refused(Refusal { oldest: Some(_), .. })) => {
-                (low, is_sure) = (from, false);
-                continue;
-            }
-            lines => lines?,
-        };
-        let time_of = |line: &LogLine| OffsetDateTime::parse(line.time.as_ref()?, &Rfc3339).ok();
-        match lines.iter().find_map(time_of) {
-            Some(written) if written <= time => (low, is_sure) = (from, true),
-            None if !lines.is_empty() => (low, is_sure) = (from, false),
-            _ => high = from - 1,
+        // An expiry has the time of its scan, which may be before that of the line ahead of it. So it
+        // can show that the time had passed, but not that it had yet to come.
+        let is_telling =
+            |line: &LogLine| time_of(line).is_some_and(|at| at > time || !is_expiry(line));
+        match first_line(client, (from, high), is_telling).await {
+            Err(Error::Refused(Refusal { oldest: Some(_), .. })) => (low, is_sure) = (from, false),
+            line => match line? {
+                Some(line) if time_of(&line) <= Some(time) => {
+                    (low, is_sure) = (line.position, true)
+                }
+                _ => high = from - 1,
+            },
         }
     }
+    // Up to the first later line, there are now only expiries, and lines without a time.
+    let is_later = |line: &LogLine| {
+        let is_later = time_of(line) > Some(time);
+        if !is_later && line.op != LogOp::Recover {
+            (low, is_sure) = (line.position, line.time.is_some());
+        }
+        is_later
+    };
+    first_line(client, (high + 1, end), is_later).await?;
     ensure!(is_sure, "the log's times do not go back that far; give --to-position");
     Ok(low)
+}
+
+fn time_of(line: &LogLine) -> Option<OffsetDateTime> {
+    OffsetDateTime::parse(line.time.as_ref()?, &Rfc3339).ok()
+}
+
+fn is_expiry(line: &LogLine) -> bool {
+    line.cause.as_deref() == Some("expiry")
+}
+
+/// The first line in `from..=last` that is wanted.
+async fn first_line(
+    client: &Client,
+    (mut from, last): (Position, Position),
+    mut is_wanted: impl FnMut(&LogLine) -> bool,
+) -> Result<Option<LogLine>, Error> {
+    let mut limit = 2;
+    while from <= last {
+        let lines =
+            client.read_log(LogQuery { limit: Some(limit), ..LogQuery::from(from) }).await?;
+        from = lines.last().map_or(last, |line| line.position) + 1;
+        limit = (8 * limit).min(1000);
+        let found = lines.into_iter().find(|line| line.position <= last && is_wanted(line));
+        if found.is_some() {
+            return Ok(found);
+        }
+    }
+    Ok(None)
 }

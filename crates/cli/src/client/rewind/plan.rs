@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
 use sha2::{Digest, Sha256};
+use anyhow::{Context, Result, ensure};
 use shardwright_api::VersionId;
 use shardwright_client::{
     Client, Error, ListedVersion, LogOp, LogQuery, LogScope, Position, Refusal, VersionsOptions,
@@ -21,6 +21,8 @@ pub struct Plan {
     pub missing: Vec<String>,
     /// Whether the log still has every line since the position.
     pub is_checked: bool,
+    /// For each key that has changed, the position of the version that is taken for its one of then.
+    chosen: BTreeMap<String, Option<Position>>,
 }
 
 pub struct Change {
@@ -51,17 +53,20 @@ struct Found {
 }
 
 impl Plan {
-    /// `end` is the log's last position.
+    /// It concerns those keys under the prefix for which `is_meant` holds. `end` is the log's last position.
     pub async fn make(
         client: &Client,
         (bucket, prefix): (&str, &str),
+        is_meant: impl Fn(&str) -> bool,
         position: Position,
         end: Position,
     ) -> Result<Plan> {
         let scope = LogScope { bucket: Some(bucket.into()), prefix: Some(prefix.into()) };
-        let log = read_log(client, &scope, position, end).await?;
+        let log = read_log(client, &scope, position, (position, end)).await?;
         let mut plan = Plan { is_checked: log.is_some(), ..Plan::default() };
         let mut log = log.unwrap_or_default();
+        log.retain(|key, _| is_meant(key));
+        let mut has_others = false;
 
         let bar = bar("{pos} versions", 0).with_prefix("Listing");
         let mut options = VersionsOptions { prefix: prefix.into(), ..VersionsOptions::default() };
@@ -70,6 +75,10 @@ impl Plan {
             let listing = client.list_versions(bucket, &options).await?;
             bar.inc(listing.versions.len() as u64);
             for version in listing.versions {
+                if !is_meant(&version.key) {
+                    has_others = true;
+                    continue;
+                }
                 if let Some(done) = found.take_if(|it| it.latest.key != version.key) {
                     plan.decide(client, bucket, done, &mut log).await?;
                 }
@@ -105,11 +114,26 @@ impl Plan {
                 break;
             }
         }
+        ensure!(
+            found.is_some() || !log.is_empty() || !has_others,
+            "{bucket}/{prefix} is neither an object nor a directory; to rewind the keys that only start like it, add --prefix"
+        );
         if let Some(done) = found {
             plan.decide(client, bucket, done, &mut log).await?;
         }
         let gone = log.into_iter().filter(|(_, since)| since.added > 0 || since.removed.is_some());
         plan.missing.extend(gone.map(|(key, _)| key));
+
+        // What was removed during the listing may be neither in that nor in the lines above.
+        let now = client.history(None).await?.mark.position.max(end);
+        let meanwhile = read_log(client, &scope, position, (end, now)).await?;
+        plan.is_checked &= meanwhile.is_some();
+        let mut lacking = meanwhile.unwrap_or_default();
+        lacking.retain(|key, Since { removed, .. }| {
+            removed.is_some() && plan.chosen.get(key).is_some_and(|chosen| *removed >= *chosen)
+        });
+        plan.changes.retain(|change| !lacking.contains_key(&change.key));
+        plan.missing.extend(lacking.into_keys());
         Ok(plan)
     }
 
@@ -126,6 +150,9 @@ impl Plan {
         if has_later_null || since.added > later || since.removed > written_at {
             self.missing.push(latest.key);
             return Ok(());
+        }
+        if version.as_ref() != Some(&latest) {
+            self.chosen.insert(latest.key.clone(), written_at);
         }
         let version = version.filter(|it| !it.is_marker);
         let headers = async |it: &ListedVersion| {
@@ -164,22 +191,22 @@ fn position_in(id: &str) -> Option<Position> {
     }
 }
 
-/// It is `None` if some of the lines have been trimmed.
+/// Reads the lines after `start`, up to `end`. It is `None` if some of them have been trimmed.
 async fn read_log(
     client: &Client,
     scope: &LogScope,
     position: Position,
-    end: Position,
+    (start, end): (Position, Position),
 ) -> Result<Option<BTreeMap<String, Since>>> {
-    let (mut keys, mut last) = (BTreeMap::<_, Since>::new(), position);
-    let bar = bar("{percent}%", end - position).with_prefix("Reading the log");
+    let (mut keys, mut last) = (BTreeMap::<_, Since>::new(), start);
+    let bar = bar("{percent}%", end - start).with_prefix("Reading the log");
     while last < end {
         let lines = match client.read_log_within(LogQuery::from(last + 1), scope).await {
             Err(Error::Refused(Refusal { oldest: Some(_), .. })) => return Ok(None),
             lines => lines.context("cannot read the log")?,
         };
         last = lines.last().map_or(end, |line| line.position);
-        bar.set_position(last - position);
+        bar.set_position(last - start);
         for line in lines.into_iter().filter(|line| line.position <= end) {
             let Some(since) = line.key.map(|key| keys.entry(key).or_default()) else { continue };
             match (line.op, line.version_id.as_deref().and_then(position_in)) {

@@ -56,7 +56,7 @@ struct Addition<'a> {
     args: &'a Args,
     dir: &'a Directory,
     roster_lock: RosterLock,
-    /// Server 0's configuration, which is the template for the new servers.
+    /// The first voter's configuration, which is the template for the new servers.
     voter: Config,
     /// The sizes of all sets. The new one is the last.
     sizes: Numbering,
@@ -89,7 +89,12 @@ pub async fn run(args: Args) -> Result<()> {
 
     let roster_lock = RosterLock::take(dir.path())?;
     move_voters::record(&dir, SetId(status.voting_set))?;
-    let voter = dir.read_config(ServerId(0))?;
+    let mut voter = dir.read_config(ServerId(0))?;
+    // Nobody keeps the files of a removed set up to date, so they may have secrets that were replaced.
+    // Only `cluster up` always goes by server 0's.
+    if !is_local {
+        voter = dir.read_config(voter.voters_span().first)?;
+    }
     let sizes = with_unused_set(&dir, &voter, shape, &status, SetId::FIRST)?;
     let authority = dir.read_authority()?;
     let mut addition = Addition { args: &args, dir: &dir, roster_lock, voter, sizes };
