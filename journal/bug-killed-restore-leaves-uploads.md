@@ -1,9 +1,11 @@
-# A killed restore leaves unfinished uploads
+# A killed restore left uploads, and each resumption added a version
 
-**How it shows.** After a restore was killed and resumed, every object is right. But the uploads in parts that it had begun stay, take space, and count against their bucket's quota.
+A model that tested restores found this.
 
-**Cause.** A restore keeps no state, and its uploads look like anybody's.
+**How it showed.** The uploads stayed, and counted against quotas. A kept value was copied once more by each run.
 
-**Why it is open.** Aborting every upload to a restored key could destroy a client's acknowledged parts. The restore must first mark its own, in a way that the completed object does not keep.
+**Cause.** A restore's writes looked like anybody's.
 
-**Test.** `a_resumed_restore_leaves_no_unfinished_upload` is expected to fail.
+**Fix.** The cluster notes an attempt's uploads and positions, and aborts the uploads when it closes the attempt. That is part of [a redesign](fenced-restores.md), which has the costs.
+
+**Test.** `a_resumed_restore_leaves_no_unfinished_upload` and `a_resumed_restore_copies_a_kept_value_only_once`.

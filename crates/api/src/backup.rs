@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     BucketConfig, Credential, Key, Keyring, Lock, Position, RevokedTokens, Secret, Suspended,
-    TokenRecord, TokenSerial, VersionId,
+    TokenRecord, TokenSerial, VersionId, Versioning,
 };
 
 /// 128 bits of BLAKE3. In JSON it is hexadecimal.
@@ -71,6 +71,21 @@ pub struct Point {
 /// A snapshot's name: a random number, which its owner draws.
 pub type SnapshotId = u64;
 
+/// The name of one run of `backup restore`: a random number, which it draws.
+pub type AttemptId = u64;
+
+/// The header in which a restore's requests name their attempt.
+pub const RESTORE_HEADER: &str = "x-shardwright-restore";
+
+/// Consecutive positions, all of which a restore has taken.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RestoredRun {
+    /// The positions.
+    pub positions: Range<Position>,
+    /// The head that was being restored.
+    pub head: Point,
+}
+
 /// A change that a backup or a restore asks for. Each is harmless if it is repeated.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -94,6 +109,24 @@ pub enum BackupChange {
     Merge(Access),
     /// Finishes the restore of the head at this point.
     Finish(Point),
+    /// Opens an attempt at a restore, and closes the last, which must be `after`. It needs level 12.
+    Open { id: AttemptId, after: Option<AttemptId> },
+    /// Closes an attempt: none of its writes takes effect from now on, and its uploads are aborted.
+    Close(AttemptId),
+    /// Makes a change only if this attempt is open.
+    Within(AttemptId, Box<BackupChange>),
+    /// Sets a bucket's versioning, and leaves its other settings.
+    KeepVersions { bucket: String, versioning: Versioning },
+}
+
+impl BackupChange {
+    /// Whether a release before level 12 would not understand it.
+    pub fn needs_level_12(&self) -> bool {
+        matches!(
+            self,
+            Self::Open { .. } | Self::Close(_) | Self::Within(..) | Self::KeepVersions { .. }
+        )
+    }
 }
 
 /// What a backup or a restore wants to know.
@@ -113,6 +146,9 @@ pub enum BackupQuery {
     Writes { id: SnapshotId, from: Vec<u8> },
     /// One page of the tokens and the revoked keys. The last has the rest of the [`Access`].
     Access { with_secrets: bool, from: Vec<u8> },
+    /// The last attempt at a restore, and one page of the [`RestoredRun`]s that begin at `from` or later.
+    /// It needs level 12.
+    Restores { from: Position },
 }
 
 /// The answer to a [`BackupQuery`]. A page comes with the `from` of the next, if there is one.
@@ -125,6 +161,7 @@ pub enum BackupAnswer {
     Snapshot(Snapshot),
     Items(Vec<Item>, Option<Vec<u8>>),
     Access(Access, Option<Vec<u8>>),
+    Restores(Option<AttemptId>, Vec<RestoredRun>),
 }
 
 /// Where a cluster's history is, and what it remembers of backups.

@@ -48,8 +48,9 @@ pub use access::{
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
 pub use backup::{
-    Access, Ancestry, BackupAnswer, BackupChange, BackupQuery, Digest, Item, KeptVersion,
-    KeyIdentity, Point, Snapshot, SnapshotId, TokenKey, Version,
+    Access, Ancestry, AttemptId, BackupAnswer, BackupChange, BackupQuery, Digest, Item,
+    KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Snapshot, SnapshotId, TokenKey,
+    Version,
 };
 pub use checksummed::{Checksummed, checksum};
 pub use command::{

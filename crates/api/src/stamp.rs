@@ -46,6 +46,7 @@ impl Command {
         match by {
             Grantee::Key(author) => Writer::Key(author.id()),
             Grantee::Unlimited(id) => Writer::Key(id),
+            Grantee::Restore(id, _) => Writer::Key(id),
             Grantee::Token(serial) | Grantee::Encoder(serial, _) => Writer::Token(*serial),
         }
     }

@@ -23,6 +23,8 @@ pub enum Grantee {
     Encoder(TokenSerial, Box<Content>),
     /// The id of a key whose right does not end with any bucket. Only the log needs it.
     Unlimited(String),
+    /// The id of an admin key, and the attempt at a restore with which its right ends. It needs level 12.
+    Restore(Box<str>, crate::AttemptId),
 }
 
 impl Keyring {
@@ -32,7 +34,7 @@ impl Keyring {
             Grantee::Token(serial) | Grantee::Encoder(serial, _) => {
                 !self.revoked_tokens.contains(*serial)
             }
-            Grantee::Unlimited(_) => true,
+            Grantee::Unlimited(_) | Grantee::Restore(..) => true,
             Grantee::Key(author) => self.still_grants_key(author, bucket),
         }
     }

@@ -4,12 +4,30 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hyper::Method;
-use shardwright_api::{BackupAnswer, BackupChange, BackupQuery, Key, Version};
+use shardwright_api::{
+    AttemptId, BackupAnswer, BackupChange, BackupQuery, Key, RESTORE_HEADER, Version,
+};
 
 use crate::request::{Effect, Request, Route};
 use crate::{Client, Metadata, Payload, Position, Result};
 
 const VALUE: &str = "/shardwright/backup/value";
+
+impl Client {
+    /// A client whose writes take effect only while this attempt at a restore is open.
+    pub fn within_restore(&self, attempt: AttemptId) -> Client {
+        let mut client = self.clone();
+        client.route.restore = Some(attempt);
+        client
+    }
+}
+
+impl Request {
+    /// This request as part of an attempt at a restore, if it is a write.
+    pub(crate) fn within(&self, attempt: AttemptId) -> Option<Request> {
+        (self.effect != Effect::Read).then(|| self.clone().header_if(RESTORE_HEADER, Some(attempt)))
+    }
+}
 
 impl<R: Route> Client<R> {
     /// Asks about the cluster's history, a snapshot, or the credentials.

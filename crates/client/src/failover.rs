@@ -55,6 +55,8 @@ pub struct Failover {
     /// The highest level that an answer has told, or 0 for another kind of store.
     level: Arc<Mutex<Option<u8>>>,
     routes_by_key: bool,
+    /// The attempt at a restore that its writes belong to.
+    pub(crate) restore: Option<shardwright_api::AttemptId>,
     retries: Retries,
 }
 
@@ -182,7 +184,14 @@ impl Failover {
         let servers =
             Servers::new(addresses.iter().map(|it| it.as_ref().into()).collect(), config)?;
         let (servers, config) = (Arc::new(servers.into()), Arc::new(config.clone()));
-        Ok(Failover { servers, config, level: Arc::default(), routes_by_key: false, retries })
+        Ok(Failover {
+            servers,
+            config,
+            level: Arc::default(),
+            routes_by_key: false,
+            restore: None,
+            retries,
+        })
     }
 
     pub(crate) fn by_key(self) -> Failover {
@@ -258,7 +267,8 @@ impl Failover {
         request: &Request,
     ) -> Result<Answer> {
         let Server { endpoint, answered, .. } = &servers.all[index];
-        let mut result = endpoint.exchange(request).await;
+        let fenced = self.restore.and_then(|attempt| request.within(attempt));
+        let mut result = endpoint.exchange(fenced.as_ref().unwrap_or(request)).await;
         self.note_level(endpoint);
         match &result {
             Err(error) if error.is_transient() => self.leave(&servers, index),

@@ -41,6 +41,13 @@ impl Metadata {
         str::from_utf8(self.0.get(name)?.first()?).ok()
     }
 
+    /// The same headers, but for the tags.
+    pub fn without_tags(&self) -> Metadata {
+        let mut rest = self.clone();
+        rest.0.remove(shardwright_api::TAGS_HEADER);
+        rest
+    }
+
     /// The headers with which to begin an upload in parts. An object's checksum becomes a request for its
     /// algorithm.
     pub fn for_upload(&self) -> Metadata {

@@ -62,6 +62,11 @@ impl Node {
         .await
     }
 
+    async fn require_level(&self, level: Format) -> Result<()> {
+        let has_it = self.serve(async |server| Ok(server.order.has_level(level).await)).await?;
+        if has_it { Ok(()) } else { Err(Refusal::NotUpgraded.into()) }
+    }
+
     fn timed_out(&self) -> Error {
         unavailable::timed_out(
             &self.context,
@@ -125,6 +130,9 @@ impl Service for Node {
             {
                 return Err(Refusal::NotUpgraded.into());
             }
+        }
+        if matches!(change.plain(), Change::Backup { change, .. } if change.needs_level_12()) {
+            self.require_level(Format::V12).await?;
         }
         if let Change::GiveUpLostWrites = change.plain() {
             self.serve(async |server| rescue::check_over(server.loss_search()).await).await?;
@@ -295,6 +303,9 @@ impl Service for Node {
     }
 
     async fn backup(&self, query: BackupQuery) -> Result<BackupAnswer> {
+        if let BackupQuery::Restores { .. } = query {
+            self.require_level(Format::V12).await?;
+        }
         self.serve(async |server| server.order.ask(query).await).await
     }
 

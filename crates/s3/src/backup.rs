@@ -2,16 +2,19 @@
 
 use std::num::NonZero;
 
+use hyper::header::AUTHORIZATION;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde::de::DeserializeOwned;
 use shardwright_api::{
     Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Credential, Key, Position,
-    Service,
+    RESTORE_HEADER, Right, Service,
 };
 
+use crate::auth::caller::Caller;
 use crate::auth::keys;
 use crate::body::payload::Payload;
+use crate::head::header;
 use crate::object::stored;
 use crate::options::BeforeRevoking;
 use crate::query::Query;
@@ -42,7 +45,7 @@ pub async fn change(
     document: &[u8],
 ) -> S3Result<Reply> {
     let mut change: Box<BackupChange> = parse(document)?;
-    if let BackupChange::Merge(access) = &mut *change {
+    if let BackupChange::Merge(access) = unfenced(&mut change) {
         access.keys.retain(|key| key.id != founder.id);
         for key in access.keys.iter().filter(|key| !key.secret.0.is_empty()) {
             keys::check_restored(key).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
@@ -52,6 +55,35 @@ pub async fn change(
     }
     commit(service, founder, author, change).await?;
     Ok(reply::empty(StatusCode::NO_CONTENT))
+}
+
+fn unfenced(change: &mut BackupChange) -> &mut BackupChange {
+    match change {
+        BackupChange::Within(_, inner) => unfenced(inner),
+        change => change,
+    }
+}
+
+/// The caller, with the attempt at a restore that its request names, if it names one.
+pub async fn as_restorer(
+    service: &dyn Service,
+    caller: Caller,
+    request: &HeaderMap,
+) -> S3Result<Caller> {
+    let Some(attempt) = header(request, RESTORE_HEADER)? else { return Ok(caller) };
+    // Whoever holds a presigned URL could add the header.
+    let is_admin = request.contains_key(AUTHORIZATION)
+        && caller.author().is_ok()
+        && caller.grant().is_some_and(|grant| grant.allows_everywhere(Right::Admin));
+    if !is_admin {
+        return Err(s3_error!(AccessDenied, "only an admin of the whole cluster may restore"));
+    }
+    let attempt =
+        attempt.parse().map_err(|_| s3_error!(InvalidArgument, "{RESTORE_HEADER} is no number"))?;
+    // This fails below level 12, where some voters may not understand the write.
+    let last = service.backup(BackupQuery::Restores { from: Position(u64::MAX) });
+    last.await.map_err(from_service)?;
+    Ok(Caller::Restore(Box::new(caller), attempt))
 }
 
 async fn commit(
@@ -67,6 +99,7 @@ async fn commit(
 /// Gives an append back its old position.
 pub async fn place(
     service: &dyn Service,
+    caller: &Caller,
     position: Position,
     request: &HeaderMap,
     payload: &mut Payload<'_>,
@@ -74,7 +107,8 @@ pub async fn place(
     let headers = stored::encode(request)?;
     let (upload, verified) = payload.upload(service).await?;
     let attributes = stored::attributes(headers, &verified);
-    upload.finish(Command::Place { position, attributes }).await.map_err(from_service)?;
+    let place = Command::Place { position, attributes }.by(caller.restorer());
+    upload.finish(place).await.map_err(from_service)?;
     Ok(reply::at(position, reply::empty(StatusCode::NO_CONTENT)))
 }
 

@@ -231,7 +231,7 @@ impl Dispatcher {
                 Box::pin(backup::change(service, &self.founder, note, author, &document)).await
             }
             Operation::Place(position) => {
-                Box::pin(backup::place(service, position, &head.headers, payload)).await
+                Box::pin(backup::place(service, &caller, position, &head.headers, payload)).await
             }
             Operation::Mend(key, position) => {
                 Box::pin(backup::mend(service, (key, position), query, payload)).await

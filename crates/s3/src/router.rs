@@ -344,6 +344,7 @@ impl Router {
             self.admit(request, raw_body, entry).await?;
         let operation = Operation::of(request)?;
         object_acl::check_canned(service, request).await?;
+        let caller = crate::backup::as_restorer(service, caller, &head.headers).await?;
         self.watch_for_revocation(raw_body, &caller);
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();

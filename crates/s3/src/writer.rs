@@ -176,7 +176,10 @@ pub struct Admin {
 
 impl Admin {
     pub fn new(caller: &Caller, writer: Writer) -> S3Result<Admin> {
-        Ok(Admin { author: caller.author()?, writer })
+        Ok(Admin {
+            author: caller.author()?,
+            writer: Writer { sender: caller.restorer(), ..writer },
+        })
     }
 
     pub fn of<T>(request: &S3Request<T>) -> S3Result<Admin> {
@@ -188,8 +191,10 @@ impl Admin {
     }
 
     pub async fn administer(&self, service: &dyn Service, command: Command) -> Result<Position> {
-        let send =
-            |it| async { service.administer(self.author.clone(), it).await.map(Receipt::from) };
+        let send = |it: Command| async {
+            let command = it.by(self.writer.sender.clone());
+            service.administer(self.author.clone(), command).await.map(Receipt::from)
+        };
         Ok(self.writer.order(service, command, send).await?.position)
     }
 

@@ -278,3 +278,21 @@ async fn a_new_passphrase_encrypts_the_secrets_of_an_idle_cluster_again() {
     with_new(&new, "restore").await;
     assert_eq!(statuses(&new, &issued).await, [200; 2]);
 }
+
+#[tokio::test]
+async fn a_restore_without_the_secrets_does_not_hide_a_revocation_from_the_next() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "value").await;
+    let (revoked, standing) = (issue(&source).await, issue(&source).await);
+    ok(&source, &store, "run").await;
+    revoke(&source, &revoked).await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore --without-secrets").await;
+    ok(&new, &store, "run").await;
+    ok(&new, &store, "restore --head 1").await;
+    assert_eq!(
+        (statuses(&new, &revoked).await, statuses(&new, &standing).await),
+        ([403; 2], [200; 2])
+    );
+}

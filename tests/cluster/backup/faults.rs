@@ -10,7 +10,7 @@ use shardwright_client::LogQuery;
 use super::{command, command_through, heads, objects, ok, refused, start};
 use crate::harness::backup::{PLACE, appends, assert_same_objects, empty_cluster};
 use crate::harness::mirror::tags;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values, eventually, expect_failure};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Value, Values, eventually};
 use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::proxy::{Withheld, disguised, serve, withholding};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, put_in_one_part, value};
@@ -345,9 +345,5 @@ async fn a_resumed_restore_leaves_no_unfinished_upload() {
 
     ok(&new, &store, "restore").await;
     assert_holds(&new, "film=1").await;
-    let verdict = match new.client().usage(BUCKET).await.unwrap().uploads {
-        0 => Ok(()),
-        count => Err(anyhow::anyhow!("{count} uploads are left")),
-    };
-    expect_failure("killed-restore-leaves-uploads", "uploads are left", verdict);
+    assert_eq!(new.client().usage(BUCKET).await.unwrap().uploads, 0);
 }

@@ -1,14 +1,17 @@
 //! `shardwright backup`, with another cluster as its store.
 
 mod appended;
+mod attempts;
 mod changed_versions;
 mod credentials;
 mod expiry;
 mod faults;
+mod generated;
 mod growing;
 mod histories;
 mod pruning;
 mod versions;
+mod whole;
 
 use std::collections::BTreeMap;
 use std::process::Command;

@@ -7,10 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
-use shardwright_api::{Key, Position, Version};
-use shardwright_client::Metadata;
+use shardwright_api::{Key, Position, Version, Versioning};
 
 use super::history::Relation;
+use super::survey::{Reading, Readings};
 use crate::format::{Entry, Manifest, Slot};
 
 pub type Archive = BTreeMap<Key, Stack>;
@@ -20,16 +20,14 @@ pub type Archive = BTreeMap<Key, Stack>;
 pub struct Stack {
     pub head: Vec<Entry>,
     pub own: Vec<Version>,
-    /// The headers of its [twins](Stack::twins).
-    pub headers: BTreeMap<Position, Metadata>,
+    /// For each of the head's, the position of the cluster's that is the same write or a copy of it.
+    pub counterparts: Vec<Option<Position>>,
     /// The head's versions that could not be read when it was made.
     pub lacking: BTreeSet<Position>,
     /// Those of the cluster's that an interrupted attempt has written.
     restored: BTreeSet<Position>,
     /// Those of the cluster's that the head's history has removed.
     pub removed: Vec<Version>,
-    /// Those that the head has with other tags or another lock, and their indexes there.
-    pub changed: BTreeMap<Position, usize>,
     /// Those that get the head's tags.
     pub retagged: Vec<(Version, String)>,
     pub steps: VecDeque<Step>,
@@ -60,10 +58,17 @@ pub enum Decision {
 pub fn extract(
     head: &Manifest,
     (entries, values): (&mut BTreeMap<Slot, Entry>, &mut BTreeMap<Slot, Version>),
-    relation: &mut Relation,
+    relation: &Relation,
 ) -> Archive {
-    let (mut archive, resumed_at) = (Archive::new(), relation.resumed_at);
-    let is_version = |slot: &Slot| matches!(slot, Slot::Version(..));
+    let mut archive = Archive::new();
+    let is_version = |slot: &Slot| match slot {
+        Slot::Version(..) => true,
+        // The bucket is about to get the head's versioning.
+        Slot::Object(key) => {
+            head.buckets.get(&key.bucket).is_some_and(|it| it.versioning != Versioning::Off)
+        }
+        Slot::Append(_) => false,
+    };
     let key_of = |version: &Version| version.key.clone().expect("a version has a key");
     for (_, entry) in entries.extract_if(.., |slot, _| is_version(slot)) {
         archive.entry(key_of(&entry.version)).or_default().head.push(entry);
@@ -80,32 +85,8 @@ pub fn extract(
         stack.own.extend(values.remove(&slot));
         stack.head.sort_by_key(|it| it.version.position);
         stack.own.sort_by_key(|it| it.position);
-        let tags = BTreeSet::from_iter(stack.head.iter().map(|it| &it.version.etag));
-        let recent = stack.own.iter().filter(|it| resumed_at.is_some_and(|at| it.position >= at));
-        let restored = recent.filter(|it| it.is_marker() || tags.contains(&it.etag));
-        stack.restored = restored.map(|it| it.position).collect();
-
-        let changed = stack.own.iter().filter_map(|own| {
-            let origin = relation.origin(own.position)?;
-            let at = stack.head.binary_search_by_key(&origin, |it| it.version.position).ok()?;
-            (stack.head[at].version.fingerprint != own.fingerprint).then_some((own.position, at))
-        });
-        stack.changed = changed.collect();
-
-        if relation.deletes.get(key).is_some_and(|at| stack.restored.contains(at)) {
-            relation.deletes.remove(key);
-        }
-        // A restore removes no version that the head has.
-        let mut shared =
-            stack.head.iter().map(|it| it.version.position).filter(|&at| relation.is_shared(at));
-        if shared.all(|at| stack.own.binary_search_by_key(&at, |it| it.position).is_ok()) {
-            relation.late_removals.remove(key);
-        }
-        if let Some(marker) =
-            stack.latest().filter(|it| it.is_marker() && !relation.is_shared(it.position))
-        {
-            relation.deletes.insert(key.clone(), marker.position);
-        }
+        let positions = stack.own.iter().map(|it| it.position);
+        stack.restored = positions.filter(|&at| relation.is_attempted(at)).collect();
         // An earlier version must not pass for a latest one that is lacking.
         if stack.lacking.last() <= stack.head.last().map(|it| &it.version.position) {
             let plain = |version: &Version| {
@@ -116,22 +97,15 @@ pub fn extract(
                 .last()
                 .and_then(|it| Some(Entry { version: plain(&it.version)?, ..it.clone() }));
             entries.extend(entry.map(|entry| (slot.clone(), entry)));
-            if let Some(mut own) = stack.latest().and_then(plain) {
-                // Other tags do not make it another value. They are decided on apart.
-                if let Some(&at) = stack.changed.get(&own.position) {
-                    own.fingerprint = stack.head[at].version.fingerprint;
-                }
-                values.insert(slot, own);
-            }
+            values.extend(stack.latest().and_then(plain).map(|own| (slot, own)));
         }
     }
-    relation.removals.append(&mut relation.late_removals);
     archive
 }
 
 impl Stack {
     /// The cluster's latest version before the restore.
-    fn latest(&self) -> Option<&Version> {
+    pub fn latest(&self) -> Option<&Version> {
         self.own.iter().rfind(|it| !self.restored.contains(&it.position))
     }
 
@@ -142,106 +116,116 @@ impl Stack {
             .filter_map(|step| if let Step::Add(at) = *step { self.head.get(at) } else { None })
     }
 
-    /// The ETag of the key's value after the steps, if there are any and they tell.
-    pub fn expected(&self) -> Option<Option<String>> {
-        match *self.steps.back()? {
-            Step::Add(at) if !self.head[at].version.is_marker() => {
-                Some(Some(self.head[at].version.etag.clone()))
-            }
-            Step::Add(_) | Step::Delete => Some(None),
-            Step::Copy(_) => None,
-        }
+    /// Whether the cluster has had one of the head's versions that is newer than its latest. It has
+    /// then removed that, whatever its log says.
+    pub fn is_rolled_back(&self, key: &Key, relation: &Relation) -> bool {
+        let latest = self.latest().map(|it| relation.origin(it.position).unwrap_or(it.position));
+        let latest = latest.max(relation.attempted_removal(key));
+        let mut positions = self.head.iter().map(|it| it.version.position);
+        positions.any(|at| relation.has_had(at) && Some(at) > latest)
     }
 
-    /// The cluster's versions whose ETags the head has with more than one set of headers, or that have
-    /// [changed](Stack::changed).
-    pub fn twins(&self) -> impl Iterator<Item = &Version> {
-        let mut last = BTreeMap::new();
-        let differing = self.head.iter().filter(|it| {
-            last.insert(&it.version.etag, &it.headers).is_some_and(|other| *other != it.headers)
-        });
-        let etags = BTreeSet::from_iter(differing.map(|it| &it.version.etag));
-        self.own
-            .iter()
-            .filter(move |it| etags.contains(&it.etag) || self.changed.contains_key(&it.position))
+    /// Each of the head's versions, with its counterpart.
+    pub fn pairs(&self) -> impl Iterator<Item = (&Entry, Option<&Version>)> {
+        let own = |at| Some(&self.own[self.own.binary_search_by_key(&at, |it| it.position).ok()?]);
+        self.head.iter().zip(self.counterparts.iter().map(move |at| at.and_then(own)))
     }
 
-    /// For each of the head's versions, the index of the cluster's that is the same write or a copy of it.
-    pub fn counterparts(
-        &self,
-        relation: &Relation,
-        lost: &BTreeSet<Position>,
-    ) -> Vec<Option<usize>> {
-        let is_same_write = |version: &Version| {
-            let at = self.own.binary_search_by_key(&version.position, |it| it.position).ok()?;
-            let is_same = relation.is_shared(version.position)
-                || self.own[at].fingerprint == version.fingerprint;
-            (is_same && !lost.contains(&version.position)).then_some(at)
-        };
-        let mut found = Vec::from_iter(self.head.iter().map(|it| is_same_write(&it.version)));
-        let taken = BTreeSet::from_iter(found.iter().flatten().copied());
+    /// Finds the counterparts: first the same writes, then equal copies, and then a restore's copies
+    /// whose tags have changed.
+    pub fn pair(&mut self, relation: &Relation, lost: &BTreeSet<Position>, readings: &Readings) {
+        let mut found = vec![None; self.head.len()];
         let mut copies = BTreeMap::<_, VecDeque<_>>::new();
-        for (at, own) in self.own.iter().enumerate() {
-            if !taken.contains(&at)
-                && !lost.contains(&own.position)
-                && !relation.is_shared(own.position)
-            {
-                copies.entry((&own.etag, own.size)).or_default().push_back(at);
+        for own in self.own.iter().filter(|it| !lost.contains(&it.position)) {
+            let origin = relation.origin(own.position);
+            let position = origin.unwrap_or(own.position);
+            match self.head.binary_search_by_key(&position, |it| it.version.position) {
+                Ok(at)
+                    if origin.is_some() || self.head[at].version.fingerprint == own.fingerprint =>
+                {
+                    found[at] = Some(own.position)
+                }
+                _ if origin.is_some() => {}
+                _ => {
+                    copies.entry((&own.etag, own.is_marker())).or_default().push_back(own.position)
+                }
             }
         }
-        for (found, Entry { version, headers, .. }) in found.iter_mut().zip(&self.head) {
-            *found = found.or_else(|| {
-                let alike = copies.get_mut(&(&version.etag, version.size))?;
-                let mut known =
-                    alike.iter().map_while(|&at| self.headers.get(&self.own[at].position));
-                let twin = known.position(|it| it == headers)?;
-                alike.remove(twin)
-            });
+        for is_exact in [true, false] {
+            for (found, entry) in found.iter_mut().zip(&self.head).filter(|it| it.0.is_none()) {
+                let is_marker = entry.version.is_marker();
+                let Some(alike) = copies.get_mut(&(&entry.version.etag, is_marker)) else {
+                    continue;
+                };
+                let fits = |at: &Position| {
+                    let fits = |it: &Reading| match is_exact {
+                        true => it.equals(entry),
+                        false => relation.restorer(*at).is_some() && it.resembles(entry),
+                    };
+                    is_marker || readings.get(at).is_some_and(fits)
+                };
+                *found = alike.iter().position(fits).and_then(|at| alike.remove(at));
+            }
         }
-        for (found, Entry { version, .. }) in found.iter_mut().zip(&self.head) {
-            *found = found.or_else(|| copies.get_mut(&(&version.etag, version.size))?.pop_front());
-        }
-        found
+        self.counterparts = found;
     }
 
     /// Sets the steps. `adds` says whether a version that the cluster lacks is to be restored.
     pub fn plan(
         &mut self,
-        decision: Decision,
-        (relation, lost): (&Relation, &BTreeSet<Position>),
+        (decision, may_remove): (Decision, bool),
+        (relation, readings): (&Relation, &Readings),
         mut adds: impl FnMut(&Version) -> bool,
     ) {
-        let kept = self.latest().filter(|it| !it.is_marker()).map(|it| it.position);
+        let current = self.latest().filter(|it| !it.is_marker()).cloned();
+        let kept = current.as_ref().map(|it| it.position);
+        let latest = self.latest().map(|it| it.position);
+        let stays = |at| {
+            latest == Some(at)
+                && (kept.is_some() || self.head.last().is_some_and(|it| !it.version.is_marker()))
+        };
         let is_removed = |own: &Version| {
-            relation.is_shared(own.position)
-                && own.kept.is_some()
+            may_remove
+                && relation.is_shared(own.position)
                 && !self.lacking.contains(&own.position)
                 && self.head.binary_search_by_key(&own.position, |it| it.version.position).is_err()
-                && !(matches!(decision, Decision::Leave) && kept == Some(own.position))
+                && !(matches!(decision, Decision::Leave) && stays(own.position))
         };
         (self.removed, self.own) = take(&mut self.own).into_iter().partition(is_removed);
 
-        let found = self.counterparts(relation, lost);
+        let found = &self.counterparts;
         let missing =
             (0..self.head.len()).filter(|&at| found[at].is_none() && adds(&self.head[at].version));
         let missing = Vec::from_iter(missing);
         let (added, top) = (missing.last().copied(), self.own.last());
         let is_absent =
             added.map(|at| &self.head[at].version).or(top).is_none_or(Version::is_marker);
-        let last = match (decision, kept) {
+        let last = match (decision, &current) {
             (Decision::Write | Decision::Same, _) => {
                 let newest = self.head.len() - 1;
-                let is_it = |top: &Version| match self.restored.contains(&top.position) {
-                    true => top.etag == self.head[newest].version.etag,
-                    false if kept == Some(top.position) => matches!(decision, Decision::Same),
-                    false => found[newest] == Some(self.own.len() - 1),
+                let is_it = |top: &Version| {
+                    found[newest] == Some(top.position)
+                        || kept == Some(top.position) && matches!(decision, Decision::Same)
+                        || self.restored.contains(&top.position)
+                            && readings
+                                .get(&top.position)
+                                .is_some_and(|it| it.equals(&self.head[newest]))
                 };
                 (!added.map_or(top.is_some_and(is_it), |at| at == newest))
                     .then_some(Step::Add(newest))
             }
-            (Decision::Leave, Some(kept)) => (added.is_some()
-                || top.map(|it| it.position) != Some(kept))
-            .then_some(Step::Copy(kept)),
+            (Decision::Leave, Some(kept)) => {
+                let is_copy = |top: &Version| {
+                    // A copy of a value in parts may have other parts, and so another ETag.
+                    let has_parts = !(kept.parts.is_empty() && top.parts.is_empty());
+                    let is_no_heads = self.head.iter().all(|it| it.version.etag != top.etag);
+                    self.restored.contains(&top.position)
+                        && !found.contains(&Some(top.position))
+                        && (top.etag == kept.etag || has_parts && is_no_heads)
+                };
+                let is_on_top = top.is_some_and(|it| it.position == kept.position || is_copy(it));
+                (added.is_some() || !is_on_top).then_some(Step::Copy(kept.position))
+            }
             (Decision::Delete | Decision::Leave, _) => (!is_absent).then_some(Step::Delete),
         };
         let cover = match decision {

@@ -4,7 +4,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail};
-use shardwright_api::{Access, BackupChange, KeyIdentity, token_id};
+use shardwright_api::{Access, AttemptId, BackupChange, KeyIdentity, token_id};
 use shardwright_client::Client;
 
 use super::RestoreOptions;
@@ -37,7 +37,14 @@ impl Credentials {
     ) -> Result<Credentials> {
         let mut found = Credentials::default();
         let mut objects = vec![head.access.object.clone()];
-        for tip in catalog.tips() {
+        let mut tips = catalog.tips();
+        // A cluster that was restored without the secrets does not pass on the revocations of tokens.
+        for name in Vec::from_iter(catalog.heads().rev()) {
+            let Ok(later) = sound(catalog.manifest_going_back(name).await)? else { continue };
+            let restored = later.parent.filter(|_| later.is_after_restore);
+            tips.extend(restored.filter(|&it| catalog.heads().any(|head| head == it)));
+        }
+        for tip in tips {
             objects.extend(
                 found.note(catalog.manifest(tip).await)?.map(|it| it.access.object.clone()),
             );
@@ -88,7 +95,8 @@ impl Credentials {
     }
 
     /// Gives the cluster the credentials. Returns the ids of those that it does not have afterwards.
-    pub async fn add(&self, client: &Client) -> Result<Vec<String>> {
+    pub async fn add(&self, client: &Client, attempt: AttemptId) -> Result<Vec<String>> {
+        let merge = async |access| merge(client, Some(attempt), access).await;
         let Access { token_keys, suspended, last_token, revoked_tokens, .. } = self.listed.clone();
         let blank = || Access {
             token_keys: token_keys.clone(),
@@ -96,15 +104,14 @@ impl Credentials {
             ..Access::default()
         };
         let with_secrets = [&self.secrets.token_keys[..], &token_keys].concat();
-        merge(client, Access { token_keys: with_secrets, last_token, revoked_tokens, ..blank() })
-            .await?;
+        merge(Access { token_keys: with_secrets, last_token, revoked_tokens, ..blank() }).await?;
         for keys in
             self.secrets.keys.chunks(PER_REQUEST).chain(self.listed.keys.chunks(PER_REQUEST))
         {
-            merge(client, Access { keys: keys.into(), ..blank() }).await?;
+            merge(Access { keys: keys.into(), ..blank() }).await?;
         }
         for tokens in self.listed.tokens.chunks(PER_REQUEST) {
-            merge(client, Access { tokens: tokens.into(), ..blank() }).await?;
+            merge(Access { tokens: tokens.into(), ..blank() }).await?;
         }
         let own = access::read(client, false).await?;
         let own_keys = BTreeSet::from_iter(own.keys.iter().map(|key| key.identity()));
@@ -122,22 +129,27 @@ impl Credentials {
         let mut last = Access::default();
         for access in &self.revocations {
             let (revoked_keys, retired) = <_>::default();
-            merge(client, Access { revoked_keys, retired, ..access.clone() }).await?;
+            merge(client, None, Access { revoked_keys, retired, ..access.clone() }).await?;
             last.retired.extend(access.retired.iter().cloned());
         }
         let others: Vec<_>;
         (last.revoked_keys, others) =
             self.revoked_keys().into_iter().partition(|it| it.id == own_id);
         for keys in others.chunks(PER_REQUEST) {
-            merge(client, Access { revoked_keys: keys.into(), ..Access::default() }).await?;
+            merge(client, None, Access { revoked_keys: keys.into(), ..Access::default() }).await?;
         }
-        merge(client, last).await
+        merge(client, None, last).await
     }
 }
 
-async fn merge(client: &Client, access: Access) -> Result<()> {
+/// A revocation needs no `attempt`, since it is right however late it comes.
+async fn merge(client: &Client, attempt: Option<AttemptId>, access: Access) -> Result<()> {
     if access != Access::default() {
-        let merged = client.change_for_backup(&BackupChange::Merge(access)).await;
+        let change = match attempt {
+            Some(id) => BackupChange::Within(id, Box::new(BackupChange::Merge(access))),
+            None => BackupChange::Merge(access),
+        };
+        let merged = client.change_for_backup(&change).await;
         merged.context("cannot restore the keys, the tokens or their revocations")?;
     }
     Ok(())

@@ -1,36 +1,77 @@
 //! Where a cluster's history parts from a head's, and what the cluster has done since.
+//!
+//! What it has put shows in its listing. All else is known only from its log, which may have been
+//! trimmed, and so only through [`Relation::changed`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shardwright_api::{Ancestry, Key, Point, Position};
+use shardwright_api::{Ancestry, Key, Point, Position, RestoredRun, Version};
 use shardwright_client::{Client, LogLine, LogOp};
 
+use super::attempt;
 use crate::catalog::Catalog;
 use crate::format::{HeadName, Manifest};
 use crate::lines::{self, LineDigest};
 use crate::snapshot::{self, Held};
 use crate::store::{Store, sound};
 
+/// Something that a cluster can do without leaving a trace in its listing.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Act {
+    Delete(Key),
+    /// Removing any version of a key.
+    Remove(Key),
+    /// Changing the tags or the lock of the version with this id.
+    Retag(Key, String),
+    CreateBucket(String),
+    DeleteBucket(String),
+}
+
+impl Act {
+    pub fn retag(key: &Key, version: &Version) -> Act {
+        Act::Retag(key.clone(), version.kept.unwrap_or_default().id.to_string())
+    }
+}
+
+/// Whether the cluster has done something since the histories parted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Changed {
+    No,
+    /// It last did at this position.
+    Yes {
+        at: Position,
+        is_expiry: bool,
+    },
+    Unknown,
+}
+
+impl Changed {
+    pub fn at(self) -> Option<Position> {
+        if let Changed::Yes { at, .. } = self { Some(at) } else { None }
+    }
+}
+
 /// How a cluster stands to a head.
 #[derive(Default)]
 pub struct Relation {
+    head: Point,
     /// The last point that both histories are known to share.
     pub fork: Option<Point>,
-    /// Whether the cluster's log shows every delete since the fork that is to be respected.
-    pub knows_deletes: bool,
-    /// The keys that it has deleted since the fork, and where it last did.
-    pub deletes: BTreeMap<Key, Position>,
-    /// The same for the keys of which it has removed a version. That may have changed their current values.
-    pub removals: BTreeMap<Key, Position>,
-    /// Such removals since a restore of this head began, which may have made them itself.
-    pub late_removals: BTreeMap<Key, Position>,
-    /// Where that restore began, if it was interrupted.
-    pub resumed_at: Option<Position>,
-    /// Where it last changed each version's tags or lock, by key and id.
-    pub changes: BTreeMap<(Key, String), Position>,
-    pub created_buckets: BTreeSet<String>,
-    pub deleted_buckets: BTreeSet<String>,
+    /// Whether the cluster has been through the head, so that every difference is its own doing.
+    pub includes_head: bool,
+    /// Whether it is another cluster, into which nothing has been restored yet.
+    pub is_stranger: bool,
+    /// Whether `acts` has all of them.
+    is_log_whole: bool,
+    /// What it has done since the fork, apart from an unfinished restore of this head.
+    acts: BTreeMap<Act, Changed>,
+    /// The newest version of each key that this restore has removed, unless a client has removed one since.
+    attempted_removals: BTreeMap<Key, Position>,
+    /// The positions that restores have taken.
+    runs: Vec<RestoredRun>,
+    /// Where the restore of this head began, if it is unfinished.
+    resumed_at: Option<Position>,
     /// Whether it may have done more since the fork than create buckets.
     pub has_written: bool,
     /// The position of its last recovery, if that ended the head's generation.
@@ -41,6 +82,8 @@ pub struct Relation {
     shared_replays: BTreeMap<Position, LineDigest>,
     /// The positions of those lines in the head's history.
     replayed: BTreeSet<Position>,
+    /// The buckets that the unfinished restore has made, and that nobody has deleted since.
+    pub restored_buckets: BTreeSet<String>,
     /// The last head whose restore was finished.
     pub restored: Option<Point>,
     /// Whether its writes may be those of a restore of another head.
@@ -57,6 +100,9 @@ impl Relation {
         let ancestry = snapshot::ancestry(client).await?;
         let restores = ancestry.restored.iter().chain(&snapshot.restoring);
         let mut relation = Relation {
+            head: head.point,
+            is_stranger: held.cluster.id != head.cluster.id && ancestry.restored.is_none(),
+            runs: attempt::restored_runs(client).await?,
             restored: ancestry.restored,
             has_other_restore: restores.copied().any(|point| point != head.point),
             resumed_at: (snapshot.restoring == Some(head.point)).then_some(snapshot.skipped.end),
@@ -72,6 +118,9 @@ impl Relation {
             next = manifest.parent.filter(|_| !manifest.is_after_restore);
             passed.push(manifest);
         }
+        if relation.fork == Some(head.point) || has_descendant(catalog, name, &ancestry).await? {
+            (relation.fork, relation.includes_head) = (Some(head.point), true);
+        }
         let mut from = relation
             .fork
             .map_or(snapshot.skipped_before.max(Position::FIRST), |it| it.position + 1);
@@ -84,9 +133,21 @@ impl Relation {
             relation.fork = Some(Point { position, ..relation.fork.unwrap_or_default() });
             from = snapshot.skipped.end;
         }
-        let positions = (from, snapshot.point.position);
-        relation.knows_deletes = lines::read(client, positions, |line| relation.note(line)).await?;
-        relation.has_written |= !relation.knows_deletes;
+        let (end, mut lines_seen) = (snapshot.point.position + 1, 0);
+        // Another cluster never had the head's keys, until they were restored into it.
+        let needed = if relation.is_stranger { relation.resumed_at.unwrap_or(end) } else { from };
+        let note = |line: LogLine| {
+            let position = Position(line.position);
+            lines_seen += u64::from(position >= needed && !relation.is_attempted(position));
+            relation.note(line)
+        };
+        let is_untrimmed = lines::read(client, (from, snapshot.point.position), note).await?;
+        let attempted = relation.runs.iter().map(|run| &run.positions);
+        let attempted =
+            attempted.filter(|it| it.start >= needed && relation.is_attempted(it.start));
+        let accounted_for = lines_seen + attempted.map(|it| it.end - it.start).sum::<u64>();
+        relation.is_log_whole = is_untrimmed || needed + accounted_for == end;
+        relation.has_written |= !is_untrimmed;
         let mut unknown = BTreeSet::from_iter(relation.shared_replays.values().copied());
         let last_replayed = relation.replays.values().max().copied();
         while let Some(manifest) = passed.pop().filter(|_| !unknown.is_empty()) {
@@ -97,9 +158,6 @@ impl Relation {
         }
         relation.shared_replays.retain(|_, digest| !unknown.contains(digest));
         relation.replayed = relation.shared_replays.keys().map(|at| relation.replays[at]).collect();
-        // Another cluster never had the head's keys, unless they were restored into it.
-        let is_stranger = held.cluster.id != head.cluster.id && ancestry.restored.is_none();
-        relation.knows_deletes |= has_skipped || is_stranger;
         if relation.fork.is_none() || held.cluster.generation <= head.cluster.generation {
             relation.recovered_at = None;
         }
@@ -107,31 +165,85 @@ impl Relation {
     }
 
     fn note(&mut self, line: LogLine) {
-        let position = Position(line.position);
-        self.shared_replays.extend(line.was.map(|was| (position, lines::digest(&line, was))));
+        let at = Position(line.position);
+        self.shared_replays.extend(line.was.map(|was| (at, lines::digest(&line, was))));
         let (bucket, key) = (line.bucket.unwrap_or_default(), line.key.unwrap_or_default());
         self.has_written |= line.op != LogOp::CreateBucket;
-        self.replays.extend(line.was.map(|was| (position, Position(was))));
-        let is_late = self.resumed_at.is_some_and(|at| position >= at);
-        let removals = if is_late { &mut self.late_removals } else { &mut self.removals };
-        match line.op {
-            LogOp::Delete => _ = self.deletes.insert(Key { bucket, key }, position),
+        self.replays.extend(line.was.map(|was| (at, Position(was))));
+        let act = match line.op {
+            LogOp::CreateBucket if self.is_attempted(at) => {
+                self.restored_buckets.insert(bucket);
+                return;
+            }
+            LogOp::DeleteVersion if self.is_attempted(at) => {
+                // An id begins with its version's position, unless it is null.
+                let written = line.version_id.and_then(|id| id.split('.').next()?.parse().ok());
+                let newest = self.attempted_removals.entry(Key { bucket, key }).or_default();
+                return *newest = written.unwrap_or(Position(0)).max(*newest);
+            }
+            _ if self.is_attempted(at) => return,
+            LogOp::Delete => Act::Delete(Key { bucket, key }),
             LogOp::DeleteVersion | LogOp::Unknown => {
-                _ = removals.insert(Key { bucket, key }, position)
+                let key = Key { bucket, key };
+                self.attempted_removals.remove(&key);
+                Act::Remove(key)
             }
             LogOp::ChangeVersion => {
-                let (key, id) = (Key { bucket, key }, line.version_id.unwrap_or_default());
-                // New tags on an object without versions must not pass for the head's own, older write.
-                if id == "null" {
-                    removals.insert(key.clone(), position);
-                }
-                self.changes.insert((key, id), position);
+                Act::Retag(Key { bucket, key }, line.version_id.unwrap_or_default())
             }
-            LogOp::CreateBucket => _ = self.created_buckets.insert(bucket),
-            LogOp::DeleteBucket => _ = self.deleted_buckets.insert(bucket),
-            LogOp::Recover => self.recovered_at = Some(position),
-            LogOp::Put | LogOp::Append | LogOp::Trim => {}
+            LogOp::CreateBucket => Act::CreateBucket(bucket),
+            LogOp::DeleteBucket => {
+                self.restored_buckets.remove(&bucket);
+                Act::DeleteBucket(bucket)
+            }
+            LogOp::Recover => return self.recovered_at = Some(at),
+            LogOp::Put | LogOp::Append | LogOp::Trim => return,
+        };
+        let is_expiry = line.cause.as_deref() == Some("expiry");
+        self.acts.insert(act, Changed::Yes { at, is_expiry });
+    }
+
+    /// Whether the cluster has done this since the histories parted.
+    pub fn changed(&self, act: Act) -> Changed {
+        let own = self.acts.get(&act).filter(|it| it.at().is_none_or(|at| !self.is_known(at)));
+        own.copied().unwrap_or(if self.is_log_whole { Changed::No } else { Changed::Unknown })
+    }
+
+    /// Whether it has removed a version of this key, at a time when it could have had one of the head's
+    /// that is newer than the fork.
+    pub fn removed_unshared(&self, key: &Key) -> Changed {
+        let had_none = |at| {
+            let was_restored = self.restored.is_some()
+                || self.runs.first().is_some_and(|run| run.positions.start < at);
+            self.is_log_whole && self.fork.is_some() && !was_restored
+        };
+        match self.changed(Act::Remove(key.clone())) {
+            Changed::Yes { at, .. } if had_none(at) => Changed::No,
+            changed => changed,
         }
+    }
+
+    /// The position of the newest version of a key that the unfinished restore has removed.
+    pub fn attempted_removal(&self, key: &Key) -> Option<Position> {
+        self.attempted_removals.get(key).copied()
+    }
+
+    /// Learns of the positions that this attempt has taken. They count as the cluster's from now on.
+    pub async fn conclude(&mut self, client: &Client) -> Result<()> {
+        (self.runs, self.resumed_at) = (attempt::restored_runs(client).await?, None);
+        Ok(())
+    }
+
+    /// The head whose restore made the write at this position.
+    pub fn restorer(&self, position: Position) -> Option<Point> {
+        let run = self.runs.get(self.runs.partition_point(|it| it.positions.end <= position))?;
+        run.positions.contains(&position).then_some(run.head)
+    }
+
+    /// Whether the unfinished restore of this head made the write at this position.
+    pub fn is_attempted(&self, position: Position) -> bool {
+        self.resumed_at.is_some_and(|at| position >= at)
+            && self.restorer(position) == Some(self.head)
     }
 
     /// Whether the write at this position is in both histories.
@@ -160,6 +272,19 @@ impl Relation {
             && !self.replays.contains_key(&position)
             && !self.has_other_restore
     }
+}
+
+/// Whether the cluster has made a later head that continues this one. It may have forgotten this one's point.
+async fn has_descendant(catalog: &mut Catalog, head: HeadName, own: &Ancestry) -> Result<bool> {
+    let mut ancestors = BTreeSet::new();
+    for name in Vec::from_iter(catalog.heads().rev().take_while(|&it| it > head)) {
+        if let Ok(later) = sound(catalog.manifest_going_back(name).await)?
+            && (ancestors.contains(&name) || own.landmarks.contains(&later.point))
+        {
+            ancestors.extend(later.parent.filter(|_| !later.is_after_restore));
+        }
+    }
+    Ok(ancestors.contains(&head))
 }
 
 /// The last of a head's points through which the cluster has passed.

@@ -1,7 +1,7 @@
-//! Giving the cluster's lost versions their bytes again, in place.
+//! Giving the cluster's lost values their bytes again, in place.
 //!
-//! A copy on top would leave the lost one, which a lock may keep for years. The cluster takes only a
-//! version's own bytes, so this is right whatever the histories are, and it comes before the plan.
+//! A copy on top would leave the lost one, which a lock may keep for years, and would undo newer tags. The
+//! cluster takes only a value's own bytes, so this is right whatever the histories are, and it comes before the plan.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +9,6 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{Key, Position, Version};
 
-use super::archive::Archive;
 use super::values::{Source, Writer};
 use crate::format::{Entry, Slot};
 use crate::store::sound;
@@ -21,17 +20,15 @@ impl Writer {
     /// Mends the `lost` versions whose bytes the head has, and takes them out of that set. Returns how many.
     pub async fn mend_all(
         &self,
-        archive: &Archive,
+        alike: impl Iterator<Item = (&Version, Vec<&Entry>)>,
         lost: &mut BTreeSet<Position>,
     ) -> Result<usize> {
         let mut wanted = Vec::new();
-        for (key, stack) in archive {
-            for own in stack.own.iter().filter(|it| lost.contains(&it.position)) {
-                let is_alike = |Entry { version: it, .. }: &&Entry| {
-                    (&it.etag, it.size, &it.parts) == (&own.etag, own.size, &own.parts)
-                };
-                wanted.extend(stack.head.iter().find(is_alike).map(|entry| (key, own, entry)));
-            }
+        for (own, entries) in alike.filter(|(own, _)| lost.contains(&own.position)) {
+            // The plan puts an unchanged object again, which needs no hash of its lost bytes.
+            let is_put = own.kept.is_none() && own.fingerprint == entries[0].version.fingerprint;
+            let entry = entries.into_iter().find(|it| it.version.parts == own.parts && !is_put);
+            wanted.extend(own.key.as_ref().zip(entry).map(|(key, entry)| (key, own, entry)));
         }
         self.progress.begin("mending", wanted.iter().map(|(_, own, _)| own.size).sum());
         let mend = async |(key, own, entry): (&Key, &Version, &Entry)| {

@@ -8,8 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use shardwright_api::{Digest, Key, Span, Version};
-use shardwright_client::{Client, Condition, Error, Payload};
+use shardwright_api::{Digest, Key, Span, TAGS_HEADER};
+use shardwright_client::{Client, Condition, Error, Metadata, Payload};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
@@ -24,9 +24,14 @@ const MEMORY_BYTES: u64 = 16 << 20;
 const PIECES_IN_FLIGHT: usize = 3;
 /// How often a conditional write is sent, if none of its attempts is answered.
 const ATTEMPTS: usize = 8;
+/// Longer tags may not fit beside the other headers, and follow in a request of their own.
+const MOST_TAG_BYTES: usize = 4 << 10;
+
+const OVERTAKEN: &str =
+    "somebody else has written it meanwhile: keep the writers out, and restore again";
 
 /// The values that could not be restored, and why.
-pub type Damaged = Vec<(Slot, Damage)>;
+pub type Damaged = Vec<(Slot, String)>;
 
 pub struct Writer {
     pub client: Client,
@@ -122,7 +127,7 @@ impl Writer {
         (entry, condition): &(Entry, Condition),
         object: &Result<Bytes, Damage>,
         start: u64,
-    ) -> Result<Option<(Slot, Damage)>> {
+    ) -> Result<Option<(Slot, String)>> {
         let _turn = self.turns.acquire().await?;
         let written = Box::pin(async {
             let mut source =
@@ -135,37 +140,61 @@ impl Writer {
                 let value = source.take(version.size).await?;
                 return Ok(self.client.place(version.position.0, value, headers).await?);
             };
-            if !version.parts.is_empty() {
-                return self.upload(key, entry, source, condition).await;
-            }
-            let value = (source.take(version.size).await?, version.etag.parse::<Digest>()?.0);
-            let (client, Key { bucket, key: name }) = (&self.client, key);
-            let put = || {
-                client.put_with_metadata(bucket, name, value.clone(), headers, condition.clone())
+            let Some(tags) = headers.get(TAGS_HEADER).filter(|it| it.len() > MOST_TAG_BYTES) else {
+                return self.put(key, (entry, headers), source, condition).await;
             };
-            self.insist(key, Some(&version.etag), put).await
+            self.put(key, (entry, &headers.without_tags()), source, condition).await?;
+            let put = self.client.head(&key.bucket, &key.key).await?;
+            let id = put.filter(|it| it.etag == version.etag).context(OVERTAKEN)?.version_id;
+            let id = id.as_deref().unwrap_or("null");
+            Ok(self.client.set_tags(&key.bucket, &key.key, id, tags).await.map(drop)?)
         });
         self.conclude(entry, written.await)
     }
 
-    fn conclude(&self, entry: &Entry, written: Result<()>) -> Result<Option<(Slot, Damage)>> {
-        let slot = Slot::of(&entry.version);
-        let written = sound(written).with_context(|| format!("cannot restore {slot}"))?;
-        if written.is_ok() {
-            self.progress.advance(1, entry.version.size);
+    async fn put(
+        &self,
+        key: &Key,
+        (entry, headers): (&Entry, &Metadata),
+        mut source: Source,
+        condition: &Condition,
+    ) -> Result<()> {
+        let version = &entry.version;
+        if !version.parts.is_empty() {
+            return self.upload(key, (entry, headers), source, condition).await;
         }
-        Ok(written.err().map(|damage| (slot, damage)))
+        let value = (source.take(version.size).await?, version.etag.parse::<Digest>()?.0);
+        let (client, Key { bucket, key: name }) = (&self.client, key);
+        let put =
+            || client.put_with_metadata(bucket, name, value.clone(), headers, condition.clone());
+        self.insist(key, Some(&version.etag), put).await
+    }
+
+    /// A value that is damaged, or that the cluster will not take, stops no other.
+    fn conclude(&self, entry: &Entry, written: Result<()>) -> Result<Option<(Slot, String)>> {
+        let slot = Slot::of(&entry.version);
+        match sound(written) {
+            Ok(Ok(())) => {
+                self.progress.advance(1, entry.version.size);
+                Ok(None)
+            }
+            Ok(Err(damage)) => Ok(Some((slot, damage.to_string()))),
+            Err(error) if error.downcast_ref().is_some_and(is_unacceptable) => {
+                Ok(Some((slot, format!("the cluster refuses it: {error}"))))
+            }
+            Err(error) => Err(error.context(format!("cannot restore {slot}"))),
+        }
     }
 
     /// Uploads an object in the parts that it had, so that it gets the same ETag.
     async fn upload(
         &self,
         key: &Key,
-        entry: &Entry,
+        (entry, headers): (&Entry, &Metadata),
         mut source: Source,
         condition: &Condition,
     ) -> Result<()> {
-        let (client, headers) = (&self.client, entry.headers.for_upload());
+        let (client, headers) = (&self.client, headers.for_upload());
         let upload = client.begin_upload_with_metadata(&key.bucket, &key.key, &headers).await?;
         let completed = async {
             let (mut sending, mut parts) = (stream::FuturesOrdered::new(), Vec::new());
@@ -201,7 +230,7 @@ impl Writer {
         };
         let mut values = stream::iter(entries).map(read).buffered(OBJECTS_IN_FLIGHT);
         let mut damaged = Damaged::new();
-        for entry in entries {
+        for (at, entry) in entries.iter().enumerate() {
             let appended = async {
                 let value = values.next().await.expect("there is one for each")?;
                 let once = format!("restore-{}", entry.version.fingerprint);
@@ -213,6 +242,8 @@ impl Writer {
             };
             damaged.extend(self.conclude(entry, appended.await)?);
             if !damaged.is_empty() && !goes_on {
+                let waits = |it: &Entry| (Slot::of(&it.version), "it follows a missing one".into());
+                damaged.extend(entries[at + 1..].iter().map(waits));
                 break;
             }
         }
@@ -245,29 +276,13 @@ impl Writer {
         }
         let held = self.client.head_with_metadata(&key.bucket, &key.key).await?;
         if held.as_ref().map(|(info, _)| &*info.etag) != etag {
-            bail!(
-                "somebody else has written it meanwhile: keep the writers out, and restore again"
-            );
+            bail!(OVERTAKEN);
         }
         Ok(())
     }
+}
 
-    /// Whether a value of the cluster has the bytes and the headers of an entry that has its size.
-    pub async fn is_same(self: Arc<Self>, held: Version, entry: Entry) -> Result<bool> {
-        let mut headers = None;
-        let mut start = 0;
-        for piece in &entry.pieces {
-            let (bytes, found) = self.client.read_version(&held, start..start + piece.len).await?;
-            if Digest::of(&bytes) != piece.digest {
-                return Ok(false);
-            }
-            headers = (piece.len == held.size).then_some(found);
-            start += piece.len;
-        }
-        self.progress.advance(1, held.size);
-        Ok(match headers {
-            Some(headers) => headers == entry.headers,
-            None => self.client.head_version(&held).await? == entry.headers,
-        })
-    }
+/// Whether the cluster has refused a request for what it holds, so that others may well succeed.
+pub fn is_unacceptable(error: &Error) -> bool {
+    matches!(error.status(), Some(400 | 413 | 414 | 431 | 501))
 }

@@ -6,40 +6,19 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Key, Lock, Position, Retention, RetentionMode, Version, VersionId};
+use shardwright_api::{Key, Lock, Retention, RetentionMode, Version, VersionId};
 use shardwright_client::{Condition, Error};
 
-use super::archive::{Archive, Stack, Step};
-use super::values::{Damaged, Writer};
+use super::archive::{Archive, Step};
+use super::values::{Damaged, Writer, is_unacceptable};
 use crate::format::Slot;
 
 /// A signed request is refused if its clock is further than this from the cluster's.
 const CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
+/// The last second of the year 9999. A later date was rounded up from it, and cannot be written.
+const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
 impl Writer {
-    /// Reads the headers of the cluster's versions that nothing else tells apart.
-    pub async fn describe_twins(
-        &self,
-        archive: &mut Archive,
-        lost: &BTreeSet<Position>,
-    ) -> Result<()> {
-        let describe = async |version: Version| match self.client.head_version(&version).await {
-            Ok(headers) => Ok(Some((version, headers))),
-            Err(error) if error.status() == Some(410) => Ok(None),
-            Err(error) => Err(error).with_context(|| format!("cannot read {}", Slot::of(&version))),
-        };
-        let twins = archive.values().flat_map(Stack::twins);
-        let twins = Vec::from_iter(twins.filter(|it| !lost.contains(&it.position)).cloned());
-        let mut described =
-            stream::iter(twins).map(describe).buffer_unordered(self.turns.available_permits());
-        while let Some(found) = described.try_next().await? {
-            if let Some((Version { key: Some(key), position, .. }, headers)) = found {
-                archive.entry(key).or_default().headers.insert(position, headers);
-            }
-        }
-        Ok(())
-    }
-
     /// Removes the versions that the head's history has removed. Returns those that a lock has kept.
     pub async fn remove_versions(&self, archive: &mut Archive) -> Result<Vec<String>> {
         let remove = async |(key, version): (&Key, &Version)| {
@@ -141,12 +120,24 @@ impl Writer {
         Ok(None)
     }
 
-    /// Gives each of the cluster's versions a lock at least as long as this. Returns those whose own lock refuses.
-    pub async fn lock_all(&self, locks: &[(&Version, Lock)]) -> Result<Vec<String>> {
-        let lock = async |&(version, lock): &(&Version, Lock)| {
-            unless_locked(version, self.lock(version, lock).await)
-        };
-        self.collect(locks.iter().map(lock)).await
+    /// Gives each version's counterpart a lock at least as strong as its own. Returns those whose own lock
+    /// refuses, and those whose lock the cluster will not take.
+    pub async fn lock_all(&self, archive: &Archive) -> Result<(Vec<String>, Damaged)> {
+        let lock =
+            async |(slot, own, lock): (Slot, &Version, Lock)| match self.lock(own, lock).await {
+                Err(error) if is_unacceptable(&error) => {
+                    Ok(Some(Err((slot, format!("the cluster refuses its lock: {error}")))))
+                }
+                locked => Ok(unless_locked(own, locked)?.map(Ok)),
+            };
+        let pairs = archive.values().flat_map(|stack| stack.pairs());
+        let locks = pairs
+            .filter_map(|(it, own)| Some((Slot::of(&it.version), own?, it.version.kept?.lock)));
+        let (mut kept, mut refused) = (Vec::new(), Damaged::new());
+        for outcome in self.collect(locks.map(lock)).await? {
+            outcome.map_or_else(|it| refused.push(it), |it| kept.push(it));
+        }
+        Ok((kept, refused))
     }
 
     async fn lock(&self, version: &Version, wanted: Lock) -> Result<(), Error> {
@@ -157,9 +148,7 @@ impl Writer {
         if let Some(is_on) = wanted.legal_hold.filter(|&it| Some(it) > own.legal_hold) {
             self.client.set_legal_hold(bucket, key, &id, is_on).await?;
         }
-        let strength = |it: Retention| (it.until_ms, it.mode == RetentionMode::Compliance);
-        let is_stronger = wanted.retention.map(strength) > own.retention.map(strength);
-        let Some(retention) = wanted.retention.filter(|_| is_stronger) else {
+        let Some(retention) = wanted.retention.and_then(|it| raised(own.retention, it)) else {
             return Ok(());
         };
         let until = SystemTime::UNIX_EPOCH + Duration::from_millis(retention.until_ms);
@@ -181,6 +170,20 @@ impl Writer {
         let done = stream::iter(work).buffer_unordered(self.turns.available_permits());
         done.try_filter_map(async |note| Ok(note)).try_collect().await
     }
+}
+
+/// The retention that is as long and as strict as both of these, unless that is `own`.
+fn raised(own: Option<Retention>, wanted: Retention) -> Option<Retention> {
+    let clamped = |it: Retention| Retention { until_ms: it.until_ms.min(LAST_DATE_MS), ..it };
+    let (Some(own), wanted) = (own.map(clamped), clamped(wanted)) else {
+        return Some(clamped(wanted));
+    };
+    let [shorter, longer] =
+        if wanted.until_ms > own.until_ms { [own, wanted] } else { [wanted, own] };
+    let end = SystemTime::UNIX_EPOCH + Duration::from_millis(shorter.until_ms);
+    let is_stricter = shorter.mode == RetentionMode::Compliance && end > SystemTime::now();
+    let mode = if is_stricter { shorter.mode } else { longer.mode };
+    Some(Retention { mode, ..longer }).filter(|both| *both != own)
 }
 
 fn unless_locked(version: &Version, changed: Result<(), Error>) -> Result<Option<String>> {

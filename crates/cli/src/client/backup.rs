@@ -275,6 +275,7 @@ impl Restore {
         print_all("kept", &restored.kept);
         print_all("conflict", &restored.conflicts);
         print_all("missing", &restored.missing);
+        print_all("differs", &restored.differences);
         print_all("credential not restored", &restored.absent_credentials);
         let (number, conflicts) = (name.number, restored.conflicts.len());
         ensure!(
@@ -288,6 +289,11 @@ impl Restore {
         if restored.renumbered > 0 {
             say!("{} appends are at new positions, in their old order", restored.renumbered);
         }
+        ensure!(
+            restored.differences.is_empty(),
+            "the restore is unfinished, since what is listed has changed meanwhile, and differs from \
+             the head. Keep the writers out, and restore again"
+        );
         ensure!(
             restored.missing.is_empty() || self.allow_missing,
             "the restore is unfinished, since the backup cannot give what is listed as missing. \

@@ -85,6 +85,9 @@ impl Rounds {
 
     /// Scans a state that is about as recent as the time of the last [`Rounds::is_due`].
     pub fn next(&mut self, state: &State, run_keys: usize, limit: RecordLimit) -> Result<Round> {
+        if state.meta.backups.pauses_expiry() {
+            return Ok(Round::default());
+        }
         self.follow(&state.meta.catalog);
         let position = state.meta.position;
         let writes = self.own_position.map_or(0, |own| position.0.saturating_sub(own.0)) as usize;

@@ -2,20 +2,26 @@
 //!
 //! | key | value |
 //! |---|---|
+//! | `Ba` 0 | the last [`Attempt`] at a restore |
 //! | `Bk` when it was made, id | nothing: an access key that has been revoked |
 //! | `Bp` serial number | a [`Point`] |
 //! | `Bq` number | the `Name` of a *kept* value, in the order of their deaths |
+//! | `Br` its first position | a [`RestoredRun`] |
 //! | `Bs` id | a [`Snapshot`](shardwright_api::Snapshot) |
+//! | `Bu` upload | its key, if the open attempt has begun it and not ended it |
 //! | `Bv` its former row's key, position | a kept [`Value`](super::rows::Value): one that has died, but is in a snapshot |
 
 use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{KeyIdentity, Point, Position, SnapshotId};
+use shardwright_api::{
+    AttemptId, Key, KeyIdentity, Point, Position, RestoredRun, SnapshotId, UploadId,
+};
 
 use crate::model::ids::COUNTER_LIMIT;
 use crate::model::index::{IndexError, Result};
+use crate::model::stored::Stored;
 
 /// The part that is in memory.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +67,23 @@ pub struct Landmark {
     pub parent: Option<Point>,
 }
 
+/// One run of `backup restore`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Its name.
+    pub id: AttemptId,
+    /// Whether its writes still take effect.
+    pub is_open: bool,
+    /// The last consecutive positions that it has taken.
+    pub run: Range<Position>,
+}
+
+impl Attempt {
+    pub(crate) fn row() -> Vec<u8> {
+        Table::Attempt.key(0)
+    }
+}
+
 impl Landmark {
     pub(crate) fn points(&self) -> impl Iterator<Item = Point> + use<> {
         self.parent.into_iter().chain([self.point])
@@ -68,6 +91,11 @@ impl Landmark {
 }
 
 impl Backups {
+    /// Nothing expires while a restore is unfinished, since its versions may still lack their locks.
+    pub fn pauses_expiry(&self) -> bool {
+        self.restoring.is_some()
+    }
+
     pub(crate) fn hold(&self, id: SnapshotId) -> Option<&Hold> {
         self.holds.iter().find(|hold| hold.id == id)
     }
@@ -88,10 +116,13 @@ impl Backups {
 #[derive(Clone, Copy)]
 #[repr(u8)]
 pub(crate) enum Table {
+    Attempt = b'a',
     RevokedKeys = b'k',
     Points = b'p',
     Queue = b'q',
+    RestoredRuns = b'r',
     Snapshots = b's',
+    RestoreUploads = b'u',
 }
 
 impl Table {
@@ -117,3 +148,7 @@ pub(crate) fn revoked_key_in(row: &[u8]) -> Result<KeyIdentity> {
         created_ms: u64::from_be_bytes(*date),
     })
 }
+
+impl Stored for Attempt {}
+impl Stored for RestoredRun {}
+impl Stored for (Key, UploadId) {}

@@ -90,6 +90,9 @@ fn describe_backup(change: &BackupChange) -> String {
         BackupChange::Take { .. } | BackupChange::Renew(_) | BackupChange::Release { .. } => {
             "hold or release a snapshot".into()
         }
+        BackupChange::Open { .. } | BackupChange::Close(_) => "fence a restore".into(),
+        BackupChange::Within(_, change) => describe_backup(change),
+        BackupChange::KeepVersions { bucket, .. } => format!("restore the versioning of {bucket}"),
         BackupChange::ReadSecrets => "read the secrets of all keys and tokens".into(),
         BackupChange::Begin { head, .. } => format!("begin to restore position {}", head.position),
         BackupChange::Configure { bucket, .. } => format!("restore the configuration of {bucket}"),

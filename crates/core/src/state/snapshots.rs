@@ -8,7 +8,7 @@ use shardwright_api::{
     VersionState, Versioning,
 };
 
-use crate::model::backups::{self, Hold, Landmark, Table};
+use crate::model::backups::{self, Attempt, Hold, Landmark, Table};
 use crate::model::index::{Result, Row};
 use crate::model::rows::{self, Unlisted, Value};
 use crate::model::versions;
@@ -38,6 +38,7 @@ impl State {
             }),
             BackupQuery::Points(serials) => BackupAnswer::Points(self.points(serials)?),
             BackupQuery::Access { with_secrets, from } => self.access(*with_secrets, from)?,
+            BackupQuery::Restores { from } => self.restores(*from)?,
             BackupQuery::Snapshot(id)
             | BackupQuery::Values { id, .. }
             | BackupQuery::Writes { id, .. } => match (self.snapshot(*id)?, query) {
@@ -88,6 +89,14 @@ impl State {
     fn snapshot(&self, id: SnapshotId) -> Result<Option<(&Hold, Snapshot)>> {
         let row = self.view.get(&Table::Snapshots.key(id))?;
         Ok(self.meta.backups.hold(id).zip(row.as_deref().map(rows::decode).transpose()?))
+    }
+
+    fn restores(&self, from: Position) -> Result<BackupAnswer> {
+        let last = self.view.get(&Attempt::row())?;
+        let last = last.as_deref().map(rows::decode::<Attempt>).transpose()?;
+        let runs = self.view.scan(&Table::RestoredRuns.key(from.0), &Table::RestoredRuns.end());
+        let runs = runs.take(PAGE_ROWS).map(|row| rows::decode(&row?.1));
+        Ok(BackupAnswer::Restores(last.map(|it| it.id), runs.collect::<Result<_>>()?))
     }
 
     fn points(&self, serials: &Range<u64>) -> Result<Vec<Point>> {

@@ -41,7 +41,8 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
         let mut is_current = false;
         while context.peers.passed_ms().is_some_and(|ms| {
             rounds.note_room(voter.disk_budget().room());
-            rounds.is_due(&voter.state().meta.catalog, ms)
+            let meta = &voter.state().meta;
+            !meta.backups.pauses_expiry() && rounds.is_due(&meta.catalog, ms)
         }) {
             // Catch up first. Keys that a stale state lacks would be taken for newer ones, and
             // expire late.

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
-    Author, Credential, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service, Time,
-    WriteClass,
+    AttemptId, Author, Credential, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service,
+    Time, WriteClass,
 };
 
 use crate::auth::expiry;
@@ -29,6 +29,8 @@ pub enum Caller {
     Key(Arc<Credential>),
     /// The request presents a token.
     Token(Arc<Token>),
+    /// The request is part of an attempt at a restore, by this admin.
+    Restore(Box<Caller>, AttemptId),
 }
 
 impl Caller {
@@ -37,6 +39,7 @@ impl Caller {
             Caller::Anonymous => None,
             Caller::FoundingKey(credential) | Caller::Key(credential) => Some(&credential.grant),
             Caller::Token(token) => Some(&token.terms.grant),
+            Caller::Restore(admin, _) => admin.grant(),
         }
     }
 
@@ -46,6 +49,7 @@ impl Caller {
             Caller::Anonymous | Caller::Token(_) => {
                 Err(s3_error!(AccessDenied, "the request must be signed"))
             }
+            Caller::Restore(admin, _) => admin.author(),
             Caller::FoundingKey(founder) => Ok(Author::FoundingKey(founder.id.clone())),
             Caller::Key(key) => Ok(Author::Key { id: key.id.clone(), created_ms: key.created_ms }),
         }
@@ -62,7 +66,13 @@ impl Caller {
 
     /// The caller, as its writes name it.
     pub fn sender(&self) -> Option<Grantee> {
-        self.grantee().or_else(|| Some(Grantee::Unlimited(self.id()?.into())))
+        self.restorer().or(self.grantee()).or_else(|| Some(Grantee::Unlimited(self.id()?.into())))
+    }
+
+    /// The caller, if it is a restore.
+    pub fn restorer(&self) -> Option<Grantee> {
+        let Caller::Restore(admin, attempt) = self else { return None };
+        Some(Grantee::Restore(admin.id()?.into(), *attempt))
     }
 
     /// The caller of a request that has been handed to `s3s`.
@@ -76,6 +86,7 @@ impl Caller {
             Caller::Anonymous => None,
             Caller::FoundingKey(credential) | Caller::Key(credential) => Some(&credential.id),
             Caller::Token(token) => Some(&token.id),
+            Caller::Restore(admin, _) => admin.id(),
         }
     }
 
@@ -85,6 +96,7 @@ impl Caller {
             Caller::Anonymous => None,
             Caller::FoundingKey(credential) | Caller::Key(credential) => credential.class,
             Caller::Token(token) => token.terms.class,
+            Caller::Restore(admin, _) => admin.class(),
         }
     }
 
@@ -99,13 +111,14 @@ impl Caller {
     /// Fails if the credential has expired, or if this keyring shows that it has been revoked.
     pub fn check_in(&self, keyring: &Keyring, now: Time) -> S3Result<()> {
         let stands = match self {
+            Caller::Restore(admin, _) => return admin.check_in(keyring, now),
             Caller::Anonymous => true,
             Caller::FoundingKey(founder) => !keyring.retired.contains(&founder.id),
             Caller::Key(key) => keyring.holds(&key.id, key.created_ms),
             Caller::Token(token) => token.stands_in(keyring),
         };
         let is_suspended = match self {
-            Caller::Anonymous => false,
+            Caller::Anonymous | Caller::Restore(..) => false,
             Caller::FoundingKey(key) | Caller::Key(key) => keyring.suspended.keys.contains(&key.id),
             Caller::Token(token) => keyring.suspended.tokens.contains(token.serial),
         };

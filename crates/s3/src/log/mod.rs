@@ -64,7 +64,7 @@ pub async fn append(
     let (upload, verified) = payload.upload(service).await?;
     let idempotency_key = idempotency_key.zip(payload.sha256).map(|(key, hash)| seal(&key, hash));
     let attributes = stored::attributes(headers, &verified);
-    let sender = caller.id().map(|id| Grantee::Unlimited(id.into()));
+    let sender = caller.restorer().or_else(|| Some(Grantee::Unlimited(caller.id()?.into())));
     let writer = Writer { sender, ..payload.writer() };
     let receipt =
         writer.store(service, upload, Command::Append { attributes, idempotency_key }).await;

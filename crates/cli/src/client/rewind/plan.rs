@@ -5,8 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use sha2::{Digest, Sha256};
 use anyhow::{Context, Result, ensure};
+use sha2::{Digest, Sha256};
 use shardwright_api::VersionId;
 use shardwright_client::{
     Client, Error, ListedVersion, LogOp, LogQuery, LogScope, Position, Refusal, VersionsOptions,

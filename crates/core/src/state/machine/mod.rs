@@ -11,6 +11,7 @@
 //! `writes.rs`.
 
 mod administration;
+mod attempts;
 mod buckets;
 mod buffer;
 mod contests;

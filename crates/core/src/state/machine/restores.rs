@@ -41,6 +41,15 @@ impl Machine {
                 Ok(false)
             }
             BackupChange::ReadSecrets => Ok(true),
+            BackupChange::Open { id, after } => self.open_attempt(id, after)?.map(|()| false),
+            BackupChange::Close(id) => self.close_attempt(id).map(|()| Ok(false))?,
+            BackupChange::Within(id, change) => match self.attempt(id)? {
+                Some(_) => self.change_for_backup(*change, founder)?,
+                None => Err(Refusal::ConditionFailed),
+            },
+            BackupChange::KeepVersions { bucket, versioning } => {
+                self.configure(bucket, BucketSetting::Versioning(versioning), None)
+            }
             BackupChange::Begin { head, skip_from } => self.begin_restore(head, skip_from),
             BackupChange::Configure { bucket, config, is_suspended } => {
                 self.configure_wholly(&bucket, config, is_suspended || self.has_suspensions())

@@ -89,7 +89,12 @@ impl Machine {
     }
 
     fn versioning(&self, key: &Key, incoming: &Incoming) -> Versioning {
-        incoming.replayed_under.unwrap_or_else(|| self.meta.catalog.versioning(&key.bucket))
+        match incoming.replayed_under.unwrap_or_else(|| self.meta.catalog.versioning(&key.bucket)) {
+            // A restore replaces no version, and gives none a lock that it did not have.
+            Versioning::Suspended if incoming.is_restored => Versioning::Enabled,
+            Versioning::Locked(_) if incoming.is_restored => Versioning::Locked(None),
+            versioning => versioning,
+        }
     }
 
     /// Stores the marker of the delete that is about to get the next position.

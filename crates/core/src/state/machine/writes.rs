@@ -47,6 +47,8 @@ pub(super) struct Incoming {
     pub(super) is_limited: bool,
     /// Whether its sender may free no value.
     pub(super) may_only_add: bool,
+    /// Whether a restore has sent it.
+    pub(super) is_restored: bool,
     /// If a recovery is replaying it: its bucket's versioning when it was first made.
     pub(super) replayed_under: Option<Versioning>,
     /// The id of its sender, if that is a key for all buckets.
@@ -80,6 +82,7 @@ impl Incoming {
             bid: None,
             is_limited: false,
             may_only_add: false,
+            is_restored: false,
             replayed_under: None,
             appender: None,
             has_token: false,
@@ -232,6 +235,10 @@ impl Machine {
             Command::Limited { by: Grantee::Unlimited(id), command } => {
                 incoming.appender = Some(id.into());
                 self.apply_command(*command, incoming)
+            }
+            Command::Limited { by: Grantee::Restore(key, attempt), command } => {
+                let command = command.by(Some(Grantee::Unlimited(key.into())));
+                self.apply_within(attempt, command, incoming)
             }
             Command::Limited { by, command } => {
                 incoming.is_limited = true;

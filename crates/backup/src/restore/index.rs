@@ -1,0 +1,50 @@
+//! Reading as much of a head's index as is sound.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, bail};
+
+use crate::catalog::Catalog;
+use crate::format::{Entry, HeadName, Record, Slot};
+use crate::store::{Store, sound};
+
+/// A head's values, or else those that are sure to be its values, and the damage that hides the rest.
+///
+/// A damaged page may have replaced or deleted anything that was listed before it. So only what is
+/// listed after the last damage is sure.
+pub async fn read(
+    store: &Store,
+    catalog: &mut Catalog,
+    name: HeadName,
+    allows_missing: bool,
+) -> Result<(BTreeMap<Slot, Entry>, Option<String>)> {
+    let trimmed_before = catalog.manifest(name).await?.trimmed_before;
+    let damage = match sound(catalog.values(name).await)? {
+        Ok(values) => return Ok((values, None)),
+        Err(damage) if !allows_missing => {
+            bail!("{damage}. With --allow-missing, what the index lists after that is restored")
+        }
+        Err(damage) => format!("all that the index lists up to its damaged part: {damage}"),
+    };
+    let (mut values, mut next) = (BTreeMap::new(), Some(name));
+    'heads: while let Some(name) = next
+        && let Ok(manifest) = sound(catalog.manifest_going_back(name).await)?
+    {
+        for page in manifest.pages.iter().rev() {
+            let Ok(page) = sound(store.read_json::<Vec<Record>>(&page.object).await)? else {
+                break 'heads;
+            };
+            for record in page.into_iter().rev() {
+                let (slot, entry) = match record {
+                    Record::Value(entry) => (Slot::of(&entry.version), Some(entry)),
+                    Record::Removed(key, id) => (Slot::Version(key, id), None),
+                    Record::Deleted(key) => (Slot::Object(key), None),
+                };
+                values.entry(slot).or_insert(entry);
+            }
+        }
+        next = manifest.parent.filter(|_| !manifest.is_base);
+    }
+    let values = values.split_off(&Slot::Append(trimmed_before)).into_iter();
+    Ok((values.filter_map(|(slot, entry)| Some((slot, entry?))).collect(), Some(damage)))
+}

@@ -1,0 +1,74 @@
+//! Deciding which appends the cluster lacks, and at which positions it gets them.
+
+use std::collections::BTreeMap;
+
+use shardwright_api::Version;
+use shardwright_client::Condition;
+
+use super::{Cluster, Planner, Standing, Subject};
+use crate::format::{Entry, Slot};
+
+impl Planner<'_> {
+    /// Appends keep their positions if the cluster has not used those, since readers go by them.
+    pub(super) fn plan_appends(&mut self, appends: Vec<Entry>) {
+        let Cluster { relation, values, same, lost, snapshot, .. } = self.cluster;
+        let replayed = relation.replays.iter().filter_map(|(&at, &was)| {
+            let replay = values.get(&Slot::Append(at)).filter(|_| !lost.contains(&at))?;
+            Some((was, &replay.etag))
+        });
+        let replayed = BTreeMap::from_iter(replayed);
+        let open = &snapshot.skipped;
+        let was_trimmed = |position| {
+            let is_fork_unknown =
+                relation.fork.is_none() && relation.restored.is_none() && !relation.is_stranger;
+            position < snapshot.trimmed_before
+                && (open.contains(&position)
+                    || is_fork_unknown
+                    || relation.restored.is_some_and(|head| position <= head.position))
+        };
+        // What a restore of this head has appended may lie where the head has an equal value.
+        let is_renumbered = |position| relation.restorer(position) == Some(self.head.point);
+        let mut renumbered = BTreeMap::<_, usize>::new();
+        for own in values.values().filter(|own| own.key.is_none() && is_renumbered(own.position)) {
+            *renumbered.entry(&*own.etag).or_default() += 1;
+        }
+        let (mut missing, mut trimmed) = (Vec::new(), Vec::new());
+        for entry in appends {
+            let Version { position, ref etag, .. } = entry.version;
+            if same.contains(&Slot::Append(position)) && !is_renumbered(position) {
+                self.plan
+                    .writes
+                    .extend(lost.contains(&position).then_some((entry, Condition::Always)));
+            } else if replayed.get(&position) != Some(&etag) {
+                match renumbered.get_mut(&**etag) {
+                    _ if relation.is_shared(position) => trimmed.push(position),
+                    Some(count @ 1..) => *count -= 1,
+                    _ if was_trimmed(position) => trimmed.push(position),
+                    _ => missing.push(entry),
+                }
+            }
+        }
+        if !trimmed.is_empty() {
+            let remedy = "only a restore into a new cluster brings them back";
+            let what = format!("were trimmed in the cluster: {remedy}");
+            self.plan.kept.add(Subject::Appends(trimmed), &what);
+        }
+        let unused = snapshot.point.position + 1..self.head.point.position + 1;
+        let fit = |range: &std::ops::Range<_>| {
+            missing.iter().all(|it| range.contains(&it.version.position))
+        };
+        if !relation.has_written && open.is_empty() && !unused.is_empty() && fit(&unused) {
+            self.plan.skip_from = Some(unused.start);
+        }
+        if self.plan.skip_from.is_some() || fit(open) {
+            return self.plan.writes.extend(missing.into_iter().map(|it| (it, Condition::Always)));
+        }
+        if self.options.resolution.is_none() && self.own_change() == Standing::Unknown {
+            let count = missing.len();
+            self.plan
+                .conflicts
+                .push(format!("{count} appends would get other positions than they had"));
+        }
+        self.plan.appends = missing;
+    }
+}

@@ -1,0 +1,99 @@
+//! Deciding which buckets are created, configured and deleted. A bucket of the head's name may be another.
+
+use std::collections::BTreeSet;
+
+use shardwright_api::{BucketConfig, Version, Versioning};
+
+use super::{Act, Archive, Changed, Cluster, Planner, Standing, Subject};
+
+impl Planner<'_> {
+    pub(super) fn plan_buckets(&mut self, archive: &Archive) {
+        let Cluster { relation, values, snapshot, uploading, .. } = self.cluster;
+        let versions = archive.values().flat_map(|stack| &stack.own);
+        let is_own =
+            |it: &&Version| !relation.is_known(it.position) && !relation.is_attempted(it.position);
+        let written = buckets_of(values.values().chain(versions.clone()).filter(is_own));
+        for (bucket, config) in &self.head.buckets {
+            match snapshot.buckets.get(bucket) {
+                Some(own) if own == config => {}
+                Some(own) => self.plan_config(bucket, own, written.contains(bucket)),
+                None if self.plan.new_buckets.contains(bucket) => {}
+                None => {
+                    let deleted = relation.changed(Act::DeleteBucket(bucket.clone()));
+                    let what = match deleted {
+                        Changed::Yes { .. } => "was deleted in the cluster",
+                        _ => "may have been deleted in the cluster",
+                    };
+                    if self.replaces(self.standing(deleted), Subject::Bucket(bucket.clone()), what)
+                    {
+                        self.plan.new_buckets.insert(bucket.clone());
+                    }
+                }
+            }
+        }
+
+        let deleted = BTreeSet::from_iter(self.plan.deletes.iter().map(|(key, _)| key));
+        let staying =
+            values.values().filter(|it| it.key.as_ref().is_some_and(|key| !deleted.contains(key)));
+        let is_new = |it: &&Version| it.kept.is_some() && !relation.is_shared(it.position);
+        let in_use = buckets_of(staying.chain(versions.filter(is_new)));
+        for (bucket, own) in
+            snapshot.buckets.iter().filter(|it| !self.head.buckets.contains_key(it.0))
+        {
+            let is_behind = self.is_shared(bucket)
+                && !uploading.contains(bucket)
+                && (self.has_configured_none() || **own == <_>::default());
+            if (is_behind || self.options.deletes_extra) && !in_use.contains(bucket) {
+                self.plan.old_buckets.push(bucket.clone());
+            } else {
+                // The bucket itself hides no write, so it is no conflict.
+                self.plan.kept.add(Subject::Bucket(bucket.clone()), "is only in the cluster");
+            }
+        }
+    }
+
+    fn plan_config(&mut self, bucket: &String, own: &BucketConfig, has_own_writes: bool) {
+        let relation = &self.cluster.relation;
+        let is_blank = *own == <_>::default();
+        // Somebody has made it for the restore, and has left it at that.
+        let is_prepared = is_blank
+            && !has_own_writes
+            && relation.changed(Act::DeleteBucket(bucket.clone())) == Changed::No;
+        let is_behind = is_blank && relation.restored_buckets.contains(bucket)
+            || self.has_configured_none()
+                && !relation.includes_head
+                && (is_prepared || self.is_shared(bucket));
+        let standing = if is_behind { Standing::Behind } else { Standing::Unknown };
+        let what = "is configured otherwise in the cluster";
+        if self.replaces(standing, Subject::Bucket(bucket.clone()), what) {
+            let wanted = self.head.buckets[bucket].versioning;
+            if own.versioning.changed_to(wanted).unwrap_or(own.versioning) != wanted {
+                self.plan.kept.add(Subject::Bucket(bucket.clone()), "cannot lose its versioning");
+            }
+            return self.plan.configured.push(bucket.clone());
+        }
+        let needed = match (own.versioning, self.head.buckets[bucket].versioning) {
+            (Versioning::Locked(_), _) | (_, Versioning::Off) => return,
+            (_, Versioning::Locked(_)) => Versioning::Locked(None),
+            (Versioning::Off, versioning) => versioning,
+            _ => return,
+        };
+        self.plan.versioned.push((bucket.clone(), needed));
+    }
+
+    /// Whether nobody has configured any bucket since the fork.
+    fn has_configured_none(&self) -> bool {
+        self.cluster.snapshot.configured_at <= self.cluster.relation.fork.unwrap_or_default().serial
+    }
+
+    /// Whether the cluster has had a bucket ever since the fork.
+    fn is_shared(&self, bucket: &str) -> bool {
+        let relation = &self.cluster.relation;
+        relation.fork.is_some_and(|it| it.serial > 0)
+            && relation.changed(Act::CreateBucket(bucket.into())) == Changed::No
+    }
+}
+
+fn buckets_of<'a>(versions: impl Iterator<Item = &'a Version>) -> BTreeSet<&'a String> {
+    versions.filter_map(|it| Some(&it.key.as_ref()?.bucket)).collect()
+}

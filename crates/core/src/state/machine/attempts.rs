@@ -1,0 +1,91 @@
+//! The fence around a restore, and the record of what it has written.
+//!
+//! Each run of `backup restore` is an *attempt*, and names itself in all its writes. Only the open
+//! attempt's take effect. So once a run has ended, or another has begun, nothing that it sent can land,
+//! however long that was on its way.
+
+use shardwright_api::{AttemptId, Command, Key, Refusal, RestoredRun, Step};
+
+use super::Machine;
+use super::writes::{Incoming, Verdict};
+use crate::model::backups::{Attempt, Table};
+use crate::model::index::Result;
+use crate::model::rows;
+use crate::model::stored::Format;
+use crate::state::read::Answer;
+
+impl Machine {
+    /// A late copy of this record finds that the last attempt is no longer `after`, and opens nothing.
+    pub(super) fn open_attempt(&mut self, id: AttemptId, after: Option<AttemptId>) -> Answer<()> {
+        if self.attempt(id)?.is_some() {
+            return Ok(Ok(()));
+        }
+        let last = self.buffer.get::<Attempt>(&Attempt::row())?.map(|it| it.id);
+        if last != after || last == Some(id) || self.meta.format < Format::V12 {
+            return Ok(Err(Refusal::ConditionFailed));
+        }
+        last.map_or(Ok(()), |last| self.close_attempt(last))?;
+        self.buffer.put(Attempt::row(), &Attempt { id, is_open: true, run: <_>::default() });
+        Ok(Ok(()))
+    }
+
+    pub(super) fn close_attempt(&mut self, id: AttemptId) -> Result<()> {
+        let Some(attempt) = self.attempt(id)? else { return Ok(()) };
+        self.buffer.put(Attempt::row(), &Attempt { is_open: false, ..attempt });
+        // There are no more of these than the values that a restore writes at once.
+        for noted in self.view().scan(&Table::RestoreUploads.key(0), &Table::RestoreUploads.end()) {
+            let (note, upload) = noted?;
+            let (key, upload): (Key, u64) = rows::decode(&upload)?;
+            let row = rows::upload(&key, upload);
+            if let Some(pending) = self.buffer.get(&row)? {
+                self.abort(&key.bucket, row, pending)?;
+            }
+            self.buffer.remove(note);
+        }
+        Ok(())
+    }
+
+    /// The attempt with this id, if it is open.
+    pub(super) fn attempt(&self, id: AttemptId) -> Result<Option<Attempt>> {
+        Ok(self.buffer.get::<Attempt>(&Attempt::row())?.filter(|it| it.id == id && it.is_open))
+    }
+
+    /// Applies a restore's write.
+    pub(super) fn apply_within(
+        &mut self,
+        id: AttemptId,
+        command: Command,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        incoming.is_restored = true;
+        // What a recovery replays has passed the fence once.
+        if incoming.replayed_under.is_some() {
+            return self.apply_command(command, incoming);
+        }
+        let Some((mut attempt, head)) = self.attempt(id)?.zip(self.meta.backups.restoring) else {
+            return Ok(Verdict::Refused(Refusal::ConditionFailed));
+        };
+        let (begun, ended) = match command.step() {
+            Some(Step::Begin { .. }) => (command.key().cloned(), None),
+            Some(Step::Part { .. }) | None => (None, None),
+            Some(last) => (None, last.upload()),
+        };
+        let verdict = self.apply_command(command, incoming)?;
+        match (&verdict, begun, ended) {
+            (&Verdict::Created(upload), Some(key), _) => {
+                self.buffer.put(Table::RestoreUploads.key(upload), &(key, upload))
+            }
+            (Verdict::Refused(_), ..) | (.., None) => {}
+            (.., Some(upload)) => self.buffer.remove(Table::RestoreUploads.key(upload)),
+        }
+        if let Verdict::New(_) = verdict {
+            let position = self.meta.position + 1;
+            let start = if attempt.run.end == position { attempt.run.start } else { position };
+            attempt.run = start..position + 1;
+            let run = RestoredRun { positions: attempt.run.clone(), head };
+            self.buffer.put(Table::RestoredRuns.key(start.0), &run);
+            self.buffer.put(Attempt::row(), &attempt);
+        }
+        Ok(verdict)
+    }
+}

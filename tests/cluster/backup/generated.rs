@@ -1,0 +1,235 @@
+//! Restores after random histories, against a model.
+//!
+//! Each key has a history of its own, so that one restore decides some hundred cases: changes that both
+//! sides share, then those of the head alone, and then those of the cluster alone.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
+
+use futures::future::join_all;
+use shardwright_api::{TAGS_HEADER, Versioning};
+use shardwright_client::Client;
+
+use super::{command, ok, start};
+use crate::harness::backup::empty_cluster;
+use crate::harness::{Cluster, random};
+use crate::mirror::proxy::{Request, serve};
+use crate::mirror::{go_back, keep_disk, recover};
+
+const PLAIN: &str = "plain";
+const VERSIONED: &str = "versioned";
+const KEYS: usize = 50;
+
+/// A bucket and a key.
+type Name = (&'static str, String);
+
+#[derive(Clone, Debug, PartialEq)]
+struct Version {
+    /// No two puts have the same, and a marker has none.
+    value: Option<String>,
+    tags: String,
+}
+
+/// A key's versions, newest first.
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Stack(Vec<Version>);
+
+impl Stack {
+    fn current(&self) -> Option<&Version> {
+        self.0.first().filter(|it| it.value.is_some())
+    }
+
+    fn value(&self) -> Option<&String> {
+        self.current()?.value.as_ref()
+    }
+
+    fn values(&self) -> impl Iterator<Item = &Version> {
+        self.0.iter().filter(|it| it.value.is_some())
+    }
+
+    fn find(&self, wanted: &Version) -> Option<&Version> {
+        self.values().find(|it| it.value == wanted.value)
+    }
+}
+
+fn names() -> impl Iterator<Item = Name> {
+    [PLAIN, VERSIONED]
+        .into_iter()
+        .flat_map(|it| (0..KEYS).map(move |key| (it, format!("{key:02}"))))
+}
+
+async fn read(cluster: &Cluster) -> BTreeMap<Name, Stack> {
+    let client = &cluster.client();
+    let read = async |(bucket, key): Name| {
+        let mut stack = Stack::default();
+        for it in client.list_all_versions(bucket, &key).await.unwrap() {
+            let mut version = Version { value: None, tags: String::new() };
+            if !it.is_marker {
+                let found = client.version_with_metadata(bucket, &key, &it.version_id).await;
+                version.tags = found.unwrap().1.get(TAGS_HEADER).unwrap_or_default().into();
+                version.value = Some(it.etag);
+            }
+            stack.0.push(version);
+        }
+        ((bucket, key), stack)
+    };
+    join_all(names().map(read)).await.into_iter().collect()
+}
+
+/// Makes up to `most` changes to each key, and returns how many.
+async fn change(cluster: &Cluster, most: usize) -> BTreeMap<Name, usize> {
+    let draw = |name| (name, Vec::from_iter((0..random::within(0..=most)).map(|_| random::any())));
+    let (client, plans) = (&cluster.client(), Vec::from_iter(names().map(draw)));
+    join_all(plans.iter().map(async |(name, draws)| {
+        for &draw in draws {
+            change_once(client, name, draw).await;
+        }
+    }))
+    .await;
+    plans.into_iter().map(|(name, draws)| (name, draws.len())).collect()
+}
+
+async fn change_once(client: &Client, (bucket, key): &Name, draw: u64) {
+    let all = client.list_all_versions(bucket, key).await.unwrap();
+    match (draw % 5, all.get((draw / 5) as usize % all.len().max(1))) {
+        (0, Some(_)) => _ = client.delete(bucket, key).await.unwrap(),
+        (1, Some(it)) => {
+            _ = client.delete_version(bucket, key, &it.version_id, false).await.unwrap()
+        }
+        (2, Some(it)) if !it.is_marker => {
+            client.set_tags(bucket, key, &it.version_id, &format!("t={draw}")).await.unwrap();
+        }
+        _ => _ = client.put(bucket, key, draw.to_string()).await.unwrap(),
+    }
+}
+
+/// Kills a restore at one of its first writes, if it makes so many. Returns the requests that were on their way.
+async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec<Request> {
+    let (late, (sender, mut stalled)) =
+        (Arc::new(Mutex::new(Vec::new())), tokio::sync::watch::channel(()));
+    let (server, held) = (cluster.endpoint(0).to_owned(), late.clone());
+    let (passed, most) = (AtomicU64::new(0), random::within(0..40));
+    let proxy = serve(move |request| {
+        let is_write = ["PUT ", "DELETE "].iter().any(|it| request.head.starts_with(it));
+        let stalls = is_write && passed.fetch_add(1, Ordering::Relaxed) >= most;
+        let (server, held, sender) = (server.clone(), held.clone(), sender.clone());
+        async move {
+            if !stalls {
+                return request.send(&server).await;
+            }
+            held.lock().unwrap().push(request);
+            sender.send_replace(());
+            std::future::pending().await
+        }
+    })
+    .await;
+    let mut restore =
+        start(cluster, command(cluster, store, &format!("restore {options} --endpoints {proxy}")));
+    tokio::select! {
+        _ = stalled.changed() => {}
+        status = restore.exit() => assert!(status.success()),
+    }
+    drop(restore);
+    std::mem::take(&mut late.lock().unwrap())
+}
+
+/// Restores in up to three runs, and returns the result, which no late write may change.
+async fn restore(cluster: &Cluster, store: &Cluster, options: &str) -> BTreeMap<Name, Stack> {
+    let mut late = Vec::new();
+    for _ in 0..random::within(0..3) {
+        late.extend(interrupt(cluster, store, options).await);
+    }
+    ok(cluster, store, &format!("restore {options}")).await;
+    let end = cluster.client().log_end().await.unwrap();
+    join_all(late.iter().map(|request| request.send(cluster.endpoint(0)))).await;
+    assert_eq!(cluster.client().log_end().await.unwrap(), end, "a late write has taken effect");
+    read(cluster).await
+}
+
+/// What the cluster that is restored into has been through.
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    GoneOn,
+    OldDisks,
+    Recovered,
+}
+
+async fn check(fate: Fate, is_trimmed: bool) {
+    let (mut cluster, store) = (empty_cluster().await, Cluster::new(1).await);
+    for bucket in [PLAIN, VERSIONED] {
+        cluster.client().create_bucket(bucket).await.unwrap();
+    }
+    change(&cluster, 1).await;
+    cluster.client().set_versioning(VERSIONED, Versioning::Enabled).await.unwrap();
+    change(&cluster, 4).await;
+    ok(&cluster, &store, "run").await;
+    let base = read(&cluster).await;
+    let mut head = base.clone();
+    if fate != Fate::GoneOn {
+        keep_disk(&mut cluster).await;
+        change(&cluster, 3).await;
+        ok(&cluster, &store, "run").await;
+        head = read(&cluster).await;
+        go_back(&mut cluster).await;
+    }
+    if fate == Fate::Recovered {
+        recover(&mut cluster).await;
+    }
+    let changes = change(&cluster, 2).await;
+    if is_trimmed {
+        cluster.client().trim(u64::MAX).await.unwrap();
+    }
+    let own = read(&cluster).await;
+
+    let kept = restore(&cluster, &store, "--keep").await;
+    for name in names() {
+        let [base, head, own, now] = [&base, &head, &own, &kept].map(|it| &it[&name]);
+        let case = format!("{name:?}\nbase {base:?}\nhead {head:?}\nown  {own:?}\nnow  {now:?}");
+        if changes[&name] == 0 && !is_trimmed {
+            assert_eq!(now.current(), head.current(), "{case}");
+            assert!(head.values().all(|it| now.0.contains(it)), "{case}");
+            assert!(now.values().all(|it| head.0.contains(it)), "{case}");
+        }
+        assert!(
+            now == own || fate != Fate::GoneOn && (name.0 == VERSIONED || own == base),
+            "{case}"
+        );
+        assert!(now.value() == own.value() || own.value() == base.value(), "{case}");
+        assert!([own.value(), head.value()].contains(&now.value()), "{case}");
+        let mut removed = base.values().filter(|it| own.find(it).is_none());
+        assert!(removed.all(|it| now.find(it).is_none()), "{case}");
+        assert!(own.values().all(|it| base.0.contains(it) || now.0.contains(it)), "{case}");
+    }
+
+    let overwritten = restore(&cluster, &store, "--overwrite --delete-extra").await;
+    for name in names() {
+        let [base, head, own, now] = [&base, &head, &kept, &overwritten].map(|it| &it[&name]);
+        let case = format!("{name:?}\nbase {base:?}\nhead {head:?}\nown  {own:?}\nnow  {now:?}");
+        assert_eq!(now.current(), head.current(), "{case}");
+        assert!(head.values().all(|it| now.0.contains(it)), "{case}");
+        let mut added = own.values().filter(|it| base.find(it).is_none());
+        assert!(name.0 == PLAIN || added.all(|it| now.find(it).is_some()), "{case}");
+    }
+    if fate == Fate::OldDisks && !is_trimmed {
+        assert_eq!(restore(&empty_cluster().await, &store, "--parallel 8").await, head);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_restores_into_a_cluster_that_has_gone_on_agree_with_the_model() {
+    check(Fate::GoneOn, false).await;
+    check(Fate::GoneOn, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_restores_into_old_disks_and_a_new_cluster_agree_with_the_model() {
+    check(Fate::OldDisks, false).await;
+    check(Fate::OldDisks, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_restores_into_a_recovered_cluster_agree_with_the_model() {
+    check(Fate::Recovered, false).await;
+    check(Fate::Recovered, true).await;
+}
