@@ -177,6 +177,10 @@ pub enum Command {
     },
     /// Like `CreateBucket` or `CreateLockedBucket`, for a bucket that has tags from its start.
     CreateTaggedBucket { bucket: String, is_public: bool, has_locks: bool, tags: Tags },
+    /// Notes how long a redundant encoder's playlist says that its copy of a segment is, and whether that
+    /// is less than usual. It takes no position. Its answer is the upload that holds a longer copy than
+    /// the key does, or else 0. It is refused if it tells nothing new.
+    Measure { key: Key, duration_ms: u32, is_short: bool },
 }
 
 /// Adds the SHA-256 of an append's value to its idempotency key, since two values can be made to have
@@ -324,6 +328,7 @@ impl Command {
             Command::Put { key, .. }
             | Command::Delete { key, .. }
             | Command::Disown { key }
+            | Command::Measure { key, .. }
             | Command::Version { key, .. }
             | Command::Multipart { key, .. } => Some(key),
             Command::Refuse { key, .. } => key.as_ref(),
@@ -360,7 +365,7 @@ impl Command {
                 matches!(change, VersionChange::Tag(tags) if !tags.is_empty())
             }
             Command::DeleteBucket { .. } | Command::Delete { .. } | Command::Trim { .. } => false,
-            Command::Disown { .. } | Command::Refuse { .. } => false,
+            Command::Disown { .. } | Command::Measure { .. } | Command::Refuse { .. } => false,
             Command::Multipart { step, .. } => match **step {
                 Step::Begin { .. } | Step::Part { .. } => true,
                 Step::Complete { .. } | Step::Abort { .. } => false,

@@ -18,11 +18,20 @@ pub enum Content {
     Unknown,
     /// A segment with this many frames.
     Frames(u32),
-    /// A media playlist or a manifest.
+    /// A media playlist. Below level 12 also a manifest, with only its earliest end, in `edge.within`.
     Playlist(Window),
+    /// A DASH manifest.
+    Manifest(Window),
+    /// A copy of the segment that the voters have kept in this upload.
+    Spare(crate::UploadId),
 }
 
 impl Content {
+    /// What it lists, if it is a playlist or a manifest.
+    pub fn window(self) -> Option<Window> {
+        if let Content::Playlist(it) | Content::Manifest(it) = self { Some(it) } else { None }
+    }
+
     /// Whether this segment has fewer frames than that one. Two whole ones may differ by one, since
     /// audio's frames do not divide a segment evenly. One with none is the stub of any other.
     pub fn is_stub_of(self, whole: Content) -> bool {
@@ -49,7 +58,7 @@ pub enum Standing {
 /// The part of a stream that a playlist or a manifest lists.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
-    /// HLS's number for its first segment. It is 0 in DASH.
+    /// HLS's number for its first segment. In DASH, the millisecond by which all timelines have begun.
     pub first: u64,
     /// Where it ends.
     pub edge: Edge,
@@ -57,16 +66,16 @@ pub struct Window {
     pub target_ms: u32,
     /// Whether it says that the stream is over.
     pub has_ended: bool,
-    /// Whether it ends with a segment that is shorter than all its others, and so may be a stub.
+    /// Whether it ends with a segment that is shorter than most of its others, and so may be a stub.
     pub ends_short: bool,
 }
 
 /// How far a stream has come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Edge {
-    /// HLS's number for the first segment that is not complete. It is 0 in DASH.
+    /// HLS's number for the first segment that is not complete. In DASH, the millisecond at which the first timeline ends.
     pub segment: u64,
-    /// How many parts that segment has so far. In DASH, the milliseconds at which the timeline ends.
+    /// How many parts that segment has so far. In DASH, the millisecond at which the last timeline ends.
     pub within: u64,
 }
 

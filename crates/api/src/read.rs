@@ -90,6 +90,8 @@ pub struct Download {
     pub body: BoxStream<'static, Result<Bytes>>,
     /// Whether a redundant encoder may yet replace it.
     pub standing: Standing,
+    /// Whether it is a redundant encoder's segment whose frames could not be counted.
+    pub is_uncounted: bool,
     /// An end that this playlist may still be owed.
     pub ignored_end: Option<IgnoredEnd>,
 }

@@ -2,6 +2,7 @@
 
 mod playlists;
 mod redundant;
+mod rivals;
 mod settings;
 
 use std::ops::{Range, RangeBounds};

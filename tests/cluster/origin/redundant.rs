@@ -16,13 +16,13 @@ use crate::harness::{BUCKET, Cluster, eventually};
 const OUTCOME: &str = "x-shardwright-outcome";
 const POSITION: &str = "x-shardwright-position";
 
-struct Encoder {
-    address: String,
-    authorization: String,
+pub(super) struct Encoder {
+    pub(super) address: String,
+    pub(super) authorization: String,
 }
 
 impl Encoder {
-    async fn pair(cluster: &Cluster, addresses: [&str; 2]) -> [Encoder; 2] {
+    pub(super) async fn pair(cluster: &Cluster, addresses: [&str; 2]) -> [Encoder; 2] {
         run(cluster, &format!("bucket ingest {BUCKET} live/ --redundant")).await;
         let at = async |address: &str| {
             let token =
@@ -44,7 +44,7 @@ impl Encoder {
     }
 
     /// The outcome of a put, which is empty if it has won.
-    async fn put(&self, name: &str, body: impl AsRef<[u8]>) -> String {
+    pub(super) async fn put(&self, name: &str, body: impl AsRef<[u8]>) -> String {
         self.write("PUT", name, body).await.header(OUTCOME).into()
     }
 }
@@ -134,10 +134,11 @@ async fn an_encoder_that_stops_leaves_no_stub_and_the_stream_ends_with_the_other
     assert!(stored.text().contains("#EXT-X-MEDIA-SEQUENCE:3\n"));
 
     // The first comes back and gets ahead. Both are then stopped, and the one that is behind is last.
-    assert_eq!(a.put("a.m3u8", playlist(5..9, "")).await, "");
+    assert_eq!(a.put("a.m3u8", playlist(5..9, "")).await, "merged");
     assert_eq!(a.put("a.m3u8", playlist(5..10, ENDLIST)).await, "duplicate");
     assert_eq!(b.put("a.m3u8", playlist(2..8, ENDLIST)).await, "merged");
-    assert_eq!(read("a.m3u8").await.text(), playlist(5..9, ENDLIST));
+    let tail = format!("#EXTINF:2,\n7.ts\n#EXTINF:2,\n8.ts\n{ENDLIST}");
+    assert_eq!(read("a.m3u8").await.text(), format!("{}{tail}", stored.text()));
 }
 
 #[tokio::test]
@@ -216,18 +217,16 @@ async fn a_stub_is_replaced_even_if_its_frames_cannot_be_counted() {
     assert_eq!(a.put("1.ts", scrambled(5)).await, "");
     assert_eq!(a.put("a.m3u8", ended(1)).await, "duplicate");
     assert_eq!(get(&a.address, "1.ts").await.header("cache-control"), "no-cache");
-    assert_eq!(b.put("1.ts", scrambled(50)).await, "");
+    assert_eq!(b.put("1.ts", scrambled(50)).await, "duplicate");
+    assert_eq!(b.put("a.m3u8", playlist(0..2, "")).await, "");
     assert_eq!(get(&a.address, "1.ts").await.body, scrambled(50));
 
     // The whole segment comes before the playlist that shows the stub to be one.
     assert_eq!(a.put("2.ts", scrambled(5)).await, "");
     assert_eq!(b.put("2.ts", scrambled(50)).await, "duplicate");
     assert_eq!(a.put("a.m3u8", ended(2)).await, "duplicate");
-    eventually("the spare to be put", async || {
-        ensure!(get(&a.address, "2.ts").await.body == scrambled(50), "the stub stays");
-        Ok(())
-    })
-    .await;
+    assert_eq!(b.put("a.m3u8", playlist(0..3, "")).await, "");
+    assert_eq!(get(&a.address, "2.ts").await.body, scrambled(50));
 }
 
 #[tokio::test]

@@ -201,10 +201,10 @@ fn an_ignored_end_is_noted_until_an_input_outlives_it_or_the_stream_ends() {
         (5001, A, ended(0..3), false),
         (1, B, ended(0..3), false),
     ] {
-        let mut contest = Contest::opened_by(B, Content::Playlist(live(0..3)), "a.m3u8", 0);
+        let mut contest = Contest::opened_at_11(B, Content::Playlist(live(0..3)), "a.m3u8", 0);
         for (at_ms, input, window) in [(0, A, ended(0..3)), (at_ms, input, window)] {
             let bid = Bid { input, content: Some(Content::Playlist(window)) };
-            contest.decide(bid, "a.m3u8", &Condition::Always, at_ms);
+            contest.decide_at_11(bid, "a.m3u8", &Condition::Always, at_ms);
         }
         let end = IgnoredEnd { input: A, at_ms: 0, patience_ms: 5000 };
         assert_eq!(contest.ignored_end(), is_noted.then_some(end), "{case:?}");

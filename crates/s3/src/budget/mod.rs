@@ -20,7 +20,6 @@ use crate::limits::Limits;
 
 const DOCUMENT_BYTES: usize = 128 << 20;
 const PLAYLIST_BYTES: usize = 128 << 20;
-pub const SPARE_BYTES: usize = 64 << 20;
 const MONITORING_BYTES: usize = 32 << 20;
 
 pub struct Budgets {
@@ -28,8 +27,6 @@ pub struct Budgets {
     pub documents: Arc<Pool>,
     /// For playlists that are held whole, which listings must not keep waiting.
     pub playlists: Arc<Pool>,
-    /// For copies of redundant encoders' segments. Nothing waits for this.
-    pub spares: Arc<tokio::sync::Semaphore>,
     /// For status and metrics, which must be served even while listings fill `documents` and wait
     /// for a majority.
     pub monitoring: Arc<Pool>,
@@ -47,7 +44,6 @@ impl Budgets {
         Budgets {
             documents: Pool::new(DOCUMENT_BYTES),
             playlists: Pool::new(PLAYLIST_BYTES),
-            spares: tokio::sync::Semaphore::new(SPARE_BYTES).into(),
             monitoring: Pool::new(MONITORING_BYTES),
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: Pool::new(limits.write_memory_bytes),

@@ -1,13 +1,14 @@
 //! Reading how far a DASH manifest has come.
 //!
-//! Its edge is the earliest end among the timelines of its last period that has any. A manifest whose
+//! Its edge is the earliest and the latest end among the timelines of its last period that has any. Its
+//! target is that of the track with the shortest segments, which sets its pace. A manifest whose
 //! segments are found by the clock alone has no timeline, and so no edge.
 
 use std::str::FromStr;
 
 use quick_xml::Reader;
 use quick_xml::events::{BytesStart, Event};
-use shardwright_api::Window;
+use shardwright_api::{Edge, Window};
 use time::OffsetDateTime;
 use time::format_description::well_known::Iso8601;
 
@@ -16,6 +17,7 @@ use time::format_description::well_known::Iso8601;
 struct Timeline {
     per_second: u64,
     offset: u64,
+    start: Option<u64>,
     end: u64,
     longest: u64,
 }
@@ -32,7 +34,7 @@ pub fn window(text: &str) -> Option<Window> {
     let mut reader = Reader::from_str(text);
     let (mut window, mut timeline) = (Window::default(), Timeline::default());
     let (mut start_ms, mut next_start_ms, mut end_ms) = (0u64, 0, u64::MAX);
-    let mut target_ms = 0;
+    let (mut target_ms, mut pace_ms, mut first_period_ms) = (0, None::<u64>, None);
     loop {
         match reader.read_event().ok()? {
             Event::Start(tag) | Event::Empty(tag) => match tag.local_name().as_ref() {
@@ -56,11 +58,15 @@ pub fn window(text: &str) -> Option<Window> {
                     timeline.offset =
                         get(&tag, "presentationTimeOffset").unwrap_or(timeline.offset);
                 }
-                "SegmentTimeline" => (timeline.end, timeline.longest) = (0, 0),
+                "SegmentTimeline" => {
+                    (timeline.start, timeline.end, timeline.longest) = (None, 0, 0)
+                }
                 "S" => {
                     let (ticks, repeats) = (get::<u64>(&tag, "d")?, get(&tag, "r").unwrap_or(0u64));
                     let all = ticks.saturating_mul(repeats.saturating_add(1));
-                    timeline.end = get(&tag, "t").unwrap_or(timeline.end).saturating_add(all);
+                    let start = get(&tag, "t").unwrap_or(timeline.end);
+                    timeline.start.get_or_insert(start);
+                    timeline.end = start.saturating_add(all);
                     timeline.longest = timeline.longest.max(ticks);
                 }
                 _ => {}
@@ -68,14 +74,20 @@ pub fn window(text: &str) -> Option<Window> {
             Event::End(tag)
                 if tag.local_name().as_ref() == "SegmentTimeline" && timeline.end > 0 =>
             {
-                let length_ms = timeline.ms(timeline.end.saturating_sub(timeline.offset));
-                end_ms = end_ms.min(start_ms.saturating_add(length_ms));
-                window.edge.within = end_ms;
-                target_ms = target_ms.max(timeline.ms(timeline.longest));
+                let at_ms = |ticks: u64| {
+                    start_ms.saturating_add(timeline.ms(ticks.saturating_sub(timeline.offset)))
+                };
+                if *first_period_ms.get_or_insert(start_ms) == start_ms {
+                    window.first = window.first.max(at_ms(timeline.start.unwrap_or(0)));
+                }
+                end_ms = end_ms.min(at_ms(timeline.end));
+                window.edge =
+                    Edge { segment: end_ms, within: window.edge.within.max(at_ms(timeline.end)) };
+                pace_ms = Some(pace_ms.unwrap_or(u64::MAX).min(timeline.ms(timeline.longest)));
             }
             Event::End(tag) if tag.local_name().as_ref() == "MPD" => {
                 return Some(Window {
-                    target_ms: target_ms.try_into().unwrap_or(u32::MAX),
+                    target_ms: pace_ms.unwrap_or(target_ms).try_into().unwrap_or(u32::MAX),
                     ..window
                 });
             }
@@ -96,21 +108,31 @@ pub fn ended(text: &str, at_ms: u64) -> Option<String> {
             _ => {}
         }
     };
-    let length_ms = match window(text)?.edge.within {
+    let Window { edge, target_ms, .. } = window(text)?;
+    let length_ms = match edge.within {
         0 => at_ms.checked_sub(date_ms(&root, "availabilityStartTime")?)?,
-        edge_ms => edge_ms,
+        // A track that is far behind, such as one of thumbnails, must not cut the others short.
+        last_ms if last_ms - edge.segment > 2 * u64::from(target_ms) => last_ms,
+        _ => edge.segment,
     };
-    let mut edited = format!("{}<{}", text.get(..start)?, root.name().as_ref());
-    for attribute in root.attributes() {
+    let root = tag_without(&root, &["minimumUpdatePeriod", "mediaPresentationDuration"])?;
+    let edited = format!("{}{root}", text.get(..start)?);
+    let (length_s, rest) = (length_ms as f64 / 1e3, text.get(reader.buffer_position() as usize..)?);
+    Some(format!("{edited} mediaPresentationDuration=\"PT{length_s:.3}S\">{rest}"))
+}
+
+/// An opening tag without some of its attributes, and without its closing bracket.
+pub fn tag_without(tag: &BytesStart, names: &[&str]) -> Option<String> {
+    let mut edited = format!("<{}", tag.name().as_ref());
+    for attribute in tag.attributes() {
         let attribute = attribute.ok()?;
         let (name, value) = (attribute.key.as_ref(), &attribute.value);
-        if !["minimumUpdatePeriod", "mediaPresentationDuration"].contains(&name) {
+        if !names.contains(&name) {
             let quote = if value.contains('"') { '\'' } else { '"' };
             edited += &format!(" {name}={quote}{value}{quote}");
         }
     }
-    let (length_s, rest) = (length_ms as f64 / 1e3, text.get(reader.buffer_position() as usize..)?);
-    Some(format!("{edited} mediaPresentationDuration=\"PT{length_s:.3}S\">{rest}"))
+    Some(edited)
 }
 
 /// A date with no zone is in UTC.
@@ -121,7 +143,7 @@ fn date_ms(tag: &BytesStart, name: &str) -> Option<u64> {
     (date.unix_timestamp_nanos() / 1_000_000).try_into().ok()
 }
 
-fn get<T: FromStr>(tag: &BytesStart, name: &str) -> Option<T> {
+pub fn get<T: FromStr>(tag: &BytesStart, name: &str) -> Option<T> {
     tag.try_get_attribute(name).ok()??.value.parse().ok()
 }
 
@@ -163,7 +185,8 @@ mod tests {
              <Period>{video}{audio}</Period></MPD>"
         );
         let found = window(&text).unwrap();
-        assert_eq!((found.edge.within, found.target_ms, found.has_ended), (66_500, 2500, false));
+        assert_eq!((found.edge.segment, found.target_ms, found.has_ended), (66_500, 2000, false));
+        assert_eq!((found.first, found.edge.within), (0, 67_500));
         assert!(window(&text.replace("dynamic", "static")).unwrap().has_ended);
         assert_eq!(window(text.strip_suffix("</MPD>").unwrap()), None);
         let over = ended(&text, 0).unwrap();

@@ -6,7 +6,7 @@
 //!
 //! Only the time in which the cluster answers counts as an encoder's silence.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,17 +23,20 @@ const LOOK_EVERY_MS: u64 = 500;
 /// A server that lacks the encoder's text leaves the one that has it this long to be first.
 const DEFERENCE_MS: u64 = 1000;
 const OFFERS: usize = 3;
-/// An end that does not fit in this is left to a later read.
+/// All buckets share this. An end whose text does not fit is watched without it.
 const MEMORY_BYTES: usize = 32 << 20;
+/// Each bucket may take this much whatever the others hold. Its further ends are left to a later read.
+const BUCKET_BYTES: usize = 1 << 20;
+/// A look that takes longer than this shows an outage.
+const SLOWEST_LOOK: Duration = Duration::from_secs(1);
 const TASK_BYTES: usize = 8 << 10;
 /// Each of these has a stored playlist in memory.
 const PARALLEL_OFFERS: usize = 2;
 
 pub struct Endings {
     service: Arc<dyn Service>,
-    /// The ends that this server is watching, and whether it has their text.
-    watched: Mutex<HashSet<(Key, IgnoredEnd, bool)>>,
-    memory: Arc<Semaphore>,
+    /// The ends that this server is watching, whether it has their text, and the bytes that each takes.
+    watched: Mutex<HashMap<(Key, IgnoredEnd, bool), usize>>,
     turns: Semaphore,
 }
 
@@ -45,9 +48,8 @@ pub struct LastPlaylist {
 
 impl Endings {
     pub fn new(service: Arc<dyn Service>) -> Arc<Endings> {
-        let memory = Semaphore::new(MEMORY_BYTES).into();
         let turns = Semaphore::new(PARALLEL_OFFERS);
-        Arc::new(Endings { service, watched: Mutex::default(), memory, turns })
+        Arc::new(Endings { service, watched: Mutex::default(), turns })
     }
 
     /// Keeps an end that has just lost, if it may be needed.
@@ -59,9 +61,19 @@ impl Endings {
 
     pub fn watch(self: &Arc<Self>, key: &Key, end: IgnoredEnd, last: Option<LastPlaylist>) {
         let bytes = TASK_BYTES + last.as_ref().map_or(0, |it| it.text.len() + it.headers.len());
-        let Ok(memory) = self.memory.clone().try_acquire_many_owned(bytes as u32) else { return };
         let (endings, entry) = (self.clone(), (key.clone(), end, last.is_some()));
-        if self.watched.lock().insert(entry.clone()) {
+        let mut watched = self.watched.lock();
+        if watched.contains_key(&entry) {
+            return;
+        }
+        let of_bucket = watched.iter().filter(|(it, _)| it.0.bucket == key.bucket).map(|it| it.1);
+        let fits = of_bucket.sum::<usize>() + bytes <= BUCKET_BYTES
+            || watched.values().sum::<usize>() + bytes <= MEMORY_BYTES;
+        watched.extend(fits.then(|| (entry.clone(), bytes)));
+        drop(watched);
+        if !fits && last.is_some() {
+            self.watch(key, end, None);
+        } else if fits {
             tokio::spawn(async move {
                 for _ in 0..OFFERS {
                     if !stays(end, last.is_some(), |ms| endings.note_after(&entry.0, ms)).await
@@ -71,14 +83,14 @@ impl Endings {
                     }
                 }
                 endings.watched.lock().remove(&entry);
-                drop(memory);
             });
         }
     }
 
     async fn note_after(&self, key: &Key, pause_ms: u64) -> Result<Option<IgnoredEnd>> {
         tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-        Ok(self.read(key, 0).await?.ignored_end)
+        let look = tokio::time::timeout(SLOWEST_LOOK, self.read(key, 0)).await;
+        Ok(look.map_err(|late| Error::Unavailable(late.to_string()))??.ignored_end)
     }
 
     async fn offer(&self, key: &Key, end: IgnoredEnd, last: Option<&LastPlaylist>) -> Option<()> {

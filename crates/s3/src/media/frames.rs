@@ -24,8 +24,13 @@ pub struct Frames {
     /// The rest of the last unit.
     to_skip: u64,
     frames: u32,
-    /// MPEG-TS packs several frames of audio together, so these count only where there is no video.
-    audio_packets: u32,
+    /// These count only where there is no video.
+    audio_frames: u32,
+    /// MPEG-TS packs several frames of audio together. This has the first such stream's id, the first
+    /// bytes of its current frame, and the length of the rest of the last one.
+    audio: Option<(u16, Vec<u8>, usize)>,
+    /// Whether that stream is in a format other than ADTS, whose frames are not counted.
+    is_audio_unknown: bool,
     /// Whether it has a unit that only segments have. Nearly any bytes pass for one unknown box.
     is_segment: bool,
 }
@@ -70,7 +75,8 @@ impl Frames {
 
     /// It is `None` unless the bytes are a segment, and all made sense. No bytes have no frames.
     pub fn count(&self) -> Option<u32> {
-        let count = if self.frames > 0 { self.frames } else { self.audio_packets };
+        let count =
+            if self.frames > 0 || self.is_audio_unknown { self.frames } else { self.audio_frames };
         let is_segment = count > 0 || self.is_segment || self.format == Format::Unread;
         (is_segment && self.format != Format::Other).then_some(count)
     }
@@ -122,15 +128,36 @@ impl Frames {
     }
 
     fn read_packet(&mut self) -> Option<()> {
-        let &[SYNC_BYTE, flags, _, control, adaptation_bytes, ..] = &self.start[..] else {
+        let &[SYNC_BYTE, flags, id, control, adaptation_bytes, ..] = &self.start[..] else {
             return None;
         };
         let (begins_unit, has_adaptation) = (flags & 0x40 != 0, control & 0x20 != 0);
         let payload_at = if has_adaptation { 5 + usize::from(adaptation_bytes) } else { 4 };
-        match self.start.get(payload_at..).filter(|_| begins_unit) {
-            Some([0, 0, 1, 0xe0..=0xef, ..]) => self.frames += 1,
-            Some([0, 0, 1, 0xc0..=0xdf, ..]) => self.audio_packets += 1,
+        let id = u16::from_be_bytes([flags & 0x1f, id]);
+        let mut payload = self.start.get(payload_at..).unwrap_or_default();
+        match payload {
+            [0, 0, 1, 0xe0..=0xef, ..] if begins_unit => self.frames += 1,
+            &[0, 0, 1, 0xc0..=0xdf, _, _, _, _, header_bytes, ..] if begins_unit => {
+                self.audio.get_or_insert((id, Vec::new(), 0));
+                payload = payload.get(9 + usize::from(header_bytes)..).unwrap_or_default();
+            }
             _ => {}
+        }
+        let is_wanted = self.frames == 0 && !self.is_audio_unknown;
+        if let Some((_, header, to_skip)) = self.audio.as_mut().filter(|it| is_wanted && it.0 == id)
+        {
+            while let Some((&byte, rest)) = payload.get(*to_skip..).and_then(<[u8]>::split_first) {
+                (payload, *to_skip) = (rest, 0);
+                header.push(byte);
+                if let [first, second, _, high, middle, low] = header[..] {
+                    let length = u32::from_be_bytes([0, high & 3, middle, low]) as usize >> 5;
+                    self.is_audio_unknown |= first != 0xff || second & 0xf6 != 0xf0;
+                    self.audio_frames = self.audio_frames.saturating_add(1);
+                    *to_skip = length.saturating_sub(header.len());
+                    header.clear();
+                }
+            }
+            *to_skip -= payload.len();
         }
         Some(())
     }
@@ -195,7 +222,10 @@ mod tests {
         let rest = packet(&[SYNC_BYTE, 0x01, 0, 0x10, 0, 0, 1, 0xe0]);
         let audio = packet(&[SYNC_BYTE, 0x41, 1, 0x10, 0, 0, 1, 0xc0]);
         assert_eq!(count(&[&video[..], &rest, &audio, &audio].concat().repeat(4)), Some(4));
-        assert_eq!(count(&audio.repeat(3)), Some(3));
+        assert_eq!(count(&audio.repeat(3)), None);
+        let frame = [&[0xff, 0xf1, 0, 0, 35 >> 3, 3 << 5][..], &[0; 29]].concat();
+        let five_frames = [&audio[..13], &frame.repeat(5)].concat();
+        assert_eq!(count(&five_frames.repeat(3)), Some(15));
         assert_eq!(count(&[video, packet(b"text")].concat()), None);
     }
 }

@@ -1,6 +1,8 @@
-//! Reading how far an HLS media playlist has come, and the two edits that keep one from going back.
+//! Reading how far an HLS media playlist has come, and the edits that make one fit another.
 //!
 //! It goes line by line, so that every tag which it does not know stays as its encoder wrote it.
+
+use std::collections::{HashMap, HashSet};
 
 use shardwright_api::{Edge, Window};
 use time::format_description::well_known::{Iso8601, Rfc3339};
@@ -11,9 +13,12 @@ use crate::query;
 const SEQUENCE: &str = "#EXT-X-MEDIA-SEQUENCE";
 const DISCONTINUITIES: &str = "#EXT-X-DISCONTINUITY-SEQUENCE";
 const DATE: &str = "#EXT-X-PROGRAM-DATE-TIME";
+const RANGE: &str = "#EXT-X-DATERANGE";
 const END: &str = "#EXT-X-ENDLIST";
 /// Segments that are meant to be equally long may differ by this much, which is about a frame.
-const ROUNDING_S: f64 = 0.05;
+const ROUNDING_MS: u32 = 50;
+/// An absolute URI is looked for at most this many directories below its playlist.
+const MOST_DIRECTORIES: usize = 4;
 
 /// What a media playlist lists.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -35,9 +40,8 @@ pub enum Progress {
 impl Outline {
     /// It is `None` for anything but a media playlist.
     pub fn of(text: &str) -> Option<Outline> {
-        let (mut outline, mut segments, mut is_media) = (Outline::default(), 0u64, false);
+        let (mut outline, mut count, mut is_media) = (Outline::default(), 0u64, false);
         let window = &mut outline.window;
-        let (mut last_s, mut shortest_s) = (f64::INFINITY, f64::INFINITY);
         for (tag, value) in lines(text)?.map(split) {
             match tag {
                 "#EXT-X-TARGETDURATION" => window.target_ms = (number::<f64>(value) * 1e3) as u32,
@@ -45,25 +49,23 @@ impl Outline {
                 "#EXT-X-PART-INF" => {
                     outline.part_target_s = number(attribute(value, "PART-TARGET"))
                 }
-                "#EXT-X-SKIP" => segments = number(attribute(value, "SKIPPED-SEGMENTS")),
+                "#EXT-X-SKIP" => count = number(attribute(value, "SKIPPED-SEGMENTS")),
                 "#EXT-X-PART" => window.edge.within += 1,
                 END => window.has_ended = true,
-                "#EXTINF" => {
-                    shortest_s = shortest_s.min(last_s);
-                    last_s = number(value.split(',').next()?);
-                }
+                "#EXTINF" => {}
                 _ if tag.starts_with('#') => continue,
                 _ => {
-                    segments = segments.saturating_add(1);
+                    count = count.saturating_add(1);
                     outline.last_parts = std::mem::take(&mut window.edge.within);
                     continue;
                 }
             }
             is_media = true;
         }
-        window.edge.segment = window.first.saturating_add(segments);
-        window.ends_short =
-            window.edge.within == 0 && shortest_s.is_finite() && last_s + ROUNDING_S < shortest_s;
+        window.edge.segment = window.first.saturating_add(count);
+        let segments = segments(text);
+        window.ends_short = window.edge.within == 0
+            && segments.last().is_some_and(|&(_, ms)| is_short(ms, usual_ms(&segments)));
         is_media.then_some(outline)
     }
 
@@ -92,30 +94,53 @@ impl Outline {
     }
 }
 
-/// The URI of the last segment, if that may have been cut off by its encoder's stop.
-pub fn short_segment(text: &str) -> Option<&str> {
-    let (mut last_s, mut longest_s, mut uri) = (0.0, 0.0, None);
-    for line in lines(text)? {
+/// Each segment's URI and milliseconds. A byte range is not all of its URI, and is given an empty one.
+pub fn segments(text: &str) -> Vec<(&str, u32)> {
+    let (mut segments, mut ms, mut is_range) = (Vec::new(), 0, false);
+    for line in lines(text).into_iter().flatten() {
         match split(line) {
-            ("#EXTINF", value) => {
-                (longest_s, last_s) =
-                    (f64::max(longest_s, last_s), number(value.split(',').next()?))
+            ("#EXTINF", info) => {
+                ms = (number::<f64>(info.split(',').next().unwrap_or("")) * 1e3).round() as u32
             }
-            ("#EXT-X-BYTERANGE", _) => return None,
+            ("#EXT-X-BYTERANGE", _) => is_range = true,
+            ("#EXT-X-STREAM-INF", _) => break,
             _ if line.starts_with('#') => {}
-            _ => uri = Some(line),
+            _ => segments.push((if std::mem::take(&mut is_range) { "" } else { line }, ms)),
         }
     }
-    let Window { ends_short, has_ended, target_ms, .. } = Outline::of(text)?.window;
-    let usual_s = if longest_s > 0.0 { longest_s } else { f64::from(target_ms) / 1e3 };
-    uri.filter(|_| ends_short || has_ended && last_s + ROUNDING_S < usual_s)
+    segments
 }
 
-/// The key that a playlist means by a URI. An absolute one is taken to name a file beside the playlist.
-pub fn resolve(playlist: &str, uri: &str) -> Option<String> {
-    let path = query::decode(uri.split(['?', '#']).next()?).ok()?;
-    let is_absolute = path.starts_with('/') || path.contains("://");
-    let path = if is_absolute { path.rsplit('/').next()? } else { &path };
+/// The median length of all segments but the last, or 0 if there are no others.
+pub fn usual_ms(segments: &[(&str, u32)]) -> u32 {
+    let mut others = Vec::from_iter(segments.iter().rev().skip(1).map(|&(_, ms)| ms));
+    others.sort_unstable();
+    others.get(others.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+}
+
+/// Whether a segment may have been cut off by its encoder's stop.
+pub fn is_short(ms: u32, usual_ms: u32) -> bool {
+    ms.saturating_add(ROUNDING_MS) < usual_ms
+}
+
+/// The keys that a playlist may mean by a URI, the likeliest first. A proxy may have changed the start
+/// of an absolute one, so its tails are tried: as whole keys, and below the playlist's directory.
+pub fn resolve(playlist: &str, uri: &str) -> Vec<String> {
+    let path = uri.split(['?', '#']).next().filter(|path| !path.is_empty());
+    let Some(Ok(path)) = path.map(query::decode) else { return Vec::new() };
+    let from_root = match path.split_once("://") {
+        Some((_, rest)) => rest.split_once('/').map(|(_, path)| path),
+        None => path.strip_prefix('/'),
+    };
+    let Some(path) = from_root else { return Vec::from_iter(beside(playlist, &path)) };
+    let tails = path.rmatch_indices('/').map(|(at, _)| &path[at + 1..]).chain([path]);
+    let tails = Vec::from_iter(tails.filter(|tail| !tail.is_empty()).take(MOST_DIRECTORIES + 1));
+    let top = playlist.split('/').next();
+    let whole = |tail: &str| (tail.split('/').next() == top).then(|| tail.to_owned());
+    tails.iter().rev().flat_map(|tail| [whole(tail), beside(playlist, tail)]).flatten().collect()
+}
+
+fn beside(playlist: &str, path: &str) -> Option<String> {
     let mut names: Vec<&str> = playlist.split('/').collect();
     names.pop();
     for name in path.split('/') {
@@ -135,7 +160,34 @@ pub fn is_multivariant(text: &str) -> bool {
 
 /// The same playlist, as that of a stream which is over.
 pub fn ended(text: &str) -> String {
-    format!("{}\n{END}\n", text.trim_end())
+    let kept = text.trim_end().lines().filter(|line| split(line.trim()).0 != "#EXT-X-PRELOAD-HINT");
+    kept.chain([END]).flat_map(|line| [line, "\n"]).collect()
+}
+
+/// `held`, followed by the later segments of `own`. It is `None` if there is a gap between them.
+pub fn continued(held: &str, own: &str) -> Option<String> {
+    let (old, new) = (Outline::of(held)?.window, Outline::of(own)?.window);
+    let later = starting_at(own, old.edge.segment)?;
+    let mut all = Vec::from_iter(lines(held)?);
+    all.truncate(all.iter().rposition(|line| !line.starts_with('#'))? + 1);
+    let target =
+        format!("#EXT-X-TARGETDURATION:{}", old.target_ms.max(new.target_ms).div_ceil(1000));
+    all.iter_mut().filter(|it| split(it).0 == "#EXT-X-TARGETDURATION").for_each(|it| *it = &target);
+    let ranges = HashSet::<&str>::from_iter(all.iter().copied().filter(|it| split(it).0 == RANGE));
+    let is_inherited = |tag| matches!(tag, "#EXT-X-KEY" | "#EXT-X-MAP" | "#EXT-X-BITRATE");
+    let mut in_force =
+        HashMap::<_, _>::from_iter(all.iter().map(|it| split(it)).filter(|it| is_inherited(it.0)));
+    for line in lines(&later)? {
+        let (tag, value) = split(line);
+        let is_known = match tag {
+            _ if is_inherited(tag) => in_force.insert(tag, value) == Some(value),
+            RANGE => ranges.contains(line),
+            END => false,
+            tag => [SEQUENCE, DISCONTINUITIES].contains(&tag) || outlasts_its_segment(tag),
+        };
+        all.extend((!is_known).then_some(line));
+    }
+    Some(format!("#EXTM3U\n{}\n", all.join("\n")))
 }
 
 /// The playlist without its segments before `first`.
@@ -186,7 +238,7 @@ pub fn starting_at(text: &str, first: u64) -> Option<String> {
 
 fn outlasts_its_segment(tag: &str) -> bool {
     const NAMES: &str = "VERSION TARGETDURATION INDEPENDENT-SEGMENTS START DEFINE I-FRAMES-ONLY \
-                         PART-INF SERVER-CONTROL KEY MAP BITRATE ENDLIST";
+                         PART-INF SERVER-CONTROL KEY MAP BITRATE DATERANGE ENDLIST";
     tag.strip_prefix("#EXT-X-").is_some_and(|name| NAMES.split(' ').any(|it| it == name))
 }
 
@@ -225,17 +277,30 @@ mod tests {
     }
 
     #[test]
-    fn a_short_last_segment_is_found_by_its_key() {
-        let short = |body: &str| {
-            let text = format!("#EXTM3U\n#EXT-X-TARGETDURATION:2\n{body}");
-            resolve("live/720p/a.m3u8", short_segment(&text)?)
+    fn a_segment_is_found_by_its_key() {
+        let keys = |uri| resolve("live/720p/a.m3u8", uri);
+        assert_eq!(keys("../a%20b.ts?c=d"), ["live/a b.ts"]);
+        assert_eq!(keys("https://cdn.example/x/2.ts"), ["live/720p/x/2.ts", "live/720p/2.ts"]);
+        assert_eq!(keys("/live/2.ts")[0], "live/2.ts");
+    }
+
+    #[test]
+    fn a_last_segment_is_short_beside_most_of_the_others() {
+        let ends_short = |seconds: &[f64]| {
+            let body = String::from_iter(seconds.iter().map(|it| format!("#EXTINF:{it},\na\n")));
+            Outline::of(&format!("#EXTM3U\n{body}")).unwrap().window.ends_short
         };
-        let after_whole = |last: &str| short(&format!("#EXTINF:2,\n1.ts\n#EXTINF:{last}\n"));
-        assert_eq!(after_whole("1.98,\n2.ts\n#EXT-X-ENDLIST"), None);
-        assert_eq!(after_whole("1,\n../a%20b.ts?c=d").unwrap(), "live/a b.ts");
-        assert_eq!(after_whole("1,\nhttps://cdn.example/x/2.ts").unwrap(), "live/720p/2.ts");
-        assert_eq!(short("#EXTINF:1,\n0.ts\n"), None);
-        assert_eq!(short("#EXTINF:1,\n0.ts\n#EXT-X-ENDLIST\n").unwrap(), "live/720p/0.ts");
+        assert!(ends_short(&[2.0, 1.0]) && ends_short(&[3.6, 0.4, 2.0, 2.0, 1.0]));
+        assert!(!ends_short(&[2.0, 1.98]) && !ends_short(&[1.0]) && !ends_short(&[4.0, 2.0, 2.0]));
+    }
+
+    #[test]
+    fn edits_keep_date_ranges_and_leave_no_hint_before_an_end() {
+        let range = format!("{RANGE}:ID=\"ad\"\n");
+        let text = format!("#EXTM3U\n{range}{}", "#EXTINF:2,\na\n".repeat(2));
+        assert!(starting_at(&text, 1).unwrap().contains(&range));
+        let open = format!("{text}{PART}#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"q\"\n");
+        assert_eq!(ended(&open), format!("{text}{PART}{END}\n"));
     }
 
     #[test]

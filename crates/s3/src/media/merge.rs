@@ -3,12 +3,12 @@
 
 use md5_many::Md5State;
 use shardwright_api::{
-    Attributes, Client, Command, Condition, Content, Etag, Grantee, Key, Lock, Position, Result,
-    Service, Tags, TokenSerial, WriteClass,
+    Attributes, Client, Command, Condition, Etag, Grantee, Key, Lock, Position, Result, Service,
+    Tags, TokenSerial, WriteClass,
 };
 
-use super::summary::window_of;
-use super::{dash, hls};
+use super::summary::{content_of, window_of};
+use super::{MAX_PLAYLIST_BYTES, dash, hls, timelines};
 use crate::writer::Writer;
 
 #[derive(Clone)]
@@ -47,7 +47,7 @@ impl Merged {
         let etag = Etag::of(md5.finalize());
         let attributes = Attributes { etag, headers, lock, tags };
         let put = Command::Put { key, attributes, condition: Condition::Unchanged(replaces) };
-        let content = window_of(&text).map(Content::Playlist).unwrap_or_default();
+        let content = content_of(&text, service.level());
         let mut upload = service.upload_as(client, Some(text.len() as u64), class).await?;
         upload.push(text.into()).await?;
         let writer = Writer { sender: Some(Grantee::Encoder(input, content.into())), ..writer };
@@ -55,16 +55,25 @@ impl Merged {
     }
 }
 
-/// A playlist that has what is new in an encoder's own, and does not go back from the one that is held.
+/// A playlist that has what is new in an encoder's own, and starts where the one that is held does.
+/// If the two cannot be joined it is the encoder's own, and the voters decide whether that may stand.
 pub fn merged(own_text: &[u8], held_text: &[u8], at_ms: u64) -> Option<Vec<u8>> {
     let (own, held) = (window_of(own_text)?, window_of(held_text).unwrap_or_default());
     if own.edge < held.edge {
-        ended(held_text, at_ms).filter(|_| own.has_ended && !held.has_ended)
-    } else if own.first < held.first {
-        hls::starting_at(str::from_utf8(own_text).ok()?, held.first).map(Into::into)
-    } else {
-        Some(own_text.into())
+        return ended(held_text, at_ms).filter(|_| own.has_ended && !held.has_ended);
     }
+    let [new, old] = [own_text, held_text].map(String::from_utf8_lossy);
+    let joined = match hls::Outline::of(&new) {
+        _ if own.first == held.first => None,
+        Some(_) if own.first < held.first => Some(hls::starting_at(&new, held.first)?),
+        Some(_) => hls::continued(&old, &new),
+        None => timelines::joined(&new, &old),
+    };
+    Some(
+        joined
+            .filter(|it| it.len() <= MAX_PLAYLIST_BYTES)
+            .map_or_else(|| own_text.into(), Into::into),
+    )
 }
 
 /// The same playlist or manifest, as that of a stream which ended at this time.

@@ -8,10 +8,16 @@ pub mod endings;
 mod frames;
 mod hls;
 mod merge;
+#[cfg(test)]
+mod pairs;
 pub mod playlists;
 pub mod redundant;
 mod spares;
 pub mod summary;
+mod timelines;
+
+/// From this level on, the voters keep spares and know where a manifest starts.
+const MEASURING_LEVEL: u8 = 12;
 
 /// A larger playlist is stored and served like any value. This is a day of one-second segments.
 const MAX_PLAYLIST_BYTES: usize = 8 << 20;

@@ -1,8 +1,8 @@
 //! A token's PUT or DELETE under a redundant prefix. The voters decide it (`core/src/model/contest.rs`);
 //! this gives them a [`Summary`] to decide by, and turns a loss into a success with the winner's tag.
 //!
-//! A playlist can deserve to win and yet go back: it starts earlier than the stored one, or it is the
-//! last to end but was behind. The voters refuse it, and this puts a *merged* one in its place.
+//! A playlist can deserve to win and yet not fit: it starts earlier or later than the stored one, or it is
+//! the last to end but was behind. The voters refuse it, and this puts a *merged* one in its place.
 
 use std::sync::Arc;
 
@@ -10,15 +10,12 @@ use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
 use hyper::{Method, StatusCode};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Command, Condition, Content, Error, Etag, Grantee, Key, Lock, Position, Refusal, Service, Tags,
-    TokenSerial, is_playlist,
+    Condition, Error, Etag, Grantee, Key, Lock, Refusal, Service, Tags, TokenSerial, is_playlist,
 };
 
 use super::endings::{Endings, LastPlaylist};
-use super::hls;
 use super::merge::{Merged, merged};
 use super::playlists::Whole;
-use super::spares::{self, Spare};
 use super::summary::{Summary, window_of};
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
@@ -31,14 +28,13 @@ use crate::supported::Operation;
 use crate::writer::Writer;
 
 const OUTCOME: &str = "x-shardwright-outcome";
-const MAX_KEY_BYTES: usize = 1024;
 const MERGE_ATTEMPTS: usize = 3;
 
 pub struct Contender {
     input: TokenSerial,
     key: Key,
     is_put: bool,
-    /// A put's stored headers and its condition, which a merged playlist or a spare has too.
+    /// A put's stored headers and its condition, which a merged playlist has too.
     headers: Vec<u8>,
     condition: Condition,
     lock: Option<Lock>,
@@ -81,7 +77,7 @@ impl Contender {
 
     /// Has the payload summed up, if this is such a write.
     pub fn enter(
-        service: &dyn Service,
+        shared: &Arc<dyn Service>,
         operation: &Operation,
         request: &Request,
         payload: &mut Payload,
@@ -91,6 +87,7 @@ impl Contender {
         else {
             return Ok(None);
         };
+        let service = &**shared;
         if !is_redundant(service, key) {
             return Ok(None);
         }
@@ -110,7 +107,13 @@ impl Contender {
                 ));
             }
             let (budgets, connection) = (payload.budgets(), payload.connection());
-            let summary = Summary::new(&key.key, headers.contains_key(DEFECT), budgets, connection);
+            let summary = Summary::new(
+                shared,
+                (input, key),
+                headers.contains_key(DEFECT),
+                budgets,
+                connection,
+            );
             payload.summary = Some(summary.into());
         }
         Ok(Some(contender))
@@ -139,60 +142,22 @@ impl Contender {
         }
         let (outcome, mut reply) = match answer.as_ref().err().and_then(refusal_in) {
             Some(Refusal::Duplicate { position, etag } | Refusal::GoesBack { position, etag }) => {
-                self.keep_spare(shared, payload, position);
                 (lost, reply::at(position, tagged(status, etag)))
             }
             _ => (won, answer?),
         };
         if let (Outcome::Duplicate, Some(summary)) = (outcome, &payload.summary)
-            && matches!(summary.content, Content::Playlist(window) if window.has_ended)
+            && summary.content.window().is_some_and(|window| window.has_ended)
             && let Some(text) = summary.text()
         {
             let last = LastPlaylist { text: text.into(), headers: self.headers.clone() };
             endings.keep(&self.key, last).await;
-        }
-        if let Some(key) = self.short_segment(payload) {
-            let disown = Command::Disown { key }.by(Some(Grantee::Token(self.input)));
-            match service.execute(disown).await {
-                Ok(_) | Err(Error::Refused(_)) => {}
-                Err(error) => return Err(from_service(error)),
-            }
         }
         inputs.count(self.input, &self.key.bucket, outcome, service.time().latest_ms);
         if !matches!(outcome, Outcome::Won | Outcome::Deleted) {
             reply.headers_mut().insert(OUTCOME, HeaderValue::from_static(outcome.name()));
         }
         Ok(reply)
-    }
-
-    /// The segment that this playlist shows to be short.
-    fn short_segment(&self, payload: &Payload) -> Option<Key> {
-        let summary = payload.summary.as_ref()?;
-        let Content::Playlist(window) = summary.content else { return None };
-        let text = summary.text().filter(|_| window.ends_short || window.has_ended)?;
-        let key = hls::resolve(&self.key.key, hls::short_segment(str::from_utf8(text).ok()?)?)?;
-        Some(Key { bucket: self.key.bucket.clone(), key })
-            .filter(|it| it.key.len() <= MAX_KEY_BYTES)
-    }
-
-    fn keep_spare(&self, service: &Arc<dyn Service>, payload: &mut Payload, replaces: Position) {
-        let spare = payload.summary.as_mut().and_then(|summary| summary.take_spare());
-        if let (Some(Spare { bytes: text, memory }), Condition::Always) = (spare, &self.condition) {
-            let (input, key, headers) = (self.input, self.key.clone(), self.headers.clone());
-            spares::keep(
-                service.clone(),
-                Merged {
-                    input,
-                    key,
-                    headers,
-                    lock: self.lock,
-                    tags: self.tags.clone(),
-                    text,
-                    replaces,
-                },
-                memory,
-            );
-        }
     }
 
     /// Puts a playlist that has what is new in the encoder's, and does not go back.

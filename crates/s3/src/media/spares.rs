@@ -1,64 +1,88 @@
-//! Keeping a losing segment whose frames cannot be counted, in case the winner proves to be a stub.
+//! Telling the voters how long an input's segments are, where their frames cannot be counted.
 //!
-//! Only the winner's next playlist shows that. The whole segment can be ordered between the two, and
-//! its encoder will not send it again.
+//! The voters keep such a segment as a *spare* if it loses. Once playlists have shown it to be longer than
+//! the winner, this puts it in that one's place. Both happen before the playlist is ordered, so that its
+//! viewers find the whole segment, and so that its repeat finishes the work of a server that has failed.
 
-use std::sync::Arc;
-use std::time::Duration;
+use futures::TryStreamExt;
+use shardwright_api::{
+    Client, Command, Condition, Content, Download, Error, Grantee, Key, Name, Refusal, Result,
+    Service, TokenSerial, UploadId,
+};
 
-use shardwright_api::{Client, Error, Name, Service, Standing};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use super::hls;
 
-use super::merge::Merged;
-use crate::budget::SPARE_BYTES;
+/// A front may drop a playlist for a later one, so each speaks for this many of its last segments.
+const MOST_MEASURED: usize = 64;
+const MAX_KEY_BYTES: usize = 1024;
 
-/// The pauses before each look at the winner.
-const PAUSES_MS: [u64; 5] = [100, 400, 1600, 6400, 25_600];
-/// A spare waits for a longer one only while half of the memory is free.
-const CERTAIN_PAUSE_MS: u64 = 1600;
-
-/// A copy of a segment.
-pub struct Spare {
-    pub bytes: Vec<u8>,
-    pub memory: OwnedSemaphorePermit,
-}
-
-impl Spare {
-    pub fn new(budget: &Arc<Semaphore>) -> Option<Spare> {
-        Some(Spare {
-            bytes: Vec::new(),
-            memory: budget.clone().try_acquire_many_owned(8 << 10).ok()?,
-        })
-    }
-
-    /// Adds the next bytes, unless there is no room.
-    pub fn with(mut self, bytes: &[u8]) -> Option<Spare> {
-        let budget = self.memory.semaphore().clone();
-        self.memory.merge(budget.try_acquire_many_owned(bytes.len().try_into().ok()?).ok()?);
-        self.bytes.extend_from_slice(bytes);
-        Some(self)
-    }
-}
-
-/// Puts a segment again if the value that it lost to is soon disowned.
-pub fn keep(service: Arc<dyn Service>, segment: Merged, memory: OwnedSemaphorePermit) {
-    let name = Name::Key(segment.key.clone());
-    tokio::spawn(async move {
-        let is_roomy = || memory.semaphore().available_permits() >= SPARE_BYTES / 2;
-        for pause_ms in PAUSES_MS {
-            if pause_ms > CERTAIN_PAUSE_MS && !is_roomy() {
-                return;
+/// Measures the segments of an input's playlist, from the last back to one that was settled before.
+pub async fn measure(
+    service: &dyn Service,
+    input: TokenSerial,
+    playlist: &Key,
+    text: &str,
+) -> Result<()> {
+    let segments = hls::segments(text);
+    let usual_ms = hls::usual_ms(&segments);
+    for (age, &(uri, duration_ms)) in segments.iter().rev().take(MOST_MEASURED).enumerate() {
+        let key = match find(service, playlist, uri).await? {
+            Some((key, true)) => key,
+            // The last segment may still be on its way.
+            None if age == 0 => continue,
+            _ => break,
+        };
+        let is_short = hls::is_short(duration_ms, usual_ms);
+        let measure = Command::Measure { key: key.clone(), duration_ms, is_short };
+        let measure = measure.by(Some(Grantee::Token(input)));
+        match unless_refused(service.execute(measure.clone()).await)? {
+            None if age > 0 => break,
+            Some(spare) if spare.0 != 0 => {
+                unless_refused(promote(service, input, key, spare.0).await)?;
+                // This lets go of the spare.
+                unless_refused(service.execute(measure).await)?;
             }
-            tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-            let outcome = match service.get_selected(Client::default(), &name, &|_| 0..0).await {
-                Ok(held) if held.info.position != segment.replaces => return,
-                Ok(held) if held.standing != Standing::Stub => continue,
-                Ok(_) => segment.clone().put(&*service, Client::default(), None).await,
-                Err(error) => Err(error),
-            };
-            if let Ok(_) | Err(Error::Refused(_)) = outcome {
-                return;
-            }
+            _ => {}
         }
-    });
+    }
+    Ok(())
+}
+
+/// The key that a playlist means by a URI, and whether the frames of its value are uncounted.
+async fn find(service: &dyn Service, playlist: &Key, uri: &str) -> Result<Option<(Key, bool)>> {
+    for key in hls::resolve(&playlist.key, uri).into_iter().filter(|it| it.len() <= MAX_KEY_BYTES) {
+        let key = Key { bucket: playlist.bucket.clone(), key };
+        let name = Name::Key(key.clone());
+        let found = service.get_selected(Client::default(), &name, &|_| 0..0).await;
+        if let Some(found) = unless_refused(found)? {
+            return Ok(Some((key, found.is_uncounted)));
+        }
+    }
+    Ok(None)
+}
+
+async fn promote(
+    service: &dyn Service,
+    input: TokenSerial,
+    key: Key,
+    upload: UploadId,
+) -> Result<()> {
+    let (client, part) = (Client::default(), Name::Part { upload, number: 1 });
+    let Download { info, mut body, .. } =
+        service.get_selected(client, &part, &|it| 0..it.size).await?;
+    let mut copy = service.upload(client, Some(info.size)).await?;
+    while let Some(piece) = body.try_next().await? {
+        copy.push(piece).await?;
+    }
+    let put = Command::Put { key, attributes: info.attributes, condition: Condition::Present };
+    copy.finish(put.by(Some(Grantee::Encoder(input, Content::Spare(upload).into()))))
+        .await
+        .map(drop)
+}
+
+fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+    match result {
+        Err(Error::Refused(refusal)) if refusal != Refusal::InDoubt => Ok(None),
+        result => result.map(Some),
+    }
 }

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use s3s::{S3Result, s3_error};
-use shardwright_api::{Content, Window, is_playlist};
+use shardwright_api::{Content, Edge, Key, Service, TokenSerial, Window, is_playlist};
 
 use super::frames::Frames;
-use super::spares::Spare;
-use super::{MAX_PLAYLIST_BYTES, dash, hls};
+use super::{MAX_PLAYLIST_BYTES, MEASURING_LEVEL, dash, hls, spares};
 use crate::budget::Budgets;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::connections::Connection;
+use crate::reply::error::from_service;
 
 /// How long a segment that its encoder calls defective waits for a sound one to come first.
 const DEFECT_WAIT: Duration = Duration::from_millis(500);
@@ -24,9 +24,11 @@ pub struct Summary {
 }
 
 enum Reading {
-    /// It has a spare for as long as no frames have been found.
-    Segment(Frames, Option<Spare>),
+    Segment(Frames),
     Playlist {
+        service: Arc<dyn Service>,
+        input: TokenSerial,
+        key: Key,
         text: Vec<u8>,
         memory: Reservation,
     },
@@ -34,22 +36,40 @@ enum Reading {
 
 /// What a playlist or a manifest lists.
 pub fn window_of(text: &[u8]) -> Option<Window> {
+    content_of(text, MEASURING_LEVEL).window()
+}
+
+/// A playlist or a manifest, as voters at this level are told of it.
+pub fn content_of(text: &[u8], level: u8) -> Content {
     let text = String::from_utf8_lossy(text);
-    hls::Outline::of(&text).map(|outline| outline.window).or_else(|| dash::window(&text))
+    let manifest = |window: Window| match level >= MEASURING_LEVEL {
+        true => Content::Manifest(window),
+        false => {
+            let edge = Edge { segment: 0, within: window.edge.segment };
+            Content::Playlist(Window { first: 0, edge, ..window })
+        }
+    };
+    let playlist = hls::Outline::of(&text).map(|outline| Content::Playlist(outline.window));
+    playlist.or_else(|| dash::window(&text).map(manifest)).unwrap_or_default()
 }
 
 impl Summary {
     pub fn new(
-        key: &str,
+        service: &Arc<dyn Service>,
+        (input, key): (TokenSerial, &Key),
         is_defective: bool,
         budgets: &Budgets,
         connection: &Arc<Connection>,
     ) -> Summary {
-        let reading = match is_playlist(key) {
-            true => {
-                Reading::Playlist { text: Vec::new(), memory: budgets.playlists.open(connection) }
-            }
-            false => Reading::Segment(Frames::default(), Spare::new(&budgets.spares)),
+        let reading = match is_playlist(&key.key) {
+            true => Reading::Playlist {
+                service: service.clone(),
+                input,
+                key: key.clone(),
+                text: Vec::new(),
+                memory: budgets.playlists.open(connection),
+            },
+            false => Reading::Segment(Frames::default()),
         };
         Summary { reading, is_defective, content: Content::Unknown }
     }
@@ -58,25 +78,21 @@ impl Summary {
     pub async fn note(&mut self, bytes: Option<&[u8]>) -> S3Result<()> {
         match bytes {
             Some(bytes) => self.update(bytes).await?,
-            None => self.end().await,
+            None => self.end().await?,
         }
         Ok(())
     }
 
     async fn update(&mut self, bytes: &[u8]) -> S3Result<()> {
         match &mut self.reading {
-            Reading::Segment(frames, spare) => {
-                frames.update(bytes);
-                let is_uncounted = frames.count().is_none() || bytes.is_empty();
-                *spare = spare.take().filter(|_| is_uncounted).and_then(|it| it.with(bytes));
-            }
+            Reading::Segment(frames) => frames.update(bytes),
             Reading::Playlist { text, .. } if text.len() + bytes.len() > MAX_PLAYLIST_BYTES => {
                 return Err(s3_error!(
                     EntityTooLarge,
                     "a redundant encoder's playlist may have {MAX_PLAYLIST_BYTES} bytes"
                 ));
             }
-            Reading::Playlist { text, memory } => {
+            Reading::Playlist { text, memory, .. } => {
                 if text.len() + bytes.len() > UNCOUNTED_BYTES {
                     memory.await_client();
                     memory.grow(bytes.len()).await?;
@@ -88,24 +104,23 @@ impl Summary {
     }
 
     /// Returns when the value may be committed.
-    async fn end(&mut self) {
-        let content = match &self.reading {
-            Reading::Segment(frames, _) => frames.count().map(Content::Frames),
-            Reading::Playlist { text, memory } => {
+    async fn end(&mut self) -> S3Result<()> {
+        self.content = match &self.reading {
+            Reading::Segment(frames) => frames.count().map(Content::Frames).unwrap_or_default(),
+            Reading::Playlist { service, input, key, text, memory } => {
                 memory.await_server();
-                window_of(text).map(Content::Playlist)
+                let level = service.level();
+                if level >= MEASURING_LEVEL {
+                    let text = String::from_utf8_lossy(text);
+                    spares::measure(&**service, *input, key, &text).await.map_err(from_service)?;
+                }
+                content_of(text, level)
             }
         };
-        self.content = content.unwrap_or_default();
         if self.is_defective {
             tokio::time::sleep(DEFECT_WAIT).await;
         }
-    }
-
-    /// The value, if it is a segment whose frames could not be counted.
-    pub fn take_spare(&mut self) -> Option<Spare> {
-        let Reading::Segment(_, spare) = &mut self.reading else { return None };
-        spare.take().filter(|_| self.content == Content::Unknown)
+        Ok(())
     }
 
     /// The value, if it is a playlist.

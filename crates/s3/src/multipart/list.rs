@@ -60,7 +60,9 @@ pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -
         .text("KeyMarker", encode(text("key-marker")))
         .text("UploadIdMarker", text("upload-id-marker"))
         .text_if("EncodingType", query.get("encoding-type"));
-    let listing = service.uploads(request).await.map_err(from_service)?;
+    let mut listing = service.uploads(request).await.map_err(from_service)?;
+    // One with no options is no client's: it holds a redundant encoder's spare segment.
+    listing.uploads.retain(|(_, pending)| !pending.headers.is_empty());
     let upload = |(key, pending): &(String, Pending)| {
         let document = Document::default().text("Key", encode(key));
         describe(pending, document.time("Initiated", reply::time(pending.begun_ms)))

@@ -41,6 +41,7 @@ impl UploadOptions {
         let plain =
             |(scheme, headers)| UploadOptions { scheme, headers, lock: None, tags: Tags::new() };
         let options = match &pending.headers[..] {
+            [] => return Err(from_service(Refusal::NoSuchUpload.into())),
             [PLAIN_VERSION, options @ ..] => postcard::from_bytes(options).ok().map(plain),
             [VERSION, options @ ..] => postcard::from_bytes(options).ok(),
             _ => None,

@@ -93,7 +93,9 @@ impl State {
                 unreachable!("no test here sends a write's id")
             }
             Command::CreateTaggedBucket { .. } => unreachable!("this service is at level 11"),
-            Command::Disown { .. } => unreachable!("no test here has redundant encoders"),
+            Command::Disown { .. } | Command::Measure { .. } => {
+                unreachable!("no test here has redundant encoders")
+            }
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
                 let was_public = self.configs.get(&bucket).is_some_and(|config| config.is_public);
                 return Err(match was_public == is_public {
@@ -266,6 +268,7 @@ impl Service for Memory {
                 range,
                 body: body.flatten().boxed(),
                 ignored_end: None,
+                is_uncounted: false,
                 standing: Default::default(),
             })
         })

@@ -172,7 +172,9 @@ impl<'a> Model<'a> {
     pub fn decide(&self, at: Position, command: &Command) -> Verdict {
         let contents = &self.states[at.0 as usize];
         match command.clone() {
-            Command::Disown { .. } => unreachable!("only the front end reads playlists"),
+            Command::Disown { .. } | Command::Measure { .. } => {
+                unreachable!("only the front end reads playlists")
+            }
             Command::Place { .. } => unreachable!("only a restore places appends"),
             Command::CreateBucket { bucket, .. } if contents.buckets.contains(&bucket) => {
                 Verdict::Refused(Refusal::BucketExists)

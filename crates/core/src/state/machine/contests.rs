@@ -1,12 +1,15 @@
 //! Holding the [contest](crate::model::contest) for a key under a redundant prefix.
 
-use shardwright_api::{Command, Condition, Content, Grantee, Key, Refusal};
+use shardwright_api::{
+    Attributes, Command, Condition, Content, Grantee, Key, Name, Refusal, Step, UploadId,
+};
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
 use crate::model::contest::{Bid, Contest, Ruling};
 use crate::model::index::Result;
 use crate::model::rows::{self, Value};
+use crate::model::stored::Format;
 use crate::state::read::Answer;
 
 impl Machine {
@@ -36,6 +39,84 @@ impl Machine {
         Ok(Verdict::Done(self.meta.position))
     }
 
+    /// Applies a [`Command::Measure`].
+    pub(super) fn measure(
+        &mut self,
+        key: &Key,
+        duration_ms: u32,
+        is_short: bool,
+        incoming: &Incoming,
+    ) -> Result<Verdict> {
+        let row = rows::object(key);
+        if let (Some(bid), Some(mut held)) = (incoming.bid, self.buffer.get::<Value>(&row)?)
+            && let Some(contest) = held.contest.as_mut().filter(|it| it.is_uncounted())
+        {
+            let before = contest.clone();
+            let needless = contest.measure(bid.input, duration_ms);
+            let longer = contest.longer_spare().map(|(_, upload)| upload);
+            if *contest != before || longer.is_some() {
+                if is_short {
+                    contest.disown(bid.input);
+                }
+                self.drop_spares(key, needless)?;
+                self.buffer.put(row, &held);
+                return Ok(Verdict::Created(longer.unwrap_or(0)));
+            }
+        }
+        Ok(Verdict::Refused(Refusal::ConditionFailed))
+    }
+
+    /// Answers a put that has been refused. If it has lost and may yet be needed, its value is kept as
+    /// the only part of an upload to its key, where repair, compaction and quotas see it.
+    pub(super) fn keep_spare(
+        &mut self,
+        key: &Key,
+        refusal: Refusal,
+        attributes: Option<Attributes>,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        let row = rows::object(key);
+        if let (Refusal::Duplicate { etag, .. }, Some(attributes)) = (refusal, attributes)
+            && let Some(Bid { input, content: Some(content) }) = incoming.bid
+            && let Some(mut held) = self.buffer.get::<Value>(&row)?
+            && (etag, held.info.size) != (attributes.etag, incoming.bytes())
+            && let Some(contest) = held.contest.as_mut().filter(|it| it.needs_spare(input, content))
+        {
+            let upload =
+                match self.step(key.clone(), Step::Begin { headers: Vec::new() }, incoming)? {
+                    Verdict::Created(upload) => upload,
+                    refused => return Ok(refused),
+                };
+            let part = Step::Part { upload, number: 1, attributes };
+            if let refused @ Verdict::Refused(_) = self.step(key.clone(), part, incoming)? {
+                self.drop_spares(key, [upload])?;
+                return Ok(refused);
+            }
+            self.drop_spares(key, contest.keep_spare(input, upload))?;
+            self.buffer.put(row, &held);
+        }
+        Ok(Verdict::Refused(refusal))
+    }
+
+    /// Frees the spares of a value that is being deleted or replaced.
+    pub(super) fn free_spares(&mut self, row: &[u8], value: &Value) -> Result<()> {
+        if let Some(contest) = value.contest.as_ref().filter(|it| it.spares().next().is_some())
+            && let Name::Key(key) = rows::name_in(row)?
+        {
+            self.drop_spares(&key, contest.spares())?;
+        }
+        Ok(())
+    }
+
+    fn drop_spares(&mut self, key: &Key, spares: impl IntoIterator<Item = UploadId>) -> Result<()> {
+        for row in spares.into_iter().map(|upload| rows::upload(key, upload)) {
+            if let Some(pending) = self.buffer.get(&row)? {
+                self.abort(&key.bucket, row, pending)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Refuses a write whose bid loses. Otherwise returns the contest to store with its value.
     pub(super) fn hold_contest(
         &mut self,
@@ -44,17 +125,22 @@ impl Machine {
         &Incoming { bid, time_ms, .. }: &Incoming,
     ) -> Answer<Option<Box<Contest>>> {
         let Some(bid) = bid else { return Ok(Ok(None)) };
+        let is_old = self.meta.format < Format::V12;
+        let open = if is_old { Contest::opened_at_11 } else { Contest::opened_by };
+        let decide = if is_old { Contest::decide_at_11 } else { Contest::decide };
         let Some(mut held) = self.buffer.get::<Value>(row)? else {
-            return Ok(Ok(bid
-                .content
-                .map(|it| Contest::opened_by(bid.input, it, &key.key, time_ms).into())));
+            return Ok(Ok(bid.content.map(|it| open(bid.input, it, &key.key, time_ms).into())));
         };
         if let Some(refusal) = condition.refusal(Some(&held.info)) {
             return Ok(Err(refusal));
         }
         let contest = held.contest.get_or_insert_default();
         let (position, etag) = (held.info.position, held.info.attributes.etag);
-        let refusal = match contest.decide(bid, &key.key, condition, time_ms) {
+        let mut forgotten = Vec::from_iter(contest.spares());
+        let ruling = decide(contest, bid, &key.key, condition, time_ms);
+        forgotten.retain(|&spare| contest.spares().all(|it| it != spare));
+        self.drop_spares(key, forgotten)?;
+        let refusal = match ruling {
             Ruling::Wins => return Ok(Ok(held.contest)),
             Ruling::Loses => Refusal::Duplicate { position, etag },
             Ruling::NeedsMerging => Refusal::GoesBack { position, etag },

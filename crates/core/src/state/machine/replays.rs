@@ -63,7 +63,7 @@ impl Machine {
         let mut superseded = Vec::new();
         if self.meta.losses.replays > 0
             && let Some(command) = action.command()
-            && !matches!(command.plain(), Command::Disown { .. })
+            && !matches!(command.plain(), Command::Disown { .. } | Command::Measure { .. })
             && !self.is_remembered(command)?
             && !Flaw::ReplayOverNewerWrite.is_planted()
         {

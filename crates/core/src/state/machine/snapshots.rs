@@ -158,6 +158,7 @@ impl Machine {
 
     /// Frees the object or the append that is being removed from `row`, unless a snapshot has it.
     pub(super) fn free_unless_held(&mut self, row: &[u8], value: &Value) -> Result<()> {
+        self.free_spares(row, value)?;
         let position = value.info.position;
         if !self.is_held(position) || Flaw::FreeHeldValues.is_planted() {
             return self.free_value(value);

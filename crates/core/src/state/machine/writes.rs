@@ -255,6 +255,9 @@ impl Machine {
                 }
             }
             Command::Place { position, attributes } => self.place(position, attributes, incoming),
+            Command::Measure { key, duration_ms, is_short } => {
+                self.measure(&key, duration_ms, is_short, incoming)
+            }
             Command::Disown { key } => self.disown(&key, incoming),
             Command::Once { id, command } | Command::Sealed { id, command, .. } => {
                 self.apply_once((id, command.etag(), seal), incoming, |machine, incoming| {
@@ -283,7 +286,7 @@ impl Machine {
         let row = rows::object(&key);
         let contest = match self.hold_contest((&key, &row), condition, incoming)? {
             Ok(contest) => contest,
-            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+            Err(refusal) => return self.keep_spare(&key, refusal, new, incoming),
         };
         if new.is_some()
             && let Some(refusal) = self.refusal_for_quota((&key, &row), condition, incoming)?

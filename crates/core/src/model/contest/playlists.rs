@@ -1,0 +1,182 @@
+//! A playlist belongs to whichever input is furthest ahead, so none waits for a dead one's time to run out.
+//!
+//! What cannot be undone waits until every rival has *gone*: an end, a stub, and the loss of segments
+//! that have not had their time. The clock cannot show that, since it also runs while the cluster takes no
+//! writes. So a rival's silence counts only between other inputs' puts, and by one segment at most for each.
+//! An end has no later puts. It is noted, and a gateway that has watched the silence offers it again.
+
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Content, Edge, IgnoredEnd, TokenSerial, Window};
+
+use super::{Contest, DEFAULT_TARGET_MS, GRACE_MS, Report, Ruling};
+use crate::flaws::Flaw;
+
+/// No playlist makes anything wait as if its segments were longer than this.
+const LONGEST_TARGET_MS: u64 = 600_000;
+
+/// An input's latest playlist.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Listed {
+    window: Window,
+    /// Whether its input drops old segments as it adds new ones.
+    slides: bool,
+    at_ms: u64,
+    /// For how long the cluster has since been seen to take other inputs' puts.
+    silent_ms: u64,
+}
+
+impl Listed {
+    pub(super) fn new(content: Content, before: Option<Listed>, at_ms: u64) -> Listed {
+        let (window, scale) = (content.window().unwrap_or_default(), Scale::of(content));
+        let slides = before.is_some_and(|Listed { window: old, slides, .. }| {
+            // A restart raises the start too, but leaves nothing of the old window.
+            let overlaps = window.first.saturating_add(scale.slack) < scale.end(old);
+            let has_one = |window| scale.length(window) <= scale.segment + scale.slack;
+            let steps = has_one(old) && has_one(window) && window.first == scale.end(old);
+            if window.first > old.first { overlaps || steps && !old.has_ended } else { slides }
+        });
+        Listed { window, slides, at_ms, silent_ms: 0 }
+    }
+}
+
+/// How to measure windows, which count segments in HLS and milliseconds in DASH.
+#[derive(Clone, Copy)]
+struct Scale {
+    is_time: bool,
+    segment: u64,
+    /// Two windows that have the same segments may differ by this.
+    slack: u64,
+}
+
+impl Scale {
+    fn of(content: Content) -> Scale {
+        let manifest = if let Content::Manifest(window) = content { Some(window) } else { None };
+        let segment = manifest.map_or(1, target_ms);
+        Scale { is_time: manifest.is_some(), segment, slack: segment / 2 }
+    }
+
+    fn end(self, window: Window) -> u64 {
+        if self.is_time { window.edge.within } else { window.edge.segment }
+    }
+
+    fn length(self, window: Window) -> u64 {
+        self.end(window).saturating_sub(window.first)
+    }
+}
+
+impl Contest {
+    /// A put `is_merged` if a gateway has made it from the value that the key holds.
+    pub(super) fn put_playlist(
+        &mut self,
+        input: TokenSerial,
+        content: Content,
+        is_merged: bool,
+        now_ms: u64,
+    ) -> Ruling {
+        let target_ms = target_ms(self.content.window().unwrap_or_default());
+        let own = self.lists().find(|it| it.0 == input).map(|it| it.1);
+        if !is_merged || own.is_none() {
+            let last_ms = self.lists().map(|(_, it)| it.at_ms).max().unwrap_or(now_ms);
+            for it in &mut self.inputs {
+                if let Report::Playlist(listed) = &mut it.report {
+                    listed.silent_ms += now_ms.saturating_sub(last_ms).min(target_ms);
+                } else if let Report::Heard(_) = it.report {
+                    it.report = Report::Playlist(Listed::new(self.content, None, now_ms));
+                }
+            }
+            self.enter(input, Report::Playlist(Listed::new(content, own, now_ms)));
+        }
+        let ruling = self.judge(input, content, is_merged, now_ms);
+        if ruling == Ruling::Wins {
+            (self.winner, self.content) = (Some(input), content);
+        }
+        let end = IgnoredEnd { input, at_ms: now_ms, patience_ms: target_ms * 3 / 2 + GRACE_MS };
+        self.note_end(end, content);
+        ruling
+    }
+
+    fn judge(&self, input: TokenSerial, content: Content, is_merged: bool, now_ms: u64) -> Ruling {
+        let [held, new] = [self.content, content].map(|it| it.window().unwrap_or_default());
+        // What a key, a restore or an earlier release has put has no summary to compare with.
+        let is_blind = std::mem::discriminant(&content) != std::mem::discriminant(&self.content)
+            && content.window().is_some();
+        let (scale, target_ms) = (Scale::of(self.content), target_ms(held));
+        let rivals = || self.lists().filter(|(token, it)| *token != input && !it.window.has_ended);
+        let is_owed = |end: IgnoredEnd| {
+            end.input == input && now_ms.saturating_sub(end.at_ms) >= end.patience_ms
+        };
+        let is_silent = |it: Listed| it.silent_ms > 2 * target_ms + GRACE_MS;
+        let is_alone = rivals().all(|(_, it)| is_silent(it))
+            || is_merged && new.has_ended && self.ignored_end.is_some_and(is_owed)
+            || new.has_ended && Flaw::ObeyOneEncoder.is_planted();
+
+        let is_wanted = if new.has_ended {
+            let is_own = self.winner == Some(input);
+            is_alone && (!held.has_ended || new.edge > held.edge || is_own && new.edge == held.edge)
+        } else if Flaw::PublishLaggingPlaylist.is_planted() {
+            return Ruling::Wins;
+        } else if new.edge > held.edge {
+            // An encoder that is stopped may list its stub, and yet write no end.
+            !new.ends_short || is_alone || rivals().any(|(_, it)| it.window.edge >= new.edge)
+        } else {
+            // This loses no segment, so the clock may decide it.
+            let defends = |(token, it): (TokenSerial, Listed)| {
+                Some(token) == self.winner && now_ms.saturating_sub(it.at_ms) <= target_ms * 3 / 2
+            };
+            let may_resume =
+                !held.has_ended || held.edge == Edge::default() && content.window().is_some();
+            new.edge == held.edge && may_resume && !rivals().any(defends)
+        };
+
+        let is_shorter = scale.length(new).saturating_add(scale.slack) < scale.length(held);
+        let may_drop = |(token, it): (TokenSerial, Listed)| {
+            let is_longer = |rival: Listed| {
+                scale.length(rival.window) > scale.length(it.window).saturating_add(scale.slack)
+            };
+            let has_the_say =
+                !self.lists().any(|(other, it)| other != token && !is_silent(it) && is_longer(it));
+            let has_dropped = it.window.first.saturating_add(scale.slack) >= new.first;
+            it.slides && has_the_say && (has_dropped || !is_shorter)
+        };
+        let cuts =
+            new.first > held.first.saturating_add(scale.slack) && !self.lists().any(may_drop);
+        let goes_back = new.first.saturating_add(scale.slack) < held.first || new.edge < held.edge;
+        // A rival that is about to list the same segment spares the gateway a merge.
+        let is_close =
+            scale.end(new).saturating_sub(scale.end(held)) <= scale.segment + scale.slack;
+        let is_prompt = |it: Listed| {
+            it.window.first < new.first && now_ms.saturating_sub(it.at_ms) <= target_ms * 3 / 2
+        };
+        let is_hasty =
+            cuts && is_shorter && is_close && !is_alone && rivals().any(|it| is_prompt(it.1));
+        if !is_wanted || is_hasty && !is_blind {
+            Ruling::Loses
+        } else if !(cuts || goes_back || is_blind) {
+            Ruling::Wins
+        } else if !is_merged {
+            Ruling::NeedsMerging
+        } else {
+            // The two could not be joined, as when there is a gap between them.
+            let could_go_on = |it: Listed| {
+                (held.first..=scale.end(held)).contains(&it.window.first)
+                    || cuts && it.window.first < held.first
+            };
+            let is_needed = is_alone || !rivals().any(|it| could_go_on(it.1));
+            Ruling::wins_if(is_blind || is_needed && new.edge >= held.edge)
+        }
+    }
+
+    fn lists(&self) -> impl Iterator<Item = (TokenSerial, Listed)> {
+        self.inputs.iter().filter_map(|it| match it.report {
+            Report::Playlist(listed) => Some((it.token, listed)),
+            _ => None,
+        })
+    }
+}
+
+fn target_ms(window: Window) -> u64 {
+    match window.target_ms {
+        0 => DEFAULT_TARGET_MS,
+        stated_ms => LONGEST_TARGET_MS.min(stated_ms.into()),
+    }
+}

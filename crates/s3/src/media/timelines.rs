@@ -1,0 +1,92 @@
+//! Making a DASH manifest's timelines start where those of the stored one do.
+
+use std::ops::Range;
+
+use quick_xml::Reader;
+use quick_xml::events::Event;
+
+use super::dash::{get, tag_without};
+
+/// A manifest that lists more segments than this is not edited.
+const MOST_SEGMENTS: usize = 1 << 20;
+
+#[derive(Default)]
+struct Timeline {
+    /// What tells it from the manifest's others: its period, its segments' names and its timescale.
+    identity: [Option<String>; 3],
+    /// Where its template's opening tag is, and that tag with no start number and no closing bracket.
+    template: (Range<usize>, String),
+    start_number: u64,
+    /// Where its `S` elements are.
+    entries: Range<usize>,
+    /// The start and the length of each segment, in ticks.
+    segments: Vec<(u64, u64)>,
+}
+
+/// `own`, with the earlier segments of `held`, and with none before those. It is `None` if their
+/// timelines do not pair up, or leave a gap.
+pub fn joined(own: &str, held: &str) -> Option<String> {
+    let own = own.trim_start_matches('\u{feff}');
+    let (news, olds) = (timelines(own)?, timelines(held)?);
+    let (mut text, mut copied) = (String::new(), 0);
+    for (new, old) in news.iter().zip(&olds) {
+        let (&(last, length), &(first, _)) = (old.segments.last()?, new.segments.first()?);
+        if new.identity != old.identity
+            || first > last.checked_add(length)?.checked_add(length / 2)?
+        {
+            return None;
+        }
+        let (place, template) = &new.template;
+        text += own.get(copied..place.start)?;
+        text += &format!("{template} startNumber=\"{}\">", old.start_number);
+        text += own.get(place.end..new.entries.start)?;
+        let later = new.segments.iter().filter(|(start, _)| *start > last + length / 2);
+        let all = Vec::from_iter(old.segments.iter().chain(later));
+        for run in all.chunk_by(|a, b| a.1 == b.1 && a.0 + a.1 == b.0) {
+            text += &format!("<S t=\"{}\" d=\"{}\" r=\"{}\"/>", run[0].0, run[0].1, run.len() - 1);
+        }
+        copied = new.entries.end;
+    }
+    (news.len() == olds.len()).then(|| text + &own[copied..])
+}
+
+fn timelines(text: &str) -> Option<Vec<Timeline>> {
+    let mut reader = Reader::from_str(text);
+    let (mut all, mut open, mut period) = (Vec::new(), None::<Timeline>, None);
+    let mut room = MOST_SEGMENTS;
+    loop {
+        let start = reader.buffer_position() as usize;
+        let (event, end) = (reader.read_event().ok()?, reader.buffer_position() as usize);
+        match event {
+            Event::Start(tag) | Event::Empty(tag) => match tag.local_name().as_ref() {
+                "Period" => period = get(&tag, "id"),
+                "SegmentTemplate" => {
+                    open = Some(Timeline {
+                        identity: [period.clone(), get(&tag, "media"), get(&tag, "timescale")],
+                        template: (start..end, tag_without(&tag, &["startNumber"])?),
+                        start_number: get(&tag, "startNumber").unwrap_or(1),
+                        ..Timeline::default()
+                    })
+                }
+                "SegmentTimeline" => open.as_mut()?.entries.start = end,
+                "S" => {
+                    let segments = &mut open.as_mut()?.segments;
+                    let (length, repeats) = (get(&tag, "d")?, get(&tag, "r").unwrap_or(0i64));
+                    let mut at =
+                        get(&tag, "t").unwrap_or(segments.last().map_or(0, |it| it.0 + it.1));
+                    for _ in 0..=u64::try_from(repeats).ok()? {
+                        segments.push((at, length));
+                        (at, room) = (at.checked_add(length)?, room.checked_sub(1)?);
+                    }
+                }
+                _ => {}
+            },
+            Event::End(tag) if tag.local_name().as_ref() == "SegmentTimeline" => {
+                open.as_mut()?.entries.end = start;
+                all.extend(open.take());
+            }
+            Event::Eof => return Some(all),
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,13 @@
+# An outage ended a stream while one encoder ran
+
+**Found by** a model that tested live video.
+
+**How it showed.** A stopped encoder's end was the first write after an outage, and was published.
+
+**Cause.** The outage counted as the other encoder's silence.
+
+**Fix.** Silence counts by one segment at most for each of the others' playlists.
+
+**Cost.** An end may be published one silence later.
+
+**Test.** `a_playlist_has_all_that_the_steady_encoder_lists_and_ends_with_it`.

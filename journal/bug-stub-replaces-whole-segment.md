@@ -1,0 +1,13 @@
+# A stub replaced a whole encrypted segment
+
+**Found by** a model that tested live video.
+
+**How it showed.** A whole segment of 1.8 s, among others of 2 s, was replaced by the stub of an encoder that was behind.
+
+**Cause.** Any put could replace a segment that its own playlist called short.
+
+**Fix.** Each input's playlist measures its own copy, and only a longer copy replaces the stored one.
+
+**Cost.** A playlist waits for a lookup, and for two writes to the log if its segments are encrypted.
+
+**Test.** `an_uncounted_stub_never_replaces_a_segment_that_is_only_a_little_short`.

@@ -1,0 +1,15 @@
+# Contests by evidence
+
+Testers found eleven ways in which one redundant encoder harmed the other. The rules guessed that a short segment was a stub, that a silent
+encoder was dead, and that a later start meant a sliding window. Level 12 asks for evidence of each.
+
+| question | chosen | rejected |
+|---|---|---|
+| Which encrypted copy is longer? | Each input's playlist measures its own. | Sizes, since encoders spend different numbers of bytes. |
+| Where does the loser wait? | In a hidden upload, whose part repair and compaction know already. | Holding its answer, since its playlist follows that answer. An ordinary key, which would take a position and be listed. |
+| Who promotes it? | The gateway, with a put. | The voters, which would need a new kind of write that takes a position. |
+| When has an input gone? | When the others' puts add up to enough silence, at one segment each at most. | The clock, which runs in an outage. Missed segments, since a front sends its backlog at once. |
+| What becomes of a playlist that starts later? | It is joined to the stored one. | Ignoring it, which stalls the takeover. |
+
+The rejected options were reasoned about, and not built. `crates/s3/src/media/pairs.rs` generates pairs of encoders against the real rules and merges.
+It was written after the rules. With three inputs, the promotion of one spare frees the other, even if that has yet to be measured.

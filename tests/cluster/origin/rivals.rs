@@ -1,0 +1,129 @@
+//! What one encoder's stop, restart or late start must not do to the other's stream.
+
+use anyhow::ensure;
+use tokio::io::AsyncReadExt;
+
+use super::redundant::Encoder;
+use super::{ENDLIST, get, playlist, run, send, to};
+use crate::harness::front::send_to;
+use crate::harness::streams::segment;
+use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
+
+/// A playlist of whole segments, and then one of this length.
+fn up_to(number: u64, seconds: f64, tail: &str) -> String {
+    playlist(0..number, &format!("#EXTINF:{seconds},\n{number}.ts\n{tail}"))
+}
+
+#[tokio::test]
+async fn an_uncounted_stub_never_replaces_a_segment_that_is_only_a_little_short() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    a.put("1.ts", "whole").await;
+    a.put("a.m3u8", up_to(1, 1.8, "")).await;
+    assert_eq!(b.put("1.ts", "a stub with more bytes").await, "duplicate");
+    b.put("a.m3u8", up_to(1, 0.4, ENDLIST)).await;
+    let stored = get(&a.address, "1.ts").await;
+    assert_eq!((stored.text(), stored.header("cache-control")), ("whole", "max-age=3600"));
+}
+
+#[tokio::test]
+async fn a_spare_outlives_its_server_and_is_found_by_an_absolute_url() {
+    let mut cluster = Cluster::new(1).await;
+    let [a, b] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
+    let lone = |seconds| up_to(0, seconds, "").replace("0.ts", "https://cdn.example/x/hd/0.ts");
+    a.put("hd/0.ts", "stub").await;
+    assert_eq!(b.put("hd/0.ts", "whole").await, "duplicate");
+    assert_eq!(get(&a.address, "hd/0.ts").await.header("cache-control"), "max-age=1");
+    cluster.kill(&[0]);
+    cluster.start(&[0]);
+    cluster.recovered().await;
+    b.put("a.m3u8", lone(2.0)).await;
+    a.put("a.m3u8", lone(1.0)).await;
+    assert_eq!(get(&a.address, "hd/0.ts").await.text(), "whole");
+}
+
+#[tokio::test]
+async fn an_event_keeps_its_beginning_when_a_late_encoder_restarts_and_ends_last() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    for (encoder, own, tail, stored) in [
+        (&b, 0..4, "", playlist(0..4, "")),
+        (&a, 0..4, "", playlist(0..4, "")),
+        (&b, 4..5, "", playlist(0..4, "")),
+        (&b, 4..6, "", playlist(0..6, "")),
+        (&a, 0..7, ENDLIST, playlist(0..6, "")),
+        (&b, 4..8, ENDLIST, playlist(0..8, ENDLIST)),
+    ] {
+        encoder.put("a.m3u8", playlist(own, tail)).await;
+        assert_eq!(get(&a.address, "a.m3u8").await.text(), stored);
+    }
+}
+
+#[tokio::test]
+async fn a_manifest_resumes_after_an_end_and_is_not_held_up_by_a_slow_track() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    assert_eq!(a.put("a.mpd", "<MPD type='static'></MPD>").await, "");
+    assert_eq!(b.put("a.mpd", "<MPD type='dynamic'></MPD>").await, "");
+
+    let track = |length, repeats| {
+        format!("<SegmentTimeline><S d='{length}' r='{repeats}'/></SegmentTimeline>")
+    };
+    let manifest =
+        |repeats| format!("<MPD type='dynamic'>{}{}</MPD>", track(2, repeats), track(50, 0));
+    assert_eq!(a.put("b.mpd", manifest(30)).await, "");
+    assert_eq!(b.put("b.mpd", manifest(31)).await, "");
+}
+
+#[tokio::test]
+async fn one_buckets_ignored_ends_do_not_keep_anothers_stream_from_ending() {
+    let cluster = &Cluster::new(1).await;
+    run(cluster, "bucket create greedy").await;
+    run(cluster, "bucket ingest greedy live/ --redundant").await;
+    let padding = "#".repeat((8 << 20) - 9000);
+    for text in [playlist(0..1, ""), playlist(0..1, ENDLIST) + &padding] {
+        let token = run(cluster, "token create --bucket greedy --prefix live/").await;
+        for number in 0..4 {
+            let url = format!("http://{}/greedy/live/{number}.m3u8", cluster.endpoint(0));
+            let put = Request::new("PUT", &url).header(&format!("Authorization: Bearer {token}"));
+            send(put, &text).await.text();
+        }
+    }
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    a.put("a.m3u8", playlist(0..1, "").replace(":600", ":2")).await;
+    b.put("a.m3u8", playlist(0..1, ENDLIST).replace(":600", ":2")).await;
+    eventually("the end", async || {
+        ensure!(get(&a.address, "a.m3u8").await.text().ends_with(ENDLIST), "it has no end");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_cache_may_keep_a_redundant_segment_that_is_read_while_it_is_written() {
+    let cluster = &Cluster::new(1).await;
+    run(cluster, &format!("bucket stream {BUCKET} live/")).await;
+    let [a, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let put = to(&a.address, "PUT", "1.ts").header(&a.authorization).head(1 << 20);
+    let _open = send_to(&a.address, &[put.as_bytes(), &segment(5, 1)].concat()).await;
+    let read = to(&a.address, "GET", "1.ts").header("Prefer: wait=20").head(0);
+    let (mut viewer, mut head) = (send_to(&a.address, read.as_bytes()).await, String::new());
+    while !head.ends_with("\r\n\r\n") {
+        head.push(viewer.read_u8().await.unwrap().into());
+    }
+    assert!(head.contains("provisional") && head.contains("control: max-age=1\r"), "{head}");
+}
+
+#[tokio::test]
+async fn an_encoder_that_writes_its_only_playlist_at_its_stop_does_not_end_the_stream() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    for (encoder, name, frames) in [(&a, "0.ts", 50), (&b, "0.ts", 50), (&a, "1.ts", 10)] {
+        encoder.put(name, segment(frames, 1)).await;
+    }
+    a.put("a.m3u8", up_to(1, 0.4, ENDLIST)).await;
+    assert_eq!(b.put("1.ts", segment(50, 1)).await, "");
+    let has_ended = get(&a.address, "a.m3u8").await.body.ends_with(ENDLIST.as_bytes());
+    let verdict = if has_ended { Err(anyhow::anyhow!("the stream has ended")) } else { Ok(()) };
+    expect_failure("vod-encoder-ends-the-stream", "the stream has ended", verdict);
+}
