@@ -28,14 +28,16 @@ pub struct Upload {
     pub(crate) bucket: String,
     /// The key that it is for.
     pub key: String,
-    pub(crate) upload_id: String,
+    /// The id that the server gave it.
+    pub upload_id: String,
 }
 
 /// A part that has been stored.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Part {
     pub(crate) number: u16,
-    pub(crate) etag: String,
+    /// Its ETag.
+    pub etag: String,
 }
 
 #[derive(Deserialize)]
