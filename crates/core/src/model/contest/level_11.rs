@@ -3,11 +3,8 @@
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Condition, Content, IgnoredEnd, TokenSerial, Window, is_playlist};
 
-use super::{Bid, Contest, DEFAULT_TARGET_MS, GRACE_MS, Input, Report, Ruling};
+use super::{Bid, Contest, DEFAULT_TARGET_MS, GRACE_MS, Input, MISSED_SEGMENTS, Report, Ruling};
 use crate::flaws::Flaw;
-
-/// An input has also gone once the others have published this many segments since its last write.
-const MISSED_SEGMENTS: u64 = 3;
 
 /// An input's last put, if that was a playlist which had not ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

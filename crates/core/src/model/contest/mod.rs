@@ -23,6 +23,9 @@ const MOST_INPUTS: usize = 8;
 const DEFAULT_TARGET_MS: u64 = 10_000;
 /// Players never come back from an end, so before one an input gets this much longer to be heard.
 const GRACE_MS: u64 = 2000;
+/// An input has also gone once the others have published this many segments since its last write.
+const MISSED_SEGMENTS: u64 = 3;
+
 /// One input's write.
 #[derive(Clone, Copy, Debug)]
 pub struct Bid {
@@ -92,6 +95,11 @@ impl Contest {
     /// What the key's value is.
     pub fn content(&self) -> Content {
         self.content
+    }
+
+    /// The inputs that have put the key, and have not deleted it.
+    pub fn inputs(&self) -> impl Iterator<Item = TokenSerial> {
+        self.inputs.iter().map(|it| it.token)
     }
 
     /// An end that should be offered again if no input is heard.

@@ -3,12 +3,13 @@
 //! What cannot be undone waits until every rival has *gone*: an end, a stub, and the loss of segments
 //! that have not had their time. The clock cannot show that, since it also runs while the cluster takes no
 //! writes. So a rival's silence counts only between other inputs' puts, and by one segment at most for each.
+//! The first time in which all inputs were silent may have been an outage, and does not count.
 //! An end has no later puts. It is noted, and a gateway that has watched the silence offers it again.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Content, Edge, IgnoredEnd, TokenSerial, Window};
 
-use super::{Contest, DEFAULT_TARGET_MS, GRACE_MS, Report, Ruling};
+use super::{Contest, DEFAULT_TARGET_MS, GRACE_MS, MISSED_SEGMENTS, Report, Ruling};
 use crate::flaws::Flaw;
 
 /// No playlist makes anything wait as if its segments were longer than this.
@@ -23,9 +24,22 @@ pub(super) struct Listed {
     at_ms: u64,
     /// For how long the cluster has since been seen to take other inputs' puts.
     silent_ms: u64,
+    /// Whether all inputs have since been silent together. This one may then still be catching up.
+    is_excused: bool,
+    /// Where the stream ended then, which may be ahead of this input.
+    stream_end: u64,
 }
 
 impl Listed {
+    /// Notes the time between two puts of other inputs.
+    fn age(&mut self, ms: u64, target_ms: u64) {
+        if ms > target_ms * 5 / 4 && !self.is_excused {
+            self.is_excused = true;
+        } else {
+            self.silent_ms += ms.min(target_ms);
+        }
+    }
+
     pub(super) fn new(content: Content, before: Option<Listed>, at_ms: u64) -> Listed {
         let (window, scale) = (content.window().unwrap_or_default(), Scale::of(content));
         let slides = before.is_some_and(|Listed { window: old, slides, .. }| {
@@ -35,7 +49,7 @@ impl Listed {
             let steps = has_one(old) && has_one(window) && window.first == scale.end(old);
             if window.first > old.first { overlaps || steps && !old.has_ended } else { slides }
         });
-        Listed { window, slides, at_ms, silent_ms: 0 }
+        Listed { window, slides, at_ms, silent_ms: 0, is_excused: false, stream_end: scale.end(window) }
     }
 }
 
@@ -73,18 +87,21 @@ impl Contest {
         is_merged: bool,
         now_ms: u64,
     ) -> Ruling {
-        let target_ms = target_ms(self.content.window().unwrap_or_default());
+        let held = self.content.window().unwrap_or_default();
+        let target_ms = target_ms(held);
         let own = self.lists().find(|it| it.0 == input).map(|it| it.1);
         if !is_merged || own.is_none() {
             let last_ms = self.lists().map(|(_, it)| it.at_ms).max().unwrap_or(now_ms);
             for it in &mut self.inputs {
                 if let Report::Playlist(listed) = &mut it.report {
-                    listed.silent_ms += now_ms.saturating_sub(last_ms).min(target_ms);
+                    listed.age(now_ms.saturating_sub(last_ms), target_ms);
                 } else if let Report::Heard(_) = it.report {
                     it.report = Report::Playlist(Listed::new(self.content, None, now_ms));
                 }
             }
-            self.enter(input, Report::Playlist(Listed::new(content, own, now_ms)));
+            let mut listed = Listed::new(content, own, now_ms);
+            listed.stream_end = listed.stream_end.max(Scale::of(self.content).end(held));
+            self.enter(input, Report::Playlist(listed));
         }
         let ruling = self.judge(input, content, is_merged, now_ms);
         if ruling == Ruling::Wins {
@@ -105,8 +122,13 @@ impl Contest {
         let is_owed = |end: IgnoredEnd| {
             end.input == input && now_ms.saturating_sub(end.at_ms) >= end.patience_ms
         };
-        let is_silent = |it: Listed| it.silent_ms > 2 * target_ms + GRACE_MS;
-        let is_alone = rivals().all(|(_, it)| is_silent(it))
+        let has_gone = |it: Listed| {
+            let missed = scale.end(held).saturating_sub(it.stream_end) / scale.segment;
+            // Segments that come in a burst were held up, and were not missed.
+            it.silent_ms > target_ms * 3 / 2 + GRACE_MS
+                || missed >= MISSED_SEGMENTS && it.silent_ms > 2 * target_ms && !it.is_excused
+        };
+        let is_alone = rivals().all(|(_, it)| has_gone(it))
             || is_merged && new.has_ended && self.ignored_end.is_some_and(is_owed)
             || new.has_ended && Flaw::ObeyOneEncoder.is_planted();
 
@@ -130,11 +152,13 @@ impl Contest {
 
         let is_shorter = scale.length(new).saturating_add(scale.slack) < scale.length(held);
         let may_drop = |(token, it): (TokenSerial, Listed)| {
+            // A window that has yet to slide may grow to any length.
             let is_longer = |rival: Listed| {
                 scale.length(rival.window) > scale.length(it.window).saturating_add(scale.slack)
+                    || !rival.slides && rival.window.first.saturating_add(scale.slack) < new.first
             };
             let has_the_say =
-                !self.lists().any(|(other, it)| other != token && !is_silent(it) && is_longer(it));
+                !self.lists().any(|(other, it)| other != token && !has_gone(it) && is_longer(it));
             let has_dropped = it.window.first.saturating_add(scale.slack) >= new.first;
             it.slides && has_the_say && (has_dropped || !is_shorter)
         };
@@ -147,8 +171,9 @@ impl Contest {
         let is_prompt = |it: Listed| {
             it.window.first < new.first && now_ms.saturating_sub(it.at_ms) <= target_ms * 3 / 2
         };
+        let is_young = self.lists().any(|(token, it)| token == input && !it.slides);
         let is_hasty =
-            cuts && is_shorter && is_close && !is_alone && rivals().any(|it| is_prompt(it.1));
+            cuts && is_young && is_shorter && is_close && !is_alone && rivals().any(|it| is_prompt(it.1));
         if !is_wanted || is_hasty && !is_blind {
             Ruling::Loses
         } else if !(cuts || goes_back || is_blind) {
