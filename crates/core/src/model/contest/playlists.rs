@@ -49,7 +49,14 @@ impl Listed {
             let steps = has_one(old) && has_one(window) && window.first == scale.end(old);
             if window.first > old.first { overlaps || steps && !old.has_ended } else { slides }
         });
-        Listed { window, slides, at_ms, silent_ms: 0, is_excused: false, stream_end: scale.end(window) }
+        Listed {
+            window,
+            slides,
+            at_ms,
+            silent_ms: 0,
+            is_excused: false,
+            stream_end: scale.end(window),
+        }
     }
 }
 
@@ -172,8 +179,12 @@ impl Contest {
             it.window.first < new.first && now_ms.saturating_sub(it.at_ms) <= target_ms * 3 / 2
         };
         let is_young = self.lists().any(|(token, it)| token == input && !it.slides);
-        let is_hasty =
-            cuts && is_young && is_shorter && is_close && !is_alone && rivals().any(|it| is_prompt(it.1));
+        let is_hasty = cuts
+            && is_young
+            && is_shorter
+            && is_close
+            && !is_alone
+            && rivals().any(|it| is_prompt(it.1));
         if !is_wanted || is_hasty && !is_blind {
             Ruling::Loses
         } else if !(cuts || goes_back || is_blind) {
