@@ -61,6 +61,27 @@ fn a_silent_sender_loses_its_row_after_a_week_unless_its_date_lies_ahead() {
 }
 
 #[test]
+fn an_older_playlist_is_refused_when_the_id_of_the_final_one_is_long_forgotten() {
+    // Each version has another sender, as after a balancer's reload or a front's restart.
+    let version = |sender: u8, ms| {
+        let sent = Sent { ms, sender: sender.into(), count: 1 };
+        let (digest, series) = ([sender; 16], Some([7; 16]));
+        delete("a.m3u8").once(Some(WriteId { token: FIRST_KEY_SERIAL, sent, digest, series }))
+    };
+    let mut story = story();
+    story.write_dated(Time::exactly(NOW_MS), version(3, NOW_MS)).unwrap();
+    let now = serve(&mut story, 900);
+    assert_eq!(story.write_dated(now, version(1, NOW_MS - 1)), Err(Refusal::Overtaken));
+    let now = serve(&mut story, 8 * 86_400);
+    story.write_dated(now, write_of(9, now.latest_ms)).unwrap();
+    let now = serve(&mut story, 900);
+    assert_eq!(story.write_dated(now, version(2, NOW_MS)), Err(Refusal::TooLate));
+    story.write_dated(now, version(4, now.latest_ms + 86_400_000)).unwrap();
+    let now = serve(&mut story, 900);
+    story.write_dated(now, version(5, now.latest_ms)).unwrap();
+}
+
+#[test]
 fn a_leap_of_the_time_does_not_age_an_id() {
     let mut story = story();
     let in_doubt = Time { earliest_ms: NOW_MS - 3_600_000, latest_ms: NOW_MS };

@@ -75,7 +75,11 @@ impl Machine {
     }
 
     fn latest_of_series(&self, id: &WriteId) -> Result<Option<Sent>> {
-        id.series.map_or(Ok(None), |series| self.buffer.get(&rows::series(series)))
+        let Some(series) = id.series else { return Ok(None) };
+        match self.buffer.get(&rows::series(series))? {
+            None => self.latest_forgotten_of(id),
+            latest => Ok(latest),
+        }
     }
 }
 

@@ -1,5 +1,5 @@
 //! Keeping a [bound](crate::model::forgotten) for each sender of write ids, and merging those of
-//! senders that have long been silent.
+//! senders that have long been silent. A playlist's series has such a row too, for its latest version.
 
 use std::collections::BTreeMap;
 
@@ -34,6 +34,14 @@ impl Machine {
         }
     }
 
+    /// When the latest version of a playlist was sent, if its id is forgotten and may be later than this one.
+    pub(super) fn latest_forgotten_of(&self, id: &WriteId) -> Result<Option<Sent>> {
+        let Some(series) = id.series.filter(|_| id.sent.ms <= self.meta.forgotten_ms) else {
+            return Ok(None);
+        };
+        Ok(self.buffer.get::<Sender>(&rows::sender(id.token, name_of(series)))?.map(|it| it.latest))
+    }
+
     /// Raises the bounds of the senders whose ids have just been forgotten.
     pub(super) fn bound_senders(&mut self, forgotten: &[WriteId]) -> Result<()> {
         let today = self.id_clock()?.at(self.meta.passed_ms) / DAY_MS;
@@ -41,24 +49,36 @@ impl Machine {
         for id in forgotten {
             let sent = latest.entry((id.token, id.sent.sender)).or_insert(id.sent);
             *sent = greatest(*sent, id.sent);
+            // A date from a fast clock must not hold the playlist still once that clock is put right.
+            if let Some(series) = id.series.filter(|_| id.sent.ms <= self.meta.passed_ms)
+                && self.buffer.get(&rows::series(series))? == Some(id.sent)
+            {
+                self.bound_sender((id.token, name_of(series)), id.sent, today)?;
+            }
         }
-        for ((token, _), sent) in latest {
-            self.bound_sender(token, sent, today)?;
+        for (name, sent) in latest {
+            self.bound_sender(name, sent, today)?;
         }
         self.merge_silent_senders(today, MERGED_PER_BATCH + 2 * forgotten.len())
     }
 
-    fn bound_sender(&mut self, token: TokenSerial, sent: Sent, today: u64) -> Result<()> {
-        let (row, due_day) = (rows::sender(token, sent.sender), today + SILENT_DAYS);
+    fn bound_sender(
+        &mut self,
+        (token, name): (TokenSerial, u64),
+        sent: Sent,
+        today: u64,
+    ) -> Result<()> {
+        let (row, due_day) = (rows::sender(token, name), today + SILENT_DAYS);
         let old = self.buffer.get::<Sender>(&row)?;
         let old_day = old.as_ref().map(|old| old.due_day);
         if old_day != Some(due_day) {
             if let Some(day) = old_day {
-                self.buffer.remove(rows::sender_by_day(day, token, sent.sender));
+                self.buffer.remove(rows::sender_by_day(day, token, name));
             }
-            self.buffer.put(rows::sender_by_day(due_day, token, sent.sender), &());
+            self.buffer.put(rows::sender_by_day(due_day, token, name), &());
         }
-        let latest = old.map_or(sent, |old| greatest(old.latest, sent));
+        let latest =
+            old.filter(|_| name == sent.sender).map_or(sent, |old| greatest(old.latest, sent));
         self.buffer.put(row, &Sender { latest, due_day });
         Ok(())
     }
@@ -83,7 +103,7 @@ impl Machine {
             let is_listed = is_listed(token, &self.buffer)?;
             // A date from a fast clock must not be held against the others.
             if is_listed && latest.ms.saturating_add(SILENT_DAYS * DAY_MS) > self.meta.passed_ms {
-                self.bound_sender(token, latest, today)?;
+                self.bound_sender((token, sender), latest, today)?;
                 continue;
             }
             self.buffer.remove(key);
@@ -97,6 +117,10 @@ impl Machine {
         }
         Ok(())
     }
+}
+
+fn name_of(series: [u8; 16]) -> u64 {
+    u128::from_be_bytes(series) as u64
 }
 
 fn greatest(one: Sent, other: Sent) -> Sent {
