@@ -6,7 +6,9 @@
 //! - is completed even if its sender has disconnected, provided that its whole body arrived;
 //! - gets [the defaults](with_defaults) for its name, even if it says `application/octet-stream`;
 //! - waits for the writes to the same key that the same token sent earlier to this server, so that an
-//!   older playlist which was held up does not replace a newer one;
+//!   older playlist which was held up does not replace a newer one. Such a write may still lie
+//!   [unread](crate::backlog) on another connection. A delete waits until the token has no such connection,
+//!   and a put until it has none that is writing to its directory;
 //! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
 //!   there only waiting reads help. It does not wait for a segment that can be read while it grows.
@@ -29,6 +31,7 @@ use tokio::time::timeout;
 
 use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
+use crate::connections::Connection;
 use crate::head::{self, RESERVED};
 use crate::query;
 use crate::reply::Reply;
@@ -99,6 +102,9 @@ fn posts_value(uri: &Uri) -> bool {
 /// A token's hash, and the number that one of its writes [arrived](crate::arrivals) with.
 type Ticket = ([u8; 32], u64);
 
+/// A write, and a channel that closes when it ends.
+type Queued = (Arc<Write>, watch::Sender<()>);
+
 /// Whether the write to a path can be read already, and is still arriving.
 type IsGrowing<'a> = &'a (dyn Fn(&str) -> bool + Sync);
 
@@ -106,8 +112,51 @@ type IsGrowing<'a> = &'a (dyn Fn(&str) -> bool + Sync);
 pub struct Encoders {
     pub arrivals: Arc<Arrivals>,
     /// The writes with tokens that are under way. There is at most one for each connection.
-    writes: Mutex<BTreeMap<Ticket, (String, watch::Sender<()>)>>,
+    writes: Mutex<BTreeMap<Ticket, Queued>>,
     stops: StreamStops,
+}
+
+struct Write {
+    token: [u8; 32],
+    turn: Turn,
+    path: String,
+    is_delete: bool,
+    /// It is `None` if that is a front's, which does not pipeline.
+    connection: Option<Arc<Connection>>,
+}
+
+impl Write {
+    /// A DASH manifest is left out. ffmpeg opens the next segment's request at the same moment, and
+    /// keeps it open until that segment ends, so the manifest would often be a whole segment late.
+    fn is_playlist(&self) -> bool {
+        self.path.ends_with(".m3u8")
+    }
+
+    fn directory(&self) -> &str {
+        &self.path[..self.path.rfind('/').map_or(0, |slash| slash + 1)]
+    }
+
+    /// Whether it must wait for a write of its token that may have arrived before it.
+    fn follows(&self, other: &Write, is_growing: IsGrowing<'_>) -> bool {
+        let is_earlier = other.turn.number < self.turn.number;
+        // Segments wait for no playlist, so where the order is not known, a playlist can yield.
+        let may_name = self.is_playlist()
+            && other.path.starts_with(self.directory())
+            && (is_earlier || !other.is_playlist())
+            && !other.is_delete;
+        // Two connections that both have a backlog must not hold each other up.
+        let may_be_behind = match self.is_delete {
+            true => !other.is_delete,
+            false => {
+                self.turn.before == self.turn.number
+                    && other.directory() == self.directory()
+                    && (self.is_playlist() || !other.is_playlist())
+            }
+        };
+        other.path == self.path && is_earlier
+            || may_name && !is_growing(&other.path)
+            || may_be_behind && other.connection.as_ref().is_some_and(|it| it.backlog.may_exist())
+    }
 }
 
 struct QueueEntry<'a>(&'a Encoders, &'a Arrival, Ticket);
@@ -124,6 +173,7 @@ impl Encoders {
     /// runs `answer`. While it waits, it keeps what `count_wait` returns.
     pub async fn write<B, C, F: Future<Output = Reply>>(
         &self,
+        connection: &Arc<Connection>,
         arrival: &Arrival,
         mut request: Request<B>,
         is_growing: IsGrowing<'_>,
@@ -135,17 +185,20 @@ impl Encoders {
         let path = query::decode(request.uri().path()).unwrap_or_default().into_owned();
         let is_ordered = request.headers().contains_key(ORDERED_HEADER);
         let turn = arrival.take_turn();
-        self.writes.lock().insert((token, turn.number), (path.clone(), watch::Sender::new(())));
+        let backlog = &connection.backlog;
+        backlog.note_request(request.headers(), turn.before != turn.number);
+        let is_delete = request.method() == Method::DELETE;
+        let connection = (!is_ordered).then(|| connection.clone());
+        let write = Arc::new(Write { token, turn, path, is_delete, connection });
+        self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));
         arrival.note_entered();
-        if !is_ordered
-            && self
-                .earlier(token, turn, &path, is_growing)
-                .is_none_or(|earlier| !earlier.is_empty())
+        if !is_ordered && self.earlier(&write, is_growing).is_none_or(|earlier| !earlier.is_empty())
         {
             let _counted = count_wait(request.headers());
-            let _ =
-                timeout(MAX_QUEUE_WAIT, self.await_earlier(token, turn, &path, is_growing)).await;
+            backlog.note_waiting(true);
+            let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(&write, is_growing)).await;
+            backlog.note_waiting(false);
         }
         if request.headers().get(CONTENT_TYPE).is_some_and(|given| given == DEFAULT_MEDIA_TYPE) {
             request.headers_mut().remove(CONTENT_TYPE);
@@ -161,16 +214,10 @@ impl Encoders {
     }
 
     /// A write that ends may have had another behind it on its connection, so this looks again.
-    async fn await_earlier(
-        &self,
-        token: [u8; 32],
-        turn: Turn,
-        path: &str,
-        is_growing: IsGrowing<'_>,
-    ) {
+    async fn await_earlier(&self, write: &Write, is_growing: IsGrowing<'_>) {
         loop {
-            self.arrivals.read_before(turn.before).await;
-            let Some(earlier) = self.earlier(token, turn, path, is_growing) else { continue };
+            self.arrivals.read_before(write.turn.before).await;
+            let Some(earlier) = self.earlier(write, is_growing) else { continue };
             if earlier.is_empty() {
                 return;
             }
@@ -186,30 +233,17 @@ impl Encoders {
     /// The writes under way that this one must wait for, unless some may be unread.
     fn earlier(
         &self,
-        token: [u8; 32],
-        turn: Turn,
-        path: &str,
+        write @ &Write { token, turn, .. }: &Write,
         is_growing: IsGrowing<'_>,
     ) -> Option<Vec<watch::Receiver<()>>> {
         let writes = self.writes.lock();
         if !self.arrivals.is_read_before(turn.before) {
             return None;
         }
-        // A DASH manifest is left out. ffmpeg opens the next segment's request at the same moment, and
-        // keeps it open until that segment ends, so the manifest would often be a whole segment late.
-        let is_playlist = |path: &str| path.ends_with(".m3u8");
-        let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
-        let must_precede = |number: u64, other: &str| {
-            // Segments wait for no playlist, so where the order is not known, a playlist can yield.
-            let is_earlier = number < turn.number || !is_playlist(other);
-            other == path && number < turn.number
-                || is_playlist(path)
-                    && other.starts_with(directory)
-                    && is_earlier
-                    && !is_growing(other)
-        };
         let own = writes.range((token, 0)..(token, turn.before)).rev().take(MAX_SEARCHED);
-        let earlier = own.filter(|((_, number), (other, _))| must_precede(*number, other));
+        let earlier = own.filter(|((_, number), (other, _))| {
+            *number != turn.number && write.follows(other, is_growing)
+        });
         Some(earlier.take(MAX_AWAITED).map(|(_, (_, ended))| ended.subscribe()).collect())
     }
 }

@@ -20,6 +20,7 @@ mod agent;
 mod aliases;
 mod arrivals;
 mod auth;
+mod backlog;
 mod backup;
 mod body;
 mod bucket;

@@ -165,7 +165,9 @@ impl RawBody {
             frame = frame => Ok(frame),
             () = timer => Err(()),
         };
-        if self.body.is_end_stream() || !matches!(frame, Ok(Some(Ok(_)))) {
+        let has_ended = self.body.is_end_stream() || !matches!(frame, Ok(Some(Ok(_))));
+        self.connection.backlog.note_body(self.received_bytes, has_ended);
+        if has_ended {
             (self.place, self.stall) = (None, None);
         }
         let error = match frame {

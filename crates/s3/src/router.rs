@@ -151,7 +151,7 @@ impl Router {
         let bucket = virtual_hosts::bucket_of(request.headers(), &self.domains).map(str::to_owned);
         let is_growing =
             |path: &str| provisional::is_growing(&*self.service, bucket.as_deref(), path);
-        self.encoders.write(arrival, request, &is_growing, count_wait, answer).await
+        self.encoders.write(connection, arrival, request, &is_growing, count_wait, answer).await
     }
 
     pub async fn answer(

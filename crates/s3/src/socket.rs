@@ -149,6 +149,10 @@ impl AsyncRead for Socket<'_> {
                 .watch(cx, |cx| Pin::new(&mut self.stream).poll_read(cx, buffer))?
                 .is_pending()
         {
+            // A task that has used up its time has not looked.
+            if tokio::task::coop::has_budget_remaining() {
+                self.connection.backlog.note_read(false);
+            }
             if !self.held.is_empty() {
                 ready!(self.quiet.get_or_insert_with(|| Box::pin(sleep(QUIET))).as_mut().poll(cx));
                 ready!(self.poll_send_held(cx))?;
@@ -156,6 +160,7 @@ impl AsyncRead for Socket<'_> {
             }
             return Poll::Pending;
         }
+        self.connection.backlog.note_read(buffer.filled().len() > filled);
         if buffer.filled().len() > filled {
             arrival.note_bytes();
         }

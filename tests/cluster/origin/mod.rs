@@ -1,5 +1,6 @@
 //! What a live origin does beyond S3: blocking reloads, gzip, redundant encoders, and their settings.
 
+mod pipelines;
 mod playlists;
 mod redundant;
 mod rivals;

@@ -1,0 +1,61 @@
+//! Whether further requests may lie unread behind the one that a connection is serving.
+//!
+//! `hyper` reads its socket only when it has parsed all that it holds. So nothing lies behind a request once
+//! a read has found no bytes.
+
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+use hyper::HeaderMap;
+use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
+
+use crate::agent::{FFMPEG, is_agent};
+
+/// The bytes behind the start of a longer body are taken for its rest, unless its client is known to pipeline.
+const SHORT_BODY_BYTES: u64 = 32 << 10;
+
+#[derive(Default)]
+pub struct Backlog {
+    has_bytes: AtomicBool,
+    is_in_long_body: AtomicBool,
+    is_waiting: AtomicBool,
+    is_last: AtomicBool,
+    pipelines: AtomicBool,
+}
+
+impl Backlog {
+    /// Notes whether a read of the socket has found bytes.
+    pub fn note_read(&self, has_bytes: bool) {
+        self.has_bytes.store(has_bytes, Relaxed);
+    }
+
+    pub fn note_request(&self, headers: &HeaderMap, is_pipelined: bool) {
+        let says = |word: &[u8]| {
+            headers.get(CONNECTION).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(word))
+        };
+        let length = headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
+        let is_long = length > Some(SHORT_BODY_BYTES) || headers.contains_key(EXPECT);
+        self.is_in_long_body.store(is_long, Relaxed);
+        self.is_last.store(says(b"close"), Relaxed);
+        let is_persistent_ffmpeg = says(b"keep-alive") && is_agent(headers, FFMPEG);
+        self.pipelines.store(is_pipelined || is_persistent_ffmpeg, Relaxed);
+    }
+
+    pub fn note_body(&self, received_bytes: u64, has_ended: bool) {
+        if has_ended || received_bytes > SHORT_BODY_BYTES {
+            self.is_in_long_body.store(!has_ended, Relaxed);
+        }
+    }
+
+    /// Notes whether the request waits for its turn, with its own body unread.
+    pub fn note_waiting(&self, is_waiting: bool) {
+        self.is_waiting.store(is_waiting, Relaxed);
+    }
+
+    pub fn may_exist(&self) -> bool {
+        let may_be_body = self.is_in_long_body.load(Relaxed) || self.is_waiting.load(Relaxed);
+        self.has_bytes.load(Relaxed)
+            && !self.is_last.load(Relaxed)
+            && (self.pipelines.load(Relaxed) || !may_be_body)
+    }
+}
