@@ -6,7 +6,7 @@
 
 **Cause.** Only a winner that the clock called alive defended the playlist's length.
 
-**Fix.** The start rises only as an encoder's window slides. Any other playlist is joined to the stored one.
+**Fix.** The start rises only as an encoder's window slides, and not while another encoder's is longer or has yet to slide. Any other playlist is joined to the stored one.
 
 **Cost.** A joined playlist is written twice.
 

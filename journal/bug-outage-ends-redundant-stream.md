@@ -6,7 +6,7 @@
 
 **Cause.** The outage counted as the other encoder's silence.
 
-**Fix.** Silence counts by one segment at most for each of the others' playlists.
+**Fix.** Silence counts by one segment at most for each of the others' playlists. The first time in which all inputs were silent does not count.
 
 **Cost.** An end may be published one silence later.
 

@@ -2,12 +2,13 @@
 
 **Found by** a model that tested live video.
 
-**How it showed.** With `-hls_playlist_type vod`, a stopped encoder's end is served until the other ends too.
+**How it showed.** With `-hls_playlist_type vod`, a stopped encoder's end was served until the other ended too.
 
-**Cause.** That is the key's first put, so its row knows of no rival.
+**Cause.** That is the key's first put, so its row knew of no rival.
 
-**Fix.** It is open. The segments' rows show the rival, but nothing yet follows them to see whether it lives.
+**Fix.** The gateway looks for a rival in the rows of the listed segments. If it finds one, it first puts the playlist in that rival's name, as an event with no end and no stub. The end is then ignored like any other.
+A server that watches an ignored end now also follows the numbers in the segments' names, and each that a rival puts restarts the silence. That also covers a front which sends a long backlog of segments before its next playlist.
 
-**Cost.** None yet.
+**Cost.** A lookup or two every half second for each ignored end. Names that do not count up, as with `-strftime`, cannot be followed: the end is then published after the silence, and the other encoder's replaces it.
 
 **Test.** `an_encoder_that_writes_its_only_playlist_at_its_stop_does_not_end_the_stream`.

@@ -8,8 +8,17 @@ encoder was dead, and that a later start meant a sliding window. Level 12 asks f
 | Which encrypted copy is longer? | Each input's playlist measures its own. | Sizes, since encoders spend different numbers of bytes. |
 | Where does the loser wait? | In a hidden upload, whose part repair and compaction know already. | Holding its answer, since its playlist follows that answer. An ordinary key, which would take a position and be listed. |
 | Who promotes it? | The gateway, with a put. | The voters, which would need a new kind of write that takes a position. |
-| When has an input gone? | When the others' puts add up to enough silence, at one segment each at most. | The clock, which runs in an outage. Missed segments, since a front sends its backlog at once. |
+| When has an input gone? | When the others' puts add up to enough silence, at one segment each at most. | The clock, which runs in an outage. Missed segments alone, since a front sends its backlog at once. |
 | What becomes of a playlist that starts later? | It is joined to the stored one. | Ignoring it, which stalls the takeover. |
 
 The rejected options were reasoned about, and not built. `crates/s3/src/media/pairs.rs` generates pairs of encoders against the real rules and merges.
-It was written after the rules. With three inputs, the promotion of one spare frees the other, even if that has yet to be measured.
+It was written after the rules, and found four mistakes in them:
+
+- A sliding window cut an event whose own window was no longer yet.
+- So it did when the event's encoder had ended first.
+- A full window was held back for a rival that was behind.
+- An outage of under 1.5 target durations counted towards three missed segments.
+
+**An encoder that restarts from 0** has its segments answered with `duplicate`, and discarded. That stays. It cannot be told from one that lags, or that repeats a write, and to store its segments would replace acknowledged ones that viewers and caches hold.
+
+With three inputs, the promotion of one spare frees the other, even if that has yet to be measured.

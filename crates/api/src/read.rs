@@ -92,6 +92,8 @@ pub struct Download {
     pub standing: Standing,
     /// Whether it is a redundant encoder's segment whose frames could not be counted.
     pub is_uncounted: bool,
+    /// The redundant encoders that have put it.
+    pub inputs: Vec<crate::TokenSerial>,
     /// An end that this playlist may still be owed.
     pub ignored_end: Option<IgnoredEnd>,
 }

@@ -1,13 +1,16 @@
 //! What one encoder's stop, restart or late start must not do to the other's stream.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use tokio::io::AsyncReadExt;
+use tokio::time::sleep;
 
 use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, run, send, to};
 use crate::harness::front::send_to;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
+use crate::harness::{BUCKET, Cluster, Request, eventually};
 
 /// A playlist of whole segments, and then one of this length.
 fn up_to(number: u64, seconds: f64, tail: &str) -> String {
@@ -121,9 +124,24 @@ async fn an_encoder_that_writes_its_only_playlist_at_its_stop_does_not_end_the_s
     for (encoder, name, frames) in [(&a, "0.ts", 50), (&b, "0.ts", 50), (&a, "1.ts", 10)] {
         encoder.put(name, segment(frames, 1)).await;
     }
-    a.put("a.m3u8", up_to(1, 0.4, ENDLIST)).await;
-    assert_eq!(b.put("1.ts", segment(50, 1)).await, "");
-    let has_ended = get(&a.address, "a.m3u8").await.body.ends_with(ENDLIST.as_bytes());
-    let verdict = if has_ended { Err(anyhow::anyhow!("the stream has ended")) } else { Ok(()) };
-    expect_failure("vod-encoder-ends-the-stream", "the stream has ended", verdict);
+    let vod = |text: String| text.replace(":600", ":2\n#EXT-X-PLAYLIST-TYPE:VOD");
+    assert_eq!(a.put("a.m3u8", vod(up_to(1, 0.4, ENDLIST))).await, "duplicate");
+    // This outlasts the silence after which an ignored end is published.
+    for number in 1..20 {
+        assert_eq!(b.put(&format!("{number}.ts"), segment(50, 1)).await, "");
+        let open = vod(playlist(0..1, "")).replace("VOD", "EVENT");
+        assert_eq!(get(&a.address, "a.m3u8").await.text(), open);
+        sleep(Duration::from_millis(400)).await;
+    }
+    let whole = vod(playlist(0..20, ENDLIST));
+    assert_eq!(b.put("a.m3u8", &whole).await, "");
+    assert_eq!(get(&a.address, "a.m3u8").await.text(), whole);
+
+    // Here the other encoder never ends, nor goes on.
+    assert_eq!(b.put("b.m3u8", &whole).await, "duplicate");
+    eventually("the end", async || {
+        ensure!(get(&a.address, "b.m3u8").await.text() == whole, "it has no end");
+        Ok(())
+    })
+    .await;
 }

@@ -3,7 +3,7 @@
 //! The length, signatures and checksums can be checked only at the end. So each way to consume a
 //! payload reads all of it, and returns a result only if every check passed.
 
-use std::pin::pin;
+use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use sha2::{Digest, Sha256};
 use shardwright_api::{
     Checksummed, Grantee, Mending, Service, StreamedPut, Streams, Upload, WriteClass,
 };
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, Sleep, sleep};
 
 use crate::auth::sigv4::Claim;
 use crate::body::chunked::Decoder;
@@ -153,20 +153,16 @@ impl<'a> Payload<'a> {
             upload = streams.publish(connection.client(), put, upload);
         }
         let mut timer = pin!(sleep(FIRST_STALL_NOTICE));
-        loop {
-            let mut next = pin!(self.next());
-            let bytes = loop {
-                tokio::select! {
-                    biased;
-                    bytes = &mut next => break bytes?,
-                    () = &mut timer => stalled.record_held(upload.on_stall().await.map_err(from_service)?),
-                }
-                timer.as_mut().reset(Instant::now() + STALL_NOTICE_PERIOD);
-            };
-            let Some(bytes) = bytes else { break };
+        while let Some(bytes) =
+            upload_waits(pin!(self.next()), &mut *upload, timer.as_mut(), &mut stalled).await?
+        {
             upload.push_checksummed(bytes).await.map_err(from_service)?;
         }
-        Ok((upload, self.verify()?))
+        let verified = self.verify()?;
+        if let Some(summary) = &mut self.summary {
+            upload_waits(Box::pin(summary.end()), &mut *upload, timer, &mut stalled).await?;
+        }
+        Ok((upload, verified))
     }
 
     /// Streams the content to the service as the bytes of a value that has lost them.
@@ -207,12 +203,11 @@ impl<'a> Payload<'a> {
     }
 
     async fn next(&mut self) -> S3Result<Option<Checksummed>> {
-        let arrived = self.next_decoded().await?;
-        if let Some(summary) = &mut self.summary {
-            Box::pin(summary.note(arrived.as_ref().map(|it| &it.bytes[..]))).await?;
-        }
-        let Some(arrived) = arrived else { return Ok(None) };
+        let Some(arrived) = self.next_decoded().await? else { return Ok(None) };
         let bytes = &arrived.bytes;
+        if let Some(summary) = &mut self.summary {
+            Box::pin(summary.update(bytes)).await?;
+        }
         self.received_bytes += bytes.len() as u64;
         self.check_size()?;
         self.checksums.update(bytes);
@@ -259,5 +254,22 @@ impl<'a> Payload<'a> {
             return Err(custom(StatusCode::BAD_REQUEST, "XAmzContentSHA256Mismatch", message));
         }
         std::mem::take(&mut self.checksums).verify(&trailers)
+    }
+}
+
+/// Awaits `work`, and tells the upload whenever `timer` finds it still waiting.
+async fn upload_waits<T>(
+    mut work: impl Future<Output = S3Result<T>> + Unpin,
+    upload: &mut dyn Upload,
+    mut timer: Pin<&mut Sleep>,
+    stalled: &mut StalledUpload<'_>,
+) -> S3Result<T> {
+    loop {
+        tokio::select! {
+            biased;
+            done = &mut work => return done,
+            () = &mut timer => stalled.record_held(upload.on_stall().await.map_err(from_service)?),
+        }
+        timer.as_mut().reset(Instant::now() + STALL_NOTICE_PERIOD);
     }
 }

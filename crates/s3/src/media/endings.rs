@@ -4,7 +4,7 @@
 //! The server that took it keeps its text, and offers it again if the note stays. In case that server
 //! dies, so does any other that sees the note in a read, by adding an end to the stored playlist.
 //!
-//! Only the time in which the cluster answers counts as an encoder's silence.
+//! Only the time in which the cluster answers counts as an encoder's silence, and a segment breaks that too.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,11 +12,14 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
-use shardwright_api::{Client, Download, Error, IgnoredEnd, Info, Key, Name, Result, Service};
+use shardwright_api::{
+    Client, Condition, Download, Error, IgnoredEnd, Info, Key, Name, Result, Service,
+};
 use tokio::sync::Semaphore;
 
 use super::MAX_PLAYLIST_BYTES;
 use super::merge::{self, Merged};
+use super::rivals::Trail;
 use crate::object::stored;
 
 const LOOK_EVERY_MS: u64 = 500;
@@ -75,8 +78,10 @@ impl Endings {
             self.watch(key, end, None);
         } else if fits {
             tokio::spawn(async move {
+                let trail = tokio::sync::Mutex::new(None);
                 for _ in 0..OFFERS {
-                    if !stays(end, last.is_some(), |ms| endings.note_after(&entry.0, ms)).await
+                    let look = |ms| endings.look_after(ms, &entry.0, end, &trail);
+                    if !stays(end, last.is_some(), look).await
                         || endings.offer(&entry.0, end, last.as_ref()).await.is_some()
                     {
                         break;
@@ -87,10 +92,38 @@ impl Endings {
         }
     }
 
-    async fn note_after(&self, key: &Key, pause_ms: u64) -> Result<Option<IgnoredEnd>> {
+    /// The end that the playlist's row notes. It fails if the pause does not count as silence.
+    async fn look_after(
+        &self,
+        pause_ms: u64,
+        key: &Key,
+        end: IgnoredEnd,
+        trail: &tokio::sync::Mutex<Option<Option<Trail>>>,
+    ) -> Result<Option<IgnoredEnd>> {
+        let mut trail = trail.lock().await;
         tokio::time::sleep(Duration::from_millis(pause_ms)).await;
         let look = tokio::time::timeout(SLOWEST_LOOK, self.read(key, 0)).await;
-        Ok(look.map_err(|late| Error::Unavailable(late.to_string()))??.ignored_end)
+        let note = look.map_err(|late| Error::Unavailable(late.to_string()))??.ignored_end;
+        match &mut *trail {
+            None if note == Some(end) => *trail = Some(self.trail(key, end).await?),
+            Some(Some(trail)) if note == Some(end) => {
+                let has_moved = trail.advance(&*self.service).await?;
+                return if has_moved {
+                    Err(Error::Unavailable("a rival goes on".into()))
+                } else {
+                    Ok(note)
+                };
+            }
+            _ => {}
+        }
+        Ok(note)
+    }
+
+    async fn trail(&self, key: &Key, end: IgnoredEnd) -> Result<Option<Trail>> {
+        let _turn = self.turns.acquire().await;
+        let body = self.read(key, MAX_PLAYLIST_BYTES as u64).await?.body;
+        let held = body.map_ok(Vec::from).try_concat().await?;
+        Trail::of(&*self.service, end.input, key, &String::from_utf8_lossy(&held)).await
     }
 
     async fn offer(&self, key: &Key, end: IgnoredEnd, last: Option<&LastPlaylist>) -> Option<()> {
@@ -112,7 +145,7 @@ impl Endings {
             lock: None,
             tags: info.attributes.tags,
             text,
-            replaces: info.position,
+            condition: Condition::Unchanged(info.position),
         };
         merged.put(&*self.service, Client::default(), None).await.ok().map(drop)
     }

@@ -164,6 +164,16 @@ pub fn ended(text: &str) -> String {
     kept.chain([END]).flat_map(|line| [line, "\n"]).collect()
 }
 
+/// An ended playlist as that of an event which goes on, without a last segment that may be a stub.
+pub fn reopened(text: &str) -> Option<String> {
+    let window = Outline::of(text).filter(|it| it.window.has_ended)?.window;
+    let mut all = Vec::from_iter(lines(text)?.filter(|&line| line != END));
+    let is_uri = |&at: &usize| !all[at].starts_with('#');
+    let last = (0..all.len()).rev().filter(is_uri).nth(window.ends_short.into())?;
+    all.truncate(last + 1);
+    Some(format!("#EXTM3U\n{}\n", all.join("\n")).replace("-TYPE:VOD\n", "-TYPE:EVENT\n"))
+}
+
 /// `held`, followed by the later segments of `own`. It is `None` if there is a gap between them.
 pub fn continued(held: &str, own: &str) -> Option<String> {
     let (old, new) = (Outline::of(held)?.window, Outline::of(own)?.window);

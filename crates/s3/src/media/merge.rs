@@ -19,8 +19,8 @@ pub struct Merged {
     pub lock: Option<Lock>,
     pub tags: Tags,
     pub text: Vec<u8>,
-    /// The version that it was made from.
-    pub replaces: Position,
+    /// That the key is still as it was when this was made.
+    pub condition: Condition,
 }
 
 impl Merged {
@@ -41,12 +41,12 @@ impl Merged {
         client: Client,
         class: Option<WriteClass>,
     ) -> Result<(Position, Etag)> {
-        let Merged { input, key, headers, lock, tags, text, replaces } = self;
+        let Merged { input, key, headers, lock, tags, text, condition } = self;
         let mut md5 = Md5State::new();
         md5.update(&text);
         let etag = Etag::of(md5.finalize());
         let attributes = Attributes { etag, headers, lock, tags };
-        let put = Command::Put { key, attributes, condition: Condition::Unchanged(replaces) };
+        let put = Command::Put { key, attributes, condition };
         let content = content_of(&text, service.level());
         let mut upload = service.upload_as(client, Some(text.len() as u64), class).await?;
         upload.push(text.into()).await?;

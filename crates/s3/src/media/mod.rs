@@ -12,6 +12,7 @@ mod merge;
 mod pairs;
 pub mod playlists;
 pub mod redundant;
+mod rivals;
 mod spares;
 pub mod summary;
 mod timelines;

@@ -16,6 +16,7 @@ use shardwright_api::{
 use super::endings::{Endings, LastPlaylist};
 use super::merge::{Merged, merged};
 use super::playlists::Whole;
+use super::rivals::StandIn;
 use super::summary::{Summary, window_of};
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
@@ -107,13 +108,19 @@ impl Contender {
                 ));
             }
             let (budgets, connection) = (payload.budgets(), payload.connection());
-            let summary = Summary::new(
+            let mut summary = Summary::new(
                 shared,
                 (input, key),
                 headers.contains_key(DEFECT),
                 budgets,
                 connection,
             );
+            // It would make the put's own condition fail.
+            if is_playlist(&key.key) && contender.condition == Condition::Always {
+                let headers = stored::without_checksums(&contender.headers)?;
+                let tags = contender.tags.clone();
+                summary.stand_in = Some(StandIn { input, key: key.clone(), headers, tags });
+            }
             payload.summary = Some(summary.into());
         }
         Ok(Some(contender))
@@ -193,7 +200,7 @@ impl Contender {
             lock: self.lock,
             tags: self.tags.clone(),
             text,
-            replaces: held.info.position,
+            condition: Condition::Unchanged(held.info.position),
         };
         let stored = merged.put_by(writer, service, connection.client(), payload.class).await;
         let (position, etag) = stored.map_err(from_service)?;

@@ -27,7 +27,7 @@ pub async fn measure(
     let usual_ms = hls::usual_ms(&segments);
     for (age, &(uri, duration_ms)) in segments.iter().rev().take(MOST_MEASURED).enumerate() {
         let key = match find(service, playlist, uri).await? {
-            Some((key, true)) => key,
+            Some((key, found)) if found.is_uncounted => key,
             // The last segment may still be on its way.
             None if age == 0 => continue,
             _ => break,
@@ -48,17 +48,27 @@ pub async fn measure(
     Ok(())
 }
 
-/// The key that a playlist means by a URI, and whether the frames of its value are uncounted.
-async fn find(service: &dyn Service, playlist: &Key, uri: &str) -> Result<Option<(Key, bool)>> {
-    for key in hls::resolve(&playlist.key, uri).into_iter().filter(|it| it.len() <= MAX_KEY_BYTES) {
+/// The key that a playlist means by a URI, and what it holds.
+pub async fn find(
+    service: &dyn Service,
+    playlist: &Key,
+    uri: &str,
+) -> Result<Option<(Key, Download)>> {
+    for key in hls::resolve(&playlist.key, uri) {
         let key = Key { bucket: playlist.bucket.clone(), key };
-        let name = Name::Key(key.clone());
-        let found = service.get_selected(Client::default(), &name, &|_| 0..0).await;
-        if let Some(found) = unless_refused(found)? {
-            return Ok(Some((key, found.is_uncounted)));
+        if let Some(found) = look_up(service, key.clone()).await? {
+            return Ok(Some((key, found)));
         }
     }
     Ok(None)
+}
+
+/// What a key holds, without its bytes.
+pub async fn look_up(service: &dyn Service, key: Key) -> Result<Option<Download>> {
+    if key.key.len() > MAX_KEY_BYTES {
+        return Ok(None);
+    }
+    unless_refused(service.get_selected(Client::default(), &Name::Key(key), &|_| 0..0).await)
 }
 
 async fn promote(
@@ -80,7 +90,7 @@ async fn promote(
         .map(drop)
 }
 
-fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
+pub fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(Error::Refused(refusal)) if refusal != Refusal::InDoubt => Ok(None),
         result => result.map(Some),

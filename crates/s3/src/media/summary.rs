@@ -7,6 +7,7 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{Content, Edge, Key, Service, TokenSerial, Window, is_playlist};
 
 use super::frames::Frames;
+use super::rivals::StandIn;
 use super::{MAX_PLAYLIST_BYTES, MEASURING_LEVEL, dash, hls, spares};
 use crate::budget::Budgets;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
@@ -21,6 +22,7 @@ pub struct Summary {
     is_defective: bool,
     /// It is known once the value has ended.
     pub content: Content,
+    pub(super) stand_in: Option<StandIn>,
 }
 
 enum Reading {
@@ -71,19 +73,11 @@ impl Summary {
             },
             false => Reading::Segment(Frames::default()),
         };
-        Summary { reading, is_defective, content: Content::Unknown }
+        Summary { reading, is_defective, content: Content::Unknown, stand_in: None }
     }
 
-    /// Takes the value's next bytes, or `None` at its end.
-    pub async fn note(&mut self, bytes: Option<&[u8]>) -> S3Result<()> {
-        match bytes {
-            Some(bytes) => self.update(bytes).await?,
-            None => self.end().await?,
-        }
-        Ok(())
-    }
-
-    async fn update(&mut self, bytes: &[u8]) -> S3Result<()> {
+    /// Takes the value's next bytes.
+    pub async fn update(&mut self, bytes: &[u8]) -> S3Result<()> {
         match &mut self.reading {
             Reading::Segment(frames) => frames.update(bytes),
             Reading::Playlist { text, .. } if text.len() + bytes.len() > MAX_PLAYLIST_BYTES => {
@@ -103,8 +97,8 @@ impl Summary {
         Ok(())
     }
 
-    /// Returns when the value may be committed.
-    async fn end(&mut self) -> S3Result<()> {
+    /// Notes that the value is whole and verified. Returns when it may be committed.
+    pub async fn end(&mut self) -> S3Result<()> {
         self.content = match &self.reading {
             Reading::Segment(frames) => frames.count().map(Content::Frames).unwrap_or_default(),
             Reading::Playlist { service, input, key, text, memory } => {
@@ -113,6 +107,9 @@ impl Summary {
                 if level >= MEASURING_LEVEL {
                     let text = String::from_utf8_lossy(text);
                     spares::measure(&**service, *input, key, &text).await.map_err(from_service)?;
+                    if let Some(stand_in) = self.stand_in.take() {
+                        stand_in.put(&**service, &text).await.map_err(from_service)?;
+                    }
                 }
                 content_of(text, level)
             }

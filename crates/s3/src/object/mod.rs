@@ -145,6 +145,7 @@ pub fn without_bytes(info: Info) -> Download {
         body: Box::pin(futures::stream::empty()),
         ignored_end: None,
         is_uncounted: false,
+        inputs: Vec::new(),
         standing: Standing::Settled,
     }
 }

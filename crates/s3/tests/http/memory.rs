@@ -269,6 +269,7 @@ impl Service for Memory {
                 body: body.flatten().boxed(),
                 ignored_end: None,
                 is_uncounted: false,
+                inputs: Vec::new(),
                 standing: Default::default(),
             })
         })

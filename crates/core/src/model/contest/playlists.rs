@@ -164,8 +164,9 @@ impl Contest {
                 scale.length(rival.window) > scale.length(it.window).saturating_add(scale.slack)
                     || !rival.slides && rival.window.first.saturating_add(scale.slack) < new.first
             };
+            let counts = |rival: Listed| !has_gone(rival) || rival.window.edge >= new.edge;
             let has_the_say =
-                !self.lists().any(|(other, it)| other != token && !has_gone(it) && is_longer(it));
+                !self.lists().any(|(other, it)| other != token && counts(it) && is_longer(it));
             let has_dropped = it.window.first.saturating_add(scale.slack) >= new.first;
             it.slides && has_the_say && (has_dropped || !is_shorter)
         };
