@@ -13,8 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, TryStreamExt, stream};
+use md5::{Digest, Md5};
 use parking_lot::Mutex;
-use shardwright_client::{Client, Condition, Error, Lease, Result, Retries};
+use shardwright_client::{Client, Condition, Error, Lease, Metadata, Result, Retries};
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -106,6 +107,16 @@ impl Destination {
             sleep(backoff).await;
             backoff = MAX_BACKOFF.min(backoff * 2);
         }
+    }
+
+    /// Puts one of the mirror's own objects. A locked bucket demands an MD5 even of nothing.
+    pub async fn put_empty(&self, bucket: &str, key: &str) -> Result<()> {
+        let metadata = Metadata::default();
+        let put = || {
+            let nothing = ("".into(), Md5::digest("").into());
+            self.client.put_with_metadata(bucket, key, nothing, &metadata, Condition::Always)
+        };
+        self.ask(put).await.map(drop)
     }
 
     /// Comes before a run's first write to a bucket. It creates that if need be, and calls off the

@@ -18,7 +18,7 @@ use crate::listing::{self, Page, Pair};
 use crate::schedule::{Approach, Key, MAX_FAILING_KEYS};
 use crate::state::{Bucket, Cursor, Progress, now_ms};
 use crate::stores::Stores;
-use crate::{Mirror, RETRY_DELAY, witness};
+use crate::{Mirror, RETRY_DELAY, names, witness};
 
 const PAGE_LINES: usize = 1000;
 /// The log is polled and not followed as a stream, because a page that is short proves that it has
@@ -30,6 +30,9 @@ const REFUSED_BUCKET_DELAY: Duration = Duration::from_secs(10);
 const MAX_PENDING_KEYS: usize = 2 * MAX_FAILING_KEYS;
 /// A listing adds keys only while fewer than this are queued, so that new writes are not far behind.
 const MAX_LISTED_KEYS: usize = 1000;
+
+/// A page of a bucket's listing: the keys to look at, and where it goes on.
+type Step = (Vec<(Key, Approach)>, Option<Cursor>);
 
 pub struct Feed<'a> {
     mirror: &'a Mirror,
@@ -248,42 +251,60 @@ impl<'a> Feed<'a> {
             (buckets.get(&cursor.bucket).copied(), next.map(|(name, _)| name.clone()))
         };
         let mut keys = Vec::new();
-        let mut end = None;
-        if let Some(Bucket { keeps_extra, was_empty }) = current
+        let mut rest = None;
+        if let Some(known) = current
             && self.adopt(&cursor.bucket).await?
         {
             self.save_buckets().await?;
-            let (Cursor { bucket, after }, options) = (cursor, &self.mirror.options);
-            let name = options.copy_of(bucket).expect("only those are adopted");
+            let name = self.mirror.options.copy_of(&cursor.bucket).expect("only those are adopted");
             self.copier
                 .destination
                 .settle(name, None)
                 .await
                 .context("calling off unanswered writes")?;
-            let source = Page::read(&self.copier.source, bucket, after)
-                .await
-                .context("listing the source")?;
-            let copy = self
-                .copier
-                .destination
-                .ask(|| Page::read(&self.copier.destination.client, name, after));
-            let comparison = listing::compare(&source, &copy.await.context("listing the copy")?);
-            let is_first = self.mirror.schedule.lock().done().complete.is_none();
-            let spares = is_first && !was_empty && !options.overwrite;
-            let task = |pair: Pair| {
-                let approach = pair.approach(keeps_extra, spares)?;
-                Some((Key { bucket: bucket.clone(), key: pair.key }, approach))
+            (keys, rest) = match &cursor.sweep {
+                None => self.compare(cursor, name, known).await?,
+                Some(page) => self.sweep(cursor, name, page).await?,
             };
-            keys.extend(comparison.keys.into_iter().filter_map(task));
-            end = comparison.end;
         }
         self.confirm().await?;
-        self.progress.listing = match end {
-            Some(after) => Some(Cursor { bucket: cursor.bucket.clone(), after }),
-            None => next.map(|bucket| Cursor { bucket, after: String::new() }),
-        };
+        self.progress.listing = rest.or(next.map(|bucket| Cursor::new(bucket, String::new())));
         self.schedule(keys, None);
         Ok(())
+    }
+
+    async fn compare(&self, cursor: &Cursor, name: &str, known: Bucket) -> Result<Step> {
+        let (Cursor { bucket, after, .. }, Copier { source, destination, .. }) =
+            (cursor, &self.copier);
+        let source = Page::read(source, bucket, after).await.context("listing the source")?;
+        let copy = destination.ask(|| Page::read(&destination.client, name, after));
+        let comparison = listing::compare(&source, &copy.await.context("listing the copy")?);
+        let is_first = self.mirror.schedule.lock().done().complete.is_none();
+        let spares = is_first && !known.was_empty && !self.mirror.options.overwrite;
+        let task = |pair: Pair| {
+            let approach = pair.approach(known.keeps_extra || !destination.is_cluster, spares)?;
+            Some((Key { bucket: bucket.clone(), key: pair.key }, approach))
+        };
+        let rest = match comparison.end {
+            Some(after) => Some(Cursor::new(bucket.clone(), after)),
+            None if destination.is_cluster || known.keeps_extra => None,
+            None => Some(Cursor { sweep: Some(None), ..cursor.clone() }),
+        };
+        Ok((comparison.keys.into_iter().filter_map(task).collect(), rest))
+    }
+
+    /// Another kind of store may list in an order of its own, so that no range of keys is sure to be
+    /// whole. Only a walk from its first page to its last finds every key that the source lacks.
+    async fn sweep(&self, cursor: &Cursor, name: &str, page: &Option<String>) -> Result<Step> {
+        let Copier { source, destination, .. } = &self.copier;
+        let walk = || listing::walk(&destination.client, name, page.clone());
+        let listed = destination.ask(walk).await.context("listing the copy")?;
+        let keys = listed.objects.into_iter().map(|it| it.key).collect();
+        let extra =
+            listing::absent(source, &cursor.bucket, keys).await.context("listing the source")?;
+        let task = |key| (Key { bucket: cursor.bucket.clone(), key }, Approach::Replace);
+        let rest = listed.next.map(|page| Cursor { sweep: Some(Some(page)), ..cursor.clone() });
+        Ok((extra.into_iter().map(task).collect(), rest))
     }
 
     /// Whether a bucket's keys are to be copied now. Its copy is prepared on first use.
@@ -327,6 +348,9 @@ impl<'a> Feed<'a> {
         self.copier.confirm(name, None).await?;
         if !destination.is_cluster && witness::shows_in_source(&self.copier, name).await? {
             options.check_within_one_store()?;
+        }
+        if !destination.is_cluster {
+            names::tidy_up(destination, name).await;
         }
         self.refused.0.remove(bucket);
         self.prepared.insert(bucket.into());

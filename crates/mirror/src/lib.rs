@@ -13,7 +13,8 @@
 //!    neither has gone back, and `sample` that the copy lasts.
 //! 2. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
 //! 3. `schedule` says which key is next and how far all are done, and `workers` takes keys from it.
-//! 4. `copier` brings one key up to date, through `destination`. `unanswered` looks out for late writes.
+//! 4. `copier` brings one key up to date, through `destination`, if `names` finds that the store can hold it.
+//!    `unanswered` looks out for late writes.
 //! 5. `state` keeps that progress in a file.
 //!
 //! `fill` copies in the other direction, into a new cluster.
@@ -51,7 +52,7 @@ use tracing::warn;
 
 use crate::copier::{Copied, Copier, Shared};
 use crate::feed::Feed;
-use crate::schedule::{Key, Schedule};
+use crate::schedule::{Approach, Key, Schedule};
 use crate::state::{Progress, Run, StateFile};
 use crate::stores::{Doubt, Stores};
 use crate::witness::Witness;
@@ -263,7 +264,9 @@ impl Mirror {
             self.await_keys().await;
             self.check_none_given_up()?;
             self.cover_progress(&sampler).await?;
-            sample::check_every_bucket(self, &sampler, true).await
+            sample::check_every_bucket(self, &sampler, true).await?;
+            self.await_keys().await;
+            self.check_none_given_up()
         };
         let outcome = tokio::select! {
             outcome = catch_up => outcome,
@@ -283,6 +286,11 @@ impl Mirror {
         };
         let _ = timeout(STOP_TIMEOUT, join(renew, sampler.destination.tidy_up())).await;
         let _ = timeout(MARK_TIMEOUT, self.cover_progress(&sampler)).await;
+        while let Some(witness) = self.shared.witness.get()
+            && !witness.record_dates(&mut self.state.known.lock())
+        {
+            sleep(feed::POLL_INTERVAL).await;
+        }
         let saved = self.save(is_drained).await;
         if let Some(witness) = self.shared.witness.get()
             && is_renewed
@@ -363,6 +371,14 @@ impl Mirror {
 
     fn copier(&self, stores: &Stores) -> Result<Copier> {
         Copier::new(&stores.source, &stores.destination, &self.shared)
+    }
+
+    /// Schedules a key that counts as copied. The position waits for it.
+    fn look_again(&self, key: Key, approach: Approach) {
+        let mut schedule = self.schedule.lock();
+        let latest = schedule.latest().clone();
+        schedule.add(vec![(key, approach)], latest, None);
+        self.scheduled.notify_one();
     }
 
     /// Waits until every key that has been scheduled is done or given up.
@@ -460,8 +476,7 @@ impl Mirror {
         let (progress, pending_keys) =
             (self.covered.lock().clone(), self.schedule.lock().pending());
         if let Some(witness) = self.shared.witness.get() {
-            let dates = witness.dates.lock().clone();
-            self.state.known.lock().marked.extend(dates);
+            witness.record_dates(&mut self.state.known.lock());
         }
         if let Some(roster) = &self.options.source.config.roster {
             self.state.known.lock().source = roster.addresses().to_vec();

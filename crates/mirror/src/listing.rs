@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shardwright_client::{Client, ListOptions, Listed, Listing, Result};
 
 use crate::schedule::Approach;
-use crate::witness;
+use crate::{names, witness};
 
 /// One page of a bucket's listing.
 pub struct Page {
@@ -47,12 +47,31 @@ pub async fn walk(client: &Client, bucket: &str, page: Option<String>) -> Result
     list(client, bucket, &ListOptions { page, ..ListOptions::default() }).await
 }
 
+/// Those of `keys` that a cluster's bucket lacks.
+pub async fn absent(cluster: &Client, bucket: &str, mut keys: Vec<String>) -> Result<Vec<String>> {
+    keys.sort();
+    let (mut absent, mut page) = (Vec::new(), None::<Page>);
+    for key in keys {
+        let is_held = match page.as_ref().filter(|it| it.end().is_none_or(|end| key <= *end)) {
+            Some(page) => page.objects.binary_search_by(|it| it.key.cmp(&key)).is_ok(),
+            None => {
+                page = Some(Page::read(cluster, bucket, &key).await?);
+                cluster.head_with_metadata(bucket, &key).await?.is_some()
+            }
+        };
+        if !is_held {
+            absent.push(key);
+        }
+    }
+    Ok(absent)
+}
+
 async fn list(client: &Client, bucket: &str, options: &ListOptions) -> Result<Listing> {
     let mut listing = match client.list(bucket, options).await {
         Err(error) if error.has_code("NoSuchBucket") => Listing::default(),
         listing => listing?,
     };
-    listing.objects.retain(|it| !witness::is_mark(it));
+    listing.objects.retain(|it| !(witness::is_mark(it) || it.size == 0 && names::is_probe(&it.key)));
     Ok(listing)
 }
 

@@ -8,7 +8,8 @@ use shardwright_client::{Error, Info, Listed, LogQuery, LogScope, Position, Refu
 
 use crate::copier::Copier;
 use crate::listing::Page;
-use crate::schedule::Key;
+use crate::names::Form;
+use crate::schedule::{Approach, Key};
 use crate::state::{Cursor, Known, Progress};
 use crate::stores::Doubt;
 use crate::{Mirror, history};
@@ -29,15 +30,21 @@ pub async fn check_every_bucket(mirror: &Mirror, copier: &Copier, is_strict: boo
         outcome => outcome,
     };
     let buckets: Vec<_> = mirror.state.known.lock().buckets.keys().cloned().collect();
+    let was_all_listed = std::mem::replace(&mut mirror.state.known.lock().is_all_listed, true);
     for bucket in buckets {
-        judge(check_start(mirror, copier, bucket).await)?;
+        let checked = match was_all_listed || copier.destination.is_cluster {
+            true => check_start(mirror, copier, bucket).await,
+            false => check_whole(mirror, copier, bucket).await,
+        };
+        mirror.state.known.lock().is_all_listed &= was_all_listed || checked.is_ok();
+        judge(checked)?;
     }
     judge(check_next_page(mirror, copier).await)
 }
 
 /// Keys that are too new to have been copied show nothing, so this goes on until it finds one there.
 async fn check_start(mirror: &Mirror, copier: &Copier, bucket: String) -> Result<()> {
-    let mut cursor = Cursor { bucket, after: String::new() };
+    let mut cursor = Cursor::new(bucket, String::new());
     while let Checked { has_match: false, end: Some(after) } =
         check_page(mirror, copier, &cursor).await?
     {
@@ -48,7 +55,7 @@ async fn check_start(mirror: &Mirror, copier: &Copier, bucket: String) -> Result
 
 /// Checks every key of a bucket.
 pub async fn check_whole(mirror: &Mirror, copier: &Copier, bucket: String) -> Result<()> {
-    let mut cursor = Cursor { bucket, after: String::new() };
+    let mut cursor = Cursor::new(bucket, String::new());
     while let Some(after) = check_page(mirror, copier, &cursor).await?.end {
         cursor.after = after;
     }
@@ -65,7 +72,7 @@ pub async fn check_next_page(mirror: &Mirror, copier: &Copier) -> Result<()> {
     let next = later.chain(known.buckets.keys()).next().cloned().unwrap_or_default();
     known.sampled = match end {
         Some(after) => Cursor { after, ..cursor },
-        None => Cursor { bucket: next, after: String::new() },
+        None => Cursor::new(next, String::new()),
     };
     Ok(())
 }
@@ -89,7 +96,7 @@ struct Checked {
 }
 
 async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result<Checked> {
-    let Cursor { bucket, after } = cursor;
+    let Cursor { bucket, after, .. } = cursor;
     let progress = mirror.schedule.lock().done().clone();
     let is_known = mirror.state.known.lock().buckets.contains_key(bucket);
     let Some(name) = mirror.options.copy_of(bucket).filter(|_| is_known) else {
@@ -131,7 +138,6 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
                 ))
         })
     });
-    suspects.retain(|it| !copier.may_mistake(&it.key));
     suspects.sort_by_key(|it| &it.last_modified);
 
     for suspect in suspects.into_iter().take(MAX_SUSPECTS) {
@@ -145,7 +151,17 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         if original.position > copied_up_to(&progress, bucket, &key.key) {
             continue;
         }
-        // A store may list a key under another name than it was given.
+        // The store may take such a name for another, so that a HEAD would show nothing.
+        let is_odd = !destination.is_cluster && Form::all_of(&key.key).next().is_some();
+        if !destination.is_cluster
+            && copy_of(suspect).is_none()
+            && (is_odd || copier.head_copy(&key, name).await?.is_some())
+            && copier.is_hidden(name, &key.key).await?
+        {
+            mirror.state.known.lock().is_all_listed = false;
+            mirror.look_again(key, Approach::Compare);
+            continue;
+        }
         let found = match copier.head_copy(&key, name).await? {
             None => "lacks",
             Some((it, _)) if is_alike((&original.etag, original.size), (&it.etag, it.size)) => {

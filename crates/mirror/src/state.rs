@@ -44,6 +44,16 @@ pub struct Progress {
 pub struct Cursor {
     pub bucket: String,
     pub after: String,
+    /// The page of the copy that is next, once only its extra keys are left to find. A store's token
+    /// need not last, so the next run begins that again.
+    #[serde(skip)]
+    pub sweep: Option<Option<String>>,
+}
+
+impl Cursor {
+    pub fn new(bucket: String, after: String) -> Cursor {
+        Cursor { bucket, after, sweep: None }
+    }
 }
 
 impl Progress {
@@ -119,6 +129,9 @@ pub struct Known {
     /// Where the copy is [sampled](crate::sample) next.
     #[serde(default)]
     pub sampled: Cursor,
+    /// No key that has been copied is known or suspected to be missing from the store's listing.
+    #[serde(default)]
+    pub is_all_listed: bool,
     /// The copies that were left out when the mirror started over. They may still hold lost writes.
     #[serde(default)]
     pub left_in_doubt: BTreeSet<String>,
@@ -143,6 +156,7 @@ impl Known {
             left_in_doubt: doubted.filter(is_left_out).cloned().collect(),
             unanswered: self.unanswered.clone(),
             has_more_unanswered: self.has_more_unanswered,
+            is_all_listed: true,
             ..Known::default()
         }
     }

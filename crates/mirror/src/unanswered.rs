@@ -81,10 +81,7 @@ pub async fn recheck(mirror: &Mirror, copier: &Copier, most: usize) -> Result<()
         };
         mirror.state.known.lock().unanswered.update(&key, recopied);
         if differs {
-            let mut schedule = mirror.schedule.lock();
-            let latest = schedule.latest().clone();
-            schedule.add(vec![(key, Approach::Replace)], latest, None);
-            mirror.scheduled.notify_one();
+            mirror.look_again(key, Approach::Replace);
         }
         Ok(())
     };

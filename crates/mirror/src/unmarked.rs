@@ -14,7 +14,7 @@ use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
 use crate::copier::Copier;
-use crate::listing::Page;
+use crate::listing;
 use crate::schedule::Key;
 use crate::state::Known;
 use crate::stores::Doubt;
@@ -81,11 +81,11 @@ pub async fn check(
         }
         anyhow::Ok(())
     };
-    let mut next = Some(String::new());
-    while let Some(after) = next {
-        let page = destination.ask(|| Page::read(client, name, &after)).await;
+    let mut next = Some(None);
+    while let Some(token) = next {
+        let page = destination.ask(|| listing::walk(client, name, token.clone())).await;
         let page = page.context("listing the copy")?;
-        next = page.end().cloned();
+        next = page.next.map(Some);
         let verdicts = stream::iter(page.objects).map(judge).buffer_unordered(KEYS_AT_ONCE);
         verdicts.try_collect::<()>().await?;
     }

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -27,6 +27,7 @@ use crate::{Mirror, listing, sample, unmarked};
 pub const PREFIX: &str = ".shardwright-mark-";
 const LEAVING: &str = "leaving a mark in the copy";
 const LISTING: &str = "listing the copy's marks";
+const DATE_PRECISION: Duration = Duration::from_secs(1);
 const BUCKETS_AT_ONCE: usize = 16;
 
 /// For each copy, the store's own date of the latest mark that was seen there.
@@ -40,7 +41,8 @@ pub struct Witness {
     left: Mutex<BTreeMap<String, Arc<tokio::sync::Mutex<Left>>>>,
     /// The copies that the store refused to list when the run began.
     unchecked: Mutex<BTreeSet<String>>,
-    pub dates: Mutex<Dates>,
+    /// The dates that are not recorded yet, the oldest first: each with its copy, and when it was seen.
+    dates: Mutex<Vec<(String, String, Instant)>>,
 }
 
 #[derive(Default)]
@@ -83,8 +85,6 @@ impl Witness {
                     if mirror.options.copy_of(bucket) == Some(name) {
                         sample::check_whole(mirror, copier, bucket.clone()).await?;
                     }
-                    // Whatever this run writes is then younger than that date.
-                    tokio::time::sleep(Duration::from_secs(1)).await;
                 }
                 Ok(())
             };
@@ -137,7 +137,7 @@ impl Witness {
             }
         }
         if left.is_object {
-            destination.ask(|| client.put(name, &key, "")).await.context(LEAVING)?;
+            destination.put_empty(name, &key).await.context(LEAVING)?;
         }
         if left.is_object || left.mark.is_none() {
             found.extend(objects(copier, name).await.context(LISTING)?);
@@ -210,8 +210,17 @@ impl Witness {
     fn note_date(&self, name: &str, found: &[Found]) {
         let latest = found.iter().map(|it| it.date.clone()).max();
         if let Some(latest) = latest.filter(|date| !date.is_empty()) {
-            self.dates.lock().insert(name.into(), latest);
+            self.dates.lock().push((name.into(), latest, Instant::now()));
         }
+    }
+
+    /// Returns whether all are recorded. Any write that follows a state must be told from those before
+    /// it. A cluster's positions do that. With only dates to go by, a date's second has to pass first.
+    pub fn record_dates(&self, known: &mut Known) -> bool {
+        let (mut dates, has_positions) = (self.dates.lock(), known.destination_mark.is_some());
+        let past = dates.extract_if(.., |it| has_positions || it.2.elapsed() >= DATE_PRECISION);
+        known.marked.extend(past.map(|(name, date, _)| (name, date)));
+        dates.is_empty()
     }
 }
 
@@ -305,10 +314,15 @@ async fn check_unchanged(
         let page = page.context("listing the copy")?;
         next = page.next.map(Some);
         for listed in
-            page.objects.into_iter().filter(|it| second_of(&it.last_modified) > second_of(date))
+            page.objects.into_iter().filter(|it| second_of(&it.last_modified) >= second_of(date))
         {
             let key = Key { bucket: bucket.into(), key: listed.key };
-            if !known.unanswered.contains(&key) {
+            let mut is_later = second_of(&listed.last_modified) > second_of(date);
+            if let Some(mark) = known.destination_mark.filter(|_| !is_later) {
+                let copy = copier.head_copy(&key, name).await?;
+                is_later = copy.is_some_and(|(it, _)| it.position > Some(mark.position));
+            }
+            if is_later && !known.unanswered.contains(&key) {
                 return Err(Doubt(format!(
                     "the mark in {name} has been aborted, and {:?} was written there after the last \
                      that the state directory knows. That and the source's disks may be old copies",

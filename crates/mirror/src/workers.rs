@@ -8,9 +8,8 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use crate::copier::{Copied, Copier, Differs};
+use crate::copier::{Copied, Copier, Differs, Unfit};
 use crate::destination::PATIENCE;
-use crate::names::Unfit;
 use crate::schedule::{Key, Task};
 use crate::stores::{Doubt, Stores};
 use crate::{LATE_WRITE_WINDOW, Mirror, is_other_cluster};

@@ -3,6 +3,7 @@
 //! An object that was uploaded in parts is copied in the same parts. So every object has the same
 //! ETag in both stores, and the two can be compared without keeping any record of what was copied.
 
+mod fit;
 mod parts;
 
 use std::collections::HashSet;
@@ -18,12 +19,13 @@ use shardwright_client::{Client, Download, Info, Mark, Metadata, Payload, Positi
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
+use self::fit::Fit;
+pub use self::fit::Unfit;
 use crate::Store;
 use crate::destination::{Destination, Leases};
 use crate::guard::Guard;
-use crate::names::{self, Unfit};
 use crate::schedule::{Approach, Key, Task};
-use crate::witness::{self, Witness};
+use crate::witness::Witness;
 
 /// How many parts and large objects are in transit at once, whatever the number of workers.
 const LARGE_TRANSFERS: usize = 16;
@@ -57,6 +59,7 @@ pub struct Shared {
     pub witness: OnceLock<Witness>,
     /// Keys whose samples have had the same bytes, each with its ETags in the source and in the copy.
     pub same_bytes: Mutex<HashSet<(Key, String, String)>>,
+    fit: Fit,
     large_transfers: Semaphore,
     spool_dir: PathBuf,
 }
@@ -69,6 +72,7 @@ impl Shared {
             guard: Guard::new(spool_dir.clone()),
             witness: OnceLock::new(),
             same_bytes: Mutex::default(),
+            fit: Fit::default(),
             large_transfers,
             spool_dir,
         })
@@ -105,9 +109,15 @@ impl Copier {
         copy_bucket: &str,
         complete: Option<Position>,
     ) -> Result<Copied> {
-        if let Some(unfit) = self.unfit(&key.key) {
+        if let Some(unfit) = self.unfit(copy_bucket, &key.key).await? {
             ensure!(self.head_original(key).await?.is_none(), unfit);
             return Ok(Copied::Nothing);
+        }
+        let turn = self.turn(copy_bucket, &key.key).await;
+        let is_flat = turn.is_none();
+        if !is_flat && let Err(error) = self.check_room(copy_bucket, &key.key).await {
+            ensure!(self.head_original(key).await?.is_none(), error);
+            return self.delete(key, copy_bucket, is_flat).await;
         }
         self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
         if *approach != Approach::Replace
@@ -120,26 +130,16 @@ impl Copier {
             if is_same(&original, &copy)
                 && (was_copied || self.has_same_bytes(key, copy_bucket).await?)
             {
+                self.check_listed(copy_bucket, &key.key, original.0.size).await?;
                 return Ok(Copied::Nothing);
             }
             ensure!(*approach != Approach::Spare, Differs);
         }
         if let Some(bytes) = self.copy(key, copy_bucket).await? {
+            self.check_listed(copy_bucket, &key.key, bytes).await?;
             return Ok(Copied::Object { bytes });
         }
-        self.confirm(copy_bucket, None).await?;
-        self.delete(key, copy_bucket).await
-    }
-
-    /// Why no request may name this key in the copy, if that is so.
-    fn unfit(&self, key: &str) -> Option<Unfit> {
-        let mark = witness::cluster_in(key).map(|_| Unfit::Mark);
-        mark.or(self.may_mistake(key).then_some(Unfit::Ambiguous))
-    }
-
-    /// Whether the destination may take this key for another.
-    pub fn may_mistake(&self, key: &str) -> bool {
-        !self.destination.is_cluster && names::is_ambiguous(key)
+        self.delete(key, copy_bucket, is_flat).await
     }
 
     /// Comes between reading from the source, and changing a copy. The state directory and the copy then
@@ -240,7 +240,11 @@ impl Copier {
         found.context("reading the copy")
     }
 
-    pub async fn delete(&self, key: &Key, copy_bucket: &str) -> Result<Copied> {
+    async fn delete(&self, key: &Key, copy_bucket: &str, is_flat: bool) -> Result<Copied> {
+        self.confirm(copy_bucket, None).await?;
+        if !is_flat && self.would_delete_twin(copy_bucket, &key.key).await? {
+            return Ok(Copied::Nothing);
+        }
         let delete =
             |condition| self.destination.client.delete_if(copy_bucket, &key.key, condition);
         match self.destination.write((copy_bucket, &key.key), delete).await {
