@@ -1,7 +1,7 @@
 """Runs the checks that a change must pass. CONTRIBUTING.md describes them.
 
 scripts/test            all the steps
-scripts/test STEP...    only these: install, lint, blackbox, workspace, flaws, interop
+scripts/test STEP...    only these: install, lint, blackbox, workspace, flaws, interop, promises
 scripts/test quick      the cheap tests, and the changed ones
 scripts/test stress     new or changed tests with real servers, many times, on a starved machine
 """

@@ -66,6 +66,11 @@ def hurrying(packages: Iterable[str]) -> list[str]:
     ]
 
 
+def names_in(binary: str) -> list[str]:
+    listing = subprocess.check_output([binary, "--list", "--format=terse"], text=True)
+    return re.findall(r"^(.+): test$", listing, re.MULTILINE)
+
+
 def build(job: Job, selection: Sequence[str]) -> dict[Test, Path]:
     """Builds test binaries. Returns the tests that use the harness, each with its binary."""
     messages = job.log.with_suffix(".json")
@@ -76,8 +81,7 @@ def build(job: Job, selection: Sequence[str]) -> dict[Test, Path]:
     for message in map(json.loads, messages.read_text().splitlines()):
         binary = message.get("executable")
         if binary and (suite := by_source.get(Path(message["target"]["src_path"]).resolve())):
-            listing = subprocess.check_output([binary, "--list", "--format=terse"], text=True)
-            for name in re.findall(r"^(.+): test$", listing, re.MULTILINE):
+            for name in names_in(binary):
                 tests[Test(suite.binary_id, name)] = Path(binary)
     return tests
 

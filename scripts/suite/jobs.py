@@ -45,8 +45,10 @@ class Job:
         work: Callable[[Job], object],
         needs: Sequence[Job] = (),
         when_idle: bool = False,
+        after: Sequence[Job] = (),
     ) -> None:
-        self.name, self.needs, self.when_idle = name, needs, when_idle
+        """It also waits for the jobs of `after`, but runs even if they fail."""
+        self.name, self.needs, self.when_idle, self.after = name, needs, when_idle, after
         self.log = OUT / f"{name}.log"
         self.outcome = "waiting"
         self.began_s = self.ended_s = self.cpu_s = 0.0
@@ -92,7 +94,7 @@ class Job:
             self._child.terminate()
 
     def _perform(self) -> None:
-        for need in self.needs:
+        for need in [*self.needs, *self.after]:
             need._thread.join()
         if any(need.outcome != "passed" for need in self.needs):
             self.outcome = "not run"
@@ -111,7 +113,8 @@ class Job:
 
 def with_needs(jobs: Sequence[Job]) -> list[Job]:
     """These jobs and all that they need, each after its needs."""
-    return list(dict.fromkeys(it for job in jobs for it in [*with_needs(job.needs), job]))
+    chains = ([*with_needs([*job.needs, *job.after]), job] for job in jobs)
+    return list(dict.fromkeys(it for chain in chains for it in chain))
 
 
 def perform(wanted: Sequence[Job]) -> list[Job]:

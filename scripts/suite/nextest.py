@@ -10,7 +10,7 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import weights
-from binaries import Test
+from binaries import Test, names_in
 from jobs import HERE, OUT, TARGET, Failed, Job
 
 VERSION = "0.9.148"
@@ -64,6 +64,11 @@ def list_binaries(job: Job, selection: Sequence[str]) -> Path:
     options = ["--locked", "--list-type=binaries-only", "--message-format=json"]
     job.run(PROGRAM, "nextest", "list", *options, *selection, stdout=path)
     return path
+
+
+def list_tests(binaries: Path) -> set[Test]:
+    built = json.loads(binaries.read_text())["rust-binaries"]
+    return {Test(it, name) for it, about in built.items() for name in names_in(about["binary-path"])}
 
 
 def run(

@@ -7,6 +7,7 @@ lint, the simulator, the model checker and the build with flaws.
 
 import json
 import os
+import shutil
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -17,9 +18,9 @@ import nextest
 import weights
 from binaries import Test
 from changes import changed_tests
-from jobs import HERE, TARGET, Job
+from jobs import HERE, OUT, TARGET, Failed, Job
 
-STEPS = ["install", "lint", "blackbox", "workspace", "flaws", "interop"]
+STEPS = ["install", "lint", "blackbox", "workspace", "flaws", "interop", "promises"]
 
 # The tests of these crates only compute. All others are taken to run in real time.
 TIMELESS = " | ".join(f"package(=shardwright-{name})" for name in ["core", "erasure", "sim"])
@@ -29,10 +30,7 @@ FLAWS_BUILD = [
     *["--package=shardwright", "--package=shardwright-core", "--package=shardwright-sim"],
     *["--features=flaws", "--lib", "--test=model", "--test=flaws"],
 ]
-FLAWS = (
-    "(binary_id(=shardwright-core::model) & test(flaws::))"
-    " | binary_id(=shardwright-sim::flaws) | (binary_id(=shardwright-sim) & test(is_caught))"
-)
+PREVIOUS_RELEASE = TARGET / "earlier/shardwright-6bfd556f"
 
 
 def installing(part: str, needs: Sequence[Job] = ()) -> Job:
@@ -58,10 +56,13 @@ class Plan:
 
     def jobs(self) -> list[Job]:
         packages, listed = self._packages, [self._listed]
-        programs = [installing("programs", packages)] if packages else []
+        programs = [installing(part, packages) for part in ["programs", "earlier"] if packages]
         linters = installing("linters", packages)
         release = Job("build-release", self._build_release, packages)
         real_time = Job("test-real-time", self._test_real_time, [*listed, release, *programs])
+        # The checker judges how soon servers answer, so it waits until they have the machine.
+        busy = [real_time] if {"workspace", "interop"} & set(self._steps) else []
+        promises = Job("test-promises", self._check_promises, [release], after=busy)
         by_step = {
             "install": [*programs, linters, self._nextest],
             "lint": [
@@ -77,6 +78,7 @@ class Plan:
             ],
             "flaws": [Job("test-flaws", self._test_flaws, listed, when_idle=True)],
             "interop": [real_time],
+            "promises": [promises],
         }
         return [job for step in self._steps for job in by_step[step]]
 
@@ -111,6 +113,9 @@ class Plan:
             os.environ["SHARDWRIGHT_BINARY"] = str(TARGET / "release/shardwright")
 
     def _test_real_time(self, job: Job) -> None:
+        previous = os.environ.setdefault("SHARDWRIGHT_PREVIOUS", str(PREVIOUS_RELEASE))
+        if not Path(previous).exists():
+            raise Failed(f"{previous} is missing: run `scripts/test install`")
         filters = {"workspace": f"not ({TIMELESS} | {INTEROP})", "interop": INTEROP}
         which = " | ".join(filters[step] for step in self._steps if step in filters)
         nextest.run(job, self._binaries, which, binaries.count_servers(self._tests), self.results)
@@ -122,7 +127,19 @@ class Plan:
         job.run("cargo", "test", "--locked", "--workspace", "--doc", "--no-fail-fast")
 
     def _test_flaws(self, job: Job) -> None:
-        nextest.run(job, nextest.list_binaries(job, FLAWS_BUILD), FLAWS, {}, self.results)
+        """Runs every test that exists only with that feature."""
+        flawed = nextest.list_binaries(job, FLAWS_BUILD)
+        tests = nextest.list_tests(flawed) - nextest.list_tests(self._binaries)
+        which = " | ".join(sorted(test.filter() for test in tests))
+        nextest.run(job, flawed, which, {}, self.results)
+
+    def _check_promises(self, job: Job) -> None:
+        place = OUT / "promises"
+        shutil.rmtree(place, ignore_errors=True)
+        place.mkdir()
+        options = [f"--binary={os.environ['SHARDWRIGHT_BINARY']}", f"--data={place}"]
+        checker = [sys.executable, "tests/blackbox", "quick", str(place / "record"), *options]
+        job.run(nextest.RUN_ONE, *checker, env=nextest.test_environment())
 
     def _test_quickly(self, job: Job, base: str) -> None:
         costly = [f"test(={test.name})" for test in weights.read_costs()]
