@@ -2,10 +2,14 @@
 
 **Found by** a model that tested other stores. With `show` and `show/1` in the copy, a fill gives only the first, and exits with 0.
 
-**Cause.** MinIO accepts both, but lists nothing below an object's name.
+**Cause.** MinIO accepts both, but lists nothing below an object's name. The mirror saw that in its samples, found the keys by name, and called the copy complete.
+SeaweedFS has siblings: it lists `show` as `show/` from then on, takes a delete of `a/` for one of `a`, and lists nothing under `.uploads/` or `NAME.versions/`.
 
-**Fix.** There is none yet. The mirror should check that what it has copied is listed, and name what is not.
+**Fix.** No prefix, delimiter or starting key that we tried makes MinIO list `show/1`, so a fill cannot find it, and the mirror must not make such a copy.
+It [tries](bug-mirror-joins-keys.md) whether the store lists both. If not, it looks above and below each key before it writes, and checks afterwards that the key is listed with its size.
+A key that clashes is not sent: it holds the position back, is named, and makes `--once` fail. So does one that a sample finds only by name. The first run over an earlier release's copy samples all of it.
 
-**Cost.** Such objects must be fetched by name.
+**Cost.** In such a store, each write takes two small listings more, and a HEAD for each slash in its key. A fill from a bucket that something else has written still gets only what the store lists.
 
-**Test.** `keys_that_minio_does_not_list_are_filled_in_or_named`.
+**Test.** `no_key_is_sent_that_minio_would_hide_or_that_would_hide_others`, `no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others`,
+`keys_that_an_earlier_release_left_unlisted_in_minio_are_named` and `a_key_that_a_store_leaves_out_of_its_listings_for_no_known_reason_is_named`.

@@ -4,8 +4,11 @@
 
 **Cause.** Keys went into the path as they were, and those stores tidy paths.
 
-**Fix.** Such a key is not written to another kind of store, and is named as not copied. An exception for keys that the store lists by that very name failed: with SeaweedFS it let `d//e` through.
+**Fix.** Before the first key of each doubtful form, the mirror puts an empty object of that form under `.shardwright-probe/`, and sees whether the store lists it by that very name.
+If not, no such key is written or deleted there, and each is named as not copied. A fill checks that such a name gives the object that was listed.
 
-**Cost.** A store that would keep such a key apart, as Amazon S3 does, gets none either, and keeps one that an earlier release copied even after the source deletes it. A probe of the store could lift that.
+**What failed.** Trusting a key that the store lists when asked for that prefix let `d//e` through to SeaweedFS. Refusing such keys for every other store kept them from those that hold them faithfully.
 
-**Test.** `minio_takes_a_backup_and_a_mirror_that_resumes_and_keeps_keys_apart`.
+**Cost.** A few requests for each form in each run. A versioned copy keeps the empty versions.
+
+**Test.** `minio_takes_a_backup_and_a_mirror_that_resumes_and_keeps_keys_apart`, `seaweedfs_takes_a_backup_and_a_mirror_that_resumes_and_keeps_keys_apart` and `another_kind_of_store_that_keeps_odd_names_apart_gets_them_and_their_deletes`.

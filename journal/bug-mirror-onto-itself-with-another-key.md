@@ -7,6 +7,9 @@
 **Fix.** It begins that upload whatever the key. The key now decides only whether a refusal of the upload is an error.
 
 **Cost.** In each run, one upload to the key `.shardwright-lease` is begun and aborted in each such bucket of another kind of store. It is left there, empty, if the key may not abort it.
-A proxy that also refuses uploads in parts, or changes their ids or the buckets' names, still cannot be told from another store.
+A proxy that changes the buckets' names still cannot be told from another store.
+
+**A second case** was found by a model that tested what the journal admits. The proxy also refused uploads in parts, and the mirror undid an acknowledged overwrite.
+The mark is an object there, so the mirror now looks for that in the source before it copies anything, and takes it out again.
 
 **Test.** `a_bucket_is_not_copied_onto_itself_through_a_proxy_that_has_a_key_of_its_own` and `another_kind_of_store_need_not_take_uploads_in_parts_to_be_told_from_the_source`.

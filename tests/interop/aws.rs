@@ -1,6 +1,7 @@
 //! Clients that other people wrote: boto3, the AWS CLI and curl. They must be installed.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 
 use shardwright_client::Config;
@@ -15,7 +16,7 @@ pub fn require(what: &str, program: &str, arguments: &[&str]) {
 
 /// The path of something that `scripts/test install` puts in Cargo's target directory.
 pub fn installed(name: &str) -> String {
-    let path = format!("{}/../{name}", env!("CARGO_TARGET_TMPDIR"));
+    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name(name).display().to_string();
     assert!(
         fs::exists(&path).unwrap(),
         "this test needs {path}; `scripts/test install` installs it"

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use tokio::time::{sleep, timeout};
 
+use crate::aws::installed;
 use crate::aws::require;
 use crate::harness::{Cluster, PATIENCE, Process, Site, binary, eventually, succeeds};
 
@@ -39,7 +40,6 @@ async fn live_video_loses_no_frame_when_the_leader_is_killed() {
 /// Runs an example that plays in a browser, and returns its output.
 async fn play_in_browser(name: &str) -> String {
     let site = Site::new(5).await;
-    let installed = |path| format!("{}/../{path}", env!("CARGO_TARGET_TMPDIR"));
     let mut example = start(&site, name, |command| {
         command.env("HLS_JS", installed("hls/node_modules/hls.js/dist/hls.min.js"));
         command

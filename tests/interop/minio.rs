@@ -9,13 +9,14 @@ use serde_json::{Value, json};
 
 use crate::aws::{configured, installed, url};
 use crate::harness::{BUCKET, Cluster, MIB, Request, SHARES, Shim, eventually, fails, succeeds};
+use crate::other_stores::Other;
 use crate::sync::mirror;
 
 /// An `mc` command, for which the aliases `s0`, `s1` and `s2` are the servers.
 fn mc(cluster: &Cluster, arguments: &str) -> Command {
     let key = cluster.credentials();
     let mut command = configured(cluster, &installed("go/mc"));
-    for id in 0..3 {
+    for id in cluster.all() {
         let host = format!("http://{}:{}@{}", key.access_key, key.secret_key, cluster.endpoint(id));
         command.env(format!("MC_HOST_s{id}"), host);
     }
@@ -121,4 +122,63 @@ async fn mc_manages_lifecycle_rules() {
     let rules = fs::File::open(cluster.site.path("rules.json")).unwrap();
     succeeds(mc(&cluster, &format!("ilm rule import s1/{BUCKET}")).stdin(rules)).await;
     assert_eq!(export().await, exported);
+}
+
+/// The commands that `docs/from-minio.md` prints for a step.
+fn step(number: u8) -> &'static str {
+    let page = include_str!("../../docs/from-minio.md");
+    let (_, rest) = page.split_once(&format!("\n**{number}. ")).unwrap();
+    rest.split("```").nth(1).unwrap().strip_prefix("sh").unwrap()
+}
+
+/// Runs `before`, step 2, `meanwhile`, and the steps that end the move. Returns what `mc` says of the bucket.
+async fn move_in(cluster: &Cluster, before: &str, meanwhile: &str) -> Value {
+    let (old, key) = (Other::minio(&cluster.site).await, cluster.credentials());
+    fs::write(cluster.site.path("film"), vec![7; 20 * MIB]).unwrap();
+    let mut shell = configured(cluster, "bash");
+    for (alias, key, url) in [("old", &old.key, &old.endpoint), ("new", &key, &url(cluster, 0))] {
+        let signed = url.replace("//", &format!("//{}:{}@", key.access_key, key.secret_key));
+        shell.env(format!("MC_HOST_{alias}"), signed);
+    }
+    shell.env("MC_CONFIG_DIR", cluster.site.path("mc"));
+    shell.env("PATH", format!("{}:{}", installed("go"), std::env::var("PATH").unwrap()));
+    let script = [before, step(2), meanwhile, step(5), step(6), step(7), "mc stat --json new/video"];
+    let said = succeeds(shell.args(["-e", "-o", "pipefail", "-c", &script.join("\n")])).await;
+    serde_json::from_str(said.lines().last().unwrap()).unwrap()
+}
+
+async fn stat(cluster: &Cluster, key: &str) -> String {
+    succeeds(mc(cluster, "stat --json").arg(format!("s0/video/{key}"))).await
+}
+
+#[tokio::test]
+async fn the_move_from_minio_keeps_versioning_and_expires_only_what_minio_would() {
+    let cluster = Cluster::new(1).await;
+    let before = "mc mb old/video; mc version enable old/video
+        for key in 'kept/a b%+é' untagged due; do mc cp film \"old/video/$key\" --tags keep=no; done
+        mc ilm rule add old/video --expire-days 1 --tags keep=no";
+    let meanwhile = "mc tag set 'old/video/kept/a b%+é' keep=yes; mc tag remove old/video/untagged";
+    let bucket = move_in(&cluster, before, meanwhile).await;
+    assert_eq!(bucket["Versioning"]["status"], "Enabled");
+    assert_ne!(bucket["ObjectLock"]["enabled"], "Enabled");
+    for (key, expires) in [("kept/a b%+é", false), ("untagged", false), ("due", true)] {
+        let said = stat(&cluster, key).await;
+        assert_eq!(said.contains("expiration"), expires, "{said}");
+    }
+}
+
+#[tokio::test]
+async fn the_move_from_minio_keeps_locks() {
+    let cluster = Cluster::new(1).await;
+    let before = "mc mb --with-lock old/video; echo frames > film
+        for key in early late held free; do mc cp film old/video/$key; done
+        mc retention set compliance 2d old/video/early; mc ilm rule add old/video --expire-days 9";
+    let meanwhile = "mc retention set compliance 2d old/video/late; mc legalhold set old/video/held
+        mc retention set --default governance 3d old/video";
+    let bucket = move_in(&cluster, before, meanwhile).await;
+    assert_eq!(bucket["ObjectLock"]["validity"], "3DAYS");
+    for (key, lock) in [("early", "COMPLIANCE"), ("late", "COMPLIANCE"), ("held", "Hold\":\"ON")] {
+        assert!(stat(&cluster, key).await.contains(lock), "{key}");
+    }
+    assert!(!stat(&cluster, "free").await.contains("Object-Lock"));
 }

@@ -1,11 +1,11 @@
 //! `shardwright backup` and `mirror` to a store that is not ours, and restores from there.
 
 use std::fs;
-use std::path::Path;
 use std::process::Command;
 
 use shardwright_client::{Client, Config};
 
+use crate::aws::installed;
 use crate::aws::{configured, require, url};
 use crate::harness::drill::drill;
 use crate::harness::mirror::{
@@ -17,7 +17,7 @@ use crate::harness::{BUCKET, Cluster, Load, PATIENCE, Process, Site, eventually,
 async fn moto(site: &Site, used: usize) -> (Process, String, Config) {
     let port = site.more_ports(used, 1);
     let mut moto =
-        Command::new(Path::new(env!("CARGO_TARGET_TMPDIR")).join("../moto/bin/moto_server"));
+        Command::new(installed("moto/bin/moto_server"));
     let moto = Process::logged(moto.args(["--port", &port.to_string()]), &site.path("moto.log"));
     let (endpoint, key) =
         (format!("http://127.0.0.1:{port}"), Config::new("any", "any").with_timeout(PATIENCE));

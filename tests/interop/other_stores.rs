@@ -1,60 +1,74 @@
 //! The mirror, fills and backups with MinIO and SeaweedFS, whose listings and names differ from ours.
 
 use std::fs;
-use std::path::Path;
 use std::process::Command;
 
-use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::{Client, Config};
 
+use crate::aws::installed;
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::mirror::{self, tags};
 use crate::harness::{
-    BUCKET, Cluster, PATIENCE, Process, Site, eventually, expect_failure, fails, succeeds,
+    BUCKET, Cluster, PATIENCE, Process, Site, eventually, fails, succeeds,
 };
 
-struct Other {
-    client: Client,
-    endpoint: String,
-    key: Config,
-    _process: Process,
+pub struct Other {
+    pub client: Client,
+    pub endpoint: String,
+    pub key: Config,
+    _processes: Vec<Process>,
 }
 
 impl Other {
     /// The site must be that of a cluster of one server.
-    async fn minio(site: &Site) -> Other {
+    pub async fn minio(site: &Site) -> Other {
         let (mut minio, port) = (program("minio"), site.more_ports(2, 1));
         minio.args(["server", "--address", &format!("127.0.0.1:{port}"), "data"]);
         minio.env("MINIO_ROOT_USER", "admin").env("MINIO_ROOT_PASSWORD", "password");
         minio.env("MINIO_BROWSER", "off").env("MINIO_UPDATE", "off");
-        Other::start(site, minio, port).await
+        minio.env("MINIO_CALLHOME_ENABLE", "off");
+        Other::start(site, vec![minio], port).await
     }
 
+    /// As one process, its parts would talk through sockets in `/tmp`, which other tests share.
     async fn seaweed(site: &Site) -> Other {
-        let (mut weed, first) = (program("weed"), site.more_ports(2, 8));
-        let options = "-logtostderr server -dir=. -ip=127.0.0.1 -ip.bind=127.0.0.1 -s3 \
-            -master.telemetry=false -master.volumeSizeLimitMB=64 -volume.max=100 \
-            -s3.port.iceberg=0 -filer.localSocket=filer.sock -s3.localSocket=s3.sock";
-        weed.args(options.split_whitespace());
-        for (part, port) in ["s3", "master", "volume", "filer"].iter().zip((first..).step_by(2)) {
-            weed.args([format!("-{part}.port={port}"), format!("-{part}.port.grpc={}", port + 1)]);
-        }
-        weed.env("AWS_ACCESS_KEY_ID", "admin").env("AWS_SECRET_ACCESS_KEY", "password");
-        Other::start(site, weed, first).await
+        let first = site.more_ports(2, 8);
+        let address = |part: u16| format!("127.0.0.1:{}.{}", first + 2 * part, first + 2 * part + 1);
+        let parts = [
+            "master -mdir=. -peers=none -telemetry=false -volumeSizeLimitMB=64".to_owned(),
+            format!("volume -dir=. -max=100 -minFreeSpace=0 -master={}", address(0)),
+            format!("filer -localSocket=filer.sock -master={}", address(0)),
+            format!("s3 -localSocket=s3.sock -port.iceberg=0 -filer={}", address(2)),
+        ];
+        let commands = parts.iter().zip((first..).step_by(2)).map(|(part, port)| {
+            let mut weed = program("weed");
+            weed.arg("-logtostderr").args(part.split_whitespace());
+            weed.arg("-ip.bind=127.0.0.1").args((!part.starts_with("s3")).then_some("-ip=127.0.0.1"));
+            weed.args([format!("-port={port}"), format!("-port.grpc={}", port + 1)]);
+            weed.env("AWS_ACCESS_KEY_ID", "admin").env("AWS_SECRET_ACCESS_KEY", "password");
+            weed
+        });
+        Other::start(site, commands.collect(), first + 6).await
     }
 
-    async fn start(site: &Site, mut command: Command, port: u16) -> Other {
+    async fn start(site: &Site, commands: Vec<Command>, port: u16) -> Other {
         let dir = site.path("other");
         fs::create_dir(&dir).unwrap();
-        let process =
-            Process::logged(command.current_dir(&dir).env("HOME", &dir), &site.path("other.log"));
+        let start = |(n, mut command): (usize, Command)| {
+            let log = site.path(&format!("other-{n}.log"));
+            Process::logged(command.current_dir(&dir).env("HOME", &dir), &log)
+        };
+        let processes = commands.into_iter().enumerate().map(start).collect();
         let endpoint = format!("http://127.0.0.1:{port}");
         let key = Config::new("admin", "password").with_timeout(PATIENCE);
         let client = Client::new(&[&endpoint], &key).unwrap();
         eventually("the store to serve", async || Ok(client.buckets().await?)).await;
-        client.create_bucket(BUCKET).await.unwrap();
-        Other { client, endpoint, key, _process: process }
+        // SeaweedFS answers before it has a volume to write to.
+        eventually("a bucket", async || Ok(client.create_bucket(BUCKET).await?)).await;
+        eventually("a write", async || Ok(client.put(BUCKET, "first", "value").await?)).await;
+        client.delete(BUCKET, "first").await.unwrap();
+        Other { client, endpoint, key, _processes: processes }
     }
 
     fn mirror(&self, cluster: &Cluster, options: &str) -> Command {
@@ -67,16 +81,14 @@ impl Other {
 }
 
 fn program(name: &str) -> Command {
-    let path = Path::new(env!("CARGO_TARGET_TMPDIR")).join("../stores/bin").join(name);
-    assert!(path.exists(), "{name} is missing: run `scripts/test install`");
-    Command::new(path)
+    Command::new(installed(&format!("stores/bin/{name}")))
 }
 
 async fn text(store: &Client, bucket: &str, key: &str) -> String {
     String::from_utf8(store.get(bucket, key).await.unwrap().expect(key).bytes.into()).unwrap()
 }
 
-async fn resumes_and_keeps_keys_apart(source: &Cluster, other: Other) {
+async fn resumes_and_keeps_keys_apart(source: &Cluster, other: Other, keeps_backslash: bool) {
     let (client, copy) = (source.client(), &other.client);
     copy.create_bucket("bank").await.unwrap();
     copy.put("bank", "a", "second").await.unwrap();
@@ -92,13 +104,17 @@ async fn resumes_and_keeps_keys_apart(source: &Cluster, other: Other) {
     }
     let said = fails(&mut other.mirror(source, "--once")).await;
     for key in strays {
-        assert!(said.contains(&format!("cannot copy {key:?}")), "{said}");
+        match keeps_backslash && key.contains('\\') {
+            true => assert_eq!(text(copy, BUCKET, key).await, "stray"),
+            false => assert!(said.contains(&format!("cannot copy {key:?}")), "{said}"),
+        }
         client.delete(BUCKET, key).await.unwrap();
     }
     succeeds(&mut other.mirror(source, "--once")).await;
     for (bucket, key) in [(BUCKET, "a"), (BUCKET, "d/e"), ("bank", "a")] {
         assert_eq!(text(copy, bucket, key).await, "second");
     }
+    assert_eq!(tags(copy, BUCKET).await, tags(&client, BUCKET).await);
 
     let (new, store) = (empty_cluster().await, (other.endpoint.as_str(), &other.key));
     for (cluster, verb) in [(source, "run"), (source, "verify"), (&new, "restore")] {
@@ -110,13 +126,13 @@ async fn resumes_and_keeps_keys_apart(source: &Cluster, other: Other) {
 #[tokio::test]
 async fn minio_takes_a_backup_and_a_mirror_that_resumes_and_keeps_keys_apart() {
     let source = Cluster::new(1).await;
-    resumes_and_keeps_keys_apart(&source, Other::minio(&source.site).await).await;
+    resumes_and_keeps_keys_apart(&source, Other::minio(&source.site).await, true).await;
 }
 
 #[tokio::test]
 async fn seaweedfs_takes_a_backup_and_a_mirror_that_resumes_and_keeps_keys_apart() {
     let source = Cluster::new(1).await;
-    resumes_and_keeps_keys_apart(&source, Other::seaweed(&source.site).await).await;
+    resumes_and_keeps_keys_apart(&source, Other::seaweed(&source.site).await, false).await;
 }
 
 #[tokio::test]
@@ -124,9 +140,9 @@ async fn a_listing_by_directories_hides_no_key_from_a_fill_or_a_new_mirror() {
     let cluster = Cluster::new(1).await;
     let other = &Other::seaweed(&cluster.site).await;
     let keys = (0..1050).map(|n| format!("ch1/{n}")).chain(["ch1-hd/0".into(), "ch1.m3u8".into()]);
-    // The first write to a bucket makes its volumes, and others beside it may get 500.
-    eventually("a volume", async || Ok(other.client.put(BUCKET, "ch1/0", "newer").await?)).await;
-    let put = async |key: String| _ = other.client.put(BUCKET, &key, "newer").await.unwrap();
+    let put = async |key: String| {
+eventually("a write", async || Ok(other.client.put(BUCKET, &key, "newer").await?)).await;
+};
     stream::iter(keys).for_each_concurrent(8, put).await;
     succeeds(&mut other.mirror(&cluster, "--fill")).await;
     assert_eq!(tags(&cluster.client(), BUCKET).await.len(), 1052);
@@ -134,24 +150,108 @@ async fn a_listing_by_directories_hides_no_key_from_a_fill_or_a_new_mirror() {
     cluster.client().put(BUCKET, "ch1.m3u8", "older").await.unwrap();
     assert!(fails(&mut other.mirror(&cluster, "--once")).await.contains("\"ch1.m3u8\""));
     assert_eq!(text(&other.client, BUCKET, "ch1.m3u8").await, "newer");
+
+    cluster.client().delete(BUCKET, "ch1-hd/0").await.unwrap();
+    cluster.client().trim(u64::MAX).await.unwrap();
+    succeeds(&mut other.mirror(&cluster, "--once --overwrite --delete-extra")).await;
+    assert_eq!(tags(&other.client, BUCKET).await, tags(&cluster.client(), BUCKET).await);
+}
+
+/// Of each pair, the store cannot hold the second key, or not beside the first.
+async fn is_complete_only_if_a_fill_finds_all(source: &Cluster, other: Other, pairs: &[[&str; 2]]) {
+    let client = source.client();
+    for [first, _] in pairs {
+        client.put(BUCKET, first, "first").await.unwrap();
+    }
+    succeeds(&mut other.mirror(source, "--once")).await;
+    let firsts = tags(&client, BUCKET).await;
+    for [_, second] in pairs {
+        client.put(BUCKET, second, "second").await.unwrap();
+    }
+    let said = fails(&mut other.mirror(source, "--once")).await;
+    assert_eq!(tags(&other.client, BUCKET).await, firsts);
+    for [_, second] in pairs {
+        assert!(said.contains(&format!("cannot copy {second:?}")), "{said}");
+    }
+    for key in pairs[1..].iter().map(|[_, second]| second).chain([&pairs[0][0]]) {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut other.mirror(source, "--once")).await;
+    let new = empty_cluster().await;
+    succeeds(&mut other.mirror(&new, "--fill")).await;
+    assert_eq!(tags(&new.client(), BUCKET).await, tags(&client, BUCKET).await);
 }
 
 #[tokio::test]
-async fn keys_that_minio_does_not_list_are_filled_in_or_named() {
-    let (source, new) = (Cluster::new(1).await, empty_cluster().await);
-    let other = Other::minio(&source.site).await;
-    for key in ["show", "show/1"] {
-        source.client().put(BUCKET, key, "value").await.unwrap();
-        let outcome = other.mirror(&source, "--once").output().unwrap();
-        if !outcome.status.success() {
-            return assert!(String::from_utf8_lossy(&outcome.stderr).contains("\"show/1\""));
+async fn no_key_is_sent_that_minio_would_hide_or_that_would_hide_others() {
+    let source = Cluster::new(1).await;
+    let pairs = [["show", "show/1"], ["film/a/1", "film"], ["d/e", "d/e/f/g"]];
+    is_complete_only_if_a_fill_finds_all(&source, Other::minio(&source.site).await, &pairs).await;
+}
+
+#[tokio::test]
+async fn no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others() {
+    let source = Cluster::new(1).await;
+    let pairs = [["show", "show/1"], ["film/a/1", "film"], ["a", "a/"], ["b", ".uploads/b"], ["c", "c.versions/1"]];
+    is_complete_only_if_a_fill_finds_all(&source, Other::seaweed(&source.site).await, &pairs).await;
+}
+
+/// The same command, with the program of an earlier commit.
+fn as_of(commit: &str, command: &Command) -> Command {
+    let mut earlier = Command::new(installed(&format!("earlier/shardwright-{commit}")));
+    earlier.args(command.get_args());
+    earlier.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    earlier
+}
+
+async fn resumes_from(commit: &str) {
+    let (source, cluster) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (client, minio) = (source.client(), Other::minio(&source.site).await);
+    let stores = [(minio.endpoint.as_str(), &minio.key), (cluster.endpoint(0), &cluster.credentials())];
+    for store in stores {
+        let mut once = mirror::command(&source, store, &format!("{BUCKET} --once"));
+        for key in ["kept", "changed", "deleted"] {
+            client.put(BUCKET, key, "old").await.unwrap();
         }
+        succeeds(&mut as_of(commit, &once)).await;
+        client.delete(BUCKET, "deleted").await.unwrap();
+        for value in ["new", "newer"] {
+            client.put(BUCKET, "changed", value).await.unwrap();
+            succeeds(&mut once).await;
+            let copy = Client::new(&[store.0], store.1).unwrap();
+            mirror::assert_same((&client, BUCKET), (&copy, BUCKET)).await;
+            assert_eq!(mirror::progress(&source).unwrap()["totals"]["copied_objects"], 1);
+        }
+        fs::remove_dir_all(source.site.path("mirror")).unwrap();
     }
-    succeeds(&mut other.mirror(&new, "--fill")).await;
-    let keys = tags(&new.client(), BUCKET).await;
-    let verdict = || {
-        ensure!(keys.contains_key("show/1"), "the fill has left out show/1");
-        Ok(())
-    };
-    expect_failure("fill-misses-keys-that-minio-hides", "has left out", verdict());
+}
+
+#[tokio::test]
+async fn a_mirror_resumes_from_the_state_of_da1dde4c() {
+    resumes_from("da1dde4c").await;
+}
+
+#[tokio::test]
+async fn a_mirror_resumes_from_the_state_of_6bfd556f() {
+    resumes_from("6bfd556f").await;
+}
+
+#[tokio::test]
+async fn keys_that_an_earlier_release_left_unlisted_in_minio_are_named() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::minio(&source.site).await);
+    for key in ["show", "show/a/1", "/slash"] {
+        client.put(BUCKET, key, "value").await.unwrap();
+    }
+    let mut once = other.mirror(&source, "--once");
+    succeeds(&mut as_of("6bfd556f", &once)).await;
+    for _ in 0..2 {
+        let said = fails(&mut once).await;
+        assert!(said.contains("copy \"show/a/1\"") && said.contains("copy \"/slash\""), "{said}");
+    }
+    for key in ["show", "/slash"] {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut once).await;
+    assert!(tags(&other.client, BUCKET).await.contains_key("show/a/1"));
 }

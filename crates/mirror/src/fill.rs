@@ -12,6 +12,7 @@ use tokio::time::timeout;
 use tracing::warn;
 
 use crate::copier::{Copied, Copier};
+use crate::names::Form;
 use crate::schedule::Key;
 use crate::stores::Stores;
 use crate::{Mirror, STOP_TIMEOUT, history, is_other_cluster, listing, witness};
@@ -27,6 +28,8 @@ struct Fill<'a> {
 /// An object of the copy.
 struct Object<'a> {
     key: Key,
+    /// As the copy lists it.
+    etag: String,
     /// The cluster's bucket for it.
     bucket: &'a str,
     /// Whether that has its key.
@@ -77,7 +80,7 @@ impl Fill<'_> {
             let exists = copy.has_bucket(name).await.context("reading the copy")?;
             ensure!(exists, "the copy has no bucket {name}");
         }
-        let compare = async |copier: &Copier, Object { key, bucket, is_held }: &Object| {
+        let compare = async |copier: &Copier, Object { key, bucket, is_held, .. }: &Object| {
             ensure!(!is_held || copier.has_same_bytes(key, bucket).await?, "it has another value");
             Ok(())
         };
@@ -86,8 +89,12 @@ impl Fill<'_> {
         for bucket in self.buckets.keys() {
             cluster.prepare(bucket).await.with_context(|| format!("preparing {bucket}"))?;
         }
-        let add = async |copier: &Copier, Object { key, bucket, is_held }: &Object| {
+        let add = async |copier: &Copier, Object { key, etag, bucket, is_held }: &Object| {
             if !is_held {
+                if Form::all_of(&key.key).next().is_some() {
+                    let is_itself = copier.head_original(key).await?.is_some_and(|it| it.0.etag == *etag);
+                    ensure!(is_itself, "the store lists it, but takes its name for another");
+                }
                 match copier.copy(key, bucket).await {
                     // The value that is there may be from an attempt whose answer was lost.
                     Err(error) if error.downcast_ref().and_then(Error::status) == Some(412) => {
@@ -124,7 +131,7 @@ impl Fill<'_> {
                 let held =
                     cluster.ask(|| cluster.client.head_with_metadata(bucket, &key.key)).await;
                 let object =
-                    Object { key, bucket, is_held: held.context("reading the cluster")?.is_some() };
+                    Object { key, etag: listed.etag, bucket, is_held: held.context("reading the cluster")?.is_some() };
                 match work(copier, &object).await {
                     Err(error) if !is_other_cluster(&error) => {
                         warn!("cannot fill in {:?} of bucket {bucket}: {error:#}", object.key.key);

@@ -159,7 +159,9 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
             && copier.is_hidden(name, &key.key).await?
         {
             mirror.state.known.lock().is_all_listed = false;
-            mirror.look_again(key, Approach::Compare);
+            if !mirror.schedule.lock().has(&key) {
+mirror.look_again(key, Approach::Compare);
+}
             continue;
         }
         let found = match copier.head_copy(&key, name).await? {

@@ -8,7 +8,7 @@ use rustix::process::Signal;
 use super::proxy::{Withheld, disguised, serve, withholding};
 use super::{assert_complete_as_claimed, assert_copied, command, command_through, put, value};
 use crate::harness::mirror::{self, caught_up, progress, start};
-use crate::harness::{BUCKET, Cluster, MIB, colliding, eventually, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, MIB, colliding, eventually, expect_failure, fails, succeeds};
 
 async fn holds(copy: &Cluster, expected: &str) {
     eventually(&format!("the copy to hold {expected}"), async || {
@@ -52,6 +52,11 @@ async fn a_write_that_reaches_another_store_later_still_is_named_as_an_exception
 
     let land = async || assert!(request.send(copy.endpoint(0)).await.starts_with(b"HTTP/1.1 200"));
     land().await;
+    let verdict = async {
+        ensure!(value(&copy, "key").await.is_none(), "the deleted key is back in the copy");
+        Ok(())
+    };
+    expect_failure("mirror-complete-before-late-write", "is back in the copy", verdict.await);
     let log = std::fs::read_to_string(source.site.path("mirror.log")).unwrap();
     let exception = format!("except for these unanswered keys (\"{BUCKET}/key\")");
     assert!(log.lines().last().unwrap().contains(&exception), "{log}");

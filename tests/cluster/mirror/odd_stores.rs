@@ -2,11 +2,11 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use super::proxy::{disguised, refusal, refusing, serve, withholding};
+use super::proxy::{Request, disguised, refusal, refusing, serve, withholding};
 use super::{
     assert_copied, assert_holds, command, command_through, go_back, keep_disk, put, put_in_one_part,
 };
-use crate::harness::mirror::{caught_up, put_raw, start};
+use crate::harness::mirror::{caught_up, put_raw, start, tags};
 use crate::harness::{BUCKET, Cluster, backup, fails, succeeds};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -130,4 +130,40 @@ async fn a_backup_is_verified_through_throttling_and_the_404_of_a_proxy() {
         succeeds(&mut backup::command(&source, (&proxy.await, &key), "verify --bucket backups"))
             .await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn another_kind_of_store_that_keeps_odd_names_apart_gets_them_and_their_deletes() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (store, _) = withholding(&copy, "nothing".into(), disguised).await;
+    let odd = "/a a/ a//b a/./b a/../b a\\b a/b/c .uploads/a a.versions/b";
+    put(&source, "a a/b b", "plain").await;
+    put(&source, odd, "odd").await;
+    let mut once = command_through(&source, (&store, &copy), "--once");
+    succeeds(&mut once).await;
+    assert_copied(&source, &copy).await;
+
+    put(&copy, ".shardwright-probe/of-a-killed-run", "").await;
+    for key in odd.split(' ') {
+        source.client().delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut once).await;
+    assert_copied(&source, &copy).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_a_store_leaves_out_of_its_listings_for_no_known_reason_is_named() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let server = copy.endpoint(0).to_owned();
+    let hide = move |request: Request| {
+        let server = server.clone();
+        async move {
+            let answer = String::from_utf8(disguised(request.send(&server).await)).unwrap();
+            answer.replace("<Key>Upper<", "<Key>upper<").into_bytes()
+        }
+    };
+    put(&source, "Upper lower", "value").await;
+    let said = fails(&mut command_through(&source, (&serve(hide).await, &copy), "--once")).await;
+    assert!(said.contains("\"Upper\"") && said.contains("does not list it"), "{said}");
+    assert_eq!(tags(&copy.client(), BUCKET).await.len(), 2);
 }

@@ -13,7 +13,7 @@ use super::proxy::{Withheld, disguised, refusal, serve, withholding};
 use super::{
     assert_copied, assert_holds, command, command_through, go_back, keep_disk, put, restart, value,
 };
-use crate::harness::mirror::{caught_up, start};
+use crate::harness::mirror::{caught_up, progress, start};
 use crate::harness::{BUCKET, Cluster, Shim, eventually, fails, files, succeeds};
 
 const PIN: &str = "POST /shardwright/history";
@@ -342,6 +342,40 @@ async fn an_aborted_mark_stops_the_mirror_only_if_its_state_is_old() {
     take_both_back(&mut source).await;
     assert!(fails(&mut command(&source, &copy, "--once")).await.contains("has been aborted"));
     assert_holds(&copy, "key=lost").await;
+}
+
+/// The state is given the date of the last mark, as if all had happened within one second.
+#[tokio::test]
+async fn an_aborted_mark_hides_no_lost_write_of_its_own_second() {
+    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "first", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    keep_both(&mut source).await;
+    put(&source, "lost", "acknowledged").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let dates = progress(&source).unwrap()["marked"].take();
+    abort_marks(&copy).await;
+    take_both_back(&mut source).await;
+    let mut state = progress(&source).unwrap();
+    state["marked"] = dates;
+    fs::write(source.site.path("mirror/progress.json"), state.to_string()).unwrap();
+    write_and_trim(&source).await;
+    assert!(fails(&mut command(&source, &copy, "--once")).await.contains("has been aborted"));
+    assert_holds(&copy, "lost=acknowledged").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_another_kind_of_store_gets_after_a_run_is_dated_later_than_the_mark() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (store, _) = withholding(&copy, "nothing".into(), disguised).await;
+    for _ in 0..3 {
+        put(&source, "key", "value").await;
+        succeeds(&mut command_through(&source, (&store, &copy), "--once")).await;
+        put(&copy, "next", "value").await;
+        let next = copy.client().list_all(BUCKET, "next").await.unwrap().remove(0).last_modified;
+        let (state, second) = (progress(&source).unwrap(), .."2000-01-01T00:00:00".len());
+        assert!(next[second] > state["marked"][BUCKET].as_str().unwrap()[second]);
+    }
 }
 
 async fn abort_marks(copy: &Cluster) {

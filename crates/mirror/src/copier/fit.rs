@@ -123,7 +123,8 @@ impl Copier {
 
     /// Whether a listing of the whole copy would lack this key. If so, copiers look out for that from now on.
     pub async fn is_hidden(&self, bucket: &str, key: &str) -> Result<bool> {
-        let is_hidden = self.listed(bucket, key).await?.is_none()
+        // Asked for a single key, MinIO answers as it does a HEAD.
+        let is_hidden = self.first(bucket, key, 2).await?.iter().all(|it| it.key != key)
             || !self.objects_above(bucket, key).await?.is_empty();
         self.shared.fit.has_hidden.fetch_or(is_hidden, Ordering::Relaxed);
         Ok(is_hidden)

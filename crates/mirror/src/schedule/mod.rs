@@ -116,6 +116,14 @@ impl<C: Clone> Schedule<C> {
         self.given_up.keys()
     }
 
+    /// Whether the key is waiting, running, to be tried again, or given up.
+    pub fn has(&self, key: &Key) -> bool {
+        self.waiting.contains_key(key)
+            || self.running.contains_key(key)
+            || self.retries.contains_key(key)
+            || self.given_up.contains_key(key)
+    }
+
     pub fn running(&self) -> impl Iterator<Item = &Task> {
         self.running.values()
     }
