@@ -142,7 +142,8 @@ async fn move_in(cluster: &Cluster, before: &str, meanwhile: &str) -> Value {
     }
     shell.env("MC_CONFIG_DIR", cluster.site.path("mc"));
     shell.env("PATH", format!("{}:{}", installed("go"), std::env::var("PATH").unwrap()));
-    let script = [before, step(2), meanwhile, step(5), step(6), step(7), "mc stat --json new/video"];
+    let script =
+        [before, step(2), meanwhile, step(5), step(6), step(7), "mc stat --json new/video"];
     let said = succeeds(shell.args(["-e", "-o", "pipefail", "-c", &script.join("\n")])).await;
     serde_json::from_str(said.lines().last().unwrap()).unwrap()
 }

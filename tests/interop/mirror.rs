@@ -16,8 +16,7 @@ use crate::harness::{BUCKET, Cluster, Load, PATIENCE, Process, Site, eventually,
 /// Starts moto on a port after the site's first `used`. Returns it with its URL and a key.
 async fn moto(site: &Site, used: usize) -> (Process, String, Config) {
     let port = site.more_ports(used, 1);
-    let mut moto =
-        Command::new(installed("moto/bin/moto_server"));
+    let mut moto = Command::new(installed("moto/bin/moto_server"));
     let moto = Process::logged(moto.args(["--port", &port.to_string()]), &site.path("moto.log"));
     let (endpoint, key) =
         (format!("http://127.0.0.1:{port}"), Config::new("any", "any").with_timeout(PATIENCE));

@@ -9,9 +9,7 @@ use shardwright_client::{Client, Config};
 use crate::aws::installed;
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::mirror::{self, tags};
-use crate::harness::{
-    BUCKET, Cluster, PATIENCE, Process, Site, eventually, fails, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, PATIENCE, Process, Site, eventually, fails, succeeds};
 
 pub struct Other {
     pub client: Client,
@@ -34,7 +32,8 @@ impl Other {
     /// As one process, its parts would talk through sockets in `/tmp`, which other tests share.
     async fn seaweed(site: &Site) -> Other {
         let first = site.more_ports(2, 8);
-        let address = |part: u16| format!("127.0.0.1:{}.{}", first + 2 * part, first + 2 * part + 1);
+        let address =
+            |part: u16| format!("127.0.0.1:{}.{}", first + 2 * part, first + 2 * part + 1);
         let parts = [
             "master -mdir=. -peers=none -telemetry=false -volumeSizeLimitMB=64".to_owned(),
             format!("volume -dir=. -max=100 -minFreeSpace=0 -master={}", address(0)),
@@ -44,7 +43,8 @@ impl Other {
         let commands = parts.iter().zip((first..).step_by(2)).map(|(part, port)| {
             let mut weed = program("weed");
             weed.arg("-logtostderr").args(part.split_whitespace());
-            weed.arg("-ip.bind=127.0.0.1").args((!part.starts_with("s3")).then_some("-ip=127.0.0.1"));
+            weed.arg("-ip.bind=127.0.0.1")
+                .args((!part.starts_with("s3")).then_some("-ip=127.0.0.1"));
             weed.args([format!("-port={port}"), format!("-port.grpc={}", port + 1)]);
             weed.env("AWS_ACCESS_KEY_ID", "admin").env("AWS_SECRET_ACCESS_KEY", "password");
             weed
@@ -141,8 +141,8 @@ async fn a_listing_by_directories_hides_no_key_from_a_fill_or_a_new_mirror() {
     let other = &Other::seaweed(&cluster.site).await;
     let keys = (0..1050).map(|n| format!("ch1/{n}")).chain(["ch1-hd/0".into(), "ch1.m3u8".into()]);
     let put = async |key: String| {
-eventually("a write", async || Ok(other.client.put(BUCKET, &key, "newer").await?)).await;
-};
+        eventually("a write", async || Ok(other.client.put(BUCKET, &key, "newer").await?)).await;
+    };
     stream::iter(keys).for_each_concurrent(8, put).await;
     succeeds(&mut other.mirror(&cluster, "--fill")).await;
     assert_eq!(tags(&cluster.client(), BUCKET).await.len(), 1052);
@@ -192,7 +192,13 @@ async fn no_key_is_sent_that_minio_would_hide_or_that_would_hide_others() {
 #[tokio::test]
 async fn no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others() {
     let source = Cluster::new(1).await;
-    let pairs = [["show", "show/1"], ["film/a/1", "film"], ["a", "a/"], ["b", ".uploads/b"], ["c", "c.versions/1"]];
+    let pairs = [
+        ["show", "show/1"],
+        ["film/a/1", "film"],
+        ["a", "a/"],
+        ["b", ".uploads/b"],
+        ["c", "c.versions/1"],
+    ];
     is_complete_only_if_a_fill_finds_all(&source, Other::seaweed(&source.site).await, &pairs).await;
 }
 
@@ -207,7 +213,8 @@ fn as_of(commit: &str, command: &Command) -> Command {
 async fn resumes_from(commit: &str) {
     let (source, cluster) = (Cluster::new(1).await, Cluster::new(1).await);
     let (client, minio) = (source.client(), Other::minio(&source.site).await);
-    let stores = [(minio.endpoint.as_str(), &minio.key), (cluster.endpoint(0), &cluster.credentials())];
+    let stores =
+        [(minio.endpoint.as_str(), &minio.key), (cluster.endpoint(0), &cluster.credentials())];
     for store in stores {
         let mut once = mirror::command(&source, store, &format!("{BUCKET} --once"));
         for key in ["kept", "changed", "deleted"] {

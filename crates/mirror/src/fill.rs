@@ -92,7 +92,8 @@ impl Fill<'_> {
         let add = async |copier: &Copier, Object { key, etag, bucket, is_held }: &Object| {
             if !is_held {
                 if Form::all_of(&key.key).next().is_some() {
-                    let is_itself = copier.head_original(key).await?.is_some_and(|it| it.0.etag == *etag);
+                    let is_itself =
+                        copier.head_original(key).await?.is_some_and(|it| it.0.etag == *etag);
                     ensure!(is_itself, "the store lists it, but takes its name for another");
                 }
                 match copier.copy(key, bucket).await {
@@ -130,8 +131,12 @@ impl Fill<'_> {
                     (Key { bucket: name.clone(), key: listed.key }, &copier.destination);
                 let held =
                     cluster.ask(|| cluster.client.head_with_metadata(bucket, &key.key)).await;
-                let object =
-                    Object { key, etag: listed.etag, bucket, is_held: held.context("reading the cluster")?.is_some() };
+                let object = Object {
+                    key,
+                    etag: listed.etag,
+                    bucket,
+                    is_held: held.context("reading the cluster")?.is_some(),
+                };
                 match work(copier, &object).await {
                     Err(error) if !is_other_cluster(&error) => {
                         warn!("cannot fill in {:?} of bucket {bucket}: {error:#}", object.key.key);

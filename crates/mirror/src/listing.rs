@@ -71,7 +71,9 @@ async fn list(client: &Client, bucket: &str, options: &ListOptions) -> Result<Li
         Err(error) if error.has_code("NoSuchBucket") => Listing::default(),
         listing => listing?,
     };
-    listing.objects.retain(|it| !(witness::is_mark(it) || it.size == 0 && names::is_probe(&it.key)));
+    listing
+        .objects
+        .retain(|it| !(witness::is_mark(it) || it.size == 0 && names::is_probe(&it.key)));
     Ok(listing)
 }
 

@@ -160,8 +160,8 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
         {
             mirror.state.known.lock().is_all_listed = false;
             if !mirror.schedule.lock().has(&key) {
-mirror.look_again(key, Approach::Compare);
-}
+                mirror.look_again(key, Approach::Compare);
+            }
             continue;
         }
         let found = match copier.head_copy(&key, name).await? {

@@ -8,7 +8,9 @@ use rustix::process::Signal;
 use super::proxy::{Withheld, disguised, serve, withholding};
 use super::{assert_complete_as_claimed, assert_copied, command, command_through, put, value};
 use crate::harness::mirror::{self, caught_up, progress, start};
-use crate::harness::{BUCKET, Cluster, MIB, colliding, eventually, expect_failure, fails, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, MIB, colliding, eventually, expect_failure, fails, succeeds,
+};
 
 async fn holds(copy: &Cluster, expected: &str) {
     eventually(&format!("the copy to hold {expected}"), async || {

@@ -139,20 +139,26 @@ async fn a_bucket_is_not_copied_onto_itself_through_a_proxy_that_has_a_key_of_it
     let (reader_id, key) = (reader.id.clone(), source.credentials());
     let from = refusing(&source, 403, move |head| !head.contains(&reader_id)).await;
     for has_uploads in [true, false] {
-    let server = source.endpoint(0).to_owned();
-    let to = serve(move |request| {
-        let (server, is_refused) = (server.clone(), !has_uploads && request.head.starts_with("POST "));
-        async move { if is_refused { refusal(501) } else { disguised(request.send(&server).await) } }
-    }).await;
-    let mut mirror = shardwright(&format!("mirror --once --endpoints {from} --to {to} --state"));
-    mirror.arg(source.site.path("mirror"));
-    mirror.env("AWS_ACCESS_KEY_ID", &reader.id).env("AWS_SECRET_ACCESS_KEY", &reader.secret.0);
-    mirror.env("MIRROR_ACCESS_KEY_ID", &key.access_key);
-    mirror.env("MIRROR_SECRET_ACCESS_KEY", &key.secret_key);
-    let complaint = fails(&mut mirror).await;
-    assert!(complaint.contains("the source itself"), "{complaint}");
-    assert_eq!(source.client().list_all(BUCKET, "").await.unwrap().len(), 1);
-}
+        let server = source.endpoint(0).to_owned();
+        let to =
+            serve(move |request| {
+                let (server, is_refused) =
+                    (server.clone(), !has_uploads && request.head.starts_with("POST "));
+                async move {
+                    if is_refused { refusal(501) } else { disguised(request.send(&server).await) }
+                }
+            })
+            .await;
+        let mut mirror =
+            shardwright(&format!("mirror --once --endpoints {from} --to {to} --state"));
+        mirror.arg(source.site.path("mirror"));
+        mirror.env("AWS_ACCESS_KEY_ID", &reader.id).env("AWS_SECRET_ACCESS_KEY", &reader.secret.0);
+        mirror.env("MIRROR_ACCESS_KEY_ID", &key.access_key);
+        mirror.env("MIRROR_SECRET_ACCESS_KEY", &key.secret_key);
+        let complaint = fails(&mut mirror).await;
+        assert!(complaint.contains("the source itself"), "{complaint}");
+        assert_eq!(source.client().list_all(BUCKET, "").await.unwrap().len(), 1);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

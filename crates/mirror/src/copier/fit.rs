@@ -97,7 +97,9 @@ impl Copier {
         for other in others {
             let form = if other == twin(key) { Form::Twins } else { Form::Nested };
             if !self.keeps(bucket, form).await? {
-                bail!("the copy has {other:?}, and the store cannot hold {form}. Rename or delete one");
+                bail!(
+                    "the copy has {other:?}, and the store cannot hold {form}. Rename or delete one"
+                );
             }
         }
         Ok(())
