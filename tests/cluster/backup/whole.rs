@@ -213,7 +213,7 @@ async fn a_version_is_not_taken_for_another_with_its_md5() {
 }
 
 #[tokio::test]
-async fn a_longer_lock_in_governance_mode_becomes_one_in_compliance_mode() {
+async fn a_lock_in_compliance_mode_comes_back_but_never_with_the_date_of_one_in_governance_mode() {
     let (mut source, store) = source_and_store(Versioning::Locked(None)).await;
     let client = source.client();
     let id = client.put(BUCKET, "film", "1").await.unwrap().version_id.unwrap();
@@ -225,9 +225,16 @@ async fn a_longer_lock_in_governance_mode_becomes_one_in_compliance_mode() {
     client.set_retention(BUCKET, "film", &id, Some(strict), true).await.unwrap();
     ok(&source, &store, "run").await;
     go_back(&mut source).await;
-    ok(&source, &store, "restore").await;
+    assert!(refused(&source, &store, "restore").await.contains("only in governance mode"));
+    for (option, retention) in [("keep", long), ("overwrite", strict)] {
+        let report = ok(&source, &store, &format!("restore --{option}")).await;
+        assert_eq!(report.contains("kept: "), option == "keep", "{report}");
+        let (info, _) = client.version_with_metadata(BUCKET, "film", &id).await.unwrap();
+        assert_eq!(info.lock.retention, Some(retention));
+    }
+    assert!(ok(&source, &store, "restore --head 1 --overwrite").await.contains("another lock"));
     let (info, _) = client.version_with_metadata(BUCKET, "film", &id).await.unwrap();
-    assert_eq!(info.lock.retention, Some(Retention { mode: strict.mode, ..long }));
+    assert_eq!(info.lock.retention, Some(strict));
 }
 
 #[tokio::test]

@@ -170,29 +170,35 @@ impl Stack {
         self.counterparts = found;
     }
 
-    /// Sets the steps. `adds` says whether a version that the cluster lacks is to be restored.
-    pub fn plan(
+    /// Takes out the versions that only the head's history has removed, if `removes` agrees.
+    pub fn plan_removals(
         &mut self,
-        (decision, may_remove): (Decision, bool),
-        (relation, readings): (&Relation, &Readings),
-        mut adds: impl FnMut(&Version) -> bool,
+        decision: Decision,
+        relation: &Relation,
+        mut removes: impl FnMut(&Version) -> bool,
     ) {
-        let current = self.latest().filter(|it| !it.is_marker()).cloned();
-        let kept = current.as_ref().map(|it| it.position);
-        let latest = self.latest().map(|it| it.position);
-        let stays = |at| {
-            latest == Some(at)
-                && (kept.is_some() || self.head.last().is_some_and(|it| !it.version.is_marker()))
-        };
+        let has_value = self.head.last().is_some_and(|it| !it.version.is_marker());
+        let left = self.latest().filter(|_| matches!(decision, Decision::Leave));
+        let left = left.filter(|it| !it.is_marker() || has_value).map(|it| it.position);
         let is_removed = |own: &Version| {
-            may_remove
-                && relation.is_shared(own.position)
+            relation.is_shared(own.position)
                 && !self.lacking.contains(&own.position)
                 && self.head.binary_search_by_key(&own.position, |it| it.version.position).is_err()
-                && !(matches!(decision, Decision::Leave) && stays(own.position))
+                && left != Some(own.position)
+                && removes(own)
         };
         (self.removed, self.own) = take(&mut self.own).into_iter().partition(is_removed);
+    }
 
+    /// Sets the steps. `current` is the cluster's value before any removal, and `adds` says whether a
+    /// version that the cluster lacks is to be restored.
+    pub fn plan(
+        &mut self,
+        (decision, current): (Decision, Option<Version>),
+        readings: &Readings,
+        mut adds: impl FnMut(&Version) -> bool,
+    ) {
+        let kept = current.as_ref().map(|it| it.position);
         let found = &self.counterparts;
         let missing =
             (0..self.head.len()).filter(|&at| found[at].is_none() && adds(&self.head[at].version));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shardwright_api::{Ancestry, Key, Point, Position, RestoredRun, Version};
+use shardwright_api::{Ancestry, Digest, Key, Point, Position, RestoredRun, Version};
 use shardwright_client::{Client, LogLine, LogOp};
 
 use super::attempt;
@@ -66,6 +66,8 @@ pub struct Relation {
     is_log_whole: bool,
     /// What it has done since the fork, apart from an unfinished restore of this head.
     acts: BTreeMap<Act, Changed>,
+    /// If not, the fingerprints of the values in the last head that both histories include.
+    shared_values: BTreeSet<Digest>,
     /// The newest version of each key that this restore has removed, unless a client has removed one since.
     attempted_removals: BTreeMap<Key, Position>,
     /// The positions that restores have taken.
@@ -109,13 +111,15 @@ impl Relation {
             ..Relation::default()
         };
         let mut next = Some(name);
-        let mut passed = Vec::new();
+        let (mut passed, mut shared_head) = (Vec::new(), None);
         while let Some(name) = next.filter(|_| relation.fork.is_none())
             && let Ok(manifest) = sound(catalog.manifest_going_back(name).await)?
             && manifest.cluster.id == held.cluster.id
         {
             relation.fork = last_shared(client, store, &ancestry, &manifest).await?;
             next = manifest.parent.filter(|_| !manifest.is_after_restore);
+            shared_head =
+                relation.fork.and_then(|it| if it == manifest.point { Some(name) } else { next });
             passed.push(manifest);
         }
         if relation.fork == Some(head.point) || has_descendant(catalog, name, &ancestry).await? {
@@ -148,6 +152,10 @@ impl Relation {
         let accounted_for = lines_seen + attempted.map(|it| it.end - it.start).sum::<u64>();
         relation.is_log_whole = is_untrimmed || needed + accounted_for == end;
         relation.has_written |= !is_untrimmed;
+        if let Some(name) = shared_head.filter(|_| !relation.is_log_whole) {
+            let values = sound(catalog.values(name).await)?.unwrap_or_default();
+            relation.shared_values = values.values().map(|it| it.version.fingerprint).collect();
+        }
         let mut unknown = BTreeSet::from_iter(relation.shared_replays.values().copied());
         let last_replayed = relation.replays.values().max().copied();
         while let Some(manifest) = passed.pop().filter(|_| !unknown.is_empty()) {
@@ -207,6 +215,14 @@ impl Relation {
     pub fn changed(&self, act: Act) -> Changed {
         let own = self.acts.get(&act).filter(|it| it.at().is_none_or(|at| !self.is_known(at)));
         own.copied().unwrap_or(if self.is_log_whole { Changed::No } else { Changed::Unknown })
+    }
+
+    /// Whether it has given one of its versions tags or a lock that would be lost with it.
+    pub fn retagged(&self, key: &Key, version: &Version) -> Changed {
+        match self.changed(Act::retag(key, version)) {
+            Changed::Unknown if self.shared_values.contains(&version.fingerprint) => Changed::No,
+            changed => changed,
+        }
     }
 
     /// Whether it has removed a version of this key, at a time when it could have had one of the head's

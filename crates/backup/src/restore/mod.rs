@@ -11,6 +11,7 @@ mod check;
 mod credentials;
 mod history;
 mod index;
+mod locks;
 mod mending;
 mod notes;
 mod plan;
@@ -266,7 +267,8 @@ impl Restore<'_> {
         };
         let work = async |held: &Held| {
             let now = survey(held).await?;
-            let (locked, refused) = self.writer.lock_all(&now.archive).await?;
+            let overwrites = self.options.resolution == Some(Resolution::Overwrite);
+            let (locked, refused) = self.writer.lock_all(&now.archive, overwrites).await?;
             kept.lines.extend(locked);
             refused.into_iter().for_each(|(slot, why)| missing.explain(slot, &why));
             let told = Told { kept: &kept, missing: &missing, before: &values };

@@ -22,8 +22,6 @@ use crate::tasks::spawned;
 const MEMORY_BYTES: u64 = 16 << 20;
 /// This many pieces of a value are being read, and as many of its parts written.
 const PIECES_IN_FLIGHT: usize = 3;
-/// How often a conditional write is sent, if none of its attempts is answered.
-const ATTEMPTS: usize = 8;
 /// Longer tags may not fit beside the other headers, and follow in a request of their own.
 const MOST_TAG_BYTES: usize = 4 << 10;
 
@@ -165,9 +163,8 @@ impl Writer {
         }
         let value = (source.take(version.size).await?, version.etag.parse::<Digest>()?.0);
         let (client, Key { bucket, key: name }) = (&self.client, key);
-        let put =
-            || client.put_with_metadata(bucket, name, value.clone(), headers, condition.clone());
-        self.insist(key, Some(&version.etag), put).await
+        let put = client.put_with_metadata(bucket, name, value, headers, condition.clone());
+        unless_overtaken(put.await)
     }
 
     /// A value that is damaged, or that the cluster will not take, stops no other.
@@ -252,33 +249,23 @@ impl Writer {
 
     pub async fn delete_all(&self, deletes: &[(Key, Condition)]) -> Result<()> {
         let delete = async |(key, condition): &(Key, Condition)| {
-            let delete = || self.client.delete_if(&key.bucket, &key.key, condition.clone());
-            let deleted = self.insist(key, None, delete).await;
+            let deleted = match self.client.delete_if(&key.bucket, &key.key, condition.clone()).await {
+                Err(error) if error.status() == Some(404) => Ok(()),
+                deleted => unless_overtaken(deleted.map(drop)),
+            };
             self.progress.advance(1, 0);
             deleted.with_context(|| format!("cannot delete {}", Slot::Object(key.clone())))
         };
         let at_once = self.turns.available_permits();
         stream::iter(deletes).map(delete).buffer_unordered(at_once).try_collect().await
     }
+}
 
-    /// Makes a conditional write, after which `key` is to have this ETag or none. A repeat may be refused
-    /// because an unanswered attempt has succeeded.
-    async fn insist<T, F>(&self, key: &Key, etag: Option<&str>, write: impl Fn() -> F) -> Result<()>
-    where
-        F: Future<Output = Result<T, Error>>,
-    {
-        for attempt in 1.. {
-            match write().await.map(drop) {
-                Err(Error::Unknown(_)) if attempt < ATTEMPTS => {}
-                Err(error) if matches!(error.status(), Some(404 | 412)) => break,
-                written => return Ok(written?),
-            }
-        }
-        let held = self.client.head_with_metadata(&key.bucket, &key.key).await?;
-        if held.as_ref().map(|(info, _)| &*info.etag) != etag {
-            bail!(OVERTAKEN);
-        }
-        Ok(())
+/// The client settles its own repeats, so a condition fails only for somebody else's write.
+fn unless_overtaken(written: Result<(), Error>) -> Result<()> {
+    match written {
+        Err(error) if matches!(error.status(), Some(404 | 412)) => bail!(OVERTAKEN),
+        written => Ok(written?),
     }
 }
 

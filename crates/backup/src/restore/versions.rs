@@ -1,22 +1,17 @@
-//! Writing the versions that an [`Archive`] calls for, and locking them.
+//! Writing the versions that an [`Archive`] calls for.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Key, Lock, Retention, RetentionMode, Version, VersionId};
-use shardwright_client::{Condition, Error};
+use shardwright_api::{Key, Version, VersionId};
+use shardwright_client::Condition;
 
 use super::archive::{Archive, Step};
-use super::values::{Damaged, Writer, is_unacceptable};
+use super::locks::unless_locked;
+use super::values::{Damaged, Writer};
 use crate::format::Slot;
-
-/// A signed request is refused if its clock is further than this from the cluster's.
-const CLOCK_SKEW: Duration = Duration::from_secs(15 * 60);
-/// The last second of the year 9999. A later date was rounded up from it, and cannot be written.
-const LAST_DATE_MS: u64 = 253_402_300_799_000;
 
 impl Writer {
     /// Removes the versions that the head's history has removed. Returns those that a lock has kept.
@@ -120,50 +115,7 @@ impl Writer {
         Ok(None)
     }
 
-    /// Gives each version's counterpart a lock at least as strong as its own. Returns those whose own lock
-    /// refuses, and those whose lock the cluster will not take.
-    pub async fn lock_all(&self, archive: &Archive) -> Result<(Vec<String>, Damaged)> {
-        let lock =
-            async |(slot, own, lock): (Slot, &Version, Lock)| match self.lock(own, lock).await {
-                Err(error) if is_unacceptable(&error) => {
-                    Ok(Some(Err((slot, format!("the cluster refuses its lock: {error}")))))
-                }
-                locked => Ok(unless_locked(own, locked)?.map(Ok)),
-            };
-        let pairs = archive.values().flat_map(|stack| stack.pairs());
-        let locks = pairs
-            .filter_map(|(it, own)| Some((Slot::of(&it.version), own?, it.version.kept?.lock)));
-        let (mut kept, mut refused) = (Vec::new(), Damaged::new());
-        for outcome in self.collect(locks.map(lock)).await? {
-            outcome.map_or_else(|it| refused.push(it), |it| kept.push(it));
-        }
-        Ok((kept, refused))
-    }
-
-    async fn lock(&self, version: &Version, wanted: Lock) -> Result<(), Error> {
-        let (Some(Key { bucket, key }), Some(kept)) = (&version.key, version.kept) else {
-            return Ok(());
-        };
-        let (id, own) = (kept.id.to_string(), kept.lock);
-        if let Some(is_on) = wanted.legal_hold.filter(|&it| Some(it) > own.legal_hold) {
-            self.client.set_legal_hold(bucket, key, &id, is_on).await?;
-        }
-        let Some(retention) = wanted.retention.and_then(|it| raised(own.retention, it)) else {
-            return Ok(());
-        };
-        let until = SystemTime::UNIX_EPOCH + Duration::from_millis(retention.until_ms);
-        // Even a stricter mode takes the bypass.
-        let bypasses = retention.mode == RetentionMode::Compliance;
-        match self.client.set_retention(bucket, key, &id, Some(retention), bypasses).await {
-            // The cluster takes no date that has passed.
-            Err(error) if error.status() == Some(400) && until < SystemTime::now() + CLOCK_SKEW => {
-                Ok(())
-            }
-            retained => retained,
-        }
-    }
-
-    async fn collect<T>(
+    pub async fn collect<T>(
         &self,
         work: impl Iterator<Item = impl Future<Output = Result<Option<T>>>>,
     ) -> Result<Vec<T>> {
@@ -172,27 +124,3 @@ impl Writer {
     }
 }
 
-/// The retention that is as long and as strict as both of these, unless that is `own`.
-fn raised(own: Option<Retention>, wanted: Retention) -> Option<Retention> {
-    let clamped = |it: Retention| Retention { until_ms: it.until_ms.min(LAST_DATE_MS), ..it };
-    let (Some(own), wanted) = (own.map(clamped), clamped(wanted)) else {
-        return Some(clamped(wanted));
-    };
-    let [shorter, longer] =
-        if wanted.until_ms > own.until_ms { [own, wanted] } else { [wanted, own] };
-    let end = SystemTime::UNIX_EPOCH + Duration::from_millis(shorter.until_ms);
-    let is_stricter = shorter.mode == RetentionMode::Compliance && end > SystemTime::now();
-    let mode = if is_stricter { shorter.mode } else { longer.mode };
-    Some(Retention { mode, ..longer }).filter(|both| *both != own)
-}
-
-fn unless_locked(version: &Version, changed: Result<(), Error>) -> Result<Option<String>> {
-    let slot = Slot::of(version);
-    match changed {
-        Ok(()) => Ok(None),
-        Err(error) if error.has_code("AccessDenied") => {
-            Ok(Some(format!("{slot} has another lock in the cluster")))
-        }
-        Err(error) => Err(error).with_context(|| format!("cannot change {slot}")),
-    }
-}

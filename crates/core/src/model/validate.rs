@@ -5,9 +5,10 @@ use std::borrow::Cow;
 
 use serde::Serialize;
 use shardwright_api::{
-    Etag, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, UploadId,
+    Etag, Key, RestoredRun, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, UploadId,
 };
 
+use crate::model::backups::Attempt;
 use crate::model::catalog::Catalog;
 use crate::model::catalog_pages::PageId;
 use crate::model::forgotten::{Forgotten, Sender};
@@ -34,10 +35,13 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
     let is_number = name.len() == size_of::<u64>();
     match table {
         b'B' => match (name.first()?, name.len().checked_sub(1 + size_of::<u64>())?) {
+            (b'a', 0) => exactly::<Attempt>(row),
             (b'k', _) => exactly::<()>(row),
             (b'p', 0) => exactly::<Point>(row),
             (b'q', 0) => exactly::<Name>(row),
+            (b'r', 0) => exactly::<RestoredRun>(row),
             (b's', 0) => exactly::<Snapshot>(row),
+            (b'u', 0) => exactly::<(Key, UploadId)>(row),
             (b'v', 1..) => exactly::<Value>(row),
             _ => None,
         },

@@ -17,7 +17,7 @@ use super::archive::{Archive, Decision, Stack};
 use super::history::{Act, Changed};
 use super::notes::{Notes, Subject};
 use super::survey::Cluster;
-use super::{Resolution, RestoreOptions};
+use super::{Resolution, RestoreOptions, locks};
 use crate::format::{Entry, Manifest, Slot};
 
 #[derive(Default)]
@@ -174,10 +174,13 @@ impl Planner<'_> {
             }
             // Without versions, the tags go with the value.
             has_other_tags = relation.origin(held.position) == Some(position);
-            let retagged = relation.changed(Act::retag(key, held));
+            let retagged = match has_other_tags {
+                true => relation.changed(Act::retag(key, held)),
+                false => relation.retagged(key, held),
+            };
             if changed == Changed::No
                 && stack.is_none()
-                && (has_other_tags || retagged.at() > Some(held.position))
+                && retagged.at().is_none_or(|at| at > held.position)
             {
                 changed = retagged;
             }
@@ -225,7 +228,7 @@ impl Planner<'_> {
                 continue;
             }
             let changed = match self.changed_value(key, archive.get(key)) {
-                Changed::No => relation.changed(Act::retag(key, held)),
+                Changed::No => relation.retagged(key, held),
                 changed => changed,
             };
             if self.deletes(self.standing(changed) == Standing::Behind, slot) {
@@ -272,7 +275,18 @@ impl Planner<'_> {
             let is_untouched = relation.removed_unshared(key) == Changed::No
                 && relation.changed(Act::DeleteBucket(key.bucket.clone())) == Changed::No;
             let has_losses = stack.own.iter().any(|it| lost.contains(&it.position));
-            stack.plan((decision, self.is_whole), (relation, readings), |version| {
+            let current = stack.latest().filter(|it| !it.is_marker()).cloned();
+            stack.plan_removals(decision, relation, |own| {
+                let (standing, what) = match relation.retagged(key, own) {
+                    Changed::No => (Standing::Behind, ""),
+                    Changed::Unknown => (Standing::Unknown, "may have new tags or a new lock"),
+                    Changed::Yes { .. } => (self.own_change(), "has new tags or another lock"),
+                };
+                let what = format!("{what} in the cluster, and the head has removed it");
+                let slot = Slot::Version(key.clone(), own.kept.unwrap_or_default().id);
+                self.is_whole && self.replaces(standing, &slot, &what)
+            });
+            stack.plan((decision, current), readings, |version| {
                 let had_it = relation.has_had(version.position);
                 let (standing, what) = match () {
                     () if had_it && lost.contains(&version.position) => {
@@ -293,11 +307,15 @@ impl Planner<'_> {
         self.plan.archive = archive;
     }
 
-    /// Decides on the tags of the versions that both sides have.
+    /// Decides on the tags and the locks of the versions that both sides have.
     fn plan_tags(&mut self, key: &Key, stack: &mut Stack) {
         let Cluster { relation, readings, .. } = self.cluster;
         let mut retagged = Vec::new();
         for (entry, own) in stack.pairs() {
+            if own.is_some_and(|own| locks::would_be_shortened(own, &entry.version)) {
+                let what = "is locked for longer in the cluster, but only in governance mode";
+                self.replaces(Standing::Unknown, &Slot::of(&entry.version), what);
+            }
             let Some((own, read)) = own.and_then(|it| Some((it, readings.get(&it.position)?)))
             else {
                 continue;
