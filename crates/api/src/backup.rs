@@ -13,7 +13,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
     BucketConfig, Credential, Key, Keyring, Lock, Position, RevokedTokens, Secret, Suspended,
-    TokenRecord, TokenSerial, VersionId, Versioning,
+    Tags, TokenRecord, TokenSerial, VersionId, Versioning,
 };
 
 /// 128 bits of BLAKE3. In JSON it is hexadecimal.
@@ -68,8 +68,16 @@ pub struct Point {
     pub digest: Digest,
 }
 
-/// A snapshot's name: a random number, which its owner draws.
+/// A snapshot's name: a random number, which its owner draws. Its upper half is its [`Series`].
 pub type SnapshotId = u64;
+
+/// What the snapshots for one line of heads have in common. Those with 0 belong to none.
+pub type Series = u32;
+
+/// A snapshot's series.
+pub fn series_of(id: SnapshotId) -> Series {
+    (id >> Series::BITS) as Series
+}
 
 /// The name of one run of `backup restore`: a random number, which it draws.
 pub type AttemptId = u64;
@@ -149,6 +157,16 @@ pub enum BackupQuery {
     /// The last attempt at a restore, and one page of the [`RestoredRun`]s that begin at `from` or later.
     /// It needs level 12.
     Restores { from: Position },
+    /// One page of `Values`, or of `Writes`, with the tags that the values have in the snapshot. It needs
+    /// level 12.
+    Tagged { id: SnapshotId, from: Vec<u8>, only_writes: bool },
+}
+
+impl BackupQuery {
+    /// Whether a release before level 12 would not understand it.
+    pub fn needs_level_12(&self) -> bool {
+        matches!(self, Self::Restores { .. } | Self::Tagged { .. })
+    }
 }
 
 /// The answer to a [`BackupQuery`]. A page comes with the `from` of the next, if there is one.
@@ -162,6 +180,7 @@ pub enum BackupAnswer {
     Items(Vec<Item>, Option<Vec<u8>>),
     Access(Access, Option<Vec<u8>>),
     Restores(Option<AttemptId>, Vec<RestoredRun>),
+    Tagged(Vec<Item>, Vec<(Position, Tags)>, Option<Vec<u8>>),
 }
 
 /// Where a cluster's history is, and what it remembers of backups.

@@ -49,7 +49,7 @@ pub use access::{
 };
 pub use backup::{
     Access, Ancestry, AttemptId, BackupAnswer, BackupChange, BackupQuery, Digest, Item,
-    KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Snapshot, SnapshotId, TokenKey,
+    KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Snapshot, SnapshotId, Series, series_of, TokenKey,
     Version,
 };
 pub use checksummed::{Checksummed, checksum};
@@ -91,7 +91,7 @@ pub use status::{
 };
 pub use streams::{Provisional, StreamedPut, Streams, Wanted};
 pub use suspension::{Confirmation, Suspended};
-pub use tags::{TAG_COUNT_HEADER, TAGS_HEADER, Tags};
+pub use tags::{TAG_COUNT_HEADER, TAGS_HEADER, Tags, tags_header};
 pub use tenure::Grantee;
 pub use time::Time;
 pub use token::{

@@ -8,9 +8,9 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use shardwright_api::{
     Ancestry, BackupAnswer, BackupChange, BackupQuery, ClusterIdentity, Item, LostValue, Point,
-    Position, Snapshot, SnapshotId, ValueName, Version,
+    Position, Series, Tags, Snapshot, SnapshotId, ValueName, Version,
 };
-use shardwright_client::Client;
+use shardwright_client::{Client, Error};
 use tokio::time::{sleep, timeout};
 
 use crate::format::Slot;
@@ -23,6 +23,13 @@ pub const UNEXPECTED: &str = "the cluster has answered another question";
 
 /// What slots hold. `None` stands for a delete.
 pub type Versions = BTreeMap<Slot, Option<Version>>;
+
+/// What a snapshot lists.
+pub struct Listing {
+    pub versions: Versions,
+    /// The tags of the values at these positions; the others have none. A cluster below level 12 does not tell.
+    pub tags: Option<BTreeMap<Position, Tags>>,
+}
 
 /// A snapshot that the cluster is holding.
 pub struct Held<'a> {
@@ -41,16 +48,18 @@ pub struct Wanted {
     pub parent: Option<Point>,
     /// Only the values written after this position are needed.
     pub after: Position,
+    /// That of the head.
+    pub series: Series,
 }
 
 /// Takes a snapshot, and holds it until `work` is done, or `stop` gives an error.
 pub async fn holding<T>(
     client: &Client,
-    Wanted { is_head, parent, after }: Wanted,
+    Wanted { is_head, parent, after, series }: Wanted,
     stop: impl Future<Output = anyhow::Error>,
     work: impl AsyncFnOnce(&Held) -> Result<T>,
 ) -> Result<T> {
-    let id = rand::random();
+    let id = SnapshotId::from(series) << Series::BITS | SnapshotId::from(rand::random::<u32>());
     let keep_renewing = async {
         loop {
             sleep(RENEWAL_INTERVAL).await;
@@ -94,17 +103,25 @@ impl Held<'_> {
     }
 
     /// All its values; or, if `since` is given, the last write to each slot after that position.
-    pub async fn versions(&self, since: Option<Position>, progress: &Progress) -> Result<Versions> {
+    pub async fn list(&self, since: Option<Position>, progress: &Progress) -> Result<Listing> {
         progress.begin("listing the cluster", Amount::default());
-        let (id, mut versions) = (self.id, Versions::new());
+        let (id, mut versions, mut tags) = (self.id, Versions::new(), Some(BTreeMap::new()));
         let mut next = Some(since.map_or(Vec::new(), |it| (it.0 + 1).to_be_bytes().into()));
-        while let Some(from) = next {
-            let query = match since {
-                Some(_) => BackupQuery::Writes { id, from },
-                None => BackupQuery::Values { id, from },
+        while let Some(from) = next.clone() {
+            let query = match (since, &tags) {
+                (_, Some(_)) => BackupQuery::Tagged { id, from, only_writes: since.is_some() },
+                (Some(_), None) => BackupQuery::Writes { id, from },
+                (None, None) => BackupQuery::Values { id, from },
             };
-            let BackupAnswer::Items(items, from) = self.client.ask_for_backup(&query).await? else {
-                bail!(UNEXPECTED)
+            let (items, from) = match self.client.ask_for_backup(&query).await {
+                Ok(BackupAnswer::Items(items, from)) => (items, from),
+                Ok(BackupAnswer::Tagged(items, more, from)) => {
+                    tags.get_or_insert_default().extend(more);
+                    (items, from)
+                }
+                Ok(_) => bail!(UNEXPECTED),
+                Err(error) if is_below_level_12(&error) && tags.take().is_some() => continue,
+                Err(error) => return Err(error.into()),
             };
             progress.advance(items.len(), 0);
             versions.extend(items.into_iter().map(|item| match item {
@@ -114,8 +131,13 @@ impl Held<'_> {
             }));
             next = from;
         }
-        Ok(versions)
+        Ok(Listing { versions, tags })
     }
+}
+
+/// Whether a query was refused for its level, or by a server that does not know it.
+pub fn is_below_level_12(error: &Error) -> bool {
+    error.has_code("NotUpgraded") || error.has_code("InvalidArgument")
 }
 
 pub async fn ancestry(client: &Client) -> Result<Ancestry> {

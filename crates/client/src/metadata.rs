@@ -48,6 +48,16 @@ impl Metadata {
         rest
     }
 
+    /// The same headers, with these tags as a server would send them.
+    pub fn with_tags(&self, tags: &shardwright_api::Tags) -> Metadata {
+        let mut all = self.without_tags();
+        if !tags.is_empty() {
+            let text = shardwright_api::tags_header(tags);
+            all.0.insert(shardwright_api::TAGS_HEADER.into(), vec![text.into()]);
+        }
+        all
+    }
+
     /// The headers with which to begin an upload in parts. An object's checksum becomes a request for its
     /// algorithm.
     pub fn for_upload(&self) -> Metadata {

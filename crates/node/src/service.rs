@@ -303,7 +303,7 @@ impl Service for Node {
     }
 
     async fn backup(&self, query: BackupQuery) -> Result<BackupAnswer> {
-        if let BackupQuery::Restores { .. } = query {
+        if query.needs_level_12() {
             self.require_level(Format::V12).await?;
         }
         self.serve(async |server| server.order.ask(query).await).await

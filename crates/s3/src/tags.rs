@@ -128,7 +128,7 @@ pub fn detach(reply: &mut Reply) -> Tags {
 
 /// Sends them after all, as the header that would put them.
 pub fn reveal(reply: &mut Reply) {
-    let text = form_urlencoded::Serializer::new(String::new()).extend_pairs(detach(reply)).finish();
+    let text = shardwright_api::tags_header(&detach(reply));
     if !text.is_empty() {
         reply.headers_mut().insert(TAGS_HEADER, reply::text(text));
     }

@@ -22,6 +22,8 @@ pub enum Act {
     Delete(Key),
     /// Removing any version of a key.
     Remove(Key),
+    /// A client's removing the latest, if both histories may have had that.
+    Uncover(Key),
     /// Changing the tags or the lock of the version with this id.
     Retag(Key, String),
     CreateBucket(String),
@@ -68,6 +70,8 @@ pub struct Relation {
     acts: BTreeMap<Act, Changed>,
     /// If not, the fingerprints of the values in the last head that both histories include.
     shared_values: BTreeSet<Digest>,
+    /// The positions of its values that have tags.
+    pub tagged: BTreeSet<Position>,
     /// The newest version of each key that this restore has removed, unless a client has removed one since.
     attempted_removals: BTreeMap<Key, Position>,
     /// The positions that restores have taken.
@@ -178,14 +182,15 @@ impl Relation {
         let (bucket, key) = (line.bucket.unwrap_or_default(), line.key.unwrap_or_default());
         self.has_written |= line.op != LogOp::CreateBucket;
         self.replays.extend(line.was.map(|was| (at, Position(was))));
+        let is_expiry = line.cause.as_deref() == Some("expiry");
+        // An id begins with its version's position, unless it is null.
+        let written = line.version_id.as_ref().and_then(|id| id.split('.').next()?.parse().ok());
         let act = match line.op {
             LogOp::CreateBucket if self.is_attempted(at) => {
                 self.restored_buckets.insert(bucket);
                 return;
             }
             LogOp::DeleteVersion if self.is_attempted(at) => {
-                // An id begins with its version's position, unless it is null.
-                let written = line.version_id.and_then(|id| id.split('.').next()?.parse().ok());
                 let newest = self.attempted_removals.entry(Key { bucket, key }).or_default();
                 return *newest = written.unwrap_or(Position(0)).max(*newest);
             }
@@ -194,6 +199,9 @@ impl Relation {
             LogOp::DeleteVersion | LogOp::Unknown => {
                 let key = Key { bucket, key };
                 self.attempted_removals.remove(&key);
+                if line.was_latest == Some(true) && !is_expiry && written.is_none_or(|it| self.is_known(it)) {
+                    self.acts.insert(Act::Uncover(key.clone()), Changed::Yes { at, is_expiry });
+                }
                 Act::Remove(key)
             }
             LogOp::ChangeVersion => {
@@ -207,7 +215,6 @@ impl Relation {
             LogOp::Recover => return self.recovered_at = Some(at),
             LogOp::Put | LogOp::Append | LogOp::Trim => return,
         };
-        let is_expiry = line.cause.as_deref() == Some("expiry");
         self.acts.insert(act, Changed::Yes { at, is_expiry });
     }
 
@@ -219,8 +226,10 @@ impl Relation {
 
     /// Whether it has given one of its versions tags or a lock that would be lost with it.
     pub fn retagged(&self, key: &Key, version: &Version) -> Changed {
+        let is_bare = !self.tagged.contains(&version.position)
+            && version.kept.is_none_or(|it| it.lock == <_>::default());
         match self.changed(Act::retag(key, version)) {
-            Changed::Unknown if self.shared_values.contains(&version.fingerprint) => Changed::No,
+            Changed::Unknown if is_bare || self.shared_values.contains(&version.fingerprint) => Changed::No,
             changed => changed,
         }
     }

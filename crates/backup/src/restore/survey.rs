@@ -13,7 +13,7 @@ use super::archive::{self, Archive};
 use super::history::Relation;
 use super::values::Writer;
 use crate::format::{Entry, Manifest, Slot};
-use crate::snapshot::{self, Held};
+use crate::snapshot::{self, Held, Listing, UNEXPECTED};
 use crate::store::OBJECTS_IN_FLIGHT;
 use crate::tasks::spawned;
 
@@ -75,12 +75,14 @@ impl Writer {
     /// that were read then, or that this attempt has checked and sent since.
     pub async fn survey(
         self: &Arc<Self>,
-        (held, relation): (&Held<'_>, Relation),
+        (held, mut relation): (&Held<'_>, Relation),
         (head, mut entries): (&Manifest, BTreeMap<Slot, Entry>),
         earlier: Option<(Position, Readings)>,
     ) -> Result<Survey> {
-        let listed = held.versions(None, &self.progress).await?.into_iter();
-        let mut values = BTreeMap::from_iter(listed.filter_map(|(slot, it)| Some((slot, it?))));
+        let Listing { versions, tags } = held.list(None, &self.progress).await?;
+        relation.tagged = tags.context(UNEXPECTED)?.into_keys().collect();
+        let listed = versions.into_iter().filter_map(|(slot, it)| Some((slot, it?)));
+        let mut values = BTreeMap::from_iter(listed);
         let mut archive = archive::extract(head, (&mut entries, &mut values), &relation);
         let mut lost = snapshot::lost(&self.client).await?;
         let mended = match earlier {

@@ -214,7 +214,7 @@ impl Runner {
         let own = parent.filter(|parent| parent.is_own).map(|parent| &parent.manifest);
         let lacking = own.filter(|_| since.is_some()).map_or(&[][..], |it| &it.lacking);
         let after = since.filter(|_| lacking.is_empty()).unwrap_or_default();
-        let wanted = Wanted { is_head: true, parent: own.map(|it| it.point), after };
+        let wanted = Wanted { is_head: true, parent: own.map(|it| it.point), after, series: 0 };
         let number = self.catalog.newest().map_or(1, |newest| newest.number + 1);
         let last_branch = self.catalog.heads().map(|name| name.branch).max();
         let branch = parent.map_or(last_branch.unwrap_or(0) + 1, |parent| parent.name.branch);
@@ -239,7 +239,7 @@ impl Runner {
                 ensure!(is_now == is_versioned(before), OtherSlots);
             }
             let issued = access::read(&self.source, false).await?;
-            let mut versions = held.versions(since, &self.progress).await?;
+            let mut versions = held.list(since, &self.progress).await?.versions;
             for version in lacking {
                 versions.entry(Slot::of(version)).or_insert_with(|| Some(version.clone()));
             }

@@ -3,6 +3,7 @@
 //! | key | value |
 //! |---|---|
 //! | `Ba` 0 | the last [`Attempt`] at a restore |
+//! | `Bf` a value's position | its [`Former`] tags and locks that snapshots have, oldest first |
 //! | `Bk` when it was made, id | nothing: an access key that has been revoked |
 //! | `Bp` serial number | a [`Point`] |
 //! | `Bq` number | the `Name` of a *kept* value, in the order of their deaths |
@@ -16,7 +17,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    AttemptId, Key, KeyIdentity, Point, Position, RestoredRun, SnapshotId, UploadId,
+    AttemptId, Key, KeyIdentity, Lock, Tags, Point, Position, RestoredRun, SnapshotId, UploadId,
 };
 
 use crate::model::ids::COUNTER_LIMIT;
@@ -55,6 +56,22 @@ pub struct Hold {
     pub kept_from: u64,
     /// The Raft index at which it was last renewed.
     pub renewed_at: u64,
+}
+
+/// The tags and the lock that a value had until a change.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said above")]
+pub struct Former {
+    pub changed_at: Position,
+    pub tags: Tags,
+    pub lock: Option<Lock>,
+}
+
+impl Hold {
+    /// Which of a value's former states the snapshot has, unless it has the present one.
+    pub(crate) fn state_among(&self, states: &[Former]) -> Option<usize> {
+        states.iter().position(|it| it.changed_at >= self.positions.end)
+    }
 }
 
 /// The points of a snapshot and of its parent. One of the two is a backup's latest head: the cluster
@@ -117,6 +134,7 @@ impl Backups {
 #[repr(u8)]
 pub(crate) enum Table {
     Attempt = b'a',
+    Former = b'f',
     RevokedKeys = b'k',
     Points = b'p',
     Queue = b'q',
@@ -152,3 +170,4 @@ pub(crate) fn revoked_key_in(row: &[u8]) -> Result<KeyIdentity> {
 impl Stored for Attempt {}
 impl Stored for RestoredRun {}
 impl Stored for (Key, UploadId) {}
+impl Stored for Vec<Former> {}

@@ -8,7 +8,7 @@ use shardwright_api::{
     Etag, Key, RestoredRun, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, UploadId,
 };
 
-use crate::model::backups::Attempt;
+use crate::model::backups::{Attempt, Former};
 use crate::model::catalog::Catalog;
 use crate::model::catalog_pages::PageId;
 use crate::model::forgotten::{Forgotten, Sender};
@@ -36,6 +36,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
     match table {
         b'B' => match (name.first()?, name.len().checked_sub(1 + size_of::<u64>())?) {
             (b'a', 0) => exactly::<Attempt>(row),
+            (b'f', 0) => exactly::<Vec<Former>>(row),
             (b'k', _) => exactly::<()>(row),
             (b'p', 0) => exactly::<Point>(row),
             (b'q', 0) => exactly::<Name>(row),

@@ -4,11 +4,11 @@ use std::ops::Range;
 
 use shardwright_api::{
     Access, Ancestry, BackupAnswer, BackupQuery, Digest, Item, KeptVersion, Key, Line, LogRequest,
-    Name, Op, Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Version,
+    Name, Op, Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Tags, Version,
     VersionState, Versioning,
 };
 
-use crate::model::backups::{self, Attempt, Hold, Landmark, Table};
+use crate::model::backups::{self, Attempt, Former, Hold, Landmark, Table};
 use crate::model::index::{Result, Row};
 use crate::model::rows::{self, Unlisted, Value};
 use crate::model::versions;
@@ -22,7 +22,9 @@ const PAGE_POINTS: usize = 8192;
 #[derive(Default)]
 struct Page {
     items: Vec<Item>,
+    tags: Vec<(Position, Tags)>,
     rows: usize,
+    next: Option<Vec<u8>>,
 }
 
 impl State {
@@ -41,16 +43,27 @@ impl State {
             BackupQuery::Restores { from } => self.restores(*from)?,
             BackupQuery::Snapshot(id)
             | BackupQuery::Values { id, .. }
-            | BackupQuery::Writes { id, .. } => match (self.snapshot(*id)?, query) {
-                (None, _) => return Ok(Err(Refusal::NoSuchSnapshot)),
-                (Some((hold, snapshot)), BackupQuery::Values { from, .. }) => {
-                    self.snapshot_values(hold, &snapshot, from)?
-                }
-                (Some((hold, snapshot)), BackupQuery::Writes { from, .. }) => {
-                    return self.snapshot_writes(hold, &snapshot, from);
-                }
-                (Some((_, snapshot)), _) => BackupAnswer::Snapshot(snapshot),
-            },
+            | BackupQuery::Writes { id, .. }
+            | BackupQuery::Tagged { id, .. } => return self.answer_of_snapshot(*id, query),
+        }))
+    }
+
+    fn answer_of_snapshot(&self, id: SnapshotId, query: &BackupQuery) -> Answer<BackupAnswer> {
+        let Some((hold, snapshot)) = self.snapshot(id)? else {
+            return Ok(Err(Refusal::NoSuchSnapshot));
+        };
+        let page = match query {
+            BackupQuery::Writes { from, .. } | BackupQuery::Tagged { from, only_writes: true, .. } => {
+                self.snapshot_writes(hold, &snapshot, from)?
+            }
+            BackupQuery::Values { from, .. } | BackupQuery::Tagged { from, .. } => {
+                Ok(self.snapshot_values(hold, &snapshot, from)?)
+            }
+            _ => return Ok(Ok(BackupAnswer::Snapshot(snapshot))),
+        };
+        Ok(page.map(|Page { items, tags, next, .. }| match query {
+            BackupQuery::Tagged { .. } => BackupAnswer::Tagged(items, tags, next),
+            _ => BackupAnswer::Items(items, next),
         }))
     }
 
@@ -115,7 +128,7 @@ impl State {
         hold: &Hold,
         snapshot: &Snapshot,
         from: &[u8],
-    ) -> Result<BackupAnswer> {
+    ) -> Result<Page> {
         let queue = (Table::Queue.key(hold.kept_from), Table::Queue.end());
         let whole = |table: u8| (vec![table], vec![table + 1]);
         let tables = [whole(b'a'), whole(b'o'), whole(b'O'), queue];
@@ -125,7 +138,7 @@ impl State {
             for row in self.view.scan(if has_cursor(table) { from } else { &table.0 }, &table.1) {
                 let (key, row) = row?;
                 if page.rows >= PAGE_ROWS {
-                    return Ok(BackupAnswer::Items(page.items, Some(key.into())));
+                    return Ok(Page { next: Some(key.into()), ..page });
                 }
                 let (key, value) = match key.first() {
                     Some(b'B') => {
@@ -136,10 +149,10 @@ impl State {
                     _ => (key_of(rows::name_in(&key)?), Some(rows::decode(&row)?)),
                 };
                 let value = value.filter(|it| hold.positions.contains(&it.info.position));
-                self.add_version(&mut page, snapshot, key, value)?;
+                self.add_version(&mut page, (hold, snapshot), key, value)?;
             }
         }
-        Ok(BackupAnswer::Items(page.items, None))
+        Ok(page)
     }
 
     fn snapshot_writes(
@@ -147,7 +160,7 @@ impl State {
         hold: &Hold,
         snapshot: &Snapshot,
         from: &[u8],
-    ) -> Answer<BackupAnswer> {
+    ) -> Answer<Page> {
         let mut next = rows::position_in(from).unwrap_or_default().max(hold.positions.start);
         let mut page = Page::default();
         let request = LogRequest { from: next, limit: PAGE_ROWS, appends_only: false };
@@ -179,23 +192,34 @@ impl State {
                 Op::Recover { .. } | Op::RecoverInDoubt { .. } => continue,
             };
             let value = self.version(key.as_ref(), position)?;
-            self.add_version(&mut page, snapshot, key, value)?;
+            self.add_version(&mut page, (hold, snapshot), key, value)?;
         }
         let next = (next < hold.positions.end).then(|| next.0.to_be_bytes().into());
-        Ok(Ok(BackupAnswer::Items(page.items, next)))
+        Ok(Ok(Page { next, ..page }))
     }
 
     fn add_version(
         &self,
         page: &mut Page,
-        snapshot: &Snapshot,
+        (hold, snapshot): (&Hold, &Snapshot),
         key: Option<Key>,
         value: Option<Value>,
     ) -> Result<()> {
         page.rows += 1;
         // An append's row outlasts its trim by a moment.
         let is_in = |value: &Value| key.is_some() || value.info.position >= snapshot.trimmed_before;
-        let Some(value) = value.filter(is_in) else { return Ok(()) };
+        let Some(mut value) = value.filter(is_in) else { return Ok(()) };
+        let (position, attributes) = (value.info.position, &mut value.info.attributes);
+        if let Some(row) = self.view.get(&Table::Former.key(position.0))? {
+            let mut states: Vec<Former> = rows::decode(&row)?;
+            if let Some(at) = hold.state_among(&states) {
+                Former { tags: attributes.tags, lock: attributes.lock, .. } = states.swap_remove(at);
+            }
+        }
+        if !attributes.tags.is_empty() {
+            page.tags.push((position, attributes.tags.clone()));
+            page.rows += attributes.tags.len();
+        }
         let mut description = Vec::new();
         value.describe_to(&mut description);
         let mut parts = Vec::new();

@@ -141,7 +141,10 @@ impl Planner<'_> {
                     changed => changed,
                 }
             }
-            Some(_) => relation.removed_unshared(key),
+            Some(_) => match relation.changed(Act::Uncover(key.clone())) {
+                Changed::No => relation.removed_unshared(key),
+                changed => changed,
+            },
             None => Changed::No,
         };
         let emptied =

@@ -2,7 +2,8 @@
 //!
 //! Taking a snapshot copies nothing. A value in it that dies is moved to a table of *kept* values,
 //! where it counts as live, and compaction moves it like any other. Kept values are freed in the order
-//! of their deaths, once every snapshot that was taken before that death has ended.
+//! of their deaths, once every snapshot that was taken before that death has ended. The same goes for
+//! the tags and the locks that are replaced.
 //!
 //! The hash begins at a cluster's first snapshot, so one that has no backups pays nothing. It covers
 //! rows as they are encoded, so a release that encodes them differently must begin it anew.
@@ -10,19 +11,21 @@
 use std::sync::Arc;
 
 use shardwright_api::{
-    Digest, Key, Name, Point, Position, Refusal, Snapshot, SnapshotId, VersionId,
+    Attributes, series_of, Digest, Key, Name, Point, Position, Refusal, Snapshot, SnapshotId, VersionId,
 };
 
 use super::{Machine, trim};
 use crate::flaws::Flaw;
-use crate::model::backups::{Hold, Landmark, Table};
+use crate::model::backups::{Former, Hold, Landmark, Table};
 use crate::model::index::{IndexError, Result};
 use crate::model::rows::{self, Value};
-use crate::model::stored;
+use crate::model::stored::{self, Format};
 use crate::state::read::Answer;
 
 const MOST_SNAPSHOTS: usize = 64;
 const MOST_LANDMARKS: usize = 64;
+/// From level 12 on, this many of a series' snapshots are remembered, beside those that have not ended.
+const LANDMARKS_PER_SERIES: usize = 4;
 /// This many points are kept even if their lines are not.
 const LEAST_POINTS: u64 = 1024;
 /// Administrative changes add points but no lines, so the cap on history does not bound them.
@@ -115,13 +118,24 @@ impl Machine {
         Ok(Ok(()))
     }
 
-    /// Remembers a snapshot in place of its parent, so that each backup needs one landmark.
+    /// Remembers a snapshot. Any of a series' last few may be its head, since runs overlap and are killed.
+    /// One of no known series takes the place of its parent.
     fn add_landmark(&mut self, id: SnapshotId, point: Point, parent: Option<Point>) {
+        let (backups, has_series) = (&self.meta.backups, self.meta.format >= Format::V12);
+        let series = Some(series_of(id)).filter(|&it| it != 0 && has_series);
+        let all = || backups.landmarks.iter().enumerate();
+        let kin = || all().filter(|(_, it)| Some(series_of(it.id)) == series);
+        let ended = || kin().filter(|(_, it)| backups.hold(it.id).is_none());
+        let known = match kin().next() {
+            Some(_) => ended().next().filter(|_| ended().count() >= LANDMARKS_PER_SERIES),
+            None => all()
+                .find(|(_, it)| Some(it.point) == parent)
+                .or_else(|| all().find(|(_, it)| it.parent.is_some() && it.parent == parent)),
+        };
+        let most = MOST_LANDMARKS * if has_series { LANDMARKS_PER_SERIES } else { 1 };
+        let replaced = known.map(|(at, _)| at).or((all().len() >= most).then_some(0));
         let landmarks = Arc::make_mut(&mut self.meta.backups.landmarks);
-        let known = landmarks.iter().position(|it| Some(it.point) == parent);
-        let known = known
-            .or_else(|| landmarks.iter().position(|it| it.parent.is_some() && it.parent == parent));
-        if let Some(replaced) = known.or((landmarks.len() >= MOST_LANDMARKS).then_some(0)) {
+        if let Some(replaced) = replaced {
             landmarks.remove(replaced);
         }
         landmarks.push(Landmark { id, point, parent });
@@ -150,6 +164,10 @@ impl Machine {
 
     fn end_snapshot(&mut self, id: SnapshotId) {
         self.buffer.remove(Table::Snapshots.key(id));
+        if self.meta.format >= Format::V12 && self.meta.backups.hold(id).is_some() {
+            // The head of a long run is as new as its end.
+            Arc::make_mut(&mut self.meta.backups.landmarks).sort_by_key(|it| it.id == id);
+        }
         let holds = Arc::make_mut(&mut self.meta.backups.holds);
         holds.retain(|hold| hold.id != id);
         let retained = &mut self.meta.retained;
@@ -177,9 +195,46 @@ impl Machine {
     /// Queues the name of a version that changes tables, since a scan of a snapshot could miss it in both.
     pub(super) fn note_move_if_held(&mut self, key: &Key, position: Position) {
         if self.is_held(position) {
-            let name = Name::of(key.clone(), Some(VersionId::Value(position)));
-            self.buffer.put(Table::Queue.key(self.meta.retained.kept_to), &name);
-            self.meta.retained.kept_to += 1;
+            self.queue_version(key, position);
+        }
+    }
+
+    fn queue_version(&mut self, key: &Key, position: Position) {
+        let name = Name::of(key.clone(), Some(VersionId::Value(position)));
+        self.buffer.put(Table::Queue.key(self.meta.retained.kept_to), &name);
+        self.meta.retained.kept_to += 1;
+    }
+
+    /// Keeps the tags and the lock that the next write replaces, if a snapshot has them. A snapshot of the
+    /// latest writes has those of older values too, since one of these writes may have changed them.
+    pub(super) fn keep_former(
+        &mut self,
+        key: &Key,
+        written_at: Position,
+        Attributes { tags, lock, .. }: Attributes,
+    ) -> Result<()> {
+        let Some(newest) = self.meta.backups.holds.last() else { return Ok(()) };
+        if written_at >= newest.positions.end || self.meta.format < Format::V12 {
+            return Ok(());
+        }
+        let row = Table::Former.key(written_at.0);
+        let mut states: Vec<Former> = self.buffer.get(&row)?.unwrap_or_default();
+        if newest.state_among(&states).is_none() {
+            states.push(Former { changed_at: self.meta.position + 1, tags, lock });
+            self.store_former(row, states);
+            self.queue_version(key, written_at);
+        }
+        Ok(())
+    }
+
+    /// Stores those of a value's former states that a snapshot still has.
+    fn store_former(&mut self, row: Vec<u8>, states: Vec<Former>) {
+        let holds = self.meta.backups.holds.iter();
+        let mut needed = Vec::from_iter(holds.filter_map(|it| it.state_among(&states)));
+        needed.dedup();
+        match Vec::from_iter(needed.into_iter().map(|at| states[at].clone())) {
+            states if states.is_empty() => self.buffer.remove(row),
+            states => self.buffer.put(row, &states),
         }
     }
 
@@ -190,12 +245,21 @@ impl Machine {
         while self.meta.retained.has_released() && seen < trim::EXTENTS {
             let queued = Table::Queue.key(self.meta.retained.kept_from);
             let mut extents = 0;
-            if let name @ Name::Version { .. } = self.buffer.get(&queued)?.ok_or_else(missing)? {
-                let row = rows::value(&name);
-                let value: Value = self.buffer.get(&row)?.ok_or_else(missing)?;
-                self.free_value(&value)?;
-                self.buffer.remove(row);
-                extents = value.extents.len();
+            match self.buffer.get(&queued)?.ok_or_else(missing)? {
+                name @ Name::Version { .. } => {
+                    let row = rows::value(&name);
+                    let value: Value = self.buffer.get(&row)?.ok_or_else(missing)?;
+                    self.free_value(&value)?;
+                    self.buffer.remove(row);
+                    extents = value.extents.len();
+                }
+                Name::Versioned { id: Some(VersionId::Value(position)), .. } => {
+                    let row = Table::Former.key(position.0);
+                    if let Some(states) = self.buffer.get(&row)? {
+                        self.store_former(row, states);
+                    }
+                }
+                _ => {}
             }
             self.buffer.remove(queued);
             self.meta.retained.kept_from += 1;

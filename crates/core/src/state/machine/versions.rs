@@ -167,6 +167,7 @@ impl Machine {
         // A recovery sets the time back, to before the writes that it replays.
         let is_replay = incoming.replayed_under.is_some();
         let passed_ms = if is_replay { incoming.time_ms } else { self.meta.passed_ms };
+        let before = (!self.meta.backups.holds.is_empty()).then(|| version.info.attributes.clone());
         match change {
             VersionChange::Delete { condition, may_bypass } => {
                 if let Some(refusal) = self.refusal(&key.bucket, &condition, Some(&version.info))? {
@@ -199,6 +200,9 @@ impl Machine {
             }
         }
         incoming.version = (versioning != Versioning::Off).then_some(state.id);
+        if let Some(before) = before {
+            self.keep_former(&key, written_at, before)?;
+        }
         self.absorb(&stored::unmarked(&version.info.attributes));
         self.buffer.put(versions::row_of(&key, &version), &version);
         Ok(Verdict::New(Op::ChangeVersion { key, id: state.id, written_at }))
