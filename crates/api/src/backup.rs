@@ -12,8 +12,8 @@ use std::sync::Arc;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::{
-    BucketConfig, Credential, Key, Keyring, Lock, Position, RevokedTokens, Secret, Suspended,
-    Tags, TokenRecord, TokenSerial, VersionId, Versioning,
+    BucketConfig, Credential, Key, Keyring, Lock, Position, RevokedTokens, Secret, Suspended, Tags,
+    TokenRecord, TokenSerial, VersionId, Versioning,
 };
 
 /// 128 bits of BLAKE3. In JSON it is hexadecimal.

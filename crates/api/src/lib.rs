@@ -49,8 +49,8 @@ pub use access::{
 };
 pub use backup::{
     Access, Ancestry, AttemptId, BackupAnswer, BackupChange, BackupQuery, Digest, Item,
-    KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Snapshot, SnapshotId, Series, series_of, TokenKey,
-    Version,
+    KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Series, Snapshot, SnapshotId,
+    TokenKey, Version, series_of,
 };
 pub use checksummed::{Checksummed, checksum};
 pub use command::{

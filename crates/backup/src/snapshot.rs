@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use shardwright_api::{
     Ancestry, BackupAnswer, BackupChange, BackupQuery, ClusterIdentity, Item, LostValue, Point,
-    Position, Series, Tags, Snapshot, SnapshotId, ValueName, Version,
+    Position, Series, Snapshot, SnapshotId, Tags, ValueName, Version,
 };
 use shardwright_client::{Client, Error};
 use tokio::time::{sleep, timeout};

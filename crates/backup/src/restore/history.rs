@@ -199,7 +199,10 @@ impl Relation {
             LogOp::DeleteVersion | LogOp::Unknown => {
                 let key = Key { bucket, key };
                 self.attempted_removals.remove(&key);
-                if line.was_latest == Some(true) && !is_expiry && written.is_none_or(|it| self.is_known(it)) {
+                if line.was_latest == Some(true)
+                    && !is_expiry
+                    && written.is_none_or(|it| self.is_known(it))
+                {
                     self.acts.insert(Act::Uncover(key.clone()), Changed::Yes { at, is_expiry });
                 }
                 Act::Remove(key)
@@ -229,7 +232,9 @@ impl Relation {
         let is_bare = !self.tagged.contains(&version.position)
             && version.kept.is_none_or(|it| it.lock == <_>::default());
         match self.changed(Act::retag(key, version)) {
-            Changed::Unknown if is_bare || self.shared_values.contains(&version.fingerprint) => Changed::No,
+            Changed::Unknown if is_bare || self.shared_values.contains(&version.fingerprint) => {
+                Changed::No
+            }
             changed => changed,
         }
     }

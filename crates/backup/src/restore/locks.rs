@@ -21,14 +21,20 @@ const LAST_DATE_MS: u64 = 253_402_300_799_000;
 impl Writer {
     /// Gives each version's counterpart a lock at least as strong as its own. Returns those whose own lock
     /// refuses, and those whose lock the cluster will not take.
-    pub async fn lock_all(&self, archive: &Archive, overwrites: bool) -> Result<(Vec<String>, Damaged)> {
-        let lock =
-            async |(slot, own, lock): (Slot, &Version, Lock)| match self.lock(own, lock, overwrites).await {
-                Err(error) if is_unacceptable(&error) => {
-                    Ok(Some(Err((slot, format!("the cluster refuses its lock: {error}")))))
-                }
-                locked => Ok(unless_locked(own, locked)?.map(Ok)),
-            };
+    pub async fn lock_all(
+        &self,
+        archive: &Archive,
+        overwrites: bool,
+    ) -> Result<(Vec<String>, Damaged)> {
+        let lock = async |(slot, own, lock): (Slot, &Version, Lock)| match self
+            .lock(own, lock, overwrites)
+            .await
+        {
+            Err(error) if is_unacceptable(&error) => {
+                Ok(Some(Err((slot, format!("the cluster refuses its lock: {error}")))))
+            }
+            locked => Ok(unless_locked(own, locked)?.map(Ok)),
+        };
         let pairs = archive.values().flat_map(|stack| stack.pairs());
         let locks = pairs
             .filter_map(|(it, own)| Some((Slot::of(&it.version), own?, it.version.kept?.lock)));
@@ -50,7 +56,8 @@ impl Writer {
         let Some(retention) = wanted.retention.map(clamped) else { return Ok(()) };
         let strength = |it: Retention| (it.until_ms, it.mode == RetentionMode::Compliance);
         let yields = |own| {
-            strength(retention) > strength(own) || overwrites && is_stricter_but_shorter(retention, own)
+            strength(retention) > strength(own)
+                || overwrites && is_stricter_but_shorter(retention, own)
         };
         if !own.retention.map(clamped).is_none_or(yields) {
             return Ok(());
@@ -66,7 +73,6 @@ impl Writer {
             retained => retained,
         }
     }
-
 }
 
 /// Whether the cluster's version can get the mode of the head's only with an earlier date.

@@ -249,10 +249,11 @@ impl Writer {
 
     pub async fn delete_all(&self, deletes: &[(Key, Condition)]) -> Result<()> {
         let delete = async |(key, condition): &(Key, Condition)| {
-            let deleted = match self.client.delete_if(&key.bucket, &key.key, condition.clone()).await {
-                Err(error) if error.status() == Some(404) => Ok(()),
-                deleted => unless_overtaken(deleted.map(drop)),
-            };
+            let deleted =
+                match self.client.delete_if(&key.bucket, &key.key, condition.clone()).await {
+                    Err(error) if error.status() == Some(404) => Ok(()),
+                    deleted => unless_overtaken(deleted.map(drop)),
+                };
             self.progress.advance(1, 0);
             deleted.with_context(|| format!("cannot delete {}", Slot::Object(key.clone())))
         };

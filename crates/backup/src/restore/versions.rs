@@ -123,4 +123,3 @@ impl Writer {
         done.try_filter_map(async |note| Ok(note)).try_collect().await
     }
 }
-

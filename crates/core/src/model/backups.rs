@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    AttemptId, Key, KeyIdentity, Lock, Tags, Point, Position, RestoredRun, SnapshotId, UploadId,
+    AttemptId, Key, KeyIdentity, Lock, Point, Position, RestoredRun, SnapshotId, Tags, UploadId,
 };
 
 use crate::model::ids::COUNTER_LIMIT;

@@ -5,7 +5,8 @@ use std::borrow::Cow;
 
 use serde::Serialize;
 use shardwright_api::{
-    Etag, Key, RestoredRun, Name, Op, Pending, Point, Position, Refusal, Sent, Snapshot, TokenRecord, UploadId,
+    Etag, Key, Name, Op, Pending, Point, Position, Refusal, RestoredRun, Sent, Snapshot,
+    TokenRecord, UploadId,
 };
 
 use crate::model::backups::{Attempt, Former};

@@ -53,7 +53,8 @@ impl State {
             return Ok(Err(Refusal::NoSuchSnapshot));
         };
         let page = match query {
-            BackupQuery::Writes { from, .. } | BackupQuery::Tagged { from, only_writes: true, .. } => {
+            BackupQuery::Writes { from, .. }
+            | BackupQuery::Tagged { from, only_writes: true, .. } => {
                 self.snapshot_writes(hold, &snapshot, from)?
             }
             BackupQuery::Values { from, .. } | BackupQuery::Tagged { from, .. } => {
@@ -123,12 +124,7 @@ impl State {
 
     /// Lists the live values first, and then those that have died since the snapshot was taken. So a
     /// value that the first pass misses is found by the second.
-    fn snapshot_values(
-        &self,
-        hold: &Hold,
-        snapshot: &Snapshot,
-        from: &[u8],
-    ) -> Result<Page> {
+    fn snapshot_values(&self, hold: &Hold, snapshot: &Snapshot, from: &[u8]) -> Result<Page> {
         let queue = (Table::Queue.key(hold.kept_from), Table::Queue.end());
         let whole = |table: u8| (vec![table], vec![table + 1]);
         let tables = [whole(b'a'), whole(b'o'), whole(b'O'), queue];
@@ -155,12 +151,7 @@ impl State {
         Ok(page)
     }
 
-    fn snapshot_writes(
-        &self,
-        hold: &Hold,
-        snapshot: &Snapshot,
-        from: &[u8],
-    ) -> Answer<Page> {
+    fn snapshot_writes(&self, hold: &Hold, snapshot: &Snapshot, from: &[u8]) -> Answer<Page> {
         let mut next = rows::position_in(from).unwrap_or_default().max(hold.positions.start);
         let mut page = Page::default();
         let request = LogRequest { from: next, limit: PAGE_ROWS, appends_only: false };
@@ -213,7 +204,8 @@ impl State {
         if let Some(row) = self.view.get(&Table::Former.key(position.0))? {
             let mut states: Vec<Former> = rows::decode(&row)?;
             if let Some(at) = hold.state_among(&states) {
-                Former { tags: attributes.tags, lock: attributes.lock, .. } = states.swap_remove(at);
+                Former { tags: attributes.tags, lock: attributes.lock, .. } =
+                    states.swap_remove(at);
             }
         }
         if !attributes.tags.is_empty() {

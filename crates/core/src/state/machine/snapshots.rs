@@ -11,7 +11,8 @@
 use std::sync::Arc;
 
 use shardwright_api::{
-    Attributes, series_of, Digest, Key, Name, Point, Position, Refusal, Snapshot, SnapshotId, VersionId,
+    Attributes, Digest, Key, Name, Point, Position, Refusal, Snapshot, SnapshotId, VersionId,
+    series_of,
 };
 
 use super::{Machine, trim};
