@@ -2,13 +2,15 @@
 
 use std::convert::identity;
 use std::process::Command;
+use std::sync::OnceLock;
+use std::time::Instant;
 
 use md5::{Digest, Md5};
 use shardwright_api::TAGS_HEADER;
 use shardwright_client::{Condition, LogQuery, Position, Versioning};
 
-use crate::harness::{BUCKET, Cluster, MIB, Value, fails, run, shardwright, succeeds};
-use crate::mirror::proxy::withholding;
+use crate::harness::{BUCKET, Cluster, MIB, Process, Value, fails, run, shardwright, succeeds};
+use crate::mirror::proxy::{serve, withholding};
 use crate::mirror::{assert_holds, put};
 
 /// In the arguments, `B` stands for the bucket.
@@ -181,4 +183,125 @@ async fn a_rewind_outlasts_an_unanswered_write_which_then_replaces_nothing() {
         late.send(cluster.endpoint(0)).await;
         assert_holds(cluster, "a/changed=3 a/new=3").await;
     }
+}
+
+async fn versioned() -> Cluster {
+    let cluster = Cluster::new(1).await;
+    cluster.client().set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    cluster
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_whose_version_goes_while_the_plan_is_made_or_before_a_trim_is_not_deleted() {
+    let cluster = &versioned().await;
+    let client = cluster.client();
+    put(cluster, "a/sound a/film", "1").await;
+    let position = client.log_end().await.unwrap();
+    put(cluster, "a/sound a/film a/new", "2").await;
+    let (proxy, mut withheld) =
+        withholding(cluster, format!("GET /{BUCKET}?encoding-type"), identity).await;
+    let mut racing =
+        rewind(cluster, position, &format!("--yes --allow-missing --endpoints {proxy}"));
+    let remove_before_listing = async {
+        let listing = withheld.recv().await.unwrap();
+        client.delete_version(BUCKET, "a/film", &position.to_string(), false).await.unwrap();
+        _ = listing.answer.send(listing.request.send(cluster.endpoint(0)).await);
+    };
+    let (said, ()) = tokio::join!(succeeds(&mut racing), remove_before_listing);
+    assert!(said.contains("a/film: its version"), "{said}");
+    assert_holds(cluster, "a/sound=1 a/film=2 a/new").await;
+
+    put(cluster, "a/sound", "3").await;
+    client.trim(client.log_end().await.unwrap()).await.unwrap();
+    let said = succeeds(&mut rewind(cluster, position, "--yes --allow-missing")).await;
+    assert!(said.contains("a/film: its version"), "{said}");
+    assert_holds(cluster, "a/sound=1 a/film=2").await;
+}
+
+#[tokio::test]
+async fn a_rewind_of_a_directory_leaves_those_that_only_start_like_it() {
+    let cluster = &versioned().await;
+    put(cluster, "ch1 ch1/a ch10/a", "1").await;
+    let position = cluster.client().log_end().await.unwrap();
+    put(cluster, "ch1 ch1/a ch10/a", "2").await;
+    let rewind =
+        |name| command(cluster, &format!("bucket rewind {name} --to-position {position} --yes"));
+    assert!(fails(&mut rewind("B/ch")).await.contains("add --prefix"));
+    succeeds(&mut rewind("B/ch1")).await;
+    assert_holds(cluster, "ch1=1 ch1/a=1 ch10/a=2").await;
+    succeeds(&mut rewind("B/ch --prefix")).await;
+    assert_holds(cluster, "ch10/a=1").await;
+}
+
+#[tokio::test]
+async fn a_rewind_that_a_closed_pipe_stops_does_not_succeed() {
+    let cluster = &versioned().await;
+    let position = cluster.client().log_end().await.unwrap();
+    put(cluster, "a/new", "1").await;
+    let (_, closed) = std::io::pipe().unwrap();
+    let status = Process::spawn(rewind(cluster, position, "--yes").stdout(closed)).exit().await;
+    assert_holds(cluster, if status.success() { "a/new" } else { "a/new=1" }).await;
+    succeeds(&mut rewind(cluster, position, "--yes")).await;
+    assert_holds(cluster, "a/new").await;
+}
+
+/// The proxy makes the lines of another bucket look like expiries, whose scan was long ago.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_early_times_of_expiries_do_not_mislead_a_rewind_to_a_time() {
+    let cluster = &versioned().await;
+    let client = cluster.client();
+    client.create_bucket("brief").await.unwrap();
+    put(cluster, "a/film", "1").await;
+    let time_at =
+        async |at| client.read_log(LogQuery::from(at)).await.unwrap().remove(0).time.unwrap();
+    let time = time_at(client.log_end().await.unwrap()).await;
+    while time_at(client.append("").await.unwrap()).await <= time {}
+    let mistake = client.delete(BUCKET, "a/film").await.unwrap().unwrap();
+    for _ in 0..2 * mistake {
+        client.put("brief", "segment", "").await.unwrap();
+    }
+    let mut lines = client.read_log(LogQuery::from(1)).await.unwrap();
+    for line in lines.iter_mut().filter(|line| line.position > mistake) {
+        (line.time, line.cause) = (Some("2001-01-01T00:00:00.000Z".into()), Some("expiry".into()));
+    }
+    let server = cluster.endpoint(0).to_owned();
+    let proxy = serve(move |request| {
+        let query = request.head.strip_prefix("GET /shardwright/log?from=");
+        let from =
+            query.map(|rest| rest.split(['&', ' ']).next().unwrap().parse::<usize>().unwrap());
+        let json = |line| serde_json::to_string(line).unwrap() + "\n";
+        let (page, server) = (
+            from.map(|from| String::from_iter(lines.iter().skip(from - 1).map(json))),
+            server.clone(),
+        );
+        async move {
+            let Some(page) = page else { return request.send(&server).await };
+            format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{page}").into()
+        }
+    });
+    let rewind = format!("bucket rewind B --to-time {time} --endpoints {}", proxy.await);
+    let said = succeeds(&mut command(cluster, &rewind)).await;
+    assert!(said.contains("would restore 1 objects"), "{said}");
+}
+
+/// One request's own retries end after 12 s.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rewind_outlasts_servers_that_tell_it_to_slow_down() {
+    let cluster = &versioned().await;
+    put(cluster, "a/film", "1").await;
+    let position = cluster.client().log_end().await.unwrap();
+    put(cluster, "a/film", "2").await;
+    let (server, first) = (cluster.endpoint(0).to_owned(), OnceLock::new());
+    let proxy = serve(move |request| {
+        let is_busy = request.head.starts_with("PUT")
+            && first.get_or_init(Instant::now).elapsed().as_secs() < 15;
+        let server = server.clone();
+        async move {
+            let busy =
+                "HTTP/1.1 503 No\r\nconnection: close\r\n\r\n<Error><Code>SlowDown</Code></Error>";
+            if is_busy { busy.into() } else { request.send(&server).await }
+        }
+    });
+    succeeds(&mut rewind(cluster, position, &format!("--yes --endpoints {}", proxy.await))).await;
+    assert_holds(cluster, "a/film=1").await;
 }

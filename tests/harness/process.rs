@@ -15,6 +15,10 @@ pub fn shardwright(arguments: &str) -> Command {
     let mut command = Command::new(binary());
     command.args(arguments.split_whitespace()).env_remove("SHARDWRIGHT_CLUSTER");
     command
+        .env_remove("AWS_ACCESS_KEY_ID")
+        .env_remove("AWS_SECRET_ACCESS_KEY")
+        .stdin(Stdio::null());
+    command
 }
 
 /// Has a command load this library, after the one with which `scripts/test stress` stalls syncs.

@@ -96,10 +96,10 @@ def an_object_is_as_public_as_its_bucket():
     assert refusal(writer.put_object, **HERE, ACL="public-read") == "NotImplemented"
     assert len(reader.get_object_acl(**HERE)["Grants"]) == 1
     writer.put_bucket_acl(Bucket="video", ACL="public-read")
-    reader.put_object(**HERE, ACL="public-read")
-    assert len(reader.get_object_acl(**HERE)["Grants"]) == 2
+    reader.put_object(**HERE, ACL="private")
+    assert len(reader.get_object_acl(**HERE)["Grants"]) == 1
     for call in writer.put_object, writer.put_object_acl:
-        assert refusal(call, **HERE, ACL="private") == "NotImplemented"
+        assert refusal(call, **HERE, ACL="public-read") == "NotImplemented"
     writer.put_bucket_acl(Bucket="video", ACL="private")
     reader.put_object_acl(**HERE, ACL="private")
 

@@ -50,6 +50,8 @@ def bucket(name, *keys, **options):
 
 def cors():
     here = bucket("cors", "a", ACL="public-read")
+    reading = {"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": "arn:aws:s3:::cors/*"}
+    s3.put_bucket_policy(**here, Policy=json.dumps({"Version": "2012-10-17", "Statement": [reading]}))
     assert refusal(other.get_bucket_cors, **here) == "NoSuchCORSConfiguration"
     rules = [
         {
@@ -136,20 +138,19 @@ def acl():
     assert [grant["Permission"] for grant in private["Grants"]] == ["FULL_CONTROL"]
     s3.put_bucket_acl(**here, ACL="public-read")
     assert other.get_bucket_acl(**here)["Grants"][0]["Grantee"]["URI"].endswith("/AllUsers")
-    everywhere("/acl/a", 200)
     everywhere("/acl?list-type=2&prefix=a", 200)
-    for path in "/acl?acl", "/acl?uploads", "/", "/shardwright/log?from=1", "/shardwright/log/2":
+    for path in "/acl/a", "/acl?acl", "/acl?uploads", "/", "/shardwright/log?from=1", "/shardwright/log/2":
         assert unsigned(path)[0] == 403, path
     assert refusal(s3.put_bucket_acl, **here, ACL="public-read-write") == "NotImplemented"
     s3.put_bucket_acl(**here, AccessControlPolicy={name: private[name] for name in ("Owner", "Grants")})
-    everywhere("/acl/a", 403)
+    everywhere("/acl?list-type=2", 403)
 
     s3.put_bucket_acl(**here, ACL="public-read")
     s3.delete_object(**here, Key="a")
     s3.delete_bucket(**here)
     assert refusal(other.get_bucket_acl, **here) == "NoSuchBucket"
     assert other.get_bucket_acl(**bucket("acl", "a"))["Grants"] == private["Grants"]
-    everywhere("/acl/a", 403)
+    everywhere("/acl?list-type=2", 403)
 
 
 def lifecycle():

@@ -130,3 +130,21 @@ async fn a_transcoder_that_is_killed_goes_on_from_its_last_position() {
     assert_eq!(Vec::from_iter(made.iter().map(|one| one.key.clone())), expected);
     assert!(made.iter().all(|one| one.size > 0));
 }
+
+/// Its ffmpeg is a script that trims the log, once the transcoder has been sent both segments' lines.
+#[tokio::test]
+async fn a_transcoder_that_a_trim_overtakes_stops_and_skips_nothing() {
+    let cluster = Cluster::new(1).await;
+    let (client, site) = (cluster.client(), &cluster.site);
+    client.create_bucket("video").await.unwrap();
+    let first = client.put("video", "live/0.ts", "").await.unwrap().position.unwrap();
+    client.put("video", "live/1.ts", "").await.unwrap();
+    let ffmpeg = "() { \"$SHARDWRIGHT\" log trim --before 100; touch \"${@: -1}\"; }";
+    let mut transcoder = start(site, "transcoder", |command| {
+        command.env("BASH_FUNC_ffmpeg%%", ffmpeg);
+        command.env("SHARDWRIGHT_CLUSTER", site.dir()).arg(site.path("position"))
+    });
+    assert!(!transcoder.exit().await.success());
+    assert!(output(site).contains("Trimmed"), "{}", output(site));
+    assert_eq!(fs::read_to_string(site.path("position")).unwrap(), format!("{first}\n"));
+}

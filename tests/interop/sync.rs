@@ -111,6 +111,8 @@ async fn rclone_copying_one_public_file_does_not_open_a_private_bucket() {
     assert_eq!(anonymously(&format!("{BUCKET}/secret")).await.0, 403);
     assert_eq!(anonymously(BUCKET).await.0, 403);
 
+    assert!(fails(&mut copy("posters")).await.contains("shardwright bucket open"));
+    cluster.client().open_bucket("posters", &[String::new()]).await.unwrap();
     succeeds(&mut copy("posters")).await;
     assert_eq!(anonymously("posters/poster").await, (200, "public".into()));
 }

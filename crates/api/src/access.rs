@@ -328,6 +328,9 @@ pub struct ListedCredential {
     /// When it expires. Only a token can.
     pub expires_ms: Option<u64>,
     pub issuer: Option<String>,
+    /// The ids of the other keys that have restored it from a backup. Its issuer and age are their word.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub restored_by: Vec<String>,
     pub grant: Grant,
     pub class: Option<WriteClass>,
     /// Whether a recovery has suspended it.

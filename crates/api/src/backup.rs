@@ -133,7 +133,7 @@ impl BackupChange {
         matches!(
             self,
             Self::Open { .. } | Self::Close(_) | Self::Within(..) | Self::KeepVersions { .. }
-        )
+        ) || matches!(self, Self::Configure { config, .. } if config.acl == crate::Acl::Listable)
     }
 }
 

@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Mode, Modes, Quota, Tags, Versioning};
+use crate::{Acl, Mode, Modes, Quota, Tags, Versioning};
 
 const SECOND_MS: u64 = 1000;
 const DAY_MS: u64 = 86_400 * SECOND_MS;
@@ -17,8 +17,9 @@ pub struct BucketConfig {
     pub lifecycle: Vec<LifecycleRule>,
     /// Which of its objects anyone may read.
     pub policy: Option<Policy>,
-    /// Whether anyone may list it and read all of it: the ACL `public-read`.
-    pub is_public: bool,
+    /// What its ACL lets anyone do.
+    #[serde(rename = "is_public")]
+    pub acl: Acl,
     /// How many seconds a read waits for a put before it gets 404 or 304, unless it has
     /// `Prefer: wait`.
     pub wait_s: u32,
@@ -47,6 +48,7 @@ pub enum BucketSetting {
     Cors(Vec<CorsRule>),
     Lifecycle(Vec<LifecycleRule>),
     Policy(Option<Policy>),
+    /// Makes the ACL [`Acl::Open`] or [`Acl::Private`].
     Public(bool),
     Wait(u32),
     /// Like `Lifecycle`. With `expected`, it is refused unless those are the rules that it replaces.
@@ -66,6 +68,8 @@ pub enum BucketSetting {
     QuotaOfBytes(Option<u64>),
     QuotaOfObjects(Option<u64>),
     Tags(Tags),
+    /// Makes the ACL [`Acl::Listable`]. It needs level 12.
+    Listable,
 }
 
 /// What some web pages may do. Origins and headers are patterns, with one `*` at most.
@@ -167,7 +171,8 @@ impl BucketConfig {
                 (self.lifecycle, self.varies_by_class) = (lifecycle, varies_by_class);
             }
             BucketSetting::Policy(policy) => self.policy = policy,
-            BucketSetting::Public(is_public) => self.is_public = is_public,
+            BucketSetting::Public(is_open) => self.acl = is_open.into(),
+            BucketSetting::Listable => self.acl = Acl::Listable,
             BucketSetting::Wait(wait_s) => self.wait_s = wait_s,
             BucketSetting::Modes(modes) => self.modes = modes,
             BucketSetting::Mode { prefix, mode } => self.modes.set(prefix, mode),
@@ -182,12 +187,12 @@ impl BucketConfig {
 
     /// The settings that turn any configuration into this one.
     pub fn into_settings(self) -> impl Iterator<Item = BucketSetting> {
-        use BucketSetting::{Cors, Modes, Policy, Public, Rules, Wait};
+        use BucketSetting::{Cors, Modes, Policy, Rules, Wait};
         let BucketConfig {
             cors,
             lifecycle,
             policy,
-            is_public,
+            acl,
             wait_s,
             varies_by_class,
             modes,
@@ -200,7 +205,7 @@ impl BucketConfig {
             BucketSetting::QuotaOfBytes(quota.bytes),
             BucketSetting::QuotaOfObjects(quota.objects),
             BucketSetting::Tags(tags),
-            Public(is_public),
+            acl.setting(),
             Wait(wait_s),
             Modes(modes),
             Policy(policy),
@@ -218,13 +223,13 @@ impl BucketConfig {
     /// Whether anyone may read a key.
     pub fn is_open(&self, key: &str) -> bool {
         let mut prefixes = self.policy.iter().flat_map(|policy| &policy.prefixes);
-        self.is_public || prefixes.any(|prefix| key.starts_with(prefix))
+        self.acl == Acl::Open || prefixes.any(|prefix| key.starts_with(prefix))
     }
 
     /// Whether anyone may list the keys under a prefix.
     pub fn is_listable(&self, prefix: &str) -> bool {
         let mut patterns = self.policy.iter().flat_map(|policy| &policy.listings);
-        self.is_public
+        self.acl.is_public()
             || patterns.any(|pattern| match pattern {
                 PrefixPattern::Equals(allowed) => prefix == allowed,
                 PrefixPattern::StartsWith(allowed) => prefix.starts_with(allowed),

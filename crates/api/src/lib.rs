@@ -6,6 +6,7 @@
 #![cfg_attr(not(test), deny(clippy::disallowed_methods, clippy::disallowed_types))]
 
 mod access;
+mod acl;
 mod backup;
 mod checksummed;
 mod command;
@@ -47,6 +48,7 @@ pub use access::{
     Author, Credential, CredentialKind, Grant, HeldKeyring, IssuedCredential, Keyring,
     ListedCredential, MAX_KEYS, NewCredential, Right, Secret, WriteClass,
 };
+pub use acl::Acl;
 pub use backup::{
     Access, Ancestry, AttemptId, BackupAnswer, BackupChange, BackupQuery, Digest, Item,
     KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Series, Snapshot, SnapshotId,

@@ -50,7 +50,10 @@ fn is_lifecycle(setting: &BucketSetting) -> bool {
 }
 
 fn are_alike(one: &BucketSetting, other: &BucketSetting) -> bool {
-    discriminant(one) == discriminant(other) || is_lifecycle(one) && is_lifecycle(other)
+    let is_acl = |it: &_| matches!(it, BucketSetting::Public(_) | BucketSetting::Listable);
+    discriminant(one) == discriminant(other)
+        || is_acl(one) && is_acl(other)
+        || is_lifecycle(one) && is_lifecycle(other)
 }
 
 /// An operator's word that some access had not been withdrawn.

@@ -207,7 +207,9 @@ mod tests {
             "buckets":{{"b":{{"cors":[],"lifecycle":[],"policy":null,"is_public":true,"wait_s":0}}}},
             "suspended":[],"lacking":[]}}"#
         );
-        assert_eq!(serde_json::from_str::<Manifest>(&manifest).unwrap().parent, Some(name));
+        let manifest: Manifest = serde_json::from_str(&manifest).unwrap();
+        assert_eq!(manifest.parent, Some(name));
+        assert!(manifest.buckets["b"].is_open("k"));
         let page = format!(
             r#"[{{"deleted":{{"bucket":"b","key":"k"}}}},{{"value":{{"version":{{"key":null,"position":9,
             "size":1,"etag":"{digest}","parts":[],"fingerprint":"{digest}"}},
@@ -216,5 +218,16 @@ mod tests {
         let page: Vec<Record> = serde_json::from_str(&page).unwrap();
         let [Record::Deleted(_), Record::Value(entry)] = &page[..] else { panic!("{page:?}") };
         assert_eq!(entry.headers.get("x-amz-meta-place"), Some("café"));
+    }
+
+    #[test]
+    fn each_acl_comes_back_as_it_was() {
+        use shardwright_api::Acl;
+        for (acl, json) in
+            [(Acl::Private, "false"), (Acl::Open, "true"), (Acl::Listable, "\"listable\"")]
+        {
+            assert_eq!(serde_json::to_string(&acl).unwrap(), json);
+            assert_eq!(serde_json::from_str::<Acl>(json).unwrap(), acl);
+        }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
+use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
 use anyhow::{Context, Result};
@@ -25,6 +25,22 @@ pub fn write_private(path: &Path, text: &str) -> Result<()> {
         File::open(dir)?.sync_all()
     };
     write().with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Replaces a file's text atomically and durably, and keeps its owner and its mode.
+pub fn rewrite(path: &Path, text: &str) -> io::Result<()> {
+    let (path, old) = (path.canonicalize()?, path.metadata()?);
+    let dir = path.parent().expect("a file is in a directory");
+    let mut file = tempfile::NamedTempFile::new_in(dir)?;
+    file.write_all(text.as_bytes())?;
+    // An owner need not be in its file's group, which matters only if its rights differ from everybody's.
+    let group = Some(old.gid()).filter(|_| (old.mode() >> 3) & 7 != old.mode() & 7);
+    fchown(&file, Some(old.uid()), Some(old.gid()))
+        .or_else(|_| fchown(&file, Some(old.uid()), group))?;
+    file.as_file().set_permissions(old.permissions())?;
+    file.as_file().sync_all()?;
+    file.persist(&path)?;
+    File::open(dir)?.sync_all()
 }
 
 /// Removes a file or a whole directory, if it is there.
@@ -70,4 +86,37 @@ pub fn load_cluster_file(path: &Path) -> io::Result<ClusterFile> {
             cert_version_in(&path.with_file_name(format!("tls/node-{}.pem", node.id)));
     }
     Ok(file)
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use std::os::unix::process::CommandExt;
+
+    use super::*;
+
+    /// Set in the process that rewrites the file, which is this same test.
+    const PATH_VARIABLE: &str = "SHARDWRIGHT_REWRITE";
+    const NOBODY: u32 = 65534;
+
+    /// `install -o shardwright` leaves a file in root's group. Only root can make such a file.
+    #[test]
+    fn an_owner_rewrites_a_file_of_another_group() {
+        if let Some(path) = std::env::var_os(PATH_VARIABLE) {
+            return rewrite(path.as_ref(), "new").unwrap();
+        }
+        let dir = tempfile::tempdir_in("/tmp").unwrap();
+        let path = dir.path().join("node.toml");
+        write_private(&path, "old").unwrap();
+        let mut owner = std::process::Command::new("/proc/self/exe");
+        if rustix::process::geteuid().is_root() {
+            for path in [dir.path(), &path] {
+                std::os::unix::fs::chown(path, Some(NOBODY), None).unwrap();
+            }
+            owner.uid(NOBODY).gid(NOBODY);
+        }
+        owner.arg("an_owner_rewrites_a_file_of_another_group").env(PATH_VARIABLE, &path);
+        assert!(owner.status().unwrap().success());
+        assert_eq!(read_text(&path).unwrap(), "new");
+        assert_eq!(path.metadata().unwrap().mode() & 0o777, 0o600);
+    }
 }

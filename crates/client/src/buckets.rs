@@ -32,7 +32,11 @@ impl<R: Route> Client<R> {
 
     async fn make_acl_private(&self, bucket: &str) -> Result<()> {
         let private = about(Method::PUT, bucket, "acl")?.header_if("x-amz-acl", Some("private"));
-        self.configure(private).await
+        self.configure(private).await.map_err(|error| {
+            crate::Error::Unknown(format!(
+                "the policy has been changed, but perhaps not the ACL: {error}"
+            ))
+        })
     }
 
     /// Makes a bucket's reads wait this long for a put before they get 404 or 304. 0 turns that

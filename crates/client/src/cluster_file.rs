@@ -66,8 +66,27 @@ impl ClusterFile {
     /// Reads the file at `path`.
     pub fn load(path: &Path) -> io::Result<ClusterFile> {
         let mut file: ClusterFile = serde_json::from_slice(&fs::read(path)?)?;
-        file.ca = file.ca.map(|ca| path.parent().unwrap_or(path).join(ca));
+        let path = std::path::absolute(path)?;
+        let dir = path.parent().unwrap_or(&path);
+        file.follow_move(dir);
+        file.ca = file.ca.map(|ca| dir.join(ca));
         Ok(file)
+    }
+
+    /// Its paths are absolute. If their directory has been moved or copied to `dir`, they mean what is there.
+    fn follow_move(&mut self, dir: &Path) {
+        let Ok(dir) = dir.canonicalize() else { return };
+        for ClusterNode { config, data_dir, drives, .. } in &mut self.nodes {
+            let old = config.parent().filter(|old| old.is_absolute() && *old != dir);
+            let Some(old) = old.map(Path::to_owned) else { continue };
+            for path in [config, data_dir].into_iter().chain(drives).chain(&mut self.ca) {
+                if let Ok(moved) = path.strip_prefix(&old).map(|rest| dir.join(rest))
+                    && moved.exists()
+                {
+                    *path = moved;
+                }
+            }
+        }
     }
 
     /// Replaces the file at `path` in one step, so that a script waiting for it never sees half

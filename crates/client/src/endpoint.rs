@@ -151,7 +151,9 @@ impl Endpoint {
     async fn send(&self, request: &Request) -> Result<Answer> {
         let sent_bytes = Arc::new(AtomicU64::new(0));
         let message = self.sign(request, &sent_bytes)?;
-        let (response, connection) = self.transmit(message, &sent_bytes).await?;
+        let sent = self.transmit(message, &sent_bytes).await;
+        let (response, connection) =
+            sent.map_err(|error| request.payload.failure().unwrap_or(error))?;
         let answer = Answer::new(response, connection, self.clone());
         *self.0.level.lock() = Some(answer.header(shardwright_api::LEVEL_HEADER).unwrap_or(0));
         Ok(answer)

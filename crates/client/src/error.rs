@@ -109,6 +109,10 @@ impl Error {
     }
 }
 
+pub(crate) fn unreadable(why: impl fmt::Display) -> Error {
+    Error::Invalid(format!("cannot read the file: {why}"))
+}
+
 /// Turns an unknown outcome into a definite one, for a step that only prepares a write.
 pub(crate) fn unsent(error: Error) -> Error {
     match error {

@@ -5,6 +5,8 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
+use futures::future::select_ok;
 use hyper::Method;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
@@ -97,7 +99,9 @@ impl Route for Failover {
         let mut pace = Pace::new(self);
         let mut identified: Option<(WriteId, Request)> = None;
         let mut unknown_outcome = None;
+        let mut impatient = None;
         loop {
+            let (began, plain) = (Instant::now(), impatient.as_ref().unwrap_or(plain));
             let may_repeat = identified.is_some() || self.may_repeat(plain);
             let wants_id = identified.is_none() && plain.takes_id() && unknown_outcome.is_none();
             let attempt = async {
@@ -128,6 +132,12 @@ impl Route for Failover {
                     },
                     (unknown, _) => unknown.unwrap_or(error),
                 });
+            }
+            if began.elapsed() >= self.config.timeout {
+                impatient = plain.without_waiting().or(impatient);
+            }
+            if began.elapsed() >= HEALTHY_FOR {
+                Box::pin(self.turn_to_healthy()).await;
             }
         }
     }
@@ -254,6 +264,22 @@ impl Failover {
             self.note_level(endpoint);
         }
         Ok(Chosen { servers, index, routed })
+    }
+
+    /// Asks many servers for their health at once. Waiting for each silent one in turn would take too long.
+    async fn turn_to_healthy(&self) {
+        let servers = self.servers.read().clone();
+        let (next, count) = (*servers.current.lock(), servers.all.len());
+        if count <= 2 {
+            return;
+        }
+        let check = |step: usize| {
+            let index = (next + step) % count;
+            Box::pin(check_health(&servers.all[index].endpoint).map_ok(move |()| index))
+        };
+        if let Ok((index, _)) = select_ok((0..MAX_ROUND.min(count - 1)).map(check)).await {
+            *servers.current.lock() = index;
+        }
     }
 
     fn note_level(&self, endpoint: &Endpoint) {

@@ -2,14 +2,16 @@
 
 use std::fs::File;
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::SystemTime;
 
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use hyper::Method;
 use serde::Deserialize;
 
-use crate::error::unsent;
+use crate::error::{unreadable, unsent};
 use crate::objects::conditional;
 use crate::payload::OnSent;
 use crate::request::{Effect, Request, Route};
@@ -66,13 +68,25 @@ impl<R: Route> Client<R> {
         options: PutOptions,
         on_sent: impl Fn(u64) + Send + Sync + 'static,
     ) -> Result<Written> {
+        self.put_file_until(bucket, key, file, options, on_sent, std::future::pending()).await
+    }
+
+    /// Like [`Client::put_file`], but once `stop` is ready it frees the parts that it has sent, and fails.
+    pub async fn put_file_until(
+        &self,
+        bucket: &str,
+        key: &str,
+        file: File,
+        options: PutOptions,
+        on_sent: impl Fn(u64) + Send + Sync + 'static,
+        stop: impl Future<Output = ()>,
+    ) -> Result<Written> {
         let on_sent: OnSent = Arc::new(on_sent);
         let version @ (size, _) = version_of(&file)?;
         let file = Arc::new(file);
         if size <= MAX_SINGLE_PUT_BYTES {
-            return self
-                .put_with(bucket, key, hashed(&file, 0, size, on_sent).await?, options)
-                .await;
+            let payload = hashed(&file, 0, size, on_sent).await?;
+            return until(stop, self.put_with(bucket, key, payload, options)).await;
         }
         let upload = self.begin_upload(bucket, key, options.content_type).await.map_err(unsent)?;
         let written = async {
@@ -82,7 +96,7 @@ impl<R: Route> Client<R> {
             }
             self.complete_upload(&upload, &parts, options.condition).await
         };
-        let written = written.await;
+        let written = until(stop, written).await;
         if written.is_err() {
             // If this fails too, the parts stay until a lifecycle rule or an operator aborts them.
             let _ = self.abort_upload(&upload).await;
@@ -175,6 +189,16 @@ impl<R: Route> Client<R> {
     }
 }
 
+async fn until(
+    stop: impl Future<Output = ()>,
+    put: impl Future<Output = Result<Written>>,
+) -> Result<Written> {
+    match select(pin!(stop), Box::pin(put)).await {
+        Either::Left(_) => Err(Error::Unknown("it was interrupted".into())),
+        Either::Right((written, _)) => written,
+    }
+}
+
 async fn hashed(file: &Arc<File>, start: u64, size: u64, on_sent: OnSent) -> Result<Payload> {
     let file = file.clone();
     let payload =
@@ -184,8 +208,4 @@ async fn hashed(file: &Arc<File>, start: u64, size: u64, on_sent: OnSent) -> Res
 
 fn version_of(file: &File) -> Result<(u64, SystemTime)> {
     file.metadata().and_then(|about| Ok((about.len(), about.modified()?))).map_err(unreadable)
-}
-
-fn unreadable(error: io::Error) -> Error {
-    Error::Invalid(format!("cannot read the file: {error}"))
 }

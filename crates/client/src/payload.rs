@@ -3,8 +3,8 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::os::unix::fs::FileExt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
@@ -33,6 +33,8 @@ pub(crate) type OnSent = Arc<dyn Fn(u64) + Send + Sync>;
 struct Meter {
     furthest_bytes: AtomicU64,
     on_sent: OnSent,
+    /// Why the file could not be read.
+    failure: OnceLock<String>,
 }
 
 impl Meter {
@@ -70,7 +72,11 @@ impl Payload {
         for offset in (0..size).step_by(CHUNK_BYTES as usize) {
             hasher.update(read_chunk(&file, start + offset, start + size)?);
         }
-        let meter = Arc::new(Meter { furthest_bytes: AtomicU64::new(0), on_sent });
+        let meter = Arc::new(Meter {
+            furthest_bytes: AtomicU64::new(0),
+            on_sent,
+            failure: OnceLock::new(),
+        });
         Ok(Payload(Source::File { file, start, size, sha256: hasher.finalize().into(), meter }))
     }
 
@@ -89,6 +95,12 @@ impl Payload {
         }
     }
 
+    /// Why its file could not be sent whole, if that was no server's fault.
+    pub(crate) fn failure(&self) -> Option<crate::Error> {
+        let Source::File { meter, .. } = &self.0 else { return None };
+        meter.failure.get().map(crate::error::unreadable)
+    }
+
     /// A fresh body. A file counts in `sent_bytes` how far the connection has taken it.
     pub(crate) fn body(&self, sent_bytes: &Arc<AtomicU64>) -> Body {
         let (file, start, size, meter) = match &self.0 {
@@ -102,8 +114,9 @@ impl Payload {
         let chunks = offsets.and_then(move |offset| {
             sent_bytes.store(offset, Ordering::Relaxed);
             meter.reach(size.min(offset + CHUNK_BYTES));
-            let file = file.clone();
-            let read = move || read_chunk(&file, start + offset, start + size);
+            let (file, meter) = (file.clone(), meter.clone());
+            let note = move |error: &io::Error| _ = meter.failure.set(error.to_string());
+            let read = move || read_chunk(&file, start + offset, start + size).inspect_err(note);
             async move { tokio::task::spawn_blocking(read).await? }
         });
         Either::Right(UnsyncBoxBody::new(StreamBody::new(chunks.map_ok(Frame::data))))

@@ -111,6 +111,14 @@ impl Request {
         }
     }
 
+    /// The same read of an object, which its bucket cannot make wait. That would look like a silent server.
+    pub(crate) fn without_waiting(&self) -> Option<Request> {
+        let may_wait_unasked = self.is_for_object
+            && self.effect == Effect::Read
+            && self.headers.iter().all(|(name, _)| name != "prefer");
+        may_wait_unasked.then(|| self.clone().header_if("prefer", Some("wait=0")))
+    }
+
     pub(crate) fn query(&self) -> String {
         let params = self.params.iter().map(|(name, value)| format!("{name}={value}"));
         params.collect::<Vec<_>>().join("&")

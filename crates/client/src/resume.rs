@@ -67,7 +67,8 @@ impl Client {
     ) -> Result<Option<Reader>> {
         let Some(download) = self.open(bucket, key, id, span).await? else { return Ok(None) };
         let size = download.info.size;
-        let remaining = span.map_or(Ok(0..size), |span| span.within(size));
+        // The last bytes of an empty value are all of it.
+        let remaining = span.filter(|_| size > 0).map_or(Ok(0..size), |span| span.within(size));
         let remaining = remaining.map_err(Error::malformed)?;
         let bucket = bucket.to_owned();
         let key = key.to_owned();

@@ -12,7 +12,7 @@ use shardwright_api::{
 };
 
 use crate::auth::caller::Caller;
-use crate::auth::keys;
+use crate::auth::{issuers, keys};
 use crate::body::payload::Payload;
 use crate::head::header;
 use crate::object::stored;
@@ -49,6 +49,13 @@ pub async fn change(
         access.keys.retain(|key| key.id != founder.id);
         for key in access.keys.iter().filter(|key| !key.secret.0.is_empty()) {
             keys::check_restored(key).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
+        }
+        for key in access.keys.iter_mut().map(std::sync::Arc::make_mut) {
+            let claimed = key.issuer.as_deref().unwrap_or(author.id());
+            key.issuer = Some(issuers::restored(claimed, author.id()));
+        }
+        for (_, token) in &mut access.tokens {
+            token.issuer = issuers::restored(&token.issuer, author.id());
         }
         let revoked = access.revoked_keys.iter().map(|key| &key.id).chain(&access.retired);
         keys::announce(before_revoking, revoked.cloned().collect()).await?;

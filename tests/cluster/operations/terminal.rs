@@ -52,6 +52,17 @@ async fn deleting_a_directory_needs_a_yes() {
 }
 
 #[tokio::test]
+async fn deleting_a_directory_needs_a_yes_although_its_output_is_piped() {
+    let cluster = Cluster::new(1).await;
+    cluster.client().put(BUCKET, "old/1", "value").await.unwrap();
+    let (rm, mut shell) = (command(&cluster, &format!("rm -r {BUCKET}/old")), Command::new("sh"));
+    shell.args(["-c", "\"$@\" 2>&1 | cat", "sh"]).arg(rm.get_program()).args(rm.get_args());
+    let (_, screen) = at_keyboard(shell, Some("\n")).await;
+    assert!(screen.contains("Delete 1 objects"), "{screen}");
+    assert!(cluster.client().head(BUCKET, "old/1").await.unwrap().is_some());
+}
+
+#[tokio::test]
 async fn long_commands_draw_bars() {
     let mut cluster = two_sets(3).await;
     let (file, value) = (cluster.site.path("file"), Value::fresh(20 * MIB).bytes());

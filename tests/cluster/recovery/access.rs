@@ -109,7 +109,7 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
         (keys, [with_token(cluster, &revoked_token).await, with_token(cluster, &good_token).await])
     };
     assert_eq!(statuses().await, ([403, 403], [403, 403]));
-    assert_eq!(status(cluster, "GET", "/k", |it| it).await, 403);
+    assert_eq!(status(cluster, "GET", "", |it| it).await, 403);
     assert_eq!(with_token(cluster, &token(cluster).await).await, 200);
     let suspended = run(cluster, "key confirm").await;
     assert!(
@@ -127,7 +127,7 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
     run(cluster, "key confirm --all").await;
     assert_eq!(statuses().await, ([403, 200], [403, 200]));
     assert_eq!(with_token(cluster, &lost_token).await, 403);
-    assert_eq!(status(cluster, "GET", "/k", |it| it).await, 200);
+    assert_eq!(status(cluster, "GET", "", |it| it).await, 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
@@ -174,7 +174,7 @@ async fn a_bucket_that_is_closed_again_after_a_recovery_is_not_opened_by_a_confi
     assert!(run(&cluster, "key confirm").await.contains("bucket test:"));
     set_acl(&cluster, "private").await;
     run(&cluster, "key confirm --all").await;
-    assert_eq!(status(&cluster, "GET", "/k", |it| it).await, 403);
+    assert_eq!(status(&cluster, "GET", "", |it| it).await, 403);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

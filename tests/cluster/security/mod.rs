@@ -4,6 +4,7 @@ mod administration;
 mod https;
 mod keys;
 mod reused_names;
+mod rights;
 mod rotation;
 mod secrets;
 mod strangers;

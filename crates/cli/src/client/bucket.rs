@@ -42,7 +42,7 @@ pub enum Action {
     Versioning {
         /// The bucket's name.
         bucket: String,
-        /// Keep no further versions. Those that it has stay.
+        /// Keep no further versions. A write then destroys its key's version `null`; the others stay.
         #[arg(long)]
         suspend: bool,
     },
@@ -87,7 +87,10 @@ impl Bucket {
         };
         let done = match self.action {
             Action::Create { bucket } => {
-                client.create_bucket(&bucket).await.map(|_| format!("created {bucket}"))
+                let say = |is_new| {
+                    if is_new { format!("created {bucket}") } else { format!("{bucket} exists") }
+                };
+                client.create_bucket(&bucket).await.map(|position| say(position.is_some()))
             }
             Action::Open { bucket, mut prefix } => {
                 prefix.extend(prefix.is_empty().then(String::new));

@@ -127,6 +127,29 @@ impl Connect {
         (self.cluster.is_some() || self.endpoints.is_empty()).then(|| self.path())
     }
 
+    /// The same, if the change that has been made is to be noted there. `--endpoints` may have led to
+    /// another cluster, such as a clone, so the file's own servers are asked whether they have it.
+    pub async fn file_to_update(
+        &self,
+        has_change: impl Fn(&Status) -> bool,
+    ) -> Result<Option<PathBuf>> {
+        let path = self.cluster_file_path();
+        if path.is_none() || self.endpoints.is_empty() {
+            return Ok(path);
+        }
+        let listed = self.cluster_file()?.endpoints();
+        let is_meant = self.endpoints.iter().all(|endpoint| listed.contains(endpoint))
+            || fetch_status(&listed, &self.resolve()?.1).await.is_ok_and(|it| has_change(&it));
+        if !is_meant {
+            eprintln!(
+                "{} is left as it is, since its servers do not show this change. If they are the same \
+                 cluster, run this again without --endpoints.",
+                self.path().display()
+            );
+        }
+        Ok(path.filter(|_| is_meant))
+    }
+
     fn path(&self) -> PathBuf {
         let given = self.cluster.as_deref().unwrap_or(Path::new(ClusterFile::DEFAULT_DIR));
         let is_dir = self.cluster.is_none() || given.is_dir();

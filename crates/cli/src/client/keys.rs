@@ -232,10 +232,9 @@ impl<New: Args + Into<NewCredential>> Action<New> {
                 }
             }
             Action::Revoke { id } => {
-                let (_, config) = connect.resolve()?;
+                let is_in_file = connect.cluster_file().is_ok_and(|file| file.access_key == id);
                 client.revoke_credential(&id).await.map_err(write_failed)?;
-                if let Some(path) = connect.cluster_file_path().filter(|_| id == config.access_key)
-                {
+                if let Some(path) = connect.cluster_file_path().filter(|_| is_in_file) {
                     eprintln!("That was the key in {}. Put another one there.", path.display());
                 }
             }
@@ -265,7 +264,11 @@ fn line(listed: &ListedCredential) -> String {
     };
     let places = grant.buckets.as_ref().map(|all| Vec::from_iter(all.iter().map(place)).join(","));
     let places = places.as_deref().map_or("*", |it| if it.is_empty() { "(deleted)" } else { it });
-    let issuer = issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
+    let mut issuer =
+        issuer.as_ref().map(|issuer| format!("issued by {issuer}")).unwrap_or_default();
+    if !listed.restored_by.is_empty() {
+        issuer += &format!(", restored by {}", listed.restored_by.join(" and "));
+    }
     let class = class.map_or("", WriteClass::name);
     let expiry = expires_ms.map(describe_expiry).unwrap_or_default();
     let suspended = if listed.suspended { "suspended  " } else { "" };

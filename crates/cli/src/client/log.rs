@@ -120,15 +120,21 @@ async fn read(
     limit: Option<usize>,
     view: &View,
 ) -> Result<()> {
-    let mut from = match from {
-        Some(from) => from,
-        None => first_kept(client, 1, view).await?,
-    };
+    let (mut seeks_oldest, mut from) = (from.is_none(), from.unwrap_or(1));
     let mut wanted = limit.unwrap_or(usize::MAX);
     while wanted > 0 {
         let page = wanted.min(PAGE_LINES);
         let query = LogQuery { from, limit: Some(page), appends_only: view.appends };
-        let lines = client.read_log_within(query, &view.scope()).await?;
+        let lines = match client.read_log_within(query, &view.scope()).await {
+            Err(Error::Refused(Refusal { oldest: Some(oldest), .. }))
+                if seeks_oldest && oldest > from =>
+            {
+                from = oldest;
+                continue;
+            }
+            lines => lines?,
+        };
+        seeks_oldest = false;
         for line in &lines {
             view.print(client, line).await?;
             from = line.position + 1;

@@ -7,6 +7,7 @@ pub mod connect;
 mod destination;
 mod expiry;
 pub mod fetch_status;
+mod interruption;
 mod keys;
 mod log;
 mod lost;

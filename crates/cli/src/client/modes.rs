@@ -71,13 +71,22 @@ impl Wait {
     /// Returns what to tell the user.
     pub async fn run(&self, client: &Client) -> Result<String> {
         let Wait { bucket, wait, prefix } = self;
-        if let Some(prefix) = prefix {
+        let done = if let Some(prefix) = prefix {
             client.set_mode(bucket, prefix, *wait).await?;
-            return Ok(describe(bucket, (prefix, *wait)));
-        }
-        let wait_s = if let Mode::Wait(Some(wait_s)) = *wait { wait_s } else { 0 };
-        client.set_wait(bucket, wait_s).await?;
-        Ok(describe_wait(bucket, wait_s))
+            describe(bucket, (prefix, *wait))
+        } else {
+            let wait_s = if let Mode::Wait(Some(wait_s)) = *wait { wait_s } else { 0 };
+            client.set_wait(bucket, wait_s).await?;
+            describe_wait(bucket, wait_s)
+        };
+        let mut waits = client.modes(bucket).await?.waits;
+        waits.retain(|other, _| {
+            prefix.as_ref().is_none_or(|it| other.starts_with(it) && other != it)
+        });
+        let but = |(other, &wait_s): (&String, _)| {
+            format!("\nbut {}", describe(bucket, (other, Mode::Wait(Some(wait_s)))))
+        };
+        Ok(done + &String::from_iter(waits.iter().map(but)))
     }
 }
 

@@ -12,6 +12,7 @@ use shardwright_client::{
 };
 
 use super::connect::{Connect, write_failed};
+use super::interruption::Interruption;
 use super::{streams, units};
 use crate::progress::byte_bar;
 use crate::terminal::printable;
@@ -83,7 +84,9 @@ impl Put {
         let options = PutOptions { condition, content_type: self.content_type };
         let bar = byte_bar("Sending", bytes);
         let sending = bar.clone();
-        let written = client.put_file(bucket, key, file, options, move |more| sending.inc(more));
+        let (on_sent, mut interruption) = (move |more| sending.inc(more), Interruption::catch()?);
+        let written =
+            client.put_file_until(bucket, key, file, options, on_sent, interruption.wait());
         let written = written.await.map_err(write_failed)?;
         bar.finish_and_clear();
         let name = &self.name;

@@ -71,7 +71,7 @@ impl Rm {
                 "would delete {count} objects ({bytes}) from {name}"
             )?);
         }
-        if !self.yes && io::stdin().is_terminal() && io::stderr().is_terminal() {
+        if !self.yes && io::stdin().is_terminal() {
             self.ask(client).await?;
         }
         let bar = bar("{pos} of {len}{msg} objects", 0).with_prefix("Deleting");
@@ -115,7 +115,11 @@ impl Rm {
             Ok(false) => " This cannot be undone.",
             Err(_) => "",
         };
-        eprint!("Delete {count} objects ({bytes}) from {}?{fate} [y/N] ", self.name);
+        // Standard error may lead elsewhere than to the terminal that answers.
+        let question = format!("Delete {count} objects ({bytes}) from {}?{fate} [y/N] ", self.name);
+        if rustix::io::write(io::stdin(), question.as_bytes()).is_err() {
+            eprint!("{question}");
+        }
         let mut answer = String::new();
         io::stdin().read_line(&mut answer)?;
         ensure!(["y", "yes"].contains(&&*answer.trim().to_lowercase()), "nothing was deleted");

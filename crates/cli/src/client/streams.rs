@@ -3,13 +3,15 @@
 use std::fmt::Display;
 use std::fs::{self, File};
 use std::io::{self, IsTerminal, Read, Write};
-use std::os::unix::fs::{FileExt, PermissionsExt};
+use std::os::fd::AsFd;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Error, Result, anyhow};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use indicatif::ProgressBar;
 use shardwright_client::{Payload, Reader};
 
+use super::interruption::Interruption;
 use crate::progress::byte_bar;
 
 /// As many as Linux follows.
@@ -50,21 +52,38 @@ pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()>
     let is_on_screen = named(path).is_none() && io::stdout().is_terminal();
     let bar = if is_on_screen { ProgressBar::hidden() } else { byte_bar("Fetching", bytes) };
     let Some(path) = named(path) else {
-        return copy(reader, bar.wrap_write(io::stdout())).await.map_err(incomplete(STDOUT));
+        return copy(reader, bar.wrap_write(io::stdout()), || "cannot write".into())
+            .await
+            .map_err(incomplete(STDOUT));
     };
     let cannot = || format!("cannot write {}", path.display());
     let path = &behind_links(path);
     let existing = fs::symlink_metadata(path).ok();
     if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
         // A device, a pipe or an open descriptor must be written through, not replaced.
-        let copied = copy(reader, bar.wrap_write(File::create(path).with_context(cannot)?)).await;
+        let output = open_through(path).with_context(cannot)?;
+        let copied = copy(reader, bar.wrap_write(output), cannot).await;
         return copied.map_err(incomplete(path.display()));
     }
-    let permissions = existing.map_or(fs::Permissions::from_mode(0o666), |file| file.permissions());
+    let mut interruption = Interruption::catch()?;
+    let kept = existing.as_ref().map(fs::Metadata::permissions);
+    let permissions = kept.unwrap_or(fs::Permissions::from_mode(0o666));
     let dir = path.parent().unwrap_or(Path::new("."));
     let partial = tempfile::Builder::new().permissions(permissions).tempfile_in(dir);
     let mut partial = partial.with_context(cannot)?;
-    copy(reader, bar.wrap_write(&mut partial)).await?;
+    tokio::select! {
+        biased;
+        () = interruption.wait() => bail!("it was interrupted"),
+        copied = copy(reader, bar.wrap_write(partial.as_file_mut()), cannot) => copied?,
+    }
+    // The umask has narrowed its mode. The rest is safe to give back only to the same group.
+    if let Some(old) = existing
+        && [Some(old.uid()), None]
+            .into_iter()
+            .any(|owner| fchown(&partial, owner, Some(old.gid())).is_ok())
+    {
+        _ = partial.as_file().set_permissions(fs::Permissions::from_mode(old.mode() & 0o777));
+    }
     // Some file systems report a failed write only now, and the caller may go on to delete the object.
     partial.as_file().sync_all().with_context(cannot)?;
     partial.persist(path).with_context(cannot)?;
@@ -98,11 +117,25 @@ fn behind_links(path: &Path) -> PathBuf {
     path
 }
 
-async fn copy(mut reader: Reader, mut output: impl Write) -> Result<()> {
-    while let Some(chunk) = reader.chunk().await? {
-        output.write_all(&chunk)?;
+/// Opening a descriptor's file anew would lose its place, and empty what `>>` was to append to.
+fn open_through(path: &Path) -> io::Result<File> {
+    let stdout = File::from(io::stdout().as_fd().try_clone_to_owned()?);
+    let (wanted, open) = (path.metadata()?, stdout.metadata()?);
+    match (wanted.dev(), wanted.ino()) == (open.dev(), open.ino()) {
+        true => Ok(stdout),
+        false => File::options().write(true).append(wanted.is_file()).open(path),
     }
-    Ok(output.flush()?)
+}
+
+async fn copy(
+    mut reader: Reader,
+    mut output: impl Write,
+    cannot: impl Fn() -> String,
+) -> Result<()> {
+    while let Some(chunk) = reader.chunk().await? {
+        output.write_all(&chunk).with_context(&cannot)?;
+    }
+    output.flush().with_context(cannot)
 }
 
 pub fn named(path: Option<&Path>) -> Option<&Path> {

@@ -334,18 +334,6 @@ pub(super) fn save_key(file: &Path, key: &str, value: &impl serde::Serialize) ->
         Some(span) => text.replace_range(span, &value),
         None => text.insert_str(0, &format!("{key} = {value}\n")),
     }
-    let replace = || {
-        let (file, old) = (file.canonicalize()?, file.metadata()?);
-        let draft = file.with_extension("draft");
-        fs::write(&draft, &text)?;
-        // An owner need not be in its file's group, which matters only if its rights differ from everybody's.
-        let group = Some(old.gid()).filter(|_| (old.mode() >> 3) & 7 != old.mode() & 7);
-        std::os::unix::fs::chown(&draft, Some(old.uid()), Some(old.gid()))
-            .or_else(|_| std::os::unix::fs::chown(&draft, Some(old.uid()), group))?;
-        fs::set_permissions(&draft, old.permissions())?;
-        fs::File::open(&draft)?.sync_all()?;
-        fs::rename(draft, &file)?;
-        fs::File::open(file.parent().expect("a file is in a directory"))?.sync_all()
-    };
-    replace().with_context(|| format!("cannot change `{key}` in {}", file.display()))
+    crate::files::rewrite(file, &text)
+        .with_context(|| format!("cannot change `{key}` in {}", file.display()))
 }

@@ -119,6 +119,7 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
         BucketSetting::Public(is_public) => {
             format!("set the ACL of {bucket} to {}", acl(*is_public))
         }
+        BucketSetting::Listable => format!("set the ACL of {bucket} to {}", acl(true)),
         BucketSetting::Wait(wait_s) => format!("have reads of {bucket} wait for up to {wait_s} s"),
         BucketSetting::Mode { prefix, mode } => format!("set {prefix:?} in {bucket} to {mode:?}"),
         BucketSetting::Versioning(state) => format!("set the versioning of {bucket} to {state:?}"),

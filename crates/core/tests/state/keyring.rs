@@ -126,7 +126,7 @@ fn a_bucket_gets_its_acl_when_it_is_created_and_not_when_it_is_created_again() {
         assert_eq!(story.write([*create(bucket, is_public)]), [outcome.map(Position)]);
     }
     let configs = &story.state.meta.catalog.configs;
-    assert!(configs["open"].is_public && !configs.contains_key("b"));
+    assert!(configs["open"].acl.is_public() && !configs.contains_key("b"));
 }
 
 #[test]

@@ -13,7 +13,7 @@ use shardwright_api::{
     token_serial,
 };
 
-use crate::auth::{expiry, token};
+use crate::auth::{expiry, issuers, token};
 use crate::options::BeforeRevoking;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
@@ -245,6 +245,7 @@ async fn list(
 }
 
 fn listed_key(key: &Credential) -> ListedCredential {
+    let (issuer, restorers) = key.issuer.as_deref().map(issuers::split).unzip();
     ListedCredential {
         id: key.id.clone(),
         kind: CredentialKind::Key,
@@ -252,7 +253,8 @@ fn listed_key(key: &Credential) -> ListedCredential {
         // Nobody issued the founding key, and its age is not known.
         created_ms: key.issuer.is_some().then_some(key.created_ms),
         expires_ms: None,
-        issuer: key.issuer.clone(),
+        issuer,
+        restored_by: restorers.unwrap_or_default(),
         grant: key.grant.clone(),
         class: key.class,
         suspended: false,
@@ -260,13 +262,15 @@ fn listed_key(key: &Credential) -> ListedCredential {
 }
 
 fn listed_token((serial, token): (TokenSerial, TokenRecord)) -> ListedCredential {
+    let (issuer, restored_by) = issuers::split(&token.issuer);
     ListedCredential {
         id: token_id(serial),
         kind: CredentialKind::Token,
         label: token.label,
         created_ms: Some(token.created_ms),
         expires_ms: token.terms.expires_ms,
-        issuer: Some(token.issuer),
+        issuer: Some(issuer),
+        restored_by,
         grant: token.terms.grant,
         class: token.terms.class,
         suspended: false,

@@ -9,7 +9,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{BucketConfig, BucketSetting, Change, Condition, Refusal, Service};
+use shardwright_api::{Acl, BucketConfig, BucketSetting, Change, Condition, Refusal, Service};
 
 use crate::bucket::owner::owner;
 use crate::bucket::{cors, lifecycle, policy, versioning};
@@ -58,6 +58,20 @@ pub async fn current(service: &dyn Service, name: &str) -> S3Result<Arc<BucketCo
     match buckets.iter().any(|bucket| bucket.name == name) {
         true => Ok(service.bucket(name).unwrap_or_default()),
         false => Err(from_service(Refusal::NoSuchBucket.into())),
+    }
+}
+
+/// Whether a request for the ACL `public-read` has anything to change. A bucket that it opened before
+/// level 12 stays open, since tools repeat their settings. No other is ever opened in that way.
+pub async fn needs_public_acl(service: &dyn Service, name: &str) -> S3Result<bool> {
+    let config = service.current_bucket(name).await.map_err(from_service)?;
+    match config.is_some_and(|config| config.acl == Acl::Open) {
+        false if service.level() < Acl::LISTABLE_LEVEL => Err(s3_error!(
+            NotImplemented,
+            "a bucket can get the ACL public-read only after `shardwright cluster upgrade`; \
+             to let anyone read its objects, use `shardwright bucket open` or a policy"
+        )),
+        is_open => Ok(!is_open),
     }
 }
 
@@ -299,14 +313,18 @@ impl S3 for Configs {
             (None, Some(acl)) => policy::is_public(owner(), &acl.grants.unwrap_or_default())?,
             _ => return Err(s3_error!(InvalidRequest, "give either x-amz-acl or a document")),
         };
-        self.set(admin, request.input.bucket, BucketSetting::Public(is_public)).await
+        if is_public && !needs_public_acl(&*self.0, &request.input.bucket).await? {
+            return Ok(S3Response::new(PutBucketAclOutput::default()));
+        }
+        let acl = if is_public { Acl::Listable } else { Acl::Private };
+        self.set(admin, request.input.bucket, acl.setting()).await
     }
 
     async fn get_bucket_acl(
         &self,
         request: S3Request<GetBucketAclInput>,
     ) -> S3Result<S3Response<GetBucketAclOutput>> {
-        let is_public = self.current(&request.input.bucket).await?.is_public;
+        let is_public = self.current(&request.input.bucket).await?.acl.is_public();
         let grants = Some(policy::grants(owner(), is_public));
         Ok(S3Response::new(GetBucketAclOutput { grants, owner: Some(owner()) }))
     }

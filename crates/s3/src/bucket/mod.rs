@@ -65,6 +65,9 @@ impl S3 for Buckets {
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
         let is_public =
             acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
+        if is_public {
+            config::needs_public_acl(&*self.service, &bucket).await?;
+        }
         // Before level 12, the tags need a record of their own.
         let is_whole = tags.is_empty() || write_id::settles(&*self.service);
         let create = match object_lock_enabled_for_bucket {

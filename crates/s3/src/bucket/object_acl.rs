@@ -5,7 +5,7 @@
 
 use s3s::dto::{AccessControlPolicy, Grant};
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{Key, Service};
+use shardwright_api::{Acl, Key, Service};
 
 use crate::bucket::owner::owner;
 use crate::bucket::policy;
@@ -33,10 +33,10 @@ pub async fn check_canned(service: &dyn Service, request: &Request<'_>) -> S3Res
         return Ok(());
     };
     // `private` is allowed under a policy that opens the object, as in S3, but not in a bucket
-    // whose ACL is `public-read`.
+    // that its ACL opens.
     let is_honoured = match service.current_bucket(bucket).await.map_err(from_service)? {
         config if acl == "public-read" => config.is_some_and(|config| config.is_open(key)),
-        config => config.is_none_or(|config| !config.is_public),
+        config => config.is_none_or(|config| config.acl != Acl::Open),
     };
     if is_honoured { Ok(()) } else { Err(unsupported()) }
 }
@@ -47,5 +47,8 @@ async fn is_open(service: &dyn Service, Key { bucket, key }: &Key) -> S3Result<b
 }
 
 fn unsupported() -> S3Error {
-    s3_error!(NotImplemented, "an object cannot be more or less public than its bucket makes it")
+    s3_error!(
+        NotImplemented,
+        "an object cannot be more or less public than its bucket makes it; objects are opened by `shardwright bucket open` or a policy"
+    )
 }

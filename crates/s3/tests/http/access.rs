@@ -7,10 +7,16 @@ use std::time::Duration;
 use hmac::{Hmac, KeyInit, Mac};
 use serde_json::json;
 use sha2::Sha256;
-use shardwright_api::{Grant, Right, Secret, Terms, token_id};
+use shardwright_api::{Acl, Grant, Right, Secret, Terms, token_id};
 use socket2::SockRef;
 
 use crate::client::{Request, Server, request};
+
+/// Makes `pail` a bucket that got the ACL `public-read` from an earlier release.
+pub fn open_by_acl(server: &Server) {
+    let mut state = server.memory.state.lock();
+    Arc::make_mut(state.configs.entry("pail".into()).or_default()).acl = Acl::Open;
+}
 
 pub fn set_acl(server: &Server, acl: &str) {
     server.send(request("PUT /pail?acl").header("x-amz-acl", acl)).expect(200);
@@ -120,7 +126,7 @@ fn an_encoder_that_hangs_up_in_the_middle_of_a_body_stores_nothing() {
 #[test]
 fn a_stranger_cannot_keep_a_read_waiting_until_the_bucket_is_closed() {
     let server = Server::start();
-    set_acl(&server, "public-read");
+    open_by_acl(&server);
     let read = request("GET /pail/a").body("?").header("expect", "100-continue").anonymous();
     let mut connection = server.connect();
     connection.write(&read.head_bytes());
@@ -194,14 +200,18 @@ fn no_answer_lets_a_browser_guess_its_type() {
 }
 
 #[test]
-fn creating_a_bucket_again_does_not_open_it() {
+fn below_level_12_the_acl_opens_no_bucket_and_leaves_an_open_one_open() {
     let server = Server::start();
-    let create = |name| request(&format!("PUT /{name}")).header("x-amz-acl", "public-read");
-    server.refuses(create("pail"), 409, "BucketAlreadyOwnedByYou");
-    server.refuses(request("GET /pail").anonymous(), 403, "AccessDenied");
-    for again in [create("tub"), create("tub"), request("PUT /tub")] {
+    let publish = |line| request(line).header("x-amz-acl", "public-read");
+    server.send(request("PUT /pail/a").body("value")).expect(200);
+    for line in ["PUT /pail", "PUT /pail?acl", "PUT /tub"] {
+        server.refuses(publish(line), 501, "NotImplemented");
+    }
+    server.refuses(request("GET /pail/a").anonymous(), 403, "AccessDenied");
+    open_by_acl(&server);
+    for again in [publish("PUT /pail"), publish("PUT /pail?acl"), request("PUT /pail")] {
         server.send(again).expect(200);
-        server.send(request("GET /tub").anonymous()).expect(200);
+        server.send(request("GET /pail/a").anonymous()).expect(200);
     }
 }
 
@@ -210,7 +220,7 @@ fn an_open_bucket_is_not_said_to_have_been_made_private() {
     let server = Server::start();
     let create = || request("PUT /pail").header("x-amz-acl", "private");
     server.send(create()).expect(200);
-    set_acl(&server, "public-read");
+    open_by_acl(&server);
     server.refuses(create(), 409, "BucketAlreadyOwnedByYou");
 }
 
@@ -219,7 +229,7 @@ fn a_server_that_has_not_heard_of_a_buckets_opening_calls_none_of_its_objects_pr
     let server = Server::start();
     server.send(request("PUT /pail/a").body("value")).expect(200);
     let private = server.send(request("GET /pail/a?acl")).expect(200).text().to_owned();
-    set_acl(&server, "public-read");
+    open_by_acl(&server);
     let lag = || server.memory.state.lock().lagging_configs = Some(Default::default());
     lag();
     assert!(server.send(request("GET /pail/a?acl")).expect(200).text().contains("AllUsers"));
@@ -238,7 +248,7 @@ fn a_server_that_has_not_heard_of_a_buckets_opening_calls_none_of_its_objects_pr
 fn a_server_that_still_takes_a_bucket_for_open_shows_nothing_that_was_put_since() {
     let server = Server::start();
     let with_token = encoder(&server);
-    set_acl(&server, "public-read");
+    open_by_acl(&server);
     let open = server.memory.state.lock().configs.clone();
     set_acl(&server, "private");
     server.send(request("PUT /pail/secret").body("secret")).expect(200);
@@ -378,4 +388,24 @@ fn a_forged_token_loses_its_open_requests_when_the_signing_key_is_discarded() {
         assert_eq!(String::from_utf8_lossy(&follower.rest()), "");
         reader.answer(false).expect(403);
     }
+}
+
+#[test]
+fn a_slow_body_does_not_let_a_url_delete_or_copy_after_its_expiry() {
+    let server = Server::start();
+    server.send(request("PUT /pail/a").body("value")).expect(200);
+    let copy = request("PUT /pail/b").header("x-amz-copy-source", "/pail/a");
+    let connections = [request("DELETE /pail/a"), copy].map(|request| {
+        let mut connection = server.connect();
+        connection.write(&request.presigned(2).swap_body("?").head_bytes());
+        connection
+    });
+    let position = server.position();
+    std::thread::sleep(Duration::from_millis(3100));
+    for mut connection in connections {
+        connection.write(b"?");
+        connection.answer(false).expect(403);
+    }
+    assert_eq!(server.position(), position);
+    server.send(request("DELETE /pail/a").presigned(60).swap_body("?")).expect(204);
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::access::{encoder, set_acl};
+use crate::access::{encoder, open_by_acl};
 use crate::client::{Request, Server, request};
 
 fn put_cors(more: &str) -> Request {
@@ -14,7 +14,7 @@ fn put_cors(more: &str) -> Request {
 #[test]
 fn every_spelling_of_a_path_gets_the_same_headers_and_no_failure_is_cached() {
     let server = Server::start();
-    set_acl(&server, "public-read");
+    open_by_acl(&server);
     server.send(put_cors("")).expect(200);
     server.send(request("PUT /pail/live/1.ts").header("cache-control", "max-age=9")).expect(200);
     let get =

@@ -97,7 +97,8 @@ impl State {
                 unreachable!("no test here has redundant encoders")
             }
             Command::CreateBucket { bucket, is_public } if self.buckets.contains_key(&bucket) => {
-                let was_public = self.configs.get(&bucket).is_some_and(|config| config.is_public);
+                let was_public =
+                    self.configs.get(&bucket).is_some_and(|config| config.acl.is_public());
                 return Err(match was_public == is_public {
                     true => Refusal::BucketExists,
                     false => Refusal::BucketHasOtherAcl,
@@ -105,7 +106,7 @@ impl State {
             }
             Command::CreateBucket { bucket, is_public } => {
                 if is_public {
-                    let config = BucketConfig { is_public, ..BucketConfig::default() };
+                    let config = BucketConfig { acl: is_public.into(), ..BucketConfig::default() };
                     self.configs.insert(bucket.clone(), Arc::new(config));
                 }
                 self.buckets.insert(bucket.clone(), BTreeMap::new());

@@ -16,7 +16,7 @@ const FOREIGN: [&str; 8] = [
 
 fn open_bucket() -> Server {
     let server = Server::start();
-    server.send(request("PUT /pail?acl").header("x-amz-acl", "public-read")).expect(200);
+    crate::access::open_by_acl(&server);
     server.send(request("PUT /pail/a").body("value")).expect(200);
     server
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shardwright_s3::Limits;
 
-use crate::access::{encoder, set_acl};
+use crate::access::{encoder, open_by_acl, set_acl};
 use crate::client::{Request, Server, request};
 
 fn waiting(line: &str) -> Request {
@@ -101,7 +101,7 @@ fn a_slow_lookup_does_not_outlast_the_readers_right() {
     };
     for (number, end) in [close, expire, revoke].into_iter().enumerate() {
         let server = Server::start();
-        set_acl(&server, "public-read");
+        open_by_acl(&server);
         server.send(request("PUT /pail/a").body("secret")).expect(200);
         let read = match number {
             0 => request("GET /pail/a").anonymous(),

@@ -8,12 +8,14 @@ mod plan;
 
 use std::io::{self, Write};
 use std::sync::OnceLock;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use futures::{StreamExt, stream};
 use shardwright_client::{Client, Condition, Error, Position};
 use time::OffsetDateTime;
+use tokio::sync::Semaphore;
 
 use self::plan::{Change, Plan};
 use super::connect::write_failed;
@@ -23,6 +25,11 @@ use crate::progress::bar;
 use crate::terminal::printable;
 
 const WRITES_AT_ONCE: usize = 32;
+/// What is copied at once. More would only wait in the servers, until those turn it away.
+const BYTES_AT_ONCE: u64 = 64 << 20;
+const LARGE_COPIES_AT_ONCE: u64 = 4;
+/// How long it waits for servers that answer nothing but `SlowDown` for a key.
+const PATIENCE: Duration = Duration::from_secs(300);
 /// How often a key is written, if somebody else changes it.
 const ATTEMPTS: usize = 8;
 
@@ -118,7 +125,11 @@ impl Rewind {
         let bar = bar("{pos} of {len} objects, {eta} left", changes.len() as u64)
             .with_prefix("Rewinding");
         let make = async |change @ Change { key, .. }: &Change| {
-            let made = make(client, bucket, change).await;
+            let began = Instant::now();
+            let mut made = make(client, bucket, change).await;
+            while matches!(made, Err(Error::Overloaded(_))) && began.elapsed() < PATIENCE {
+                made = make(client, bucket, change).await;
+            }
             made.map(|()| bar.inc(1)).map_err(write_failed).with_context(|| {
                 format!(
                     "cannot rewind {}; to go on, repeat this with --to-position {position}",
@@ -127,10 +138,15 @@ impl Rewind {
             })
         };
         // After a failure no write is begun, but those that are under way are settled.
-        let failure = OnceLock::new();
+        let (failure, room) = (OnceLock::new(), Semaphore::new(BYTES_AT_ONCE as usize));
         stream::iter(changes.iter().take_while(|_| failure.get().is_none()))
             .for_each_concurrent(WRITES_AT_ONCE, async |change| {
-                if let Err(error) = make(change).await {
+                let bytes = change.version.as_ref().map_or(0, |version| version.size);
+                let _room =
+                    room.acquire_many(bytes.min(BYTES_AT_ONCE / LARGE_COPIES_AT_ONCE) as u32).await;
+                if failure.get().is_none()
+                    && let Err(error) = make(change).await
+                {
                     failure.get_or_init(|| error);
                 }
             })

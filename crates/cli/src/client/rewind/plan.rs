@@ -128,7 +128,10 @@ impl Plan {
         let now = client.history(None).await?.mark.position.max(end);
         let meanwhile = read_log(client, &scope, position, (end, now)).await?;
         plan.is_checked &= meanwhile.is_some();
-        let mut lacking = meanwhile.unwrap_or_default();
+        let unknown = |key: &String| (key.clone(), Since { added: 0, removed: Some(0) });
+        let seem_new = plan.chosen.iter().filter(|(_, chosen)| chosen.is_none());
+        let mut lacking =
+            meanwhile.unwrap_or_else(|| seem_new.map(|(key, _)| unknown(key)).collect());
         lacking.retain(|key, Since { removed, .. }| {
             removed.is_some() && plan.chosen.get(key).is_some_and(|chosen| *removed >= *chosen)
         });
@@ -147,7 +150,9 @@ impl Plan {
         let Found { latest, later, has_later_null, earlier } = found;
         let (since, (version, written_at)) =
             (log.remove(&latest.key).unwrap_or_default(), earlier.unzip());
-        if has_later_null || since.added > later || since.removed > written_at {
+        // Without the log, a key whose earlier versions have expired looks like a new one.
+        let may_have_expired = !self.is_checked && version.is_none() && !latest.is_marker;
+        if may_have_expired || has_later_null || since.added > later || since.removed > written_at {
             self.missing.push(latest.key);
             return Ok(());
         }

@@ -79,7 +79,8 @@ pub async fn run(Args { set, cancel, no_wait, shrink, connect }: Args) -> Result
         );
         return Ok(());
     }
-    if let Some(path) = connect.cluster_file_path() {
+    let is_removed = |it: &SetStatus| it.id == set && it.phase == Phase::Removed;
+    if let Some(path) = connect.file_to_update(|status| status.sets.iter().any(is_removed)).await? {
         let message = || format!("set {set} is removed, but {} still lists it", path.display());
         remove_from_directory(&path, SetId(set)).with_context(message)?;
     }

@@ -50,7 +50,8 @@ pub async fn run(Args { to_set: set, shrink, no_wait, connect }: Args) -> Result
         return Ok(());
     }
     let servers = size(&follow(set, look).await?, set);
-    let file = connect.cluster_file_path().map(std::path::absolute).transpose()?;
+    let file = connect.file_to_update(|status| status.voting_set == set).await?;
+    let file = file.map(std::path::absolute).transpose()?;
     if let Some(dir) = file.as_ref().and_then(|file| Directory::open(file.parent()?).ok())
         && dir.config_path(ServerId(0)).exists()
     {

@@ -255,7 +255,7 @@ frozen! {
         cors: Vec<api::CorsRule>,
         [old] lifecycle: Vec<LifecycleRule>,
         policy: Option<api::Policy>,
-        is_public: bool,
+        acl: api::Acl,
         wait_s: u32,
     } with {
         varies_by_class: false,

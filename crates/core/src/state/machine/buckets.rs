@@ -1,7 +1,7 @@
 //! Buckets, their configuration, and the count of what they hold.
 
 use shardwright_api::{
-    Author, BucketConfig, BucketSetting, Command, Op, Position, Refusal, Tags, Versioning,
+    Acl, Author, BucketConfig, BucketSetting, Command, Op, Position, Refusal, Tags, Versioning,
 };
 
 use super::Machine;
@@ -46,7 +46,7 @@ impl Machine {
                 return Verdict::Refused(Refusal::BucketHasNoLock);
             }
             let has_that_acl =
-                configs.get(&bucket).is_some_and(|config| config.is_public) == is_public;
+                configs.get(&bucket).is_some_and(|config| config.acl.is_public()) == is_public;
             let refusal =
                 if has_that_acl { Refusal::BucketExists } else { Refusal::BucketHasOtherAcl };
             return Verdict::Refused(refusal);
@@ -61,9 +61,8 @@ impl Machine {
             .insert(bucket.clone(), BucketEntry { created_at, created_ms: time_ms });
         let locks = has_locks.then_some(BucketSetting::Versioning(Versioning::Locked(None)));
         let tags = (!tags.is_empty()).then_some(BucketSetting::Tags(tags));
-        for setting in
-            [is_public.then_some(BucketSetting::Public(true)), locks, tags].into_iter().flatten()
-        {
+        let acl = if self.meta.format >= Format::V12 { Acl::Listable } else { Acl::Open };
+        for setting in [is_public.then_some(acl.setting()), locks, tags].into_iter().flatten() {
             if let Err(refusal) = self.configure(bucket.clone(), setting, None) {
                 self.catalog().buckets.remove(&bucket);
                 self.catalog().set_config(&bucket, BucketConfig::default());

@@ -149,8 +149,12 @@ impl Machine {
         let own = self.meta.catalog.versioning(bucket);
         let versioning = own.changed_to(config.versioning).unwrap_or(own);
         for setting in (BucketConfig { versioning, ..config }).into_settings() {
-            let opens =
-                matches!(setting, BucketSetting::Public(true) | BucketSetting::Policy(Some(_)));
+            let opens = matches!(
+                setting,
+                BucketSetting::Public(true)
+                    | BucketSetting::Listable
+                    | BucketSetting::Policy(Some(_))
+            );
             let differs = self.meta.catalog.configured(bucket, setting.clone(), None)?.is_some();
             let must_wait = opens && differs && is_suspended;
             let must_pause =

@@ -16,10 +16,11 @@ impl Machine {
             return;
         }
         for (bucket, config) in &self.meta.catalog.configs.clone() {
-            let acl = (BucketSetting::Public(true), BucketSetting::Public(false));
+            let acl = (config.acl.setting(), BucketSetting::Public(false));
             let policy =
                 (BucketSetting::Policy(config.policy.clone()), BucketSetting::Policy(None));
-            let open = [config.is_public.then_some(acl), config.policy.is_some().then_some(policy)];
+            let open =
+                [config.acl.is_public().then_some(acl), config.policy.is_some().then_some(policy)];
             for (opens, closes) in open.into_iter().flatten() {
                 // A setting that makes the configuration no larger is never refused.
                 _ = self.configure(bucket.clone(), closes, None);

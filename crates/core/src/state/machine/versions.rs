@@ -52,8 +52,10 @@ impl Machine {
                 return Ok(Err(Refusal::InDoubt));
             }
             let null = versions::find(&self.buffer, key, Some(VersionId::Null))?;
-            if null.is_some_and(|null| !null.info.state().is_marker) {
-                let current = self.buffer.get::<Info>(row)?;
+            let current = self.buffer.get::<Info>(row)?;
+            let hides_value = self.meta.format >= Format::V12
+                && current.as_ref().is_some_and(|it| !it.state().is_marker);
+            if hides_value || null.is_some_and(|null| !null.info.state().is_marker) {
                 return Ok(Err(condition.refusal(current.as_ref()).unwrap_or(Refusal::MayOnlyAdd)));
             }
         }

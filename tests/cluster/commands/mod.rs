@@ -1,5 +1,10 @@
 //! The commands that people type.
 
+mod directories;
+mod following;
+mod settings;
+mod transfers;
+
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
@@ -17,7 +22,18 @@ use crate::harness::{
 /// A client command, run in the cluster's directory.
 fn client(cluster: &Cluster, arguments: &str) -> Command {
     let mut command = shardwright(arguments);
-    command.current_dir(cluster.site.dir()).args(["--cluster", ClusterFile::NAME]);
+    command.current_dir(cluster.site.dir()).env("SHARDWRIGHT_CLUSTER", ClusterFile::NAME);
+    command
+}
+
+/// The variables of a new key, which has this right in [`BUCKET`].
+async fn key_for(cluster: &Cluster, right: &str) -> String {
+    succeeds(&mut client(cluster, &format!("key create --right {right} --bucket {BUCKET}"))).await
+}
+
+fn signing_with(cluster: &Cluster, key: &str, arguments: &str) -> Command {
+    let mut command = client(cluster, &format!("{arguments} --endpoints {}", cluster.endpoint(0)));
+    command.envs(key.lines().map(|line| line.split_once('=').unwrap()));
     command
 }
 
