@@ -117,7 +117,8 @@ async fn a_get_through_a_link_replaces_its_target_only_if_it_succeeds() {
         while let Ok((mut client, _)) = listener.accept().await {
             _ = client.read(&mut [0; 4096]).await;
             _ = client.write_all(answer.as_bytes()).await;
-            answer = "HTTP/1.1 404 Not Found\r\ncontent-length: 0\r\n\r\n";
+            answer = "HTTP/1.1 404 Not Found\r\ncontent-length: 37\r\n\r\n\
+                <Error><Code>NoSuchKey</Code></Error>";
         }
     });
     let get = format!("get {BUCKET}/key link");

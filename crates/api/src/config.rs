@@ -70,6 +70,8 @@ pub enum BucketSetting {
     Tags(Tags),
     /// Makes the ACL [`Acl::Listable`]. It needs level 12.
     Listable,
+    /// Both limits at once, from level 12 on.
+    Quota(Quota),
 }
 
 /// What some web pages may do. Origins and headers are patterns, with one `*` at most.
@@ -178,6 +180,7 @@ impl BucketConfig {
             BucketSetting::Mode { prefix, mode } => self.modes.set(prefix, mode),
             BucketSetting::QuotaOfBytes(most) => self.quota.bytes = most,
             BucketSetting::QuotaOfObjects(most) => self.quota.objects = most,
+            BucketSetting::Quota(quota) => self.quota = quota,
             BucketSetting::Tags(tags) => self.tags = tags,
             BucketSetting::Versioning(wanted) => {
                 self.versioning = self.versioning.changed_to(wanted).unwrap_or(self.versioning);

@@ -173,4 +173,8 @@ pub enum Refusal {
     TokenNamesVersion,
     #[error("a retention must end in the future")]
     RetentionPassed,
+    #[error(
+        "the voters' clocks leave the time in doubt, so it is not known when the bucket's default retention would end"
+    )]
+    TimeInDoubt,
 }

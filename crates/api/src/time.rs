@@ -17,4 +17,9 @@ impl Time {
     pub fn exactly(ms: u64) -> Time {
         Time { earliest_ms: ms, latest_ms: ms }
     }
+
+    /// Whether the bounds are over a minute apart.
+    pub fn is_in_doubt(self) -> bool {
+        self.latest_ms.saturating_sub(self.earliest_ms) > 60_000
+    }
 }

@@ -26,12 +26,15 @@ pub fn keep_files_private() {
     umask(Mode::RWXG | Mode::RWXO);
 }
 
-/// A panic is a broken invariant. Tokio would end one task and let the rest carry on without it.
+/// A panic is a broken invariant. Tokio would end one task and let the rest carry on without it,
+/// which is right only for one that concerns nothing but an HTTP connection.
 fn abort_on_panic() {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         report(info);
-        process::abort();
+        if !info.location().is_some_and(shardwright_s3::is_panic_confined) {
+            process::abort();
+        }
     }));
 }
 

@@ -251,10 +251,11 @@ async fn a_reader_resumes_the_same_value_but_never_another() {
 
 #[tokio::test]
 async fn awkward_keys_are_escaped_on_the_way_out_and_restored_on_the_way_back() {
-    let xml = "<ListBucketResult><EncodingType>url</EncodingType>\
+    let xml = "<ListBucketResult><EncodingType>url</EncodingType><IsTruncated>false</IsTruncated>\
         <Contents><Key>a+b%2B%C3%A9</Key><Size>3</Size><ETag>&quot;e&quot;</ETag></Contents>\
         <CommonPrefixes><Prefix>c%20/</Prefix></CommonPrefixes></ListBucketResult>";
-    let servers = Servers::start([answer(404, ""), answer(200, xml)]).await;
+    let missing = answer(404, "<Error><Code>NoSuchKey</Code></Error>");
+    let servers = Servers::start([missing, answer(200, xml)]).await;
     assert_eq!(servers.client().get("b", "../a b+é?").await, Ok(None));
     assert!(servers.seen.lock()[0].head.starts_with("GET /b/../a%20b%2B%C3%A9%3F "));
     let listing = servers.client().list("b", &ListOptions::default()).await.unwrap();

@@ -301,34 +301,42 @@ async fn transfer(
     let verified = checksums.verify(&[])?;
     let is_object = matches!(target, Target::Object { .. });
     let checksum_type = verified.checksums.first().filter(|_| is_object).map(|sum| sum.kind());
-    let receipt = match target {
+    let stored = match target {
         Target::Part(slot) => {
-            writer.store(&*service, upload, slot.fill(&verified)).await.map(|_| None)
+            let name = slot.name();
+            writer.store(&*service, upload, slot.fill(&verified)).await.map(|_| (None, name))
         }
         Target::Object { key, headers, condition, lock, tags, .. } => {
             let condition = for_level(&*service, &source, condition).await?;
             let is_guarded =
                 matches!(condition, Condition::Unchanged(_) | Condition::UnchangedWithTags(_));
             let attributes = Attributes { lock, tags, ..stored::attributes(headers, &verified) };
-            match writer.store(&*service, upload, Command::Put { key, attributes, condition }).await
-            {
+            let put = Command::Put { key: key.clone(), attributes, condition };
+            match writer.store(&*service, upload, put).await {
                 Err(Error::Refused(Refusal::ConditionFailed | Refusal::NoSuchKey))
                     if is_guarded =>
                 {
                     return Err(source_changed());
                 }
-                receipt => receipt.map(Some),
+                receipt => receipt
+                    .map(|it| (Some(it), Name::Version { key: Some(key), position: it.position })),
             }
         }
     };
-    let document = describe(&verified, service.time().latest_ms);
-    Ok((receipt.map_err(from_service)?, document.text_if("ChecksumType", checksum_type)))
+    let (receipt, name) = stored.map_err(from_service)?;
+    let document = describe(&verified, date_of(&*service, &name).await);
+    Ok((receipt, document.text_if("ChecksumType", checksum_type)))
 }
 
-fn describe(verified: &Verified, now_ms: u64) -> Document {
+/// The date that the log has given to a copy. If that can no longer be read, the present stands for it.
+async fn date_of(service: &dyn Service, copy: &Name) -> u64 {
+    service.head(copy).await.map_or_else(|_| service.time().latest_ms, |info| info.modified_ms)
+}
+
+fn describe(verified: &Verified, date_ms: u64) -> Document {
     Document::default()
         .text("ETag", format!("\"{}\"", verified.etag))
-        .time("LastModified", reply::time(now_ms))
+        .time("LastModified", reply::time(date_ms))
         .checksums(&verified.checksums)
 }
 

@@ -138,7 +138,15 @@ impl Dispatcher {
                 if let Some(streams) = provisional::streams_for(service, &caller, request) =>
             {
                 let viewer = (caller, client);
-                Box::pin(provisional::read(&self.service, streams, viewer, key, request)).await
+                Box::pin(provisional::read(
+                    &self.service,
+                    streams,
+                    viewer,
+                    key,
+                    request,
+                    &self.is_closing,
+                ))
+                .await
             }
             Operation::Read(name) => object::read(service, client, name, head, query).await,
             Operation::Delete(key) => object::delete(service, key, request, &caller, payload).await,

@@ -48,6 +48,7 @@ mod multipart;
 mod newcomers;
 mod object;
 mod options;
+mod panics;
 mod proxies;
 pub mod proxying;
 mod query;
@@ -85,6 +86,7 @@ pub use crate::https::Https;
 pub use crate::limits::Limits;
 pub use crate::monitor::{AccessLog, Monitor};
 pub use crate::options::{BeforeRevoking, Options};
+pub use crate::panics::is_panic_confined;
 pub use crate::proxies::TrustedProxies;
 
 /// Serves HTTP. After `stop` it closes the port, ends the streams that follow the log, and returns

@@ -71,7 +71,7 @@ pub async fn call_off(
 ) -> S3Result<Reply> {
     let is_object = request.bucket != RESERVED && !request.key.is_empty();
     let key = is_object.then(|| Key { bucket: request.bucket.into(), key: request.key.into() });
-    if key.is_none() && ["delete", "quota"].iter().any(|name| request.query.has(name)) {
+    if key.is_none() && request.query.has("delete") {
         return Err(s3_error!(
             NotImplemented,
             "a request with several writes cannot be called off; repeat it"

@@ -71,11 +71,12 @@ pub fn is_asked_for(head: &Parts) -> bool {
             || is_blocking_reload(head))
 }
 
-/// Whether a request is a read of an object that would wait if it missed.
+/// Whether a request is a read of an object that would wait if it missed, or may wait for an upload.
 pub fn may_wait(service: &dyn Service, request: &Request, operation: &Operation) -> bool {
     matches!(operation, Operation::Read(Name::Key(_)) | Operation::ReadPart(_))
         && (wait_s(service, request.head, (request.bucket, request.key)) > 0
-            || is_blocking_reload(request.head))
+            || is_blocking_reload(request.head)
+            || service.streams(request.bucket, request.key).is_some())
 }
 
 /// Whether a head takes too much memory for every connection to keep one like it.

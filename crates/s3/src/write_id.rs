@@ -96,7 +96,7 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
         true => query.canonical(),
         false => head.uri.query().unwrap_or_default().into(),
     };
-    let is_playlist = !is_own && is_playlist(request.key) && query.beyond(&["versionId"]).is_none();
+    let is_playlist = !is_own && is_playlist(request.key) && query.beyond(&[]).is_none();
     let id = WriteId {
         token: serial,
         sent,

@@ -135,9 +135,9 @@ impl Writer {
 
     /// Notes whether the log remembers this result for all copies.
     fn noted<T>(&self, result: Result<T>) -> Result<T> {
-        use Refusal::{InDoubt, PartsChanged, Revoked, TooLate};
+        use Refusal::{InDoubt, PartsChanged, Revoked, TimeInDoubt, TooLate};
         let is_settled = match result {
-            Err(Error::Refused(InDoubt | PartsChanged | Revoked | TooLate)) => false,
+            Err(Error::Refused(InDoubt | PartsChanged | Revoked | TimeInDoubt | TooLate)) => false,
             Ok(_) | Err(Error::Refused(_)) => true,
             Err(_) => false,
         };

@@ -5,9 +5,9 @@ use std::time::Duration;
 use shardwright_client::Versioning;
 use tokio::io::AsyncReadExt;
 
-use super::{ask, bearer, ok, run, tagging};
+use super::{ask, bearer, new_id, ok, run, tagging};
 use crate::harness::front::send_to;
-use crate::harness::{BUCKET, Cluster, Request, SHARES, Shim, eventually};
+use crate::harness::{BUCKET, Clocks, Cluster, Request, SHARES, Shim, eventually};
 
 #[tokio::test]
 async fn a_copy_onto_itself_keeps_the_tags_that_were_put_while_it_ran() {
@@ -138,4 +138,66 @@ async fn a_new_bucket_is_never_seen_without_its_tags() {
         let (_, seen) = tokio::join!(ok(cluster, &create, &[], tags), first_seen);
         assert_eq!(seen.status, 200, "{seen:?}");
     }
+}
+
+#[tokio::test]
+async fn a_copy_tells_the_date_that_it_has_been_given() {
+    let mut cluster = Cluster::formatted(1).await;
+    let (clocks, cluster) = (Clocks::open(&mut cluster).await, &cluster);
+    ok(cluster, "PUT B/source", &[], "value").await;
+    // The key's date then lies ahead, so no server's time can pass for it.
+    clocks.set(0, 600);
+    ok(cluster, "PUT B/copy", &[], "old").await;
+    clocks.set(0, 0);
+    let source = format!("x-amz-copy-source: {BUCKET}/source");
+    let begun = ok(cluster, "POST B/parts?uploads", &[], "").await;
+    let upload = format!("B/parts?uploadId={}", begun.element("UploadId"));
+    for (target, listing) in
+        [("B/copy", "B?prefix=copy"), (&format!("{upload}&partNumber=1"), &upload)]
+    {
+        let copied = ok(cluster, &format!("PUT {target}"), &[&source], "").await;
+        let listed = ok(cluster, &format!("GET {listing}"), &[], "").await;
+        let [told, listed] =
+            [&copied, &listed].map(|it| it.element("LastModified").split('.').next());
+        assert_eq!(told, listed);
+    }
+}
+
+#[tokio::test]
+async fn the_two_limits_of_a_quota_change_together() {
+    let cluster = &Cluster::new(1).await;
+    let watch = async {
+        loop {
+            let usage = ok(cluster, "GET B?quota", &[], "").await.text;
+            let quota = &serde_json::from_str::<serde_json::Value>(&usage).unwrap()["quota"];
+            assert_eq!(quota["bytes"], quota["objects"]);
+            if quota["bytes"] == 50 {
+                break;
+            }
+        }
+    };
+    let change = async {
+        for most in 1..=50 {
+            ok(cluster, &format!("PUT B?quota&bytes={most}&objects={most}"), &[&new_id()], "")
+                .await;
+        }
+    };
+    tokio::join!(watch, change);
+}
+
+#[tokio::test]
+async fn removing_an_old_version_of_a_playlist_and_putting_a_new_one_do_not_overtake_each_other() {
+    let cluster = &Cluster::new(1).await;
+    run(cluster, "bucket versioning B").await;
+    let now_ms = std::time::UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let id = |after_ms| format!("Shardwright-Write-Id: {} proxy {after_ms}", now_ms + after_ms);
+    let mut old = ok(cluster, "PUT B/a.m3u8", &[], "first").await;
+    for (put_ms, removal_ms) in [(2, 4), (3, 1)] {
+        let new = ok(cluster, "PUT B/a.m3u8", &[&id(put_ms)], "newer").await;
+        let removal = format!("DELETE B/a.m3u8?versionId={}", old.header("x-amz-version-id"));
+        ok(cluster, &removal, &[&id(removal_ms)], "").await;
+        old = new;
+    }
+    let listed = ok(cluster, "GET B?versions", &[], "").await;
+    assert_eq!(listed.element("VersionId"), old.header("x-amz-version-id"));
 }

@@ -4,6 +4,7 @@
 mod faults;
 mod reading;
 mod rights;
+mod silence;
 
 use anyhow::ensure;
 

@@ -264,11 +264,13 @@ impl DiskBudget {
 
     /// The default cap on history grows to hold the last hour. Any other is kept as it is.
     fn caps(&self) -> Caps {
-        let (mut caps, meta) = (self.context.settings.caps(), self.state.get().meta);
-        if caps.history_bytes == Settings::default().history_bytes {
-            let mut last_hour = self.last_hour.lock();
-            let bytes = last_hour.bytes(self.context.env.now(), meta.position, &meta.retained);
-            caps.history_bytes = caps.history_bytes.max(bytes);
+        let (mut caps, state) = (self.context.settings.caps(), self.state.get());
+        if caps.history_bytes == Settings::default().history_bytes
+            && state.meta.retained.history_bytes > caps.history_bytes / 2
+        {
+            let bytes = self.last_hour.lock().bytes(&state, self.context.peers.time().earliest_ms);
+            // What cannot be read is not known to be old.
+            caps.history_bytes = caps.history_bytes.max(bytes.unwrap_or(u64::MAX));
         }
         caps
     }

@@ -54,6 +54,7 @@ use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Value;
 use shardwright_core::model::set::SetView;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::{Stage, restart};
 use shardwright_core::state::abandon::Interest;
@@ -438,7 +439,11 @@ impl Voter {
         let writes = if let Record::Batch(batch) = &record { batch.writes.len() } else { 0 };
         let mut data = record.encode();
         let undated_bytes = data.len();
-        if let Record::Batch(_) = record {
+        let is_dated = match record {
+            Record::Expire(_) => self.state().meta.format >= Format::V12,
+            _ => matches!(record, Record::Batch(_)),
+        };
+        if is_dated {
             data = Record::date(data, self.shared.context.peers.time_for_log());
         }
         self.shared.offer(Event::Propose(Proposal {

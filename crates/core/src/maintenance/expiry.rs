@@ -14,9 +14,10 @@
 //! [`Search`] and [`ScheduleCleanup`] keep only a cursor in memory. They rely on each step's record
 //! being applied before the next step, and on no other server changing the schedule meanwhile.
 
-use shardwright_api::{Key, LifecycleRule, Lifetime, Pending};
+use shardwright_api::{Key, LifecycleRule, Lifetime, Pending, Versioning};
 
 use crate::model::catalog::Catalog;
+use crate::model::doubts::{Birth, Doubts};
 use crate::model::index::{Result, View};
 use crate::model::record::RECORD_EXTENTS;
 use crate::model::schedule::{self, ExpiryRule, JOINED_RUNS, Run, Schedule};
@@ -42,6 +43,12 @@ const READS_PER_LIFETIME: u64 = 10;
 const MIN_RESCAN_MS: u64 = 500;
 
 impl ExpiryRule {
+    /// Whether it expires the current values of a bucket with versions.
+    pub(super) fn adds_markers(&self, catalog: &Catalog) -> bool {
+        matches!(self.table(), ByKey::Objects)
+            && catalog.versioning(&self.bucket) != Versioning::Off
+    }
+
     fn table(&self) -> ByKey {
         match self.target {
             ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => ByKey::Objects,
@@ -50,36 +57,43 @@ impl ExpiryRule {
         }
     }
 
-    fn life_in(&self, view: &dyn View, (key, row): (&[u8], &[u8]), now_ms: u64) -> Result<Life> {
-        let (start_ms, number, extents) = match self.target {
+    fn life_in(
+        &self,
+        view: &dyn View,
+        doubts: &Doubts,
+        (key, row): (&[u8], &[u8]),
+        now_ms: u64,
+    ) -> Result<Life> {
+        let (start, number, extents) = match self.target {
             ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => {
                 let Value { info, extents, .. } = rows::decode(row)?;
-                (info.modified_ms, info.position.0, extents.len())
+                ((Birth::Write(info.position), info.modified_ms), info.position.0, extents.len())
             }
             ExpiryTarget::Upload => {
                 let Pending { begun_ms, upload, .. } = rows::decode(row)?;
-                (begun_ms, upload, 0)
+                ((Birth::Upload(upload), begun_ms), upload, 0)
             }
             ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_) => {
                 let key = Key {
                     bucket: self.bucket.clone(),
                     key: self.table().key_in(&self.bucket, key)?,
                 };
-                return self.life_of_version(view, &key, &rows::decode(row)?, now_ms);
+                return self.life_of_version(view, doubts, &key, &rows::decode(row)?, now_ms);
             }
         };
-        Ok(Life { end_ms: self.lifetime.end_ms(start_ms), number, extents })
+        Ok(Life { end_ms: self.lifetime.end_ms(doubts.start_ms(start)), number, extents })
     }
 
     /// A version that is spared is looked at again after another lifetime, or at midnight if that is sooner.
     fn life_of_version(
         &self,
         view: &dyn View,
+        doubts: &Doubts,
         key: &Key,
         version: &Value,
         now_ms: u64,
     ) -> Result<Life> {
-        let start_ms = self.target.start_ms(key, version);
+        let start_ms = self.target.start(key, version).map(|start| doubts.start_ms(start));
         let mut end_ms = start_ms.map_or(u64::MAX, |start_ms| self.lifetime.end_ms(start_ms));
         if end_ms <= now_ms && self.target.spares(view, key, version, now_ms)? {
             end_ms = self.lifetime.end_ms(now_ms).min(Lifetime::Days(0).end_ms(now_ms));
@@ -117,6 +131,10 @@ pub struct Search {
     rule: ExpiryRule,
     /// If there are any, only a value that one of these selects by its tags can expire.
     filters: Vec<LifecycleRule>,
+    /// Whether an old value may come under the rule at any time: by new tags, or by becoming current again.
+    has_latecomers: bool,
+    /// As of the current step.
+    doubts: Doubts,
     schedule: Schedule,
     /// No run is due earlier than this one. Without it, every step would scan the tombstones of all
     /// the rows that earlier steps have removed.
@@ -136,6 +154,8 @@ impl Search {
         Search {
             rule,
             filters: Vec::new(),
+            has_latecomers: false,
+            doubts: Doubts::default(),
             schedule,
             cursor,
             idle_until_ms,
@@ -144,7 +164,7 @@ impl Search {
         }
     }
 
-    /// The same, but it heeds the tags that the rule has in this catalog.
+    /// The same, but it heeds the tags that the rule has, and its bucket's versioning, in this catalog.
     pub fn filtered(rule: ExpiryRule, catalog: &Catalog) -> Search {
         let all =
             catalog.configs.get(&rule.bucket).into_iter().flat_map(|config| &config.lifecycle);
@@ -152,7 +172,12 @@ impl Search {
         if filters.iter().any(|it| it.tags.is_empty()) {
             filters.clear();
         }
-        Search { filters: filters.into_iter().cloned().collect(), ..Search::new(rule) }
+        let has_latecomers = !filters.is_empty() || rule.adds_markers(catalog);
+        Search {
+            has_latecomers,
+            filters: filters.into_iter().cloned().collect(),
+            ..Search::new(rule)
+        }
     }
 
     fn selects(&self, row: &[u8]) -> Result<bool> {
@@ -163,11 +188,11 @@ impl Search {
         Ok(self.filters.iter().any(|filter| filter.selects(&tags)))
     }
 
-    /// An old value may be given a filter's tags at any time. So such runs are scanned ten times in a
-    /// lifetime of seconds, and otherwise at every midnight.
+    /// Runs that may have latecomers are scanned ten times in a lifetime of seconds, and otherwise at
+    /// every midnight.
     fn due_ms(&self, now_ms: u64, first_end_ms: u64) -> u64 {
         match self.rule.lifetime {
-            _ if self.filters.is_empty() => self.rule.due_ms(now_ms, first_end_ms),
+            _ if !self.has_latecomers => self.rule.due_ms(now_ms, first_end_ms),
             Lifetime::Seconds(_) => self.rule.due_ms(now_ms, now_ms),
             Lifetime::Days(_) | Lifetime::Until(_) => Lifetime::Days(0).end_ms(now_ms),
         }
@@ -215,6 +240,7 @@ impl Search {
         run_keys: usize,
         budget: &mut usize,
     ) -> Result<Vec<Expiry>> {
+        self.doubts = Doubts::read(view)?;
         let has_rows = view.get(&self.schedule.by_key(&[]))?.is_some();
         let due = if has_rows {
             self.due_runs(view, now_ms, STEP_RANGES * budget.div_ceil(RECORD_KEYS))?
@@ -305,7 +331,7 @@ impl Search {
             {
                 continue;
             }
-            let life = rule.life_in(view, (&key, &row), now_ms)?;
+            let life = rule.life_in(view, &self.doubts, (&key, &row), now_ms)?;
             if life.end_ms > now_ms {
                 first_end_ms = first_end_ms.min(life.end_ms);
                 continue;
@@ -377,6 +403,7 @@ impl Found {
         (self.bytes, self.extents, self.rows) = (0, 0, 0);
         Expiry {
             nonce: 0,
+            ordered: None,
             time_ms,
             rule: rule.clone(),
             keys: std::mem::take(&mut self.keys),

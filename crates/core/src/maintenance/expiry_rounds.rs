@@ -8,13 +8,13 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use shardwright_api::{Position, Versioning};
+use shardwright_api::Position;
 
 use super::expiry::{RECORD_KEYS, ScheduleCleanup, Search};
 use crate::model::catalog::Catalog;
 use crate::model::index::Result;
 use crate::model::record::{Expiry, Unschedule};
-use crate::model::schedule::{ExpiryRule, ExpiryTarget};
+use crate::model::schedule::ExpiryRule;
 use crate::policy::room::Room;
 use crate::state::read::State;
 use crate::voting::disk_budget::RecordLimit;
@@ -146,7 +146,7 @@ impl Rounds {
                     self.leftovers = Some(ScheduleCleanup::default());
                 }
                 let mut rules = BTreeSet::from_iter(ExpiryRule::of(name, new));
-                rules.retain(|rule| !(self.is_index_full && adds_markers(rule, new)));
+                rules.retain(|rule| !(self.is_index_full && rule.adds_markers(new)));
                 self.enqueue(
                     name.clone(),
                     rules.into_iter().map(|rule| Search::filtered(rule, new)).collect(),
@@ -168,9 +168,4 @@ impl Rounds {
         self.queue.insert(place, name.clone());
         self.buckets.insert(name, Bucket { place, searches });
     }
-}
-
-fn adds_markers(rule: &ExpiryRule, catalog: &Catalog) -> bool {
-    matches!(rule.target, ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_))
-        && catalog.configs.get(&rule.bucket).is_some_and(|it| it.versioning != Versioning::Off)
 }

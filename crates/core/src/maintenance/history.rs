@@ -1,67 +1,61 @@
 //! How much room the last hour of history takes, so that a reader of a busy log may pause for that long.
+//!
+//! The rows of history have their times, so the answer does not depend on how long this server has run.
 
-use std::collections::VecDeque;
-use std::time::Duration;
+use shardwright_api::{Op, Position};
 
-use shardwright_api::Position;
+use crate::model::index::Result;
+use crate::model::rows::ByPosition;
+use crate::model::{stamps, stored};
+use crate::state::read::State;
 
-use crate::model::retained::Retained;
-
-const HOUR: Duration = Duration::from_secs(3600);
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(30);
-/// This covers the lines that are added between an estimate and its use.
+const HOUR_MS: u64 = 3_600_000;
+const SURVEY_INTERVAL_MS: u64 = 30_000;
+/// A survey divides the lines into this many parts, and reads the last row of each.
+const PARTS: u64 = 64;
+/// This covers the survey's error, and the lines that are added between an estimate and its use.
 const MARGIN: f64 = 1.05;
 
-/// The positions that one voter has seen, each with the time at which it will be an hour old.
+/// What the last survey of history has found.
 #[derive(Default)]
-pub struct LastHour(VecDeque<(Duration, Position)>);
+pub struct LastHour {
+    surveyed_ms: Option<u64>,
+    /// The first position and the size of each part that was over an hour old.
+    old_parts: Vec<(Position, f64)>,
+}
 
 impl LastHour {
-    /// Notes the last position, and estimates the size of the last hour's lines. Those from before the
-    /// first call are taken to be spread over the hour before it.
-    pub fn bytes(&mut self, now: Duration, position: Position, retained: &Retained) -> u64 {
-        let (samples, before_first) = (&mut self.0, retained.history_from.saturating_sub(1));
-        if samples.is_empty() {
-            samples.push_back((now, before_first));
+    /// Estimates the size of the lines that are not known to be an hour older than `passed_ms`.
+    pub fn bytes(&mut self, state: &State, passed_ms: u64) -> Result<u64> {
+        if self.surveyed_ms.is_none_or(|ms| ms.abs_diff(passed_ms) >= SURVEY_INTERVAL_MS) {
+            self.old_parts = parts_before(state, passed_ms.saturating_sub(HOUR_MS))?;
+            self.surveyed_ms = Some(passed_ms);
         }
-        if samples[samples.len() - 1].0 + SAMPLE_INTERVAL <= now + HOUR {
-            samples.push_back((now + HOUR, position));
-        }
-        while samples[1].0 <= now {
-            samples.pop_front();
-        }
-        let ((from, first), (to, next)) = (samples[0], samples[1]);
-        let part = (now - from).div_duration_f64(to - from);
-        let hour_ago = first.0 as f64 + part * (next.0 as f64 - first.0 as f64);
-        let lines = position.0.saturating_sub(before_first.0).max(1);
-        (((position.0 as f64 - hour_ago) / lines as f64).min(1.0)
-            * retained.history_bytes as f64
-            * MARGIN) as u64
+        let retained = &state.meta.retained;
+        let left = self.old_parts.iter().filter(|(first, _)| *first >= retained.history_from);
+        let old_bytes: f64 = left.map(|(_, bytes)| bytes).sum();
+        Ok(((retained.history_bytes as f64 - old_bytes) * MARGIN) as u64)
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use shardwright_erasure::Shape;
-
-    use super::*;
-    use crate::model::meta::ClusterMeta;
-
-    #[test]
-    fn a_log_that_is_trimmed_to_it_keeps_an_hour_through_a_restart_and_a_change_of_rate() {
-        let mut retained = ClusterMeta::genesis(Shape::new(3).unwrap()).retained;
-        let position = |second: u64| Position(1000 * second + 4000 * second.saturating_sub(15_000));
-        let mut last_hour = LastHour::default();
-        for second in 1..25_000 {
-            if second == 8000 {
-                last_hour = LastHour::default();
-            }
-            retained.history_bytes = 80 * (position(second) + 1 - retained.history_from);
-            let cap_bytes =
-                last_hour.bytes(Duration::from_secs(second), position(second), &retained);
-            retained.history_from += retained.history_bytes.saturating_sub(cap_bytes) / 80;
-            assert!(retained.history_from <= position(second.saturating_sub(3600)) + 1, "{second}");
-            assert!(retained.history_from >= position(second.saturating_sub(4600)), "{second}");
+fn parts_before(state: &State, before_ms: u64) -> Result<Vec<(Position, f64)>> {
+    let (retained, table) = (&state.meta.retained, ByPosition::History);
+    let (from, end) = (retained.history_from.0, state.meta.position.0 + 1);
+    let step = end.saturating_sub(from).div_ceil(PARTS).max(1);
+    let (mut parts, mut old) = (Vec::new(), 0);
+    for first in (from..end).step_by(step as usize) {
+        let lines = step.min(end - first);
+        let last = table.key(Position(first + lines - 1));
+        let Some((_, row)) = state.view().scan(&last, &table.end()).next().transpose()? else {
+            break;
+        };
+        let (ops, rest) = stored::take::<Vec<Op>>(&row)?;
+        parts.push((Position(first), lines as f64 * row.len() as f64 / ops.len().max(1) as f64));
+        // A date may lie ahead, but whatever precedes an old row is old.
+        if stamps::read(rest, ops.len()).is_none_or(|(time_ms, _)| time_ms < before_ms) {
+            old = parts.len();
         }
     }
+    let scale = retained.history_bytes as f64 / parts.iter().map(|(_, bytes)| bytes).sum::<f64>();
+    Ok(parts[..old].iter().map(|&(first, bytes)| (first, bytes * scale)).collect())
 }

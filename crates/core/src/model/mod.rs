@@ -20,6 +20,7 @@ pub mod catalog_pages;
 pub mod contents;
 pub mod contest;
 pub mod damage;
+pub mod doubts;
 pub mod effect;
 pub(crate) mod forgotten;
 pub(crate) mod id_page;

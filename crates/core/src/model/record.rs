@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Author, Change, Command, Name, SnapshotId, Time};
 use shardwright_erasure::Level;
 
+use crate::model::doubts::Ceiling;
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
 use crate::model::losses::Settlement;
 use crate::model::numbering::Numbering;
@@ -114,6 +115,8 @@ pub enum Record {
     HandOver(u64),
     /// The level at which a new cluster begins. It precedes every session, and so every write.
     Found(Format),
+    /// Bounds the age of what was dated while the time was in doubt.
+    Ceiling(Ceiling),
 }
 
 /// The writes that reached one gateway together.
@@ -290,6 +293,9 @@ pub struct Expiry {
     pub nonce: u64,
     /// A time that a majority of the voters' clocks had passed, in milliseconds since 1970.
     pub time_ms: u64,
+    /// When the leader put it in the log, from format 12 on. It follows the record, as a batch's does.
+    #[serde(skip)]
+    pub ordered: Option<Time>,
     /// The rule that they were found by.
     pub rule: ExpiryRule,
     /// Each key, and the position of the write that it held, or the id of its upload.
@@ -309,6 +315,11 @@ impl Expiry {
             record.nonce = nonce;
             nonce = (nonce + 1) | Expiry::LINKED;
         }
+    }
+
+    /// The date of its lines and markers. A version's grace counts from it, so it is an upper bound.
+    pub(crate) fn date_ms(&self) -> u64 {
+        self.ordered.map_or(0, |time| time.latest_ms).max(self.time_ms)
     }
 
     pub(crate) fn may_follow(&self, last_nonce: u64) -> bool {
@@ -364,12 +375,13 @@ impl Record {
     pub fn encode(&self) -> Vec<u8> {
         let bytes = stored::encode(self);
         match self {
-            Record::Batch(Batch { ordered: Some(time), .. }) => Record::date(bytes, *time),
+            Record::Batch(Batch { ordered: Some(time), .. })
+            | Record::Expire(Expiry { ordered: Some(time), .. }) => Record::date(bytes, *time),
             _ => bytes,
         }
     }
 
-    /// Adds the time at which it is ordered to the bytes of a batch that has none.
+    /// Adds the time at which it is ordered to the bytes of a batch or an expiry that has none.
     pub fn date(bytes: Vec<u8>, time: Time) -> Vec<u8> {
         postcard::to_extend(&time, bytes).expect("a time serializes")
     }
@@ -393,8 +405,11 @@ impl Record {
     /// The record in a Raft entry, unless it is malformed or of a later format.
     pub fn decode(bytes: &[u8]) -> Option<Record> {
         let (mut record, rest) = stored::take(bytes).ok()?;
-        if let (Record::Batch(batch), [_, ..]) = (&mut record, rest) {
-            batch.ordered = Some(postcard::from_bytes(rest).ok()?);
+        if let Record::Batch(Batch { ordered, .. }) | Record::Expire(Expiry { ordered, .. }) =
+            &mut record
+            && !rest.is_empty()
+        {
+            *ordered = Some(postcard::from_bytes(rest).ok()?);
         }
         Some(record)
     }

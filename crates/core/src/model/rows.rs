@@ -6,6 +6,7 @@
 //! | `N`, `O` | the [versions](super::versions) of keys, other than their current values |
 //! | `U` bucket | its [`UploadUsage`], if it has any unfinished uploads |
 //! | `Wc` | the clock by which write ids age |
+//! | `Wa` | the [`Doubts`](super::doubts::Doubts) about dates that may lie ahead |
 //! | `Wd` day, token, sender | nothing: the senders, by when they may be merged into `k` |
 //! | `Ws` token, sender | when it sent the latest of its writes whose ids are forgotten |
 //! | `a` position | an appended [`Value`] |
@@ -70,6 +71,7 @@ pub fn new_reader(key_id: &str, random: u64) -> u64 {
     u64::from(checksum(key_id.as_bytes())) << READER_BITS | random >> (u64::BITS - READER_BITS)
 }
 
+pub(crate) const DOUBTS: &[u8] = b"Wa";
 pub(crate) const ID_CLOCK: &[u8] = b"Wc";
 
 pub(crate) fn sender(token: TokenSerial, sender: u64) -> Vec<u8> {

@@ -10,6 +10,7 @@ use shardwright_api::{Key, LifecycleRule, Lifetime, Versioning};
 
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
+use crate::model::doubts::Birth;
 use crate::model::index::{IndexError, Result, Row, View};
 use crate::model::rows::{self, Value};
 use crate::model::stored;
@@ -107,14 +108,14 @@ impl ExpiryTarget {
         matches!(self, ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_))
     }
 
-    /// When the lifetime of a noncurrent value or a marker began, if it is of this kind.
-    pub(crate) fn start_ms(&self, key: &Key, version: &Value) -> Option<u64> {
+    /// What began the lifetime of a noncurrent value or a marker, and its date, if it is of this kind.
+    pub(crate) fn start(&self, key: &Key, version: &Value) -> Option<(Birth, u64)> {
         match (self, version.info.state().successor) {
             (ExpiryTarget::Noncurrent(end, _), Some(it)) if key.key.ends_with(end) => {
-                Some(it.since_ms)
+                Some((Birth::Write(it.position), it.since_ms))
             }
             (ExpiryTarget::Marker(end), None) if key.key.ends_with(end) => {
-                Some(version.info.modified_ms)
+                Some((Birth::Write(version.info.position), version.info.modified_ms))
             }
             _ => None,
         }

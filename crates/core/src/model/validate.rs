@@ -12,6 +12,7 @@ use shardwright_api::{
 use crate::model::backups::{Attempt, Former};
 use crate::model::catalog::Catalog;
 use crate::model::catalog_pages::PageId;
+use crate::model::doubts::Doubts;
 use crate::model::forgotten::{Forgotten, Sender};
 use crate::model::id_page::{IdClock, IdPage};
 use crate::model::ids::SetId;
@@ -51,6 +52,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'O' if rows::name_in(key).is_ok() => exactly::<Value>(row),
         b'U' => exactly::<UploadUsage>(row),
         b'W' => match (name.first()?, name.len()) {
+            (b'a', 1) => exactly::<Doubts>(row),
             (b'c', 1) => exactly::<IdClock>(row),
             (b'd', 25) => exactly::<()>(row),
             (b's', 17) => exactly::<Sender>(row),

@@ -28,7 +28,7 @@ pub struct Event {
 }
 
 pub(crate) fn describe_command(command: &Command) -> String {
-    match command {
+    match command.plain() {
         Command::CreateBucket { bucket, is_public }
         | Command::CreateTaggedBucket { bucket, is_public, has_locks: false, .. } => {
             format!("create the bucket {bucket} with the ACL {}", acl(*is_public))
@@ -125,6 +125,9 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
         BucketSetting::Versioning(state) => format!("set the versioning of {bucket} to {state:?}"),
         BucketSetting::QuotaOfBytes(most) => describe_quota(bucket, *most, "bytes"),
         BucketSetting::QuotaOfObjects(most) => describe_quota(bucket, *most, "objects"),
+        BucketSetting::Quota(quota) => [(quota.bytes, "bytes"), (quota.objects, "objects")]
+            .map(|(most, unit)| describe_quota(bucket, most, unit))
+            .join(", and "),
         BucketSetting::Tags(tags) => format!("give {bucket} {} tags", tags.len()),
         BucketSetting::Modes(_) => format!("replace the modes of the prefixes of {bucket}"),
         BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),

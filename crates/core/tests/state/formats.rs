@@ -50,6 +50,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
         Record::RemoveSet(SetId(1)),
         Record::SetAddress(ServerId(10), Incarnation(1), "a:1".into(), 0),
         Record::Expire(Expiry {
+            ordered: None,
             nonce: 1,
             time_ms: 2,
             rule: rule.clone(),

@@ -75,7 +75,14 @@ pub fn record(story: &mut Story, rng: &mut StdRng, now_ms: u64) -> Record {
             let (bucket, target) = ("b".into(), ExpiryTarget::Object);
             let rule = ExpiryRule { bucket, prefix: String::new(), target, lifetime: LIFETIME };
             let (keys, scanned) = (keys.into(), Vec::new());
-            return Record::Expire(Expiry { nonce: now_ms, time_ms: now_ms, rule, keys, scanned });
+            return Record::Expire(Expiry {
+                nonce: now_ms,
+                time_ms: now_ms,
+                ordered: Some(Time::exactly(now_ms + 7)),
+                rule,
+                keys,
+                scanned,
+            });
         }
         5..9 if let Some((name, old)) = extents.last().cloned() => {
             let mut batch = story.batch(1, [put("")]);

@@ -66,7 +66,14 @@ fn expiry_of_versions(story: &Story, rng: &mut StdRng, now_ms: u64) -> Record {
     let lifetime = Lifetime::Until(0);
     let rule = ExpiryRule { bucket: "b".into(), prefix: String::new(), target, lifetime };
     let (keys, scanned) = (keys.collect(), Vec::new());
-    Record::Expire(Expiry { nonce: now_ms, time_ms: now_ms, rule, keys, scanned })
+    Record::Expire(Expiry {
+        nonce: now_ms,
+        time_ms: now_ms,
+        ordered: Some(Time::exactly(now_ms + 7)),
+        rule,
+        keys,
+        scanned,
+    })
 }
 
 /// What servers propose for themselves.
@@ -120,7 +127,8 @@ fn record(story: &mut Story, rng: &mut StdRng, now_ms: u64) -> Record {
         }
         _ => return lanes::record(story, rng, now_ms),
     };
-    Record::Batch(Batch { ordered: Some(Time::exactly(now_ms)), ..batch })
+    let latest_ms = now_ms + if rng.random_ratio(1, 200) { 3_600_000 } else { 0 };
+    Record::Batch(Batch { ordered: Some(Time { earliest_ms: now_ms, latest_ms }), ..batch })
 }
 
 #[test]

@@ -8,6 +8,7 @@ use shardwright_api::{
 use shardwright_core::maintenance::expiry::Search;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::schedule::ExpiryRule;
+use shardwright_core::model::stored::Format;
 
 use crate::story::{Story, delete, key, put};
 use crate::versions::delete_version;
@@ -71,7 +72,7 @@ fn governance_yields_to_a_bypass_and_a_legal_hold_does_not() {
 }
 
 /// A bucket whose old versions and lone markers last for a second.
-fn expiring(newer: u8) -> Story {
+pub fn expiring(newer: u8) -> Story {
     let (mut story, lifetime) =
         (Story::with_versioning(Versioning::Locked(None)), Lifetime::Seconds(1));
     let (noncurrent, markers) = (Some(NoncurrentRule { lifetime, newer }), Some(lifetime));
@@ -80,12 +81,12 @@ fn expiring(newer: u8) -> Story {
     story
 }
 
-fn search(story: &Story, now_ms: u64) -> Vec<Record> {
+pub fn search(story: &Story, now_ms: u64) -> Vec<Record> {
     let step = |rule| Search::new(rule).step(story.state.view(), now_ms, 1000, now_ms).unwrap();
     ExpiryRule::all(&story.state.meta.catalog).filter_map(step).map(Record::Expire).collect()
 }
 
-fn left_at(story: &mut Story, now_ms: u64) -> Vec<VersionId> {
+pub fn left_at(story: &mut Story, now_ms: u64) -> Vec<VersionId> {
     search(story, now_ms).into_iter().for_each(|record| story.apply(record));
     story.version_ids()
 }
@@ -128,4 +129,30 @@ fn the_newest_noncurrent_versions_are_counted_when_the_record_is_applied() {
     story.write([delete_version("k", third, false)]);
     found.into_iter().for_each(|record| story.apply(record));
     assert_eq!(story.version_ids(), [latest, fourth, second]);
+}
+
+#[test]
+fn an_old_version_that_becomes_current_again_expires_within_a_tenth_of_its_lifetime() {
+    let story = &mut Story::with_versioning(Versioning::Enabled);
+    story.rule(crate::lifecycle::rule(""));
+    let catalog = story.state.meta.catalog.clone();
+    let mut search = Search::filtered(ExpiryRule::all(&catalog).next().unwrap(), &catalog);
+    let [_, newer] = [0, 59_000].map(|ms| put_at(story, ms));
+    assert_eq!(search.step(story.state.view(), 60_000, 1000, 1).unwrap(), None);
+    at(story, 60_001, delete_version("k", newer, false)).unwrap();
+    assert!(search.is_due(66_000));
+    assert_eq!(search.step(story.state.view(), 66_000, 1000, 1).unwrap().unwrap().keys.len(), 1);
+}
+
+#[test]
+fn an_old_version_expires_although_the_null_version_over_it_is_replaced_again_and_again() {
+    let story = &mut Story::with_versioning(Versioning::Enabled);
+    story.apply(Record::Found(Format::V12));
+    let noncurrent = Some(NoncurrentRule { lifetime: Lifetime::Seconds(10), newer: 0 });
+    story.rule(LifecycleRule { is_enabled: true, noncurrent, ..<_>::default() });
+    let old = put_at(story, 0);
+    story.set_versioning(Versioning::Suspended);
+    (1..=10).for_each(|second| _ = put_at(story, second * 1000));
+    assert_eq!(left_at(story, 10_999), [VersionId::Null, old]);
+    assert_eq!(left_at(story, 11_000), [VersionId::Null]);
 }

@@ -6,6 +6,7 @@ mod catalog;
 mod contents;
 mod contests;
 mod dates;
+mod doubts;
 mod expiry_rounds;
 mod formats;
 #[path = "../common/index.rs"]
@@ -13,6 +14,7 @@ mod index;
 mod keyring;
 mod lanes;
 mod lanes_together;
+mod last_hour;
 mod levels;
 mod lifecycle;
 mod locks;

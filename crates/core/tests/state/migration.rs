@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::Deserialize;
-use shardwright_api::{Command, Position};
+use shardwright_api::{Command, LifecycleRule, Position};
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::index::{Index, Row};
 use shardwright_core::model::meta::ClusterMeta;
@@ -21,7 +21,8 @@ use shardwright_core::state::read::State;
 use shardwright_erasure::Shape;
 
 use crate::index::MemoryIndex;
-use crate::story::Story;
+use crate::lifecycle::{MINUTE_MS, rule};
+use crate::story::{Story, put};
 
 #[derive(Deserialize)]
 struct Step {
@@ -134,4 +135,23 @@ fn a_bucket_whose_name_was_reused_before_the_upgrade_gets_its_own_identity() {
     let mut machine = with_a_reused_name();
     machine.apply(3, 2, Payload::Record(Record::Lead(1))).unwrap();
     assert_eq!(machine.publish().0.meta.catalog.buckets["b"].created_at, Position(3));
+}
+
+#[test]
+fn an_expiry_of_format_10_knows_no_suffix_in_a_rules_id() {
+    let mut story = Story::new();
+    let mut search = story.rule(rule("")).unwrap();
+    story.rule(LifecycleRule { id: "live;suffix=.ts".into(), ..rule("") });
+    story.write_at(0, [put("init.mp4")]);
+    let found = search.step(story.state.view(), MINUTE_MS, 1000, 1).unwrap().unwrap();
+    story.apply(Record::Expire(found));
+    assert!(story.holds("init.mp4"));
+
+    let mut earlier =
+        Machine::open(Arc::new(MemoryIndex::default()), Shape::new(5).unwrap()).unwrap();
+    for (entry, index) in story.log.iter().zip(1..) {
+        let payload = Payload::Earlier(Format::V10, Record::decode(entry).unwrap());
+        earlier.apply(index, 1, payload).unwrap();
+    }
+    assert_eq!(earlier.publish().0.meta.position, story.state.meta.position + 1);
 }

@@ -178,7 +178,7 @@ fn any_expiry(random: &mut StdRng, meta: &ClusterMeta) -> Expiry {
     let mut place = || vec![0; random.random_range(0..4)];
     let range = |due_ms| ScannedRange { start: place(), stop: Some(place()), due_ms };
     let scanned = (0..4).map(range).collect();
-    Expiry { nonce: meta.applied, time_ms: 1 << 40, rule, keys, scanned }
+    Expiry { nonce: meta.applied, time_ms: 1 << 40, ordered: None, rule, keys, scanned }
 }
 
 /// A record that makes sense in this state.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use shardwright_api::Result;
 use shardwright_consensus::voter::Voter;
 use shardwright_core::maintenance::expiry_rounds::{Round, Rounds};
+use shardwright_core::model::doubts::Doubts;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::{Expiry, Record, Unschedule};
 use shardwright_core::policy::room::Room;
@@ -59,8 +60,15 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
     let run_keys = context.settings.expiry_run_keys as usize * factor;
     let state = voter.state();
     let limit = voter.disk_budget().record_limit();
-    let scan = move || Ok((rounds.next(&state, run_keys, limit)?, rounds));
-    let (Round { expiries, unschedule, read_rows }, rounds) = voter.read(scan).await?;
+    let now = context.peers.time_for_log();
+    let scan = move || {
+        let ceiling = Doubts::read(state.view())?.next_ceiling(&state.meta, now);
+        Ok((rounds.next(&state, run_keys, limit)?, ceiling, rounds))
+    };
+    let (Round { expiries, unschedule, read_rows }, ceiling, rounds) = voter.read(scan).await?;
+    if let Some(ceiling) = ceiling {
+        voter.propose_once(Record::Ceiling(ceiling));
+    }
     context.counters.expiry_reads.inc_by(read_rows);
     if read_rows > 0 {
         tracing::debug!("read keys to see whether they have expired");

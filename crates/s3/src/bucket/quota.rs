@@ -2,11 +2,12 @@
 
 use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{BucketSetting, Change, Service};
+use shardwright_api::{BucketSetting, Change, Quota, Service};
 
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::write_id;
 use crate::writer::Admin;
 
 pub async fn get(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
@@ -28,16 +29,23 @@ pub async fn put(
             Err(_) => Err(s3_error!(InvalidArgument, "{name} must be a whole number, or none")),
         },
     };
-    let settings = [
-        limit("bytes")?.map(BucketSetting::QuotaOfBytes),
-        limit("objects")?.map(BucketSetting::QuotaOfObjects),
-    ];
-    if settings == [None, None] {
-        return Err(s3_error!(InvalidArgument, "give bytes, objects or both"));
-    }
-    for (number, setting) in settings.into_iter().flatten().enumerate() {
+    let configure = async |admin: Admin, setting| {
         let change = Change::Configure { bucket: bucket.clone(), setting };
-        admin.nth(number).change(service, change).await.map_err(from_service)?;
-    }
+        admin.change(service, change).await.map_err(from_service)
+    };
+    let setting = match (limit("bytes")?, limit("objects")?) {
+        (None, None) => return Err(s3_error!(InvalidArgument, "give bytes, objects or both")),
+        (Some(bytes), None) => BucketSetting::QuotaOfBytes(bytes),
+        (None, Some(objects)) => BucketSetting::QuotaOfObjects(objects),
+        (Some(bytes), Some(objects)) if write_id::settles(service) => {
+            BucketSetting::Quota(Quota { bytes, objects })
+        }
+        // No record of an earlier level has both.
+        (Some(bytes), Some(objects)) => {
+            configure(admin.nth(0), BucketSetting::QuotaOfBytes(bytes)).await?;
+            BucketSetting::QuotaOfObjects(objects)
+        }
+    };
+    configure(admin, setting).await?;
     Ok(reply::empty(StatusCode::NO_CONTENT))
 }

@@ -14,7 +14,7 @@ use hyper::header::ETAG;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3ErrorCode, S3Result};
 use shardwright_api::{
-    Command, Key, PartsRequest, Position, Service, Step, UploadId, WriteClass, upload_id_text,
+    Command, Key, Name, PartsRequest, Position, Service, Step, UploadId, WriteClass, upload_id_text,
 };
 
 pub use self::list::uploads as list_uploads;
@@ -110,6 +110,10 @@ impl Slot {
         let pending = service.parts(request).await.map_err(from_service)?.pending;
         let algorithm = UploadOptions::of(&pending)?.scheme.map(|scheme| scheme.algorithm);
         Ok(Slot { key, upload, number, algorithm })
+    }
+
+    pub fn name(&self) -> Name {
+        Name::Part { upload: self.upload, number: self.number }
     }
 
     /// The command that puts these bytes here.

@@ -4,6 +4,8 @@
 //! A closed range is the exception: it is sent when all its bytes have come, and no cache may keep it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use hyper::header::{self, HeaderName, HeaderValue};
@@ -14,6 +16,7 @@ use shardwright_api::{
     Client, Condition, Key, Name, Provisional, Right, Service, Span, Standing, StreamedPut,
     Streams, Wanted,
 };
+use tokio::time::sleep;
 
 use super::conditions::Read;
 use crate::auth::caller::Caller;
@@ -28,6 +31,9 @@ const PROVISIONAL: HeaderName = HeaderName::from_static("x-shardwright-provision
 const LEAST_OPEN_END: u64 = i32::MAX as u64;
 /// The end that it recommends for that.
 const OPEN_END: u64 = (1 << 53) - 1;
+/// A read that has waited this long for an upload's bytes begins to look out for other news.
+const GLANCE: Duration = Duration::from_millis(100);
+const LONGEST_WATCH: Duration = Duration::from_secs(60);
 /// These are judged against a version, and an upload is none yet.
 const CONDITIONS: [HeaderName; 5] = [
     header::IF_MATCH,
@@ -92,6 +98,7 @@ pub async fn read(
     (caller, client): (Caller, Client),
     key: Key,
     request: &Request<'_>,
+    is_closing: &AtomicBool,
 ) -> S3Result<Reply> {
     let committed = || {
         let name = Name::Key(key.clone());
@@ -100,15 +107,47 @@ pub async fn read(
     let Some(wanted) = wanted(Read::of(&request.head.headers)?.span) else {
         return committed().await;
     };
+    let is_miss =
+        |it: &S3Result<Reply>| it.as_ref().is_err_and(|it| *it.code() == S3ErrorCode::NoSuchKey);
     if !streams.is_arriving(&key) {
-        match committed().await {
-            Err(error) if *error.code() == S3ErrorCode::NoSuchKey => {}
-            outcome => return outcome,
+        let outcome = committed().await;
+        if !is_miss(&outcome) {
+            return outcome;
         }
     }
-    let Some(found) = streams.follow(client, &key, wanted).await.map_err(from_service)? else {
-        // The upload may have committed meanwhile.
-        return committed().await;
+    // The upload may stay silent for long, and must not hide a write that overtakes it.
+    let overtaken = async {
+        sleep(GLANCE).await;
+        let mut watch = service.watch(&key).map_err(from_service)?;
+        loop {
+            watch.changed(LONGEST_WATCH).await.map_err(from_service)?;
+            let outcome = committed().await;
+            if !is_miss(&outcome) {
+                return outcome;
+            }
+        }
+    };
+    let closing = async {
+        sleep(GLANCE).await;
+        while !is_closing.load(Ordering::Relaxed) {
+            sleep(5 * GLANCE).await;
+        }
+    };
+    let found = tokio::select! {
+        biased;
+        found = streams.follow(client, &key, wanted) => found.map_err(from_service)?.ok_or(None),
+        outcome = Box::pin(overtaken) => Err(Some(outcome)),
+        () = closing => return Err(s3_error!(ServiceUnavailable, "this server is stopping")),
+    };
+    // The bytes are written during the read, so the right to read them must last.
+    let viewer = Arc::new(Viewer { service: service.clone(), caller, key: key.clone() });
+    let found = match found {
+        Ok(found) => found,
+        Err(outcome) => {
+            // The upload itself may have committed meanwhile.
+            let outcome = if let Some(outcome) = outcome { outcome } else { committed().await };
+            return viewer.confirm().await.and(outcome);
+        }
     };
     let Provisional { headers, confirmed_at, body } = found;
     let mut reply = reply::empty(StatusCode::OK);
@@ -120,8 +159,6 @@ pub async fn read(
     describe(wanted, &mut reply);
     reply.extensions_mut().insert(ConfirmedAt(confirmed_at));
 
-    // The bytes are written during the read, so the right to read them must last.
-    let viewer = Arc::new(Viewer { service: service.clone(), caller, key });
     viewer.confirm().await?;
     *reply.body_mut() = reply::stream(body.map_err(from_service).and_then(move |piece| {
         let viewer = viewer.clone();

@@ -167,7 +167,14 @@ impl Live {
             let rule = ExpiryRule { bucket, prefix: String::new(), target, lifetime: LIFETIME };
             let (keys, time_ms) = (std::mem::take(&mut self.expired), self.now_ms() + 2000);
             self.position += keys.len() as u64;
-            return Record::Expire(Expiry { nonce: 1, time_ms, rule, keys, scanned: Vec::new() });
+            return Record::Expire(Expiry {
+                ordered: None,
+                nonce: 1,
+                time_ms,
+                rule,
+                keys,
+                scanned: Vec::new(),
+            });
         }
         let (mut writes, mut pack_bytes) = (Vec::new(), 0);
         while writes.len() as u64 <= mix(!self.batches) % (2 * self.load.writes - 1) {

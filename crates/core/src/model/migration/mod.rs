@@ -25,6 +25,7 @@ use shardwright_api::{
 };
 
 use self::convert::Upgrade;
+use crate::model::doubts::Doubts;
 use crate::model::forgotten::{Forgotten, Sender};
 use crate::model::id_page::{Held, IdClock, IdPage, PageHead};
 use crate::model::losses::Fallback;
@@ -76,6 +77,7 @@ stored! {
     Forgotten;
     Sender;
     IdClock;
+    Doubts;
     Sent;
     (Position, Etag);
     (Result<Position, Refusal>, Option<Etag>);

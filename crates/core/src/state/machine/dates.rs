@@ -11,6 +11,7 @@
 use shardwright_api::Time;
 
 use super::Machine;
+use crate::model::doubts::Doubts;
 use crate::model::index::Result;
 use crate::model::rows;
 use crate::model::stored::Format;
@@ -56,7 +57,36 @@ impl Machine {
         let date_ms = note_time(&mut self.meta.passed_ms, time);
         self.skip_leap(before_ms)?;
         self.remove_passed_tombstones(TOMBSTONES_PER_BATCH + writes)?;
+        self.note_doubt(time)?;
         Ok(date_ms)
+    }
+
+    /// Notes that what is ordered at `time` may be dated far ahead, if so.
+    pub(super) fn note_doubt(&mut self, time: Time) -> Result<()> {
+        let passed_ms = self.meta.passed_ms.max(time.earliest_ms);
+        match time.is_in_doubt() {
+            true => self.change_doubts(|doubts| doubts.note_date(time.latest_ms, passed_ms)),
+            false => Ok(()),
+        }
+    }
+
+    pub(super) fn doubts(&self) -> Result<Doubts> {
+        Ok(self.buffer.get(rows::DOUBTS)?.unwrap_or_default())
+    }
+
+    pub(super) fn change_doubts(&mut self, change: impl FnOnce(&mut Doubts)) -> Result<()> {
+        if self.meta.format >= Format::V12 {
+            let mut doubts = self.doubts()?;
+            change(&mut doubts);
+            self.buffer.put(rows::DOUBTS, &doubts);
+        }
+        Ok(())
+    }
+
+    /// Whether the date of this batch's writes may lie so far ahead that no retention may count from it.
+    pub(super) fn is_date_in_doubt(&self, date_ms: u64) -> bool {
+        let time = Time { earliest_ms: self.meta.passed_ms, latest_ms: date_ms };
+        self.meta.format >= Format::V12 && self.is_batch_timed && time.is_in_doubt()
     }
 
     /// The date of an object that is written to `row` at `now_ms`. `replaced_ms` is the date of the

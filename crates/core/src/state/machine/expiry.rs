@@ -1,9 +1,15 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use shardwright_api::{Condition, Key, Name, Op, Pending, Position, Tags, Versioning, Writer};
+use std::borrow::Cow;
+
+use shardwright_api::{
+    BucketConfig, Condition, Key, Name, Op, Pending, Position, Tags, Versioning, Writer,
+};
 
 use super::Machine;
 use super::writes::Incoming;
+use crate::model::catalog::Catalog;
+use crate::model::doubts::Birth;
 use crate::model::index::Result;
 use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
@@ -18,9 +24,10 @@ const UNSCHEDULED_RUNS: usize = 1024;
 impl Machine {
     pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
         self.reschedule_scanned(&expiry)?;
+        expiry.ordered.map_or(Ok(()), |time| self.note_doubt(time))?;
         let mut ops = Vec::new();
         expiry.keys.iter().try_for_each(|key| self.delete_expired(&expiry, key, &mut ops))?;
-        self.add_history(&ops, Some(Stamps::of(Writer::Expiry, expiry.time_ms)));
+        self.add_history(&ops, Some(Stamps::of(Writer::Expiry, expiry.date_ms())));
         Ok(())
     }
 
@@ -31,7 +38,7 @@ impl Machine {
         }
         // If the rule has been removed, the keys are not deleted. Their runs must then stay due, in
         // case it returns.
-        if rule.is_in_force(&self.meta.catalog) {
+        if rule.is_in_force(&self.rules_of(&rule.bucket)) {
             let schedule = Schedule::of(rule);
             for range in scanned {
                 self.reschedule(&schedule, range.clone())?;
@@ -44,15 +51,22 @@ impl Machine {
     /// expired by `time_ms`. The leader had that time from a majority of the voters.
     pub(super) fn delete_expired(
         &mut self,
-        &Expiry { rule: ExpiryRule { ref bucket, ref target, .. }, time_ms, .. }: &Expiry,
+        expiry: &Expiry,
         &(ref key, number): &(String, u64),
         ops: &mut Vec<Op>,
     ) -> Result<()> {
-        let Some(config) = self.meta.catalog.configs.get(bucket).cloned() else { return Ok(()) };
-        let is_over = |start_ms, tags: &Tags| {
+        let Expiry { rule: ExpiryRule { ref bucket, ref target, .. }, time_ms, .. } = *expiry;
+        let Some(config) = self.rules_of(bucket).configs.get(bucket).cloned() else {
+            return Ok(());
+        };
+        let has_ended = |start_ms, tags: &Tags| {
             let rules = config.rules_for(key).filter(|rule| rule.selects(tags));
             let mut lifetimes = rules.filter_map(|r| target.lifetime(r));
             lifetimes.any(|lifetime| lifetime.end_ms(start_ms) <= time_ms)
+        };
+        let is_over = |machine: &Machine, (birth, date_ms), tags: &Tags| -> Result<bool> {
+            Ok(has_ended(date_ms, tags)
+                || has_ended(machine.doubts()?.start_ms((birth, date_ms)), tags))
         };
         let key = Key { bucket: bucket.clone(), key: key.clone() };
         let replays = self.replays_of(&Name::Key(key.clone()))?;
@@ -62,7 +76,8 @@ impl Machine {
                 let Some(Value { info, .. }) = self.buffer.get(&row)? else { return Ok(()) };
                 let is_replaced = info.position != Position(number)
                     || replays.iter().any(|it| it.changes_object());
-                if is_replaced || !is_over(info.modified_ms, &info.attributes.tags) {
+                let start = (Birth::Write(info.position), info.modified_ms);
+                if is_replaced || !is_over(self, start, &info.attributes.tags)? {
                     return Ok(());
                 }
                 if config.versioning == Versioning::Off {
@@ -74,7 +89,7 @@ impl Machine {
                     }
                     self.buffer.remove(row);
                 } else {
-                    let incoming = &mut Incoming::without_value(time_ms);
+                    let incoming = &mut Incoming::without_value(expiry.date_ms());
                     self.replace(key.clone(), &Condition::Always, None, incoming)?;
                 }
                 self.add_expiry(Op::Delete { key }, time_ms, ops);
@@ -82,9 +97,8 @@ impl Machine {
             ExpiryTarget::Noncurrent(..) | ExpiryTarget::Marker(_) => {
                 let row = versions::noncurrent_row(&key, Position(number));
                 if let Some(version) = self.buffer.get::<Value>(&row)?
-                    && target
-                        .start_ms(&key, &version)
-                        .is_some_and(|ms| is_over(ms, &version.info.attributes.tags))
+                    && let Some(start) = target.start(&key, &version)
+                    && is_over(self, start, &version.info.attributes.tags)?
                     && !target.spares(&self.buffer, &key, &version, time_ms)?
                     && !replays.iter().any(|it| it.changes_object())
                 {
@@ -96,12 +110,27 @@ impl Machine {
                 let row = rows::upload(&key, number);
                 let Some(pending) = self.buffer.get::<Pending>(&row)? else { return Ok(()) };
                 let may_be_complete = replays.iter().any(|it| it.step() == Some((number, None)));
-                if is_over(pending.begun_ms, &Tags::new()) && !may_be_complete {
+                let start = (Birth::Upload(number), pending.begun_ms);
+                if is_over(self, start, &Tags::new())? && !may_be_complete {
                     self.abort(bucket, row, pending)?;
                 }
             }
         }
         Ok(())
+    }
+
+    /// The catalog by which a bucket's objects expire. Before format 11 a rule's id stated no suffix, and
+    /// the records of that time must be replayed as they were applied.
+    fn rules_of(&self, bucket: &str) -> Cow<'_, Catalog> {
+        let mut catalog = Cow::Borrowed(&*self.meta.catalog);
+        if self.meta.format < Format::V11
+            && let Some(config) = self.meta.catalog.configs.get(bucket)
+        {
+            let mut config = BucketConfig::clone(config);
+            config.lifecycle.iter_mut().for_each(|rule| rule.id.clear());
+            catalog.to_mut().configs.insert(bucket.into(), config.into());
+        }
+        catalog
     }
 
     /// Gives the next position to a delete that expiry has made.
@@ -146,7 +175,7 @@ impl Machine {
     pub(super) fn unschedule(&mut self, record: Unschedule) -> Result<()> {
         let Unschedule { nonce, rule, from } = record;
         self.meta.last_expiry = nonce;
-        if !rule.is_in_force(&self.meta.catalog) {
+        if !rule.is_in_force(&self.rules_of(&rule.bucket)) {
             let schedule = Schedule::of(&rule);
             let view = self.view();
             for run in schedule.in_key_order(&*view, &from, None).take(UNSCHEDULED_RUNS) {

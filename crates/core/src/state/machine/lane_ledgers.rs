@@ -65,7 +65,7 @@ fn write_history(base: &Base, entries: &[Admitted], decided: &Decided) -> Result
         }
         let (mut stamps, writes) = match entry.record {
             Record::Batch(batch) => (Stamps::at(entry.time_ms), &batch.writes[..]),
-            Record::Expire(expiry) => (Stamps::of(Writer::Expiry, expiry.time_ms), &[][..]),
+            Record::Expire(expiry) => (Stamps::of(Writer::Expiry, expiry.date_ms()), &[][..]),
             _ => (Stamps::at(0), &[][..]),
         };
         for (at, step) in done.enumerate() {

@@ -12,7 +12,7 @@ use super::{Committed, Machine, Payload};
 use crate::flaws::Flaw;
 use crate::model::id_page::IdClock;
 use crate::model::index::Result;
-use crate::model::record::{Action, Batch, Record};
+use crate::model::record::{Action, Batch, Expiry, Record};
 use crate::model::row_map;
 use crate::model::rows::{self, ByKey};
 use crate::model::schedule::ExpiryTarget;
@@ -53,6 +53,12 @@ impl Decoded<'_> {
 
 fn steps(record: &Record) -> Option<Vec<Step>> {
     match record {
+        Record::Batch(Batch { ordered: Some(time), .. })
+        | Record::Expire(Expiry { ordered: Some(time), .. })
+            if time.is_in_doubt() =>
+        {
+            None
+        }
         Record::Batch(batch) if batch.ordered.is_some() && batch.is_valid() => {
             batch.writes.iter().map(|write| step(&write.action)).collect()
         }

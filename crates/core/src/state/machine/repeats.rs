@@ -44,8 +44,8 @@ impl Machine {
             _ => apply(self, incoming)?,
         };
         let result = self.receipt(&verdict, incoming);
-        // That refusal only tells the gateway to read the parts again.
-        if result != Err(Refusal::PartsChanged) {
+        // Those refusals only say to try again.
+        if !matches!(result, Err(Refusal::PartsChanged | Refusal::TimeInDoubt)) {
             self.remember_id(id, Remembered { result, etag, seal })?;
         }
         Ok(verdict)

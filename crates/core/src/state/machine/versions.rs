@@ -40,6 +40,10 @@ impl Machine {
         match (versioning, new) {
             (Versioning::Locked(Some(default)), Some(new)) => {
                 let retention = &mut new.lock.get_or_insert_default().retention;
+                let is_new = retention.is_none() && incoming.replayed_under.is_none();
+                if is_new && self.is_date_in_doubt(incoming.time_ms) {
+                    return Ok(Err(Refusal::TimeInDoubt));
+                }
                 retention.get_or_insert(default.starting_at(incoming.time_ms));
             }
             (_, Some(new)) if new.lock.is_some() && !versioning.has_locks() => {
@@ -73,16 +77,23 @@ impl Machine {
             None => {}
         }
         let replaced_ms = latest.as_ref().map(|it| it.info.modified_ms);
+        let mut since_ms = incoming.time_ms;
         if id == VersionId::Null
             && let Some(null) = versions::find(&self.buffer, key, Some(id))?
         {
+            // The version under it was never current again, so its time as a noncurrent one goes on.
+            if let VersionState { older: Some(older), successor: None, .. } = null.info.state()
+                && self.meta.format >= Format::V12
+                && let Some(it) = versions::linked(&self.buffer, key, older)?.info.state().successor
+            {
+                since_ms = it.since_ms.min(since_ms);
+            }
             self.remove_version(key, &null)?;
             latest = versions::find(&self.buffer, key, None)?;
         }
         let older = latest.as_ref().map(|it| it.info.position);
         if let Some(latest) = latest {
-            let successor =
-                Successor { position: self.meta.position + 1, since_ms: incoming.time_ms };
+            let successor = Successor { position: self.meta.position + 1, since_ms };
             self.relink(key, latest, |state| state.successor = Some(successor))?;
         }
         incoming.version = Some(id);
