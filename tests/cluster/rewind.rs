@@ -305,3 +305,20 @@ async fn a_rewind_outlasts_servers_that_tell_it_to_slow_down() {
     succeeds(&mut rewind(cluster, position, &format!("--yes --endpoints {}", proxy.await))).await;
     assert_holds(cluster, "a/film=1").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_rewind_outlasts_a_copy_that_fails_after_its_status() {
+    let cluster = &versioned().await;
+    put(cluster, "a/film", "1").await;
+    let position = cluster.client().log_end().await.unwrap();
+    for code in ["ServiceUnavailable", "SlowDown", "PreconditionFailed"] {
+        put(cluster, "a/film", "2").await;
+        let (proxy, mut withheld) = withholding(cluster, "PUT".into(), identity).await;
+        let mut rewind = rewind(cluster, position, &format!("--yes --endpoints {proxy}"));
+        let body = format!("<?xml version=\"1.0\"?> <Error><Code>{code}</Code></Error>");
+        let answer = format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{body}");
+        let fail = async { _ = withheld.recv().await.unwrap().answer.send(answer.into()) };
+        tokio::join!(succeeds(&mut rewind), fail);
+        assert_holds(cluster, "a/film=1").await;
+    }
+}

@@ -78,6 +78,11 @@ impl Route for Endpoint {
         if !request.streamed {
             answer.buffer().await?;
         }
+        if !request.method.is_safe()
+            && let Some(error) = Error::after_200(self.address(), &answer.bytes)
+        {
+            return Err(error);
+        }
         Ok(answer)
     }
 }

@@ -93,6 +93,24 @@ impl Error {
         }
     }
 
+    /// The failure of a long copy or completion, which comes in the body once the status has been sent.
+    pub(crate) fn after_200(address: &str, body: &[u8]) -> Option<Error> {
+        let text = str::from_utf8(body).ok()?;
+        let root = text.split_once("?>").map_or(text, |(_, rest)| rest).trim_start();
+        let has_code = |code: &str| root.contains(&format!("<Code>{code}</Code>"));
+        let known = [
+            ("PreconditionFailed", 412),
+            ("NoSuchKey", 404),
+            ("AccessDenied", 403),
+            ("QuotaExceeded", 403),
+            ("InsufficientStorage", 507),
+        ];
+        root.starts_with("<Error>").then(|| {
+            let status = known.into_iter().find(|(code, _)| has_code(code)).map_or(503, |it| it.1);
+            Error::from_answer(address, status, root.as_bytes())
+        })
+    }
+
     /// Judges a refusal that names no cluster. A proxy's own 404 says nothing about an object.
     pub(crate) fn of_other_store(self, reads_object: bool) -> Error {
         match self.status() {

@@ -3,6 +3,7 @@
 use hyper::Method;
 use serde::Deserialize;
 
+use crate::error::unsent;
 use crate::objects::describe;
 use crate::request::Effect;
 use crate::request::Route;
@@ -63,8 +64,12 @@ impl Client {
                         "x-amz-copy-source-range",
                         Some(format!("bytes={start}-{}", end - 1)),
                     );
-                let CopiedXml { etag } =
-                    self.route.exchange(&request.effect(Effect::Idempotent)).await?.xml()?;
+                let CopiedXml { etag } = self
+                    .route
+                    .exchange(&request.effect(Effect::Idempotent))
+                    .await
+                    .map_err(unsent)?
+                    .xml()?;
                 parts.push(Part { number, etag: etag.trim_matches('"').into() });
                 start = end;
             }

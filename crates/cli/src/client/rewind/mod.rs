@@ -28,7 +28,7 @@ const WRITES_AT_ONCE: usize = 32;
 /// What is copied at once. More would only wait in the servers, until those turn it away.
 const BYTES_AT_ONCE: u64 = 64 << 20;
 const LARGE_COPIES_AT_ONCE: u64 = 4;
-/// How long it waits for servers that answer nothing but `SlowDown` for a key.
+/// How long a key is tried again while the servers answer, but are too busy to write it.
 const PATIENCE: Duration = Duration::from_secs(300);
 /// How often a key is written, if somebody else changes it.
 const ATTEMPTS: usize = 8;
@@ -127,7 +127,10 @@ impl Rewind {
         let make = async |change @ Change { key, .. }: &Change| {
             let began = Instant::now();
             let mut made = make(client, bucket, change).await;
-            while matches!(made, Err(Error::Overloaded(_))) && began.elapsed() < PATIENCE {
+            while matches!(made, Err(Error::Overloaded(_) | Error::NotSent(_)))
+                && began.elapsed() < PATIENCE
+                && client.has_bucket(bucket).await.is_ok()
+            {
                 made = make(client, bucket, change).await;
             }
             made.map(|()| bar.inc(1)).map_err(write_failed).with_context(|| {
