@@ -18,6 +18,7 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use shardwright_api::Refusal;
 use shardwright_client::{Error, Forwarded, Routed};
+use shardwright_s3::proxying::is_playlist;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -30,6 +31,9 @@ use crate::{credentials, http1};
 pub const TICK: Duration = Duration::from_millis(100);
 /// A write that has made no progress for this long at a healthy server is sent to another too.
 const SLOW_WRITE: Duration = Duration::from_secs(1);
+/// On a narrow link its bytes may only be queued in the kernel, and copies would swamp that link. So the
+/// time doubles whenever a copy was in vain, up to so many times, and is reset by a write that is prompt.
+const MOST_DOUBLINGS: u32 = 4;
 /// That is done for only a few writes at a time, or it would double the load of a busy cluster.
 static SLOW_WRITE_COPIES: Semaphore = Semaphore::const_new(4);
 /// An attempt at a write is given up once it has made no progress for this long.
@@ -89,7 +93,7 @@ struct Attempt {
     began: Instant,
     player: Player,
     outcome: BoxFuture<'static, Result<Reply<Body>, Error>>,
-    _copy: Option<SemaphorePermit<'static>>,
+    copy: Option<SemaphorePermit<'static>>,
 }
 
 impl<'a> Delivery<'a> {
@@ -189,12 +193,29 @@ impl<'a> Delivery<'a> {
                 Some((stuck, Err(Error::Unknown("it has made no progress".into()))))
             });
             if let Some((at, outcome)) = ended {
+                if outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
+                    self.learn_from(at);
+                }
                 self.failed.push(self.attempts.remove(at).server);
                 return outcome;
             }
             self.attempts.iter().for_each(|attempt| attempt.server.watch());
             self.make_room();
             self.hedge();
+        }
+    }
+
+    /// Notes whether copies are of use, given the attempt that has succeeded.
+    fn learn_from(&self, at: usize) {
+        let mut doublings = self.servers.vain_copies.lock();
+        if self.attempts[at + 1..].iter().any(|later| later.copy.is_some()) {
+            *doublings = MOST_DOUBLINGS.min(*doublings + 1);
+        } else if self.repeat == Repeat::UntilJudged
+            && http1::has_body(&self.head.headers)
+            && !is_playlist(self.head.uri.path())
+            && self.stalled_for(&self.attempts[at]) < SLOW_WRITE / 4
+        {
+            *doublings = 0;
         }
     }
 
@@ -231,7 +252,8 @@ impl<'a> Delivery<'a> {
             return;
         }
         let are_unhealthy = self.attempts.iter().all(|it| it.server.health() != Health::Good);
-        let are_slow = self.attempts.iter().all(|it| self.stalled_for(it) >= SLOW_WRITE);
+        let slow = SLOW_WRITE * (1 << *self.servers.vain_copies.lock());
+        let are_slow = self.attempts.iter().all(|it| self.stalled_for(it) >= slow);
         // Many servers may freeze together, so attempts at silent ones do not count.
         let live = self.attempts.iter().filter(|it| !it.server.is_silent_for(TICK)).count();
         let copy = (are_slow && !are_unhealthy).then(|| SLOW_WRITE_COPIES.try_acquire().ok());
@@ -277,7 +299,7 @@ impl<'a> Delivery<'a> {
             };
             Ok(Reply { status, headers, body })
         });
-        self.attempts.push(Attempt { server, began: Instant::now(), player, outcome, _copy: copy });
+        self.attempts.push(Attempt { server, began: Instant::now(), player, outcome, copy });
         true
     }
 

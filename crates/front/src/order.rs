@@ -5,7 +5,8 @@
 //!
 //! - those to one key are stored in the order of their arrival, and so are those on one connection,
 //!   except that no segment waits for a playlist;
-//! - a playlist is stored after the segments and the earlier playlists in or below its directory.
+//! - a playlist is stored after the earlier writes in or below its directory, and the segments that it names;
+//! - a backlog of segments is sent oldest first, or on a narrow link none would be stored until all were.
 //!
 //! A segment waits only for earlier segments, and a playlist only for segments and earlier playlists,
 //! so there is no cycle. No wait has a deadline: an earlier write whose client has fallen silent is cut,
@@ -14,15 +15,21 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
 use shardwright_s3::proxying::{Arrivals, ObjectWrite, Turn, is_playlist};
+use tokio::time::{Instant, timeout};
 
 use crate::tape::Tape;
 
 /// A count is an arrival's number, with room for the requests that came together.
 const COUNT_SHIFT: u32 = 20;
+/// Writes that came within this time may have been sent in any order, and are no backlog to each other.
+const TOGETHER: Duration = Duration::from_secs(1);
+/// A segment looks for a backlog among so many writes.
+const MAX_SEARCHED: usize = 1024;
 
 /// A credential's hash, a path, and a count that rises in the order of arrival.
 type Name = ([u8; 32], String, u64);
@@ -36,6 +43,8 @@ pub struct Order {
 
 struct Entry {
     tape: Tape,
+    entered_at: Instant,
+    is_in_backlog: bool,
     is_delete: bool,
     /// If a write [cannot be checked](crate::credentials::is_checkable), it may be a stranger's. It then
     /// holds up only the writes of its key, and only once it is whole.
@@ -63,6 +72,7 @@ pub struct Place {
     order: Arc<Order>,
     name: Name,
     turn: Turn,
+    entered_at: Instant,
     tape: Tape,
     is_checkable: bool,
     on_connection: Vec<Tape>,
@@ -84,9 +94,24 @@ impl Order {
         };
         let on_connection = on_connection.into_iter().flatten().collect();
         let name = (write.sender, write.path, last.count);
-        let entry = Entry { tape: tape.clone(), is_delete: write.is_delete, is_checkable };
+        let entered_at = Instant::now();
+        let entry = Entry {
+            tape: tape.clone(),
+            entered_at,
+            is_in_backlog: false,
+            is_delete: write.is_delete,
+            is_checkable,
+        };
         self.writes.lock().insert(name.clone(), entry);
-        Place { order: self.clone(), name, turn, tape: tape.clone(), is_checkable, on_connection }
+        Place {
+            order: self.clone(),
+            name,
+            turn,
+            entered_at,
+            tape: tape.clone(),
+            is_checkable,
+            on_connection,
+        }
     }
 
     pub fn count_writes(&self) -> usize {
@@ -109,6 +134,40 @@ impl Place {
 
     pub fn path(&self) -> &str {
         &self.name.1
+    }
+
+    fn directory(&self) -> &str {
+        &self.path()[..self.path().rfind('/').map_or(0, |slash| slash + 1)]
+    }
+
+    /// Keeps a segment back while two older ones of its directory wait for nothing but the servers.
+    pub async fn await_backlog(&self) {
+        while let Some(older) = self.ahead_in_backlog() {
+            let _ = timeout(TOGETHER, older.settled()).await;
+        }
+    }
+
+    fn ahead_in_backlog(&self) -> Option<Tape> {
+        let (sender, directory) = (self.name.0, self.directory());
+        let can_wait = !is_playlist(self.path()) && self.tape.can_wait();
+        let mut writes = self.order.writes.lock();
+        let mut older = Vec::from_iter(
+            writes
+                .range((sender, directory.to_owned(), 0)..)
+                .take_while(|((of, path, _), _)| {
+                    can_wait && *of == sender && path.starts_with(directory)
+                })
+                .take(MAX_SEARCHED)
+                .filter(|((_, path, _), it)| {
+                    it.entered_at + TOGETHER < self.entered_at && !is_playlist(path)
+                })
+                .filter(|(_, it)| it.tape.can_end() || it.is_in_backlog && it.tape.is_whole())
+                .map(|(_, it)| (it.entered_at, it.tape.clone())),
+        );
+        older.sort_unstable_by_key(|it| it.0);
+        let ahead = older.into_iter().nth_back(1).map(|it| it.1);
+        writes.get_mut(&self.name)?.is_in_backlog = ahead.is_some();
+        ahead
     }
 
     /// Waits until the write may take effect.
@@ -150,7 +209,7 @@ impl Place {
     /// The puts of other keys, in or below this playlist's directory, that it may have to wait for.
     fn neighbours(&self) -> Vec<Neighbour> {
         let (sender, path, own_count) = &self.name;
-        let directory = &path[..path.rfind('/').map_or(0, |slash| slash + 1)];
+        let directory = self.directory();
         let writes = self.order.writes.lock();
         writes
             .range((*sender, directory.to_owned(), 0)..)
@@ -159,11 +218,11 @@ impl Place {
                 other != path && !entry.is_delete && entry.is_checkable
             })
             .filter(|((_, other, count), _)| count < own_count || !is_playlist(other))
-            .map(|((_, other, count), Entry { tape, .. })| Neighbour {
+            .map(|((_, other, count), Entry { tape, entered_at, .. })| Neighbour {
                 file: other.rsplit('/').next().unwrap_or_default().to_owned(),
                 is_earlier: count >> COUNT_SHIFT < self.turn.before,
                 had_begun: tape.has_begun(),
-                was_whole: tape.is_whole(),
+                was_whole: tape.is_whole() && *entered_at <= self.entered_at + TOGETHER,
                 tape: tape.clone(),
             })
             .collect()
@@ -182,6 +241,7 @@ struct Neighbour {
     file: String,
     is_earlier: bool,
     had_begun: bool,
+    /// It is whole, and did not come long after the playlist.
     was_whole: bool,
     tape: Tape,
 }
@@ -227,6 +287,32 @@ fn lines_of_whole_files(playlist: &str) -> impl Iterator<Item = &str> {
 mod tests {
     use super::*;
     use crate::tape::Recorder;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_backlog_goes_oldest_first_and_each_playlist_follows_only_its_own_segments() {
+        let order = Arc::<Order>::default();
+        let enter = |path: String, number| {
+            let mut recorder = Recorder::new(None);
+            recorder.push("#EXTM3U\n".into(), true);
+            recorder.tape().prove();
+            let write = ObjectWrite { sender: [0; 32], path, is_delete: false };
+            let turn = Turn { number, before: number };
+            order.enter(write, true, recorder.tape(), turn, &mut Predecessors::default())
+        };
+        let (mut segments, mut playlists) = (Vec::new(), Vec::new());
+        for number in 1..=5 {
+            segments.push(enter(format!("b/{number}.ts"), 2 * number));
+            playlists.push(enter("b/a.m3u8".into(), 2 * number + 1));
+            tokio::time::advance(2 * TOGETHER).await;
+        }
+        for playlist in playlists {
+            let going = Vec::from_iter(segments.iter().map(|it| it.ahead_in_backlog().is_none()));
+            assert_eq!(going, [true, true, false, false, false][..going.len()]);
+            assert!(timeout(TOGETHER, playlist.await_turn()).await.is_err());
+            segments.remove(0);
+            timeout(TOGETHER, playlist.await_turn()).await.unwrap();
+        }
+    }
 
     #[test]
     fn a_playlist_waits_only_for_an_arriving_segment_that_it_may_name() {

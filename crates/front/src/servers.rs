@@ -49,6 +49,8 @@ pub struct Server {
 
 pub struct Servers {
     pub config: Config,
+    /// How many slow writes have lately been answered before their copies.
+    pub vain_copies: Mutex<u32>,
     members: RwLock<Members>,
 }
 
@@ -64,7 +66,7 @@ impl Servers {
         let members = Members { servers: Vec::new(), preferred: 0, router: KeyRouter::new([]) };
         // Health checks find a server that has failed. A request itself may take any time.
         let config = config.with_timeout(Duration::MAX);
-        Servers { config, members: RwLock::new(members) }
+        Servers { config, vain_copies: Mutex::default(), members: RwLock::new(members) }
     }
 
     /// Sets the addresses. A spare is used only while none of the preferred is healthy.

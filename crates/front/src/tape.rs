@@ -294,6 +294,12 @@ impl Tape {
         self.0.borrow().can_end()
     }
 
+    /// Whether it can stay in the spool as it is, with no attempt and no reserve.
+    pub fn can_wait(&self) -> bool {
+        let state = self.0.borrow();
+        state.is_proven && !state.is_held_back
+    }
+
     pub fn has_room(&self) -> bool {
         self.0.borrow().room.is_some()
     }

@@ -66,6 +66,7 @@ impl Writer {
     }
 
     async fn write_in_turn(&self, head: &Parts, tape: &Tape, place: &Place) -> Reply {
+        place.await_backlog().await;
         let mut early = Box::pin(self.send_early(head, tape, place).fuse());
         tokio::select! {
             biased;
