@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HeaderValue};
+use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Uri};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -33,6 +33,7 @@ use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
 use crate::connections::Connection;
 use crate::head::{self, RESERVED};
+use crate::overtaking::Races;
 use crate::query;
 use crate::reply::Reply;
 use crate::stream_stops::StreamStops;
@@ -113,6 +114,7 @@ pub struct Encoders {
     pub arrivals: Arc<Arrivals>,
     /// The writes with tokens that are under way. There is at most one for each connection.
     writes: Mutex<BTreeMap<Ticket, Queued>>,
+    races: Arc<Races>,
     stops: StreamStops,
 }
 
@@ -188,17 +190,29 @@ impl Encoders {
         let backlog = &connection.backlog;
         backlog.note_request(request.headers(), turn.before != turn.number);
         let is_delete = request.method() == Method::DELETE;
+        let runner = (!is_ordered).then(|| {
+            let host = request.headers().get(HOST).map(|it| it.as_bytes().into());
+            let runner = self.races.enter((token, host, request.uri().to_string()), turn.number);
+            *connection.runner.lock() = Arc::downgrade(&runner);
+            runner
+        });
         let connection = (!is_ordered).then(|| connection.clone());
         let write = Arc::new(Write { token, turn, path, is_delete, connection });
         self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));
         arrival.note_entered();
+        let mut overtaker = None;
         if !is_ordered && self.earlier(&write, is_growing).is_none_or(|earlier| !earlier.is_empty())
         {
             let _counted = count_wait(request.headers());
             backlog.note_waiting(true);
-            let _ = timeout(MAX_QUEUE_WAIT, self.await_earlier(&write, is_growing)).await;
+            let waited = timeout(MAX_QUEUE_WAIT, self.await_earlier(&write, is_growing)).await;
+            overtaker = runner.as_ref().filter(|_| waited.is_err());
             backlog.note_waiting(false);
+        }
+        if let Some(delete) = overtaker.filter(|_| is_delete) {
+            // It has no body whose end would do this, and nothing overtakes a write that is whole.
+            let _ = delete.finish().await;
         }
         if request.headers().get(CONTENT_TYPE).is_some_and(|given| given == DEFAULT_MEDIA_TYPE) {
             request.headers_mut().remove(CONTENT_TYPE);
@@ -207,6 +221,9 @@ impl Encoders {
         let stops = Some(&self.stops).filter(|_| !is_ordered);
         let piece = stops.and_then(|it| it.begin(&mut request));
         let reply = answer(request).await;
+        if let Some(overtaker) = overtaker.filter(|_| reply.status().is_success()) {
+            overtaker.overtake();
+        }
         if let Some(piece) = piece {
             self.stops.end(piece, reply.status(), reply.headers());
         }

@@ -49,6 +49,7 @@ mod newcomers;
 mod object;
 mod options;
 mod panics;
+mod overtaking;
 mod proxies;
 pub mod proxying;
 mod query;

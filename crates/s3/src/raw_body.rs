@@ -139,6 +139,10 @@ impl RawBody {
             recheck.checked_at = Instant::now();
             (recheck.check)().await?;
         }
+        let runner = bytes.is_none().then(|| self.connection.runner.lock().upgrade());
+        if let Some(runner) = runner.flatten() {
+            runner.finish().await?;
+        }
         Ok(bytes)
     }
 

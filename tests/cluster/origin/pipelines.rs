@@ -2,6 +2,7 @@
 
 use anyhow::ensure;
 use shardwright_client::LogQuery;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use super::run;
 use crate::harness::front::{ffmpegs_put, send_to};
@@ -35,4 +36,28 @@ async fn no_write_overtakes_a_put_that_is_pipelined_on_another_connection() {
     .await;
     assert!(client.head(BUCKET, &deleted).await.unwrap().is_none());
     assert_eq!(client.get(BUCKET, &replaced).await.unwrap().unwrap().bytes, "later");
+}
+
+#[tokio::test]
+async fn an_earlier_put_that_stays_open_for_long_does_not_empty_a_recording() {
+    let cluster = Cluster::new(1).await;
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    let head = format!(
+        "PUT /{BUCKET}/live/a.ts HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {token}\r\n\
+         Transfer-Encoding: chunked\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+    );
+    let mut empty = send_to(cluster.endpoint(0), head.as_bytes()).await;
+    empty.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    send_to(cluster.endpoint(0), &ffmpegs_put(&token, "a.ts", b"whole")).await;
+    let is_whole = async || {
+        ensure!(
+            cluster.client().get(BUCKET, "live/a.ts").await?.is_some_and(|it| it.bytes == "whole")
+        );
+        Ok(())
+    };
+    eventually("the recording", is_whole).await;
+
+    _ = empty.write_all(b"0\r\n\r\n").await;
+    _ = empty.read_to_end(&mut Vec::new()).await;
+    is_whole().await.unwrap();
 }
