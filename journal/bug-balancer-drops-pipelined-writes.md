@@ -1,6 +1,6 @@
 # A balancer drops an encoder's pipelined writes when it hangs up
 
-This is mended for ffmpeg through nginx, and for any client of HAProxy with `--front`. Other clients that pipeline need [a front](front.md).
+This is mended for ffmpeg through both, and for any client of HAProxy with `--front`. Other clients that pipeline need [a front](front.md).
 
 **How it shows.** An encoder sends several writes on one connection to HAProxy or nginx and closes it, as ffmpeg does with `-http_persistent` at the end of a stream. Only the first one or two reach a server. None of the others was acknowledged, but an encoder does not look.
 
@@ -33,10 +33,12 @@ We then tried to keep the failed answer from the program, and to send no answer.
 **Fix.** `shardwright front` reads all that an encoder sends, holds answers back as a server does, ignores a failure to send one, and ends TLS. The guide to balancers says that they cannot do this.
 
 A model that tested the admitted limits then found that a persistent ffmpeg stored 1 or 2 objects of 10 through HAProxy, even with `--front`. So HAProxy now passes an encoder's connection to its front as TCP.
-Without a front, both programs do what point 3 rejects, but only for a request with ffmpeg's `Icy-MetaData` and `Connection: keep-alive` that shows no sign of another proxy. nginx does not answer it. HAProxy passes the connection to itself, and keeps the answers in a buffer.
-With that, HAProxy passed on 20 writes of 20 that were 5 ms apart or had 500 KB each, but only 1 of 20 that came together with the hang-up. With the PROXY protocol between its passes it lost that one too.
-nginx cannot choose between TCP and HTTP on one port.
+nginx cannot choose between TCP and HTTP on one port. It does what point 3 rejects, and does not answer, but only for [the versions of ffmpeg that do not wait](bug-balancers-hang-ffmpeg-4.md), with no sign of another proxy.
 
-**Cost.** One more process, or an ffmpeg that hears of no refusal. Once HAProxy's buffer of `--largest-segment` is full of answers, they reach ffmpeg again.
+HAProxy with no `--front` first passed ffmpeg's connection to itself, and kept the answers in a buffer. That failed: the first pass hands the hang-up on, and the second closes once it has read that together with requests.
+A file lost 4 objects of 13, and 9 live streams of 24 lost their ends. A third pass made no difference. So the file now starts a front of its own, as a `program`, for a persistent ffmpeg alone.
+A reload starts another on the same address, and the old one keeps its connections until they end. Other clients stay with HAProxy, since that front has no key and nobody watches it.
+
+**Cost.** One more process, as HAProxy's user, with a spool of up to 512 MiB. HAProxy always runs with a master. Its version 3.3 has no programs, and needs `--front`. Through nginx, that ffmpeg hears of no refusal.
 
 **Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up`, and the expected failure `a_balancer_by_itself_passes_on_any_clients_pipelined_writes`.

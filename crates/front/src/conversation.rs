@@ -48,8 +48,14 @@ impl Host for Conversations {
         &self.0.order.arrivals
     }
 
+    fn trusts(&self, peer: std::net::IpAddr) -> bool {
+        self.0.is_balancers && peer.is_loopback()
+    }
+
     fn begin_closing(&self) {
-        self.0.stopped_at.get_or_init(tokio::time::Instant::now);
+        if !self.0.is_balancers {
+            self.0.stopped_at.get_or_init(tokio::time::Instant::now);
+        }
     }
 
     async fn converse<S>(

@@ -40,6 +40,8 @@ pub type Awaited = BoxFuture<'static, Reply<Pieces>>;
 pub struct Gateway {
     pub domains: Vec<String>,
     pub order: Arc<Order>,
+    /// See [`crate::Options::is_balancers`].
+    pub is_balancers: bool,
     /// Whether it has been told to stop. Its port closes a little later.
     pub is_leaving: AtomicBool,
     pub stopped_at: OnceLock<Instant>,
@@ -63,8 +65,10 @@ impl Gateway {
         domains: Vec<String>,
         servers: Arc<Servers>,
         spool_bytes: usize,
+        is_balancers: bool,
     ) -> Self {
         Gateway {
+            is_balancers,
             domains,
             order: Arc::default(),
             is_leaving: AtomicBool::new(false),

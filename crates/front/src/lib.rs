@@ -43,7 +43,9 @@ pub use crate::spool::MIN_SPOOL_BYTES;
 
 /// At a stop, a connection stays open for another request until it has been silent for this long.
 const LAST_REQUEST_WAIT: Duration = Duration::from_millis(500);
-/// Before that, it fails its health checks for this long, so that no balancer finds its port closed.
+/// The same for a balancer's connections.
+const BALANCERS_WAIT: Duration = Duration::from_hours(24);
+/// Before a stop, it fails its health checks for this long, so that no balancer finds its port closed.
 const STOP_NOTICE: Duration = Duration::from_millis(500);
 
 /// The settings of a front.
@@ -62,6 +64,9 @@ pub struct Options {
     pub connections: usize,
     /// If given, only HTTPS is served.
     pub https: Option<Arc<Https>>,
+    /// Whether its connections come from a balancer on this machine that has started it. That names their
+    /// clients, and ends them itself: a stop may be a reload, which no encoder must notice.
+    pub is_balancers: bool,
 }
 
 /// Serves until `stop`. It then closes the port, and returns once every write that it has taken has
@@ -71,17 +76,19 @@ pub async fn serve(
     options: Options,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let Options { name, listing, config, domains, spool_bytes, connections, https } = options;
+    let Options { name, listing, config, domains, spool_bytes, connections, https, is_balancers } =
+        options;
     let servers = Arc::new(Servers::new(config));
     let listed = listing()?;
     servers.set(&listed, &[]).map_err(io::Error::other)?;
     let following = tokio::spawn(membership::follow(servers.clone(), listing, listed));
-    let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
-    let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };
+    let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes, is_balancers));
+    let last_request_wait = if is_balancers { BALANCERS_WAIT } else { LAST_REQUEST_WAIT };
+    let limits = Limits { connections, last_request_wait, ..Limits::default() };
     let host = Arc::new(conversation::Conversations(gateway.clone()));
     let stop = async {
         stop.await;
-        gateway.is_leaving.store(true, Ordering::Relaxed);
+        gateway.is_leaving.store(!is_balancers, Ordering::Relaxed);
         tokio::time::sleep(STOP_NOTICE).await;
     };
     let served = proxying::accept(listener, host, https, limits, stop).await;
@@ -119,6 +126,7 @@ mod tests {
             spool_bytes: MIN_SPOOL_BYTES,
             connections: 100,
             https: None,
+            is_balancers: false,
         };
         serve(listener, options, async {}).await.unwrap();
         let [_, health] = answers.await.unwrap();

@@ -1,6 +1,6 @@
 //! Writes whose encoders have hung up.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_api::Refusal;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
@@ -9,7 +9,9 @@ use tokio::time::timeout;
 
 use super::Origin;
 use crate::harness::front::Front;
-use crate::harness::{BUCKET, KIB, MIB, PATIENCE, Request, Site, Value, eventually, shardwright};
+use crate::harness::{
+    BUCKET, KIB, MIB, PATIENCE, Request, Site, Value, eventually, expect_failure, shardwright,
+};
 
 #[tokio::test]
 async fn segments_are_stored_once_though_the_leader_is_frozen_and_then_wakes() {
@@ -226,4 +228,19 @@ async fn gstreamers_impatient_sink_gets_interim_answers_until_its_write_is_store
     }
     assert_eq!(answer, "HTTP/1.1 200 OK");
     assert_eq!(origin.stored("1.ts").await.unwrap(), "frames");
+}
+
+#[tokio::test]
+async fn a_spooled_segment_outlives_its_front() {
+    let mut origin = Origin::new("").await;
+    let all = origin.cluster.all();
+    origin.cluster.kill(&all);
+    drop(origin.send(&origin.put("1.ts", b"frames")).await);
+    origin.front.until("spooled_writes", 1).await;
+    origin.front.process.signal(Signal::KILL);
+    origin.front = Front::start(&origin.cluster.site, "").await;
+    origin.cluster.start(&all);
+    origin.cluster.recovered().await;
+    let verdict = origin.stored("1.ts").await.map(drop).context("the segment is missing");
+    expect_failure("killed-front-loses-its-spool", "the segment is missing", verdict);
 }

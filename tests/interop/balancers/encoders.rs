@@ -4,16 +4,18 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use tokio::io::AsyncReadExt;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::{Balancer, Program, with_each_program};
 use crate::encoders::{Studio, ffmpeg};
 use crate::harness::front::{Front, send_to};
 use crate::harness::streams::{Broadcast, Viewer};
-use crate::harness::{BUCKET, Cluster, MIB, Request, eventually, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, MIB, Request, eventually, expect_failure, shardwright, succeeds,
+};
 
 with_each_program!(
     ffmpeg_stores_what_it_would_write_to_a_disk,
@@ -42,6 +44,8 @@ async fn publish(studio: &Studio, name: &str, options: &[&str]) {
 
 async fn publish_in_every_way(studio: &mut Studio) {
     publish(studio, "persistent", &["-http_persistent", "1"]).await;
+    publish(studio, "tiny", &["-http_persistent", "1", "-bsf:v", "filter_units=remove_types=1"])
+        .await;
     publish(studio, "single", &["-hls_flags", "single_file"]).await;
     publish(studio, "large", &["-hls_segment_options", "muxrate=20M"]).await;
     let conditional = ["-hls_playlist_type", "vod", "-headers", "If-None-Match: *\r\n"];
@@ -54,6 +58,9 @@ async fn ffmpeg_stores_what_it_would_write_to_a_disk(program: Program) {
     let mut studio = Studio::new().await;
     let options = if program == Program::Haproxy { "--largest-segment 2M" } else { "" };
     let balancer = Balancer::start(program, &studio.cluster.site, 3, options).await;
+    if program == Program::Haproxy {
+        balancer.until_own_front_is_used().await;
+    }
     studio.address = balancer.address.clone();
     publish_in_every_way(&mut studio).await;
 }
@@ -69,9 +76,9 @@ async fn haproxy_passes_ffmpegs_connections_to_its_front() {
     assert!(front.figure("stored_writes").await > 0);
 }
 
-/// One server, and a token for `live/`, which is streamed and open.
-async fn small_cluster() -> (Cluster, String) {
-    let cluster = Cluster::new(1).await;
+/// A cluster, and a token for `live/`, which is streamed and open.
+async fn small_cluster_of(servers: usize) -> (Cluster, String) {
+    let cluster = Cluster::new(servers).await;
     let run = async |words: String| {
         succeeds(shardwright(&words).arg("--cluster").arg(cluster.site.dir())).await
     };
@@ -81,14 +88,14 @@ async fn small_cluster() -> (Cluster, String) {
     (cluster, token.trim().into())
 }
 
-async fn answer_to(address: &str, request: &str) -> String {
+pub async fn answer_to(address: &str, request: &str) -> String {
     let mut answer = String::new();
     _ = send_to(address, request.as_bytes()).await.read_to_string(&mut answer).await;
     answer
 }
 
 async fn odd_requests_do_what_they_say_and_harm_no_other_write(program: Program) {
-    let (cluster, token) = small_cluster().await;
+    let (cluster, token) = small_cluster_of(1).await;
     let balancer = Balancer::start(program, &cluster.site, 1, "").await;
     let bearer = format!("Authorization: Bearer {token}");
     let url = |number: usize| balancer.url(&format!("/{BUCKET}/live/{number}.ts"));
@@ -118,7 +125,7 @@ async fn odd_requests_do_what_they_say_and_harm_no_other_write(program: Program)
 
 #[tokio::test]
 async fn a_viewer_in_http_1_0_gets_only_stored_values() {
-    let (cluster, token) = small_cluster().await;
+    let (cluster, token) = small_cluster_of(1).await;
     for (program, place) in [(Program::Haproxy, 1), (Program::Nginx, 2)] {
         let balancer = Balancer::start(program, &cluster.site, place, "").await;
         let key = format!("live/{place}.m4s");
@@ -136,8 +143,23 @@ async fn a_viewer_in_http_1_0_gets_only_stored_values() {
 }
 
 #[tokio::test]
+async fn a_read_of_any_object_leaves_a_frozen_server() {
+    let (mut cluster, _) = small_cluster_of(3).await;
+    for (program, place) in [(Program::Haproxy, 3), (Program::Nginx, 4)] {
+        cluster.recovered().await;
+        let balancer = Balancer::start(program, &cluster.site, place, "--largest-segment 0").await;
+        cluster.pause(&[1]);
+        let read = |number| Request::get(&balancer.url(&format!("/{BUCKET}/live/{number}"))).send();
+        let verdict = timeout(Duration::from_secs(8), join_all((0..30).map(read))).await;
+        let verdict = verdict.map(drop).context("reads are waiting");
+        expect_failure("balancer-holds-reads-at-frozen-server", "reads are waiting", verdict);
+        cluster.resume(&[1]);
+    }
+}
+
+#[tokio::test]
 async fn haproxy_takes_an_upload_that_lasts_over_a_minute() {
-    let (cluster, token) = small_cluster().await;
+    let (cluster, token) = small_cluster_of(1).await;
     let balancer = Balancer::start(Program::Haproxy, &cluster.site, 1, "").await;
     let mut upload = Broadcast::begin(&balancer.address, &token, "live/show.ts", "").await;
     for _ in 0..63 {

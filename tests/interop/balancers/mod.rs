@@ -8,11 +8,16 @@ mod scripted;
 mod streams;
 
 use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
 
+use anyhow::ensure;
 use rustix::process::Signal;
 use tokio::net::TcpStream;
 
+use self::encoders::answer_to;
+use self::repeats::PERSISTENT;
+use self::scripted::TOKEN;
 use crate::aws::require;
 use crate::harness::front::Front;
 use crate::harness::{Clocks, Process, Site, eventually, shardwright, succeeds};
@@ -50,6 +55,7 @@ use with_each_program;
 struct Balancer {
     address: String,
     process: Process,
+    log: PathBuf,
 }
 
 impl Balancer {
@@ -71,7 +77,7 @@ impl Balancer {
             let mut command = shardwright(&format!("front {options} --cluster"));
             clocks.inspect(|clocks| clocks.give(0, &mut command));
             let Front { address, process, .. } = Front::run(site, command.arg(site.dir())).await;
-            return Balancer { address, process };
+            return Balancer { address, process, log: site.path("balancer.log") };
         }
         let name = if program == Program::Haproxy { "haproxy" } else { "nginx" };
         let mut print = shardwright(&format!("cluster balancer {name} --listen {address}"));
@@ -113,7 +119,28 @@ impl Balancer {
             Ok(TcpStream::connect(&address).await?)
         })
         .await;
-        Balancer { address, process }
+        Balancer { address, process, log: site.path("balancer.log") }
+    }
+
+    /// Waits until a persistent ffmpeg's connection gets to HAProxy's own front, which alone has this report.
+    async fn until_own_front_is_used(&self) {
+        let put =
+            format!("PUT /shardwright/none HTTP/1.1\r\n{PERSISTENT}{TOKEN}\r\ncontent-length: 0");
+        let get = "GET /shardwright/front HTTP/1.1\r\nconnection: close";
+        let probe = format!("{put}\r\nhost: h\r\n\r\n{get}\r\nhost: h\r\n\r\n");
+        eventually("HAProxy's front", async || {
+            ensure!(answer_to(&self.address, &probe).await.contains("spool_bytes"));
+            Ok(())
+        })
+        .await;
+    }
+
+    async fn until_logged(&self, text: &str) {
+        eventually(text, async || {
+            ensure!(fs::read_to_string(&self.log)?.contains(text));
+            Ok(())
+        })
+        .await;
     }
 
     fn url(&self, path: &str) -> String {

@@ -2,8 +2,10 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use tokio::io::AsyncWriteExt;
+use anyhow::{Context, Result, ensure};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
 
 use super::scripted::{Stage, TOKEN, begin_write, stop_gracefully};
 use super::{Program, with_each_program};
@@ -12,26 +14,71 @@ use crate::harness::{PATIENCE, expect_failure, within};
 
 const WRITES: usize = 20;
 /// What ffmpeg says with `-http_persistent`.
-const PERSISTENT: &str = "User-Agent: Lavf/59\r\nConnection: keep-alive\r\nIcy-MetaData: 1\r\n";
+pub const PERSISTENT: &str = "User-Agent: Lavf/59\r\nConnection: keep-alive\r\nIcy-MetaData: 1\r\n";
 /// How long an expected failure waits.
 const MOMENT: Duration = Duration::from_secs(3);
 
 with_each_program!(
     ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up,
     a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect,
+    ffmpeg_4_gets_the_answer_that_it_waits_for,
 );
+
+async fn ffmpeg_4_gets_the_answer_that_it_waits_for(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let mut encoder = send_to(&stage.balancer.address, b"").await;
+    for _ in 0..3 {
+        put_as_ffmpeg_4(&mut encoder).await.unwrap();
+    }
+}
+
+async fn put_as_ffmpeg_4(encoder: &mut TcpStream) -> Result<()> {
+    let puts = puts("/b/waiting", &PERSISTENT.replace("Lavf/59", "Lavf/58.76.100"));
+    encoder.write_all(&puts[..puts.len() / WRITES]).await?;
+    let mut answer = Vec::new();
+    // Its body is one byte.
+    while !answer.split_last().is_some_and(|(_, head): (_, &[u8])| head.ends_with(b"\r\n\r\n")) {
+        answer.push(timeout(PATIENCE, encoder.read_u8()).await??);
+    }
+    ensure!(answer.starts_with(b"HTTP/1.1 200"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_persistent_ffmpeg_outlasts_a_graceful_stop_of_nginx() {
+    let stage = Stage::new(Program::Nginx, &[]).await;
+    let mut encoder = send_to(&stage.balancer.address, b"").await;
+    put_as_ffmpeg_4(&mut encoder).await.unwrap();
+    stop_gracefully(&stage, Program::Nginx).await;
+    let verdict = put_as_ffmpeg_4(&mut encoder).await.context("its connection has been closed");
+    expect_failure("nginx-reload-cuts-persistent-encoder", "has been closed", verdict);
+}
 
 async fn ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up(
     program: Program,
 ) {
     let stage = Stage::new(program, &[]).await;
-    pipeline(&stage, "/b/fatal/pipelined", PERSISTENT).await;
     if program == Program::Haproxy {
-        let verdict = have_arrived(&stage, "/b/fatal/pipelined", WRITES + 1, MOMENT).await;
-        expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
-        return;
+        stage.balancer.until_own_front_is_used().await;
     }
+    pipeline(&stage, "/b/fatal/pipelined", PERSISTENT).await;
     have_arrived(&stage, "/b/fatal/pipelined", WRITES + 1, PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_persistent_ffmpeg_outlasts_a_graceful_stop_of_haproxy_whose_front_then_stops_too() {
+    let stage = Stage::new(Program::Haproxy, &[]).await;
+    stage.balancer.until_own_front_is_used().await;
+    let mut encoder = pipeline(&stage, "/b/before", PERSISTENT).await;
+    have_arrived(&stage, "/b/before", WRITES, PATIENCE).await.unwrap();
+    stop_gracefully(&stage, Program::Haproxy).await;
+    stage.balancer.until_logged("front: stopping").await;
+    // Any other front would have closed the connection by then.
+    sleep(MOMENT).await;
+    encoder.write_all(&puts("/b/fatal/after", PERSISTENT)).await.unwrap();
+    drop(encoder);
+    have_arrived(&stage, "/b/fatal/after", WRITES + 1, PATIENCE).await.unwrap();
+    stage.balancer.until_logged("front: stopped").await;
 }
 
 #[tokio::test]
@@ -54,9 +101,13 @@ async fn a_balancer_by_itself_passes_on_any_clients_pipelined_writes() {
     }
 }
 
-async fn pipeline(stage: &Stage, path: &str, headers: &str) {
+async fn pipeline(stage: &Stage, path: &str, headers: &str) -> TcpStream {
+    send_to(&stage.balancer.address, &puts(path, headers)).await
+}
+
+fn puts(path: &str, headers: &str) -> Vec<u8> {
     let put = format!("PUT {path} HTTP/1.1\r\nhost: h\r\n{headers}content-length: 1\r\n{TOKEN}");
-    send_to(&stage.balancer.address, format!("{put}\r\n\r\nx").repeat(WRITES).as_bytes()).await;
+    format!("{put}\r\n\r\nx").repeat(WRITES).into()
 }
 
 async fn have_arrived(stage: &Stage, path: &str, least: usize, time: Duration) -> Result<()> {

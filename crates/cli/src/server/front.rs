@@ -4,8 +4,11 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::io::Errno;
+use rustix::process::{Pid, test_kill_process};
 use shardwright_bench::parse_bytes;
 use shardwright_front::{MIN_SPOOL_BYTES, Options};
 use shardwright_s3::{Https, Limits};
@@ -20,6 +23,7 @@ use crate::process;
 
 /// A client's connection takes one file, and each attempt at its request another.
 const FILES_PER_CLIENT: usize = 4;
+const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 /// The options of `front`.
 #[derive(clap::Args)]
@@ -43,13 +47,17 @@ pub struct Args {
     /// Log one JSON object a line.
     #[arg(long)]
     log_json: bool,
+    /// For HAProxy's file: share the port with the front that a reload starts, and stop when one of these
+    /// processes has ended.
+    #[arg(long, hide = true, value_name = "PID,…", value_delimiter = ',', value_parser = clap::value_parser!(i32).range(1..))]
+    beside: Vec<i32>,
     #[command(flatten)]
     connect: Connect,
 }
 
 /// Runs `front`.
 pub fn run(args: Args) -> Result<()> {
-    let Args { listen, spool: spool_bytes, cert, key, domains, log_json, connect } = args;
+    let Args { listen, spool: spool_bytes, cert, key, domains, log_json, beside, connect } = args;
     ensure!(spool_bytes >= MIN_SPOOL_BYTES, "--spool must be at least {MIN_SPOOL_BYTES} bytes");
     let https = cert.map(|cert| Https::load(&cert, key.as_ref().unwrap_or(&cert))).transpose()?;
     let (_, config) = connect.resolve_keyless()?;
@@ -65,18 +73,30 @@ pub fn run(args: Args) -> Result<()> {
             .connections
             .min(process::open_file_limit() / FILES_PER_CLIENT),
         https,
+        is_balancers: !beside.is_empty(),
     };
-    ManuallyDrop::new(tokio::runtime::Runtime::new()?).block_on(serve(&listen, options))
+    ManuallyDrop::new(tokio::runtime::Runtime::new()?).block_on(serve(&listen, &beside, options))
 }
 
-async fn serve(listen: &str, options: Options) -> Result<()> {
+async fn until_one_ends(processes: &[i32]) {
+    let has_ended = |pid| test_kill_process(pid) == Err(Errno::SRCH);
+    while !processes.iter().filter_map(|&pid| Pid::from_raw(pid)).any(has_ended) {
+        tokio::time::sleep(LOOK_PERIOD).await;
+    }
+}
+
+async fn serve(listen: &str, beside: &[i32], options: Options) -> Result<()> {
     let mut signals = process::StopSignals::catch()?;
-    let listener = ReservedPort::reserve(listen).await.and_then(ReservedPort::open);
+    let listener =
+        ReservedPort::bind(listen, options.is_balancers).await.and_then(ReservedPort::open);
     let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
     info!(address = %listener.local_addr()?, spool_bytes = options.spool_bytes, "listening");
     let (stop, stopped) = oneshot::channel::<()>();
     let second_signal = async {
-        signals.next().await;
+        tokio::select! {
+            () = signals.next() => {}
+            () = until_one_ends(beside), if !beside.is_empty() => {}
+        }
         info!("stopping once the spool is empty; a second signal abandons it");
         drop(stop);
         signals.next().await;

@@ -4,6 +4,7 @@
 //! value, and a line with `{endpoint}` is repeated for each server. One with `{streamed}` is repeated
 //! for each streamed prefix, and a paragraph with `{front}` is left out if there is none.
 
+mod own_front;
 mod streamed;
 
 use std::io::{self, Write};
@@ -149,11 +150,15 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     );
     let carrier = carrier_address(listen);
     let read_carrier = carrier_address(carrier);
-    Ok(repeat_for_servers(&streamed::with_front(template, args.front), &cluster.nodes)
+    let bypass = carrier_address(read_carrier);
+    let template = own_front::fill(template, cluster, name)?;
+    Ok(repeat_for_servers(&streamed::with_front(&template, args.front), &cluster.nodes)
         .replace("{listen}", &listen.to_string())
         .replace("{carrier}", &carrier.to_string())
         .replace("{read_carrier}", &read_carrier.to_string())
-        .replace("{shielded_carrier}", &carrier_address(read_carrier).to_string())
+        .replace("{bypass}", &bypass.to_string())
+        .replace("{own_front}", &carrier_address(bypass).to_string())
+        .replace("{own_front_host}", &carrier_address(bypass).ip().to_string())
         .replace("{subresources}", SUBRESOURCES)
         .replace("{buffer_bytes}", &buffer_bytes.to_string())
         .replace("{media}", MEDIA_SUFFIXES)

@@ -1,0 +1,13 @@
+# A reload of nginx cuts a persistent encoder off
+
+**Found by** a model that tested clients and connectors.
+
+**How it showed.** After one SIGHUP, ffmpeg's DASH muxer exited with 1. Its HLS muxer connects again.
+
+**Cause.** A worker that stops closes its idle connections.
+
+**Fix.** It is open. nginx 1.22 has no setting for that, and cannot pass some connections of a port on as TCP. HAProxy and a front keep the connection.
+
+**Cost.** None yet.
+
+**Test.** `a_persistent_ffmpeg_outlasts_a_graceful_stop_of_nginx`, an expected failure.
