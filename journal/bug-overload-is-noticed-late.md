@@ -12,4 +12,4 @@
 
 **Test.** The scenarios `a_flood_on_a_slow_link_is_served_from_its_first_seconds` and `a_crowd_that_repeats_at_once_is_served_steadily_on_slow_links`.
 
-**What is left.** The simulator has no processor time, and its links carry no client's body. So this does nothing that we have shown for servers with far too few cores, or for [refused bodies that fill the links](swamped-links.md#the-problem). Neither has a test.
+**What is left.** The simulator has no processor time, and its links carry no client's body. So this does nothing that we have shown for servers with far too few cores, or for [refused bodies that fill the links](swamped-links.md#the-problem). `servers_on_one_core_serve_a_crowd_steadily` shows the first, and is expected to fail.

@@ -55,6 +55,8 @@ mod operations;
 mod order;
 mod origin;
 mod outages;
+#[cfg(target_os = "linux")]
+mod overload;
 mod recovery;
 mod repeats;
 mod replaced_files;

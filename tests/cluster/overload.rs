@@ -1,0 +1,123 @@
+//! Servers that share one core are offered several times what they can store, by clients that repeat
+//! at once whatever is refused or late.
+//!
+//! The crowd's size and patience, and what it must get stored, all follow from a measurement of the
+//! same servers under a load that they can bear.
+
+use std::cell::Cell;
+use std::process::Command;
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, ensure};
+use futures::future::join_all;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
+use shardwright_client::{Config, SingleClient};
+use tokio::time::{sleep, timeout};
+
+use crate::harness::{BUCKET, Cluster, KIB, Shim, Value, eventually, within};
+
+const VALUE_BYTES: usize = 64 * KIB;
+const CALM_CLIENTS: u32 = 64;
+const CALM_ROUNDS: u32 = 16;
+/// The crowd offers this many times what the servers can store.
+const EXCESS: f64 = 6.0;
+/// The part of that capacity which must be stored in every period. A collapse leaves a hundredth.
+const LEAST_SHARE: f64 = 0.1;
+
+/// Confines the servers to one core, and this thread to the others, if there are any.
+fn share_one_core(cluster: &Cluster) {
+    let (core, mut others) = (sched_getcpu(), sched_getaffinity(None).unwrap());
+    others.unset(core);
+    if others.count() > 0 {
+        sched_setaffinity(None, &others).unwrap();
+    }
+    let core = &core.to_string();
+    for id in cluster.running() {
+        let pid = cluster.pid(id).to_string();
+        // It fails if a thread ends meanwhile.
+        let pin = |_| Command::new("taskset").args(["-apc", core, &pid]).output().unwrap();
+        assert!((0..10).map(pin).any(|output| output.status.success()));
+    }
+}
+
+/// Clients with a connection each, spread over the running servers.
+fn clients(cluster: &Cluster, count: usize) -> impl Iterator<Item = (String, SingleClient)> {
+    let ids = cluster.running().into_iter().cycle().take(count);
+    // Hashing would hold the crowd back.
+    let config = Config { sign_payloads: false, ..cluster.credentials() };
+    let connect = move |id| SingleClient::single(cluster.endpoint(id), &config).unwrap();
+    ids.enumerate().map(move |(number, id)| (number.to_string(), connect(id)))
+}
+
+/// The time in which each of a few patient clients stores one value.
+async fn calm_round(cluster: &Cluster) -> Duration {
+    let (value, began) = (Value::fresh(VALUE_BYTES).bytes(), Instant::now());
+    let write = async |(key, server): (String, SingleClient)| {
+        for _ in 0..CALM_ROUNDS {
+            eventually("a write", async || Ok(server.put(BUCKET, &key, value.clone()).await?))
+                .await;
+        }
+    };
+    join_all(clients(cluster, CALM_CLIENTS as usize).map(write)).await;
+    began.elapsed() / CALM_ROUNDS
+}
+
+async fn serves_a_crowd_steadily(cluster: &Cluster) -> Result<()> {
+    let round = calm_round(cluster).await;
+    let patience = (8 * round).max(Duration::from_secs(1));
+    let capacity = |time: Duration| f64::from(CALM_CLIENTS) * time.div_duration_f64(round);
+    let (value, stored) = (Value::fresh(VALUE_BYTES).bytes(), Cell::new(0));
+    let insist = async |(key, server): (String, SingleClient)| {
+        loop {
+            let answer = timeout(patience, server.put(BUCKET, &key, value.clone())).await;
+            stored.set(stored.get() + u32::from(matches!(answer, Ok(Ok(_)))));
+        }
+    };
+    let crowd = join_all(clients(cluster, (EXCESS * capacity(patience)) as usize).map(insist));
+    let (period, mut counts) = (4 * patience, Vec::new());
+    let count = async {
+        for _ in 0..4 {
+            sleep(period).await;
+            counts.push(stored.take());
+        }
+    };
+    tokio::select! {
+        _ = crowd => unreachable!("the crowd never ends"),
+        () = count => {}
+    }
+    let possible = capacity(period);
+    let report = format!("{counts:?} were stored, of {possible:.0} in each {period:.1?}");
+    println!("{report}");
+    // The whole crowd connects in the first period.
+    let is_steady = counts[1..].iter().all(|&count| f64::from(count) >= LEAST_SHARE * possible);
+    ensure!(is_steady, "only {report}");
+    Ok(())
+}
+
+async fn overload(down: usize) {
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let mut cluster = Cluster::formatted(9).await;
+    Shim::open_with_steady_syncs(&mut cluster).await;
+    let leader = cluster.leader().await;
+    cluster.kill(&cluster.all_but(&[leader])[..down]);
+    share_one_core(&cluster);
+
+    let verdict = serves_a_crowd_steadily(&cluster).await;
+    crate::harness::expect_failure("overload-is-noticed-late", "were stored, of", verdict);
+
+    within(Duration::from_secs(20), async || {
+        for id in cluster.running() {
+            cluster.at(id).put(BUCKET, "after", Value::fresh(VALUE_BYTES).bytes()).await?;
+        }
+        Ok(())
+    })
+    .await
+    .expect("every server takes writes again");
+}
+
+#[tokio::test]
+async fn servers_on_one_core_serve_a_crowd_steadily() {
+    overload(0).await;
+}
