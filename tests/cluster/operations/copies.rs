@@ -81,6 +81,9 @@ async fn format_second_set(cluster: &Cluster) -> Vec<(usize, PathBuf)> {
         config["s3_listen"] = address(first.len() + at).into();
         config["peer_listen"] = address(at).into();
         config["peers"] = Vec::from_iter((0..first.len()).map(address)).into();
+        // Another machine has no stub that the first one's formatting has left.
+        let is_its = |stub: &PathBuf| stub.to_string_lossy().ends_with(&format!("-{id}"));
+        cluster.stubs().into_iter().filter(is_its).for_each(|it| fs::remove_file(it).unwrap());
         let path = cluster.site.path(&format!("second-{id}.toml"));
         fs::write(&path, config.to_string()).unwrap();
         succeeds(shardwright("format --config").arg(&path)).await;

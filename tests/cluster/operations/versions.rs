@@ -4,6 +4,7 @@ use std::fs;
 
 use anyhow::ensure;
 use shardwright_core::model::seal::checksum;
+use shardwright_core::model::stored::Format;
 use shardwright_store::frame::HEADER_BYTES;
 use shardwright_store::{OsDisk, note};
 use tokio::net::TcpStream;
@@ -94,7 +95,9 @@ async fn a_directory_of_another_version_is_left_alone_even_if_one_note_is_lost()
     let (cluster, values) = used_cluster().await;
     let dir = cluster.data_dir(0);
     let sound = files::contents(dir);
-    for (kept, lost, version) in [("version", "identity", 12u8), ("identity", "version", 6)] {
+    for (kept, lost, version) in
+        [("version", "identity", Format::CURRENT.0 + 1), ("identity", "version", 6)]
+    {
         note::save(&OsDisk::open(dir).unwrap(), cluster.owner(0), kept, &version).unwrap();
         fs::remove_file(dir.join(lost)).unwrap();
         let (before, complaint) =

@@ -76,6 +76,8 @@ pub(super) fn start(
     let disk = MemoryDisk::new(1).shared();
     let index = Arc::new(LsmDir::new(disk.clone(), identity.owner()));
     format(identity, Generation(0), &disk, &*index).unwrap();
+    let bookmark = Arc::new(parking_lot::Mutex::new(None));
+    crate::vouch_for_log(identity.owner(), &disk, &*bookmark).unwrap();
     let env = Env::new(TokioRuntime::current());
     let network = Arc::new(Port(me, wire.clone()));
     let settings = Settings { segment_bytes: 1 << 20, ..settings };
@@ -87,7 +89,7 @@ pub(super) fn start(
             numbering: sizes(),
             highest_level: Format::CURRENT,
             drives: None,
-            bookmark: Arc::new(parking_lot::Mutex::new(None)),
+            bookmark,
             env,
             disk,
             index,

@@ -20,6 +20,7 @@ use shardwright_core::model::rows;
 use shardwright_core::model::schedule::{ExpiryRule, ExpiryTarget};
 use shardwright_core::model::session::Release;
 use shardwright_core::model::set::Size;
+use shardwright_core::model::stored::Format;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::recovery::snapshot;
 use shardwright_core::state::machine::{Machine, Payload};
@@ -232,6 +233,10 @@ fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, Vec<Reco
         let sound = any_record(random, &state.meta).encode();
         let bytes = if random.random() { mutate(random, &sound) } else { sound.clone() };
         let Some(record) = Record::decode(&bytes) else { continue };
+        // A later release's level is meant to stop this one.
+        if matches!(record, Record::Found(level) if level > Format::CURRENT) {
+            continue;
+        }
         mutants += u64::from(bytes != sound);
         let applied = machine.apply(state.meta.applied + 1, 1, Payload::Record(record.clone()));
         applied.unwrap_or_else(|error| panic!("{error}, after {record:?}"));

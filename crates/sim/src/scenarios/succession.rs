@@ -9,7 +9,7 @@ use shardwright_api::{Change, Key, Name, Service};
 use shardwright_erasure::Shape;
 use shardwright_node::Settings;
 
-use super::lasting::{end_disk_stalls, play_on_sizes};
+use super::lasting::{end_disk_stalls, failure_of, play_on_sizes};
 use super::{until, wipe};
 use crate::client::{Client, PERMANENT_BUCKET, Workload};
 use crate::cluster::{Cluster, End};
@@ -99,15 +99,18 @@ fn two_moves_fail_no_request_delay_none_by_two_seconds_and_keep_every_session() 
 #[test]
 fn new_voters_that_are_set_to_wait_for_all_do_not_wait_for_one_that_dies_in_the_hand_over() {
     let settings = Settings { wait_for_all_voters: true, ..Settings::default() };
-    play_on_sizes(0, &[3, 5], settings, |cluster| async move {
+    let scenario = |cluster: Arc<Cluster>| async move {
         check::recovers(&cluster).await;
         insist(&cluster, Change::MoveVoters { set: 1 }).await;
+        let deadline = cluster.world.now() + Duration::from_secs(60);
         while counted(HANDED_OVER) == 0 {
+            assert!(cluster.world.now() < deadline, "no progress: the voters never hand over");
             cluster.sleep(Duration::from_millis(1)).await;
         }
         cluster.stop(7, End::PowerCut);
         check::writes_within(&cluster, &[3, 4, 5, 6], check::MAJORITY_LIMIT).await;
-    });
+    };
+    assert_eq!(failure_of(false, || play_on_sizes(0, &[3, 5], settings, scenario)), None);
 }
 
 fn last_key() -> Name {
