@@ -3,19 +3,23 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::{Command, Condition, DriveState, Key, Position, Result, Service};
+use shardwright_api::{
+    BucketSetting, Change, Command, Condition, DriveState, Key, LifecycleRule, Lifetime, Position,
+    Result, Service, VersionChange, VersionId, Versioning,
+};
 use shardwright_env::Disk;
 use shardwright_node::Settings;
 
 use super::admission::put;
-use super::full_voters::{index_bytes, long_key, short_log};
+use super::full_voters::{fill_into_the_reserve, index_bytes, long_key, short_log};
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::links::read_back;
 use super::until;
-use crate::check::{self, MAJORITY_LIMIT};
+use crate::check::{self, ARCHIVE, MAJORITY_LIMIT};
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End, owner};
 use crate::history::Value;
+use crate::operator;
 use crate::rng::SimRng;
 
 const FLASH_BYTES: u64 = 2 << 20;
@@ -139,5 +143,47 @@ fn a_voter_that_another_program_has_nearly_filled_stops_no_keys() {
         until(&cluster, || cluster.own_status(full).is_some_and(|own| own.index_full)).await;
         cluster.sleep(Duration::from_secs(2)).await;
         put_keys(&cluster, PERMANENT_BUCKET, 100).await;
+    });
+}
+
+#[test]
+fn expiry_spends_none_of_the_reserve_on_markers_and_goes_on_once_there_is_room() {
+    const RESERVE_BYTES: u64 = 512 << 10;
+    const KEYS: usize = 360;
+    const KEPT: usize = 20;
+    run_on_sizes(&SIZES, small_ballast(), |cluster| async move {
+        // The size of the index's tables depends on that of the disk when they are written.
+        cluster.ids().for_each(|id| cluster.limit_disk(id, 8 * RESERVE_BYTES));
+        cluster.oracle.lock().has_archive = true;
+        cluster.oracle.lock().expiring = Some(Key { bucket: ARCHIVE.into(), key: String::new() });
+        let node = cluster.process(0).expect("it runs").1;
+        let configure = async |setting| {
+            let change = Change::Configure { bucket: ARCHIVE.into(), setting };
+            node.change(operator::author(), change).await.expect("there is room for that");
+        };
+        let create = Command::CreateBucket { bucket: ARCHIVE.into(), is_public: false };
+        node.execute(create).await.unwrap();
+        configure(BucketSetting::Versioning(Versioning::Enabled)).await;
+        let versions = put_keys(&cluster, ARCHIVE, KEYS).await;
+        let last_put = versions[KEYS - 1].1;
+        fill_into_the_reserve(&cluster, &Vec::from_iter(cluster.ids()), RESERVE_BYTES).await;
+
+        let objects = Some(Lifetime::Until(0));
+        let rule = LifecycleRule { is_enabled: true, objects, ..LifecycleRule::default() };
+        configure(BucketSetting::Lifecycle(vec![rule])).await;
+        cluster.sleep(Duration::from_secs(60)).await;
+        for id in cluster.ids() {
+            assert!(free_bytes(&cluster, id) > RESERVE_BYTES / 2, "markers have taken the reserve");
+        }
+
+        for (key, position) in &versions[KEPT..] {
+            let change = VersionChange::Delete { condition: Condition::Always, may_bypass: false };
+            let (key, id) = (key.clone(), Some(VersionId::Value(*position)));
+            let remove = Command::Version { key, id, change };
+            insist(&cluster, || node.execute(remove.clone())).await;
+        }
+        // Each removal takes a position, and so does the marker of each version that was kept.
+        until(&cluster, || node.status().position >= last_put.0 + KEYS as u64).await;
+        put_keys(&cluster, PERMANENT_BUCKET, 10).await;
     });
 }
