@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `B` | the tables of [backups](super::backups) |
 //! | `N`, `O` | the [versions](super::versions) of keys, other than their current values |
+//! | `T` bucket, 0, serial number | nothing: the tokens that name a bucket, from level 12 on |
 //! | `U` bucket | its [`UploadUsage`], if it has any unfinished uploads |
 //! | `Wc` | the clock by which write ids age |
 //! | `Wa` | the [`Doubts`](super::doubts::Doubts) about dates that may lie ahead |
@@ -450,6 +451,10 @@ pub(crate) fn token(serial: TokenSerial) -> Vec<u8> {
 
 pub(crate) fn token_in(key: &[u8]) -> Result<TokenSerial> {
     Ok(TokenSerial::from_be_bytes(tail(key)?))
+}
+
+pub(crate) fn bucket_token(bucket: &str, serial: TokenSerial) -> Vec<u8> {
+    [b"T", bucket.as_bytes(), &[0], &serial.to_be_bytes()].concat()
 }
 
 pub(crate) fn token_expiry(expires_ms: u64, serial: TokenSerial) -> Vec<u8> {

@@ -8,10 +8,11 @@ use shardwright_api::{
     Author, Change, Command, Grant, MAX_TOKENS, Position, Refusal, RevokedTokens, Right, Secret,
     Terms, TokenRecord,
 };
-use shardwright_core::model::record::Action;
-use shardwright_core::model::stored;
+use shardwright_core::model::record::{Action, Record};
+use shardwright_core::model::stored::{self, Format};
 use shardwright_core::recovery::disaster::Access;
 
+use crate::index::SCANNED_BYTES;
 use crate::sets::change;
 use crate::story::Story;
 
@@ -93,6 +94,33 @@ fn deleting_a_bucket_revokes_its_tokens_and_no_others() {
         assert_eq!(Vec::from_iter(working), [&left[..], &[7]].concat());
         assert_eq!(keyring.token_key.is_none(), left.is_empty());
     }
+}
+
+#[test]
+fn from_level_12_deleting_a_bucket_does_not_read_the_tokens_of_the_others() {
+    let scanned_bytes = |level| {
+        let (mut story, goes) = (Story::new(), [7, 8, 900]);
+        for serial in 1..=1000 {
+            let mut asked = new_token(0, None);
+            let Change::IssueToken { token, .. } = &mut asked else { unreachable!() };
+            let bucket = if goes.contains(&serial) { "b" } else { "bb" };
+            token.terms.grant.buckets = Some([bucket.into(), "c".into()].into());
+            change(&mut story, asked).unwrap();
+            if serial == 500 {
+                story.apply(Record::Found(level));
+            }
+        }
+        assert_eq!(story.state.meta.format, level);
+        SCANNED_BYTES.set(0);
+        story.write([Command::DeleteBucket { bucket: "b".into() }])[0].unwrap();
+        let scanned_bytes = SCANNED_BYTES.get();
+        let revoked = &story.state.meta.catalog.keyring.revoked_tokens;
+        assert_eq!(Vec::from_iter((1..=1001).filter(|&serial| revoked.contains(serial))), goes);
+        assert_eq!(story.rows_in(b"t"), 997);
+        assert_eq!(story.rows_in(b"T"), if level == Format::V12 { 2 * 997 } else { 0 });
+        scanned_bytes
+    };
+    assert!(20 * scanned_bytes(Format::V12) < scanned_bytes(Format::V11));
 }
 
 #[test]

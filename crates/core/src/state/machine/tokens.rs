@@ -12,11 +12,14 @@ use shardwright_api::{Keyring, MAX_TOKENS, Refusal, Secret, TokenRecord, TokenSe
 use super::Machine;
 use crate::model::index::Result;
 use crate::model::rows;
+use crate::model::stored::Format;
 use crate::recovery::disaster::skip_ahead;
 use crate::state::read::Answer;
 
 /// Each new token removes up to this many expired ones, so they cannot accumulate.
 const FORGOTTEN_PER_ISSUE: usize = 16;
+/// Revoking one token by itself is taken to cost as much as reading this many.
+const ROWS_PER_REVOCATION: u64 = 100;
 
 impl Machine {
     /// Gives a token the next serial number. `signing_key` is used only if the cluster has none.
@@ -57,9 +60,51 @@ impl Machine {
         Ok(Ok(()))
     }
 
-    /// Revokes all the tokens for a bucket, in one pass over the rows. Each run of them becomes one
-    /// revoked range, which reaches to the tokens that stay.
+    /// Revokes all the tokens for a bucket.
     pub(super) fn revoke_tokens_for(&mut self, bucket: &str) -> Result<()> {
+        if self.meta.format < Format::V12 {
+            return self.revoke_in_one_pass(bucket);
+        }
+        let [from, to] = [0, TokenSerial::MAX].map(|serial| rows::bucket_token(bucket, serial));
+        let view = self.view();
+        let serials = view.scan(&from, &to).map(|row| rows::token_in(&row?.0));
+        let serials: Vec<_> = serials.collect::<Result<_>>()?;
+        drop(view);
+        if serials.len() as u64 * ROWS_PER_REVOCATION > self.meta.tokens.count {
+            return self.revoke_in_one_pass(bucket);
+        }
+        for serial in serials {
+            if self.revoke_token(serial)?.is_err() {
+                self.remove_token(serial)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Lists the tokens from before level 12 under their buckets.
+    pub(super) fn list_old_tokens(&mut self) -> Result<()> {
+        for row in self.view().scan(&rows::token(0), &rows::token(TokenSerial::MAX)) {
+            let (key, row) = row?;
+            self.list_token(rows::token_in(&key)?, &rows::decode(&row)?);
+        }
+        Ok(())
+    }
+
+    fn list_token(&mut self, serial: TokenSerial, token: &TokenRecord) {
+        for row in self.bucket_rows(serial, token) {
+            self.buffer.put(row, &());
+        }
+    }
+
+    /// The rows that list a token under the buckets that it names.
+    fn bucket_rows(&self, serial: TokenSerial, token: &TokenRecord) -> Vec<Vec<u8>> {
+        let buckets = token.terms.grant.buckets.iter().filter(|_| self.meta.format >= Format::V12);
+        buckets.flatten().map(|bucket| rows::bucket_token(bucket, serial)).collect()
+    }
+
+    /// Reads every token to revoke those of a bucket. Each run of them becomes one revoked range,
+    /// which reaches to the tokens that stay.
+    fn revoke_in_one_pass(&mut self, bucket: &str) -> Result<()> {
         let (mut from, mut last_revoked) = (1, None);
         for row in self.view().scan(&rows::token(0), &rows::token(TokenSerial::MAX)) {
             let (key, row) = row?;
@@ -121,11 +166,15 @@ impl Machine {
             tokens.expiries_from_ms = tokens.expiries_from_ms.min(expires_ms);
             self.buffer.put(rows::token_expiry(expires_ms, serial), &());
         }
+        self.list_token(serial, token);
     }
 
     pub(super) fn remove_token(&mut self, serial: TokenSerial) -> Result<()> {
         if let Some(token) = self.buffer.get::<TokenRecord>(&rows::token(serial))? {
             self.buffer.remove(rows::token(serial));
+            for row in self.bucket_rows(serial, &token) {
+                self.buffer.remove(row);
+            }
             if self.meta.write_ids.start > 0 {
                 self.buffer.remove(rows::forgotten_writes(serial));
             }

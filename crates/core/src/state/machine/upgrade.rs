@@ -23,6 +23,9 @@ impl Machine {
             self.count_old_uploads()?;
             self.catalog().config_bytes = Some(self.meta.catalog.measure_configs());
         }
+        if before < Format::V12 && format >= Format::V12 {
+            self.list_old_tokens()?;
+        }
         Ok(())
     }
 
