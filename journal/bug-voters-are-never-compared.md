@@ -9,7 +9,7 @@
 **Fix.** It has two parts.
 
 - The memtable checks a key and its value against their hashes whenever they are read, and all of them before a flush is committed. The server then restarts and replays its log. A cached block is checked at each use, and read again if it has changed.
-- From level 12 the leader has every voter hash its metadata and a slice of its rows at one Raft index. A voter that is outside the largest group twice in a row halts, saves `outvoted`, and tells all servers, which then free no shares.
+- From level 12 the leader has every voter hash its metadata and a slice of its rows at one Raft index. A voter that is outside the largest group twice in a row halts, saves `outvoted`, and tells all servers, which then free no shares. At first that held only while it ran, so stopping it to copy its directory let the disputed shares go. Now the other voters save its name in `disputed`, and repeat it until it runs again with another state.
 
 | way to compare | verdict |
 |---|---|
@@ -18,7 +18,7 @@
 | an appointment at a coming index, outside the log | Chosen. The applier only ends a round there, and another thread hashes that view. |
 
 **What it does not do.** It finds a difference afterwards: within about six seconds if an outcome or a position differs, and otherwise at 770 rows a second, by arithmetic. Shares that the majority frees in those seconds are gone.
-No command yet extracts the outvoted voter's own writes. Filters, sieves and records in memory have no check of their own.
+The outvoted voter's own writes are read by recovering a copy of the cluster from it. Filters, sieves and records in memory have no check of their own.
 
 **Cost.** One hash for each row that is written or read, one for each cached block that is used, and a scan of 4,096 rows on each voter every five seconds.
 

@@ -9,7 +9,7 @@ use shardwright_core::model::index::Index;
 use shardwright_core::model::rows;
 use shardwright_store::{IndexSizes, LsmIndex, OsDisk};
 
-use crate::harness::{BUCKET, Cluster, KIB, Values};
+use crate::harness::{BUCKET, Cluster, KIB, Values, eventually};
 
 /// Gives a stopped voter a row that no record has written.
 fn plant_row(cluster: &Cluster, id: usize) {
@@ -51,7 +51,15 @@ async fn a_voter_with_another_row_stops_and_is_named_until_its_disk_is_replaced(
     says(&mut cluster, 1, "no majority has this server's").await;
     assert!(cluster.data_dir(1).join("outvoted").exists());
 
-    cluster.kill(&[1]);
+    // The dispute outlasts the voter, and the others' restarts.
+    let saved = |id| cluster.data_dir(id).join("disputed").metadata();
+    eventually("the dispute to be saved", async || Ok(saved(0).and(saved(2))?)).await;
+    cluster.kill(&[0, 1, 2]);
+    cluster.start(&[0, 2]);
+    for id in [0, 2] {
+        says(&mut cluster, id, "has stopped server 1;").await;
+    }
+
     cluster.wipe(&[1]);
     cluster.start(&[1]);
     cluster.rejoined(1, 2).await;

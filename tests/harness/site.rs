@@ -61,13 +61,14 @@ impl Site {
 
     /// Removes what the voters of its cluster keep in the machine's memory, as a boot does.
     pub fn clear_bookmarks(&self) {
-        let bookmark = |id: usize| {
-            let config = fs::read_to_string(self.path(&format!("node-{id}.toml"))).ok()?;
-            let config: toml::Table = config.parse().ok()?;
-            let text = |key| config.get(key)?.as_str();
-            Some(format!("/dev/shm/shardwright-{}-{id}-{}", text("cluster")?, text("peer_listen")?))
-        };
-        (0..).map_while(bookmark).for_each(|file| _ = fs::remove_file(file));
+        (0..).map_while(|id| self.bookmark(id)).for_each(|file| _ = fs::remove_file(file));
+    }
+
+    pub fn bookmark(&self, id: usize) -> Option<String> {
+        let config = fs::read_to_string(self.path(&format!("node-{id}.toml"))).ok()?;
+        let config: toml::Table = config.parse().ok()?;
+        let text = |key| config.get(key)?.as_str();
+        Some(format!("/dev/shm/shardwright-{}-{id}-{}", text("cluster")?, text("peer_listen")?))
     }
 
     /// The first of its ports. A cluster of N serves S3 on N of them, and its peers on the next N.

@@ -2,22 +2,25 @@
 //!
 //! It may be the only one that has an acknowledged write, so it is not refilled. It halts, as after a
 //! [divergence](crate::divergence), and saves the evidence, so that it halts again after a restart.
-//! While it runs, it tells every server, and they free no shares.
+//! It tells every server, and they free no shares. The other voters save that, and go on telling
+//! every server until it has been replaced.
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::recovery::disaster::predates;
 use shardwright_core::voting::comparison::Comparison;
 
 use crate::context::Context;
 use crate::notes;
-use crate::rpc::peers::Dissent;
+use crate::rpc::peers::{Dispute, Dissent};
 use crate::stop::Stop;
 
 /// The file in the data directory that holds the evidence.
 const OUTVOTED: &str = "outvoted";
+/// The file in which the other voters keep its name.
+const DISPUTED: &str = "disputed";
 /// How often the other servers are told.
 const INTERVAL: Duration = Duration::from_secs(1);
 const ADVICE: &str = "see \"The voters' states differ\" in docs/runbooks/damage.md";
@@ -30,6 +33,11 @@ pub fn halt(context: &Context, comparison: Comparison, servers: Vec<ServerId>) {
 /// Halts again if an earlier run did, and returns whether it has. It blocks on the disk.
 pub fn recall(context: &Context) -> Result<bool, Stop> {
     // A recovery gives all voters one state.
+    if let Some((generation, dispute)) = notes::recall::<(Generation, Dispute)>(context, DISPUTED)?
+        && generation >= context.peers.generation()
+    {
+        context.peers.dispute.update(|(known, _)| *known = dispute);
+    }
     let dissent = notes::recall::<Dissent>(context, OUTVOTED)?
         .filter(|dissent| !predates(dissent.comparison.index, context.peers.generation()));
     let Some(dissent) = dissent else { return Ok(false) };
@@ -49,6 +57,23 @@ pub async fn publish(context: Arc<Context>) -> Result<(), Stop> {
             context.has_recorded_divergence.set(true);
         }
         context.peers.show_dissent(&dissent);
+        context.env.sleep(INTERVAL).await;
+    }
+}
+
+/// Saves the names of outvoted peers, and repeats them to every server until they are replaced.
+pub async fn remember(context: Arc<Context>) -> Result<(), Stop> {
+    let (peers, mut saved) = (&context.peers, Dispute::default());
+    loop {
+        if saved.voters.is_empty() {
+            peers.dispute.wait(|(it, _)| (!it.voters.is_empty()).then_some(())).await;
+        }
+        let dispute = peers.review_dispute();
+        let note = (peers.generation(), dispute.clone());
+        peers.show_dispute(&dispute);
+        if dispute != saved && notes::save_note(&context, DISPUTED, note).await? {
+            saved = dispute;
+        }
         context.env.sleep(INTERVAL).await;
     }
 }

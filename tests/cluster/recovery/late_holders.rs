@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use super::doubtful_writes::log_without_committing;
 use super::{SIZES, write_in_turn};
 use crate::harness::{
-    Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, fails, files, shardwright,
-    succeeds, within,
+    BUCKET, Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
+    shardwright, succeeds, within,
 };
 
 /// The voters give up on a silent peer after 1 s, and on one that they hear after 2 s.
@@ -37,6 +37,7 @@ async fn crashed() -> (Cluster, Values) {
     _ = within(LATENESS, async || Ok(fs::metadata(&note)?)).await;
     cluster.pause(&[OLD]);
     cluster.back_up(OLD);
+    _ = fs::copy(cluster.site.bookmark(OLD).unwrap(), cluster.site.path("old-bookmark"));
     cluster.resume(&[OLD]);
     write_in_turn(&cluster, HOLDER, &mut values, 3).await;
     cluster.kill(&[OLD, HOLDER]);
@@ -150,6 +151,23 @@ async fn an_old_snapshot_on_a_machine_that_stayed_up_waits_for_the_holder() {
     let (mut cluster, values) = crashed().await;
     cluster.restore(OLD);
     loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
+
+#[tokio::test]
+async fn a_bookmark_that_the_last_release_left_behind_vouches_for_no_snapshot() {
+    let (mut cluster, values) = crashed().await;
+    cluster.restore(OLD);
+    fs::copy(cluster.site.path("old-bookmark"), cluster.site.bookmark(OLD).unwrap()).unwrap();
+    cluster.start(&[AWAY, OLD]);
+    let client = cluster.client_of(&[AWAY]);
+    let read_all = async {
+        for key in values.keys() {
+            anyhow::ensure!(!matches!(client.get(BUCKET, key).await, Ok(None)), "{key} is denied");
+        }
+        Ok(())
+    };
+    let verdict = tokio::time::timeout(2 * LATENESS, read_all).await.unwrap_or(Ok(()));
+    expect_failure("rollback-leaves-a-bookmark", "is denied", verdict);
 }
 
 #[tokio::test]

@@ -21,6 +21,8 @@ use crate::voting::disk_budget::RecordLimit;
 
 const MOST_TURNS: usize = 256;
 const MOST_KEYS: usize = 16 * RECORD_KEYS;
+/// About what a delete marker takes, besides its key.
+const MARKER_BYTES: u64 = 32;
 /// The time that has passed may seem to go back by this much, because pings are late.
 const SET_BACK_MS: u64 = 5000;
 
@@ -38,6 +40,8 @@ pub struct Rounds {
     own_position: Option<Position>,
     /// The voters have no room for more keys, so the rules that would add delete markers wait.
     is_index_full: bool,
+    /// The size of the keys that have been given markers since the voters' room was last awaited.
+    marker_bytes: u64,
 }
 
 /// When a bucket is due, and a number that orders those of one time.
@@ -58,6 +62,8 @@ pub struct Round {
     pub unschedule: Option<Unschedule>,
     /// How many objects' or uploads' rows it has read.
     pub read_rows: u64,
+    /// Its markers may use up the voters' room, so the next round must wait for a new measurement.
+    pub awaits_room: bool,
 }
 
 impl Rounds {
@@ -116,6 +122,15 @@ impl Rounds {
         }
         let expired: usize = round.expiries.iter().map(|expiry| expiry.keys.len()).sum();
         self.own_position = Some(position + expired as u64);
+        if limit < RecordLimit::default() {
+            let marked =
+                round.expiries.iter().filter(|it| adds_markers(&it.rule, &state.meta.catalog));
+            let sizes = marked.flat_map(|it| &it.keys).map(|(key, _)| key.len() as u64);
+            self.marker_bytes += sizes.map(|bytes| bytes + MARKER_BYTES).sum::<u64>();
+            if self.marker_bytes >= limit.joined_bytes() / 2 {
+                (self.marker_bytes, round.awaits_room) = (0, true);
+            }
+        }
         if let Some(mut leftovers) = self.leftovers.take() {
             round.unschedule = leftovers.step(state.view(), &state.meta.catalog, 0)?;
             self.leftovers = round.unschedule.is_some().then_some(leftovers);

@@ -177,7 +177,8 @@ impl Mutator {
                 }
                 Some(
                     Body::Halted(_)
-                    | Body::Dissents
+                    | Body::Dissents(_)
+                    | Body::Disputed(_)
                     | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
                 ) => OUTSIDER,
                 Some(Body::Request(_, Request::Rejoin(..))) => UNTRUSTED,

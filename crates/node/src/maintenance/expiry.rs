@@ -17,6 +17,8 @@ use shardwright_runtime::context::Context;
 const INTERVAL: Duration = Duration::from_millis(250);
 /// If a round's records take longer than this, one of them may have been lost.
 const ROUND_TIMEOUT: Duration = Duration::from_secs(1);
+/// The voters have measured and reported their room this long after a write.
+const ROOM_DELAY: Duration = Duration::from_secs(1);
 /// While the voters are down to their reserve, each entry of the expiry schedule covers this many
 /// times more keys. Otherwise the schedule for a new rule on a large bucket could fill the reserve.
 const RESERVE_RUN_FACTOR: usize = 256;
@@ -65,7 +67,7 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
         let ceiling = Doubts::read(state.view())?.next_ceiling(&state.meta, now);
         Ok((rounds.next(&state, run_keys, limit)?, ceiling, rounds))
     };
-    let (Round { expiries, unschedule, read_rows }, ceiling, rounds) = voter.read(scan).await?;
+    let (Round { expiries, unschedule, read_rows, awaits_room }, ceiling, rounds) = voter.read(scan).await?;
     if let Some(ceiling) = ceiling {
         voter.propose_once(Record::Ceiling(ceiling));
     }
@@ -78,6 +80,9 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
         tracing::debug!("removing the schedule of a rule that is gone");
         let nonce = context.env.random();
         voter.propose(&Record::Unschedule(Unschedule { nonce, ..unschedule }), shows(nonce)).await;
+    }
+    if awaits_room {
+        context.env.sleep(ROOM_DELAY).await;
     }
     Ok(rounds)
 }

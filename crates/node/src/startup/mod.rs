@@ -75,6 +75,7 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     context.env.spawn(news::tell_peers(context.clone()));
     context.spawn_vital(divergence::publish(context.clone()));
     context.spawn_vital(dissent::publish(context.clone()));
+    context.spawn_vital(dissent::remember(context.clone()));
     recall_notes(context).await?;
 
     let is_superseded = on_disk(context, directory::is_superseded).await?;

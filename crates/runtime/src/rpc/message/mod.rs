@@ -136,7 +136,10 @@ pub enum Body {
     /// Which set votes, after its checksum. The receiver takes this while it starts, too.
     Signpost(u32, Box<Signpost>),
     /// The sender has halted, because its state was outvoted.
-    Dissents,
+    /// It names the servers that must be told so, if it stops.
+    Dissents(Vec<ServerId>),
+    /// These voters were outvoted, and have not been replaced.
+    Disputed(Vec<ServerId>),
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.

@@ -1,11 +1,13 @@
 //! Cutting a server off from all but pings, once its history or its state is known to differ from the others'.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::voting::comparison::Comparison;
 use shardwright_env::Lane;
@@ -35,6 +37,14 @@ pub(crate) struct Dissent {
     pub(crate) servers: Vec<ServerId>,
 }
 
+/// The peers that were outvoted, and have not been replaced.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Dispute {
+    pub(crate) voters: BTreeSet<ServerId>,
+    /// The servers of all sets, which must be told.
+    pub(crate) servers: Vec<ServerId>,
+}
+
 impl Peers {
     pub(crate) fn halt_in_dissent(&self, dissent: Dissent) {
         self.dissent.set(Some(Arc::new(dissent)));
@@ -49,22 +59,54 @@ impl Peers {
     }
 
     pub(crate) fn show_dissent(&self, dissent: &Dissent) {
-        for &server in dissent.servers.iter().filter(|&&server| server != self.identity.me) {
-            self.send(server, Lane::Order, Body::Dissents);
+        self.tell(&dissent.servers, || Body::Dissents(dissent.servers.clone()));
+    }
+
+    pub(crate) fn show_dispute(&self, dispute: &Dispute) {
+        self.tell(&dispute.servers, || Body::Disputed(Vec::from_iter(dispute.voters.clone())));
+    }
+
+    fn tell(&self, servers: &[ServerId], body: impl Fn() -> Body) {
+        for &server in servers.iter().filter(|&&server| server != self.identity.me) {
+            self.send(server, Lane::Order, body());
         }
     }
 
-    pub(super) fn heard_of_dissent(&self, from: ServerId) {
+    pub(super) fn heard_of_dissent(&self, from: ServerId, servers: Vec<ServerId>) {
+        self.heard_of_dispute(from, vec![from]);
+        if self.voters().contains(from) && self.voters().contains(self.identity.me) {
+            self.dispute.update(|(dispute, heard_at)| {
+                dispute.voters.insert(from);
+                (dispute.servers, *heard_at) = (servers, Some(self.env.now()));
+            });
+        }
+    }
+
+    pub(super) fn heard_of_dispute(&self, from: ServerId, voters: Vec<ServerId>) {
         if self.voters().contains(from) {
-            self.dissenters.lock().insert(from, self.env.now());
+            self.dissenters.lock().extend(voters.into_iter().map(|it| (it, self.env.now())));
         }
     }
 
-    /// The voters that have lately said that they were outvoted.
-    pub(crate) fn dissenters(&self) -> Vec<ServerId> {
+    /// Forgets the outvoted peers that run again and no longer dissent, and returns the rest.
+    pub(crate) fn review_dispute(&self) -> Dispute {
+        let running = |&peer: &ServerId| self.stage_of(peer) == Some(Stage::Running);
+        let running = Vec::from_iter(self.identity.peers().filter(running));
+        self.dispute.update(|(dispute, heard_at)| {
+            if heard_at.is_none_or(|at| self.env.since(at) >= HALT_REPORT_TIME) {
+                dispute.voters.retain(|voter| !running.contains(voter));
+            }
+        });
+        self.dispute.get().0
+    }
+
+    /// The voters that were outvoted, as this server remembers or has lately been told.
+    pub(crate) fn dissenters(&self) -> BTreeSet<ServerId> {
+        let mut all = self.dispute.peek(|(dispute, _)| dispute.voters.clone());
         let mut dissenters = self.dissenters.lock();
         dissenters.retain(|_, &mut at| self.env.since(at) < HALT_REPORT_TIME);
-        dissenters.keys().copied().collect()
+        all.extend(dissenters.keys());
+        all
     }
 
     /// Halts this server, unless it has halted already.
@@ -126,7 +168,8 @@ impl Peers {
 
     /// Refuses a request that has reached a halted server, and says why.
     pub(super) fn refuse_as_halted(&self, asker: ServerId, lane: Lane, id: u64) {
-        self.send(asker, lane, self.dissent().map_or(Body::Halted(Vec::new()), |_| Body::Dissents));
+        let dissents = self.dissent().map(|it| Body::Dissents(it.servers.clone()));
+        self.send(asker, lane, dissents.unwrap_or(Body::Halted(Vec::new())));
         self.send(asker, lane, Body::Reply(id, Reply::Refused));
     }
 }
@@ -138,7 +181,7 @@ impl Body {
             self,
             Body::Ping { .. }
                 | Body::Halted(_)
-                | Body::Dissents
+                | Body::Dissents(_)
                 | Body::Recovered(_)
                 | Body::Reply(_, Reply::Refused)
         )

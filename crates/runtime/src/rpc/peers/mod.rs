@@ -61,8 +61,8 @@ use self::contacts::Contacts;
 use self::continuity::Doubts;
 use self::distance::Distance;
 use self::errands::Errands;
-pub(crate) use self::halt::Dissent;
 pub use self::halt::Divergence;
+pub(crate) use self::halt::{Dispute, Dissent};
 use self::level::Levels;
 pub use self::link::SMALL_BYTES;
 use self::majority::MajorityContact;
@@ -140,6 +140,8 @@ pub struct Peers {
     dissent: Watch<Option<Arc<Dissent>>>,
     /// When each other voter last said that of itself.
     dissenters: Mutex<BTreeMap<ServerId, Moment>>,
+    /// What this server remembers of outvoted peers, and when one of them last spoke.
+    pub(crate) dispute: Watch<(Dispute, Option<Moment>)>,
     is_shut_down: AtomicBool,
     generation: AtomicU32,
     /// A later generation that a peer has told this server of.
@@ -205,6 +207,7 @@ impl Peers {
             halted_peer: Mutex::new(None),
             dissent: Watch::new(None),
             dissenters: Mutex::default(),
+            dispute: Watch::new(Default::default()),
             is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),
             later_generation: Watch::new(None),
@@ -259,7 +262,8 @@ impl Peers {
         }
         match body {
             Body::Halted(histories) => return self.heard_of_halt(from, histories),
-            Body::Dissents => return self.heard_of_dissent(from),
+            Body::Dissents(servers) => return self.heard_of_dissent(from, servers),
+            Body::Disputed(voters) => return self.heard_of_dispute(from, voters),
             Body::Moves(moves) => return self.told_of_moves(from, moves),
             Body::Signpost(sum, signpost) => return self.shown_signpost(from, sum, *signpost),
             _ if self.redirects(from, lane, &body) => return,
@@ -279,7 +283,8 @@ impl Peers {
                 self.pinged(from, origin.run, stage, clock, *report)
             }
             Body::Halted(_)
-            | Body::Dissents
+            | Body::Dissents(_)
+            | Body::Disputed(_)
             | Body::Recovered(_)
             | Body::Moves(_)
             | Body::Signpost(..) => {}
