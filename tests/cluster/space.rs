@@ -234,17 +234,16 @@ async fn a_trim_frees_most_of_what_idempotency_keys_took() {
     const APPENDS: u64 = 2000;
     let mut cluster = Cluster::tuned(1, &[("history_bytes", 10 * KIB)]).await;
     let client = cluster.client();
+    let key = long_key(256);
+    let first = client.append_once(&key, "").await.unwrap();
     for _ in 0..APPENDS / 50 {
         let append = async |_| client.append_once(&long_key(256), "").await.unwrap();
         join_all((0..50).map(append)).await;
     }
     client.trim(client.append("").await.unwrap()).await.unwrap();
     let each_bytes = cluster.settled().await.index_bytes / APPENDS;
-    let verdict = match each_bytes {
-        ..150 => Ok(()),
-        _ => Err(anyhow::anyhow!("each trimmed append still takes {each_bytes} bytes")),
-    };
-    expect_failure("idempotency-keys-outlast-a-trim", "each trimmed append still takes", verdict);
+    assert!(each_bytes < 150, "each trimmed append still takes {each_bytes} bytes");
+    assert_eq!(client.append_once(&key, "").await.unwrap(), first);
 }
 
 /// Each gateway takes one value at a time, so that each has a pack to itself, which costs the most.

@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use super::doubtful_writes::log_without_committing;
 use super::{SIZES, write_in_turn};
 use crate::harness::{
-    BUCKET, Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
-    shardwright, succeeds, within,
+    BUCKET, Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, expect_failure, fails,
+    files, shardwright, succeeds, within,
 };
 
 /// The voters give up on a silent peer after 1 s, and on one that they hear after 2 s.

@@ -18,7 +18,7 @@
 //! | `f` rule, that time, first key | nothing: the same runs, by time |
 //! | `g` that date, bucket, 0, that checksum | nothing: the tombstones, by date |
 //! | `h` last position | the [`Op`](shardwright_api::Op)s of one batch: history |
-//! | `i` idempotency key | the position and tag of its append, or of a completed upload |
+//! | `i` idempotency key, or a long one's hash | the position and tag of its append, or of a completed upload |
 //! | `j` position | that idempotency key again, so that the oldest can be found |
 //! | `k` token | when each balancer sent the latest of its writes whose ids are forgotten |
 //! | `l` series | when the latest stored version of a playlist was sent |
@@ -298,6 +298,13 @@ impl ByPosition {
 
 pub(crate) fn position_in(key: &[u8]) -> Result<Position> {
     Ok(Position(u64::from_be_bytes(tail(key)?)))
+}
+
+/// What stands for a long idempotency key from level 12 on. No key begins with its first byte.
+pub(crate) fn abridged(key: &str) -> Option<String> {
+    const LONGEST_WHOLE_BYTES: usize = 40;
+    let hash = || format!("\x01{}", &blake3::hash(key.as_bytes()).to_hex()[..32]);
+    (key.len() > LONGEST_WHOLE_BYTES).then(hash)
 }
 
 pub(crate) fn idempotency(key: &str) -> Vec<u8> {

@@ -68,7 +68,8 @@ fn lookups(action: &Action, needs: Needs) -> impl Iterator<Item = Lookup> {
     let subject = match (action, plain) {
         (Action::Move { name, .. }, _) => Some(Lookup::Value(rows::value(name))),
         (_, Some(Command::Append { idempotency_key: Some(key), .. })) => {
-            Some(Lookup::Other(rows::idempotency(shardwright_api::unseal(key).0)))
+            let key = shardwright_api::unseal(key).0;
+            Some(Lookup::Other(rows::idempotency(rows::abridged(key).as_deref().unwrap_or(key))))
         }
         _ => plain.and_then(Command::key).map(|key| Lookup::Value(rows::object(key))),
     };

@@ -399,12 +399,18 @@ impl Machine {
 
     /// The position and tag of the write that used an idempotency key.
     pub(super) fn find_idempotency_key(&self, key: &str) -> Result<Option<(Position, Etag)>> {
+        if let Some(short) = rows::abridged(key)
+            && let Some(found) = self.buffer.get(&rows::idempotency(&short))?
+        {
+            return Ok(Some(found));
+        }
         self.buffer.get(&rows::idempotency(key))
     }
 
     /// Gives an idempotency key to the write that is about to get the next position.
     pub(super) fn record_idempotency_key(&mut self, key: String, etag: Etag) {
         let position = self.meta.position + 1;
+        let key = rows::abridged(&key).filter(|_| self.meta.format >= Format::V12).unwrap_or(key);
         self.buffer.put(rows::idempotency(&key), &(position, etag));
         self.buffer.put(ByPosition::IdempotencyKeys.key(position), &key);
         self.meta.retained.idempotency_keys += 1;
