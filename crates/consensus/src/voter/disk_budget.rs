@@ -65,6 +65,7 @@ pub struct DiskBudget {
     own: Watch<IndexRoom>,
     majority: Watch<Room>,
     record_limit: Watch<RecordLimit>,
+    marker_limit: Watch<RecordLimit>,
     /// Whether the log may grow no further without a checkpoint.
     needs_checkpoint: AtomicBool,
     archive: Watch<ArchiveRoom>,
@@ -90,6 +91,7 @@ impl DiskBudget {
             own: Watch::new(IndexRoom::default()),
             majority: Watch::new(Room::Plenty),
             record_limit: Watch::new(RecordLimit::default()),
+            marker_limit: Watch::new(RecordLimit::default()),
             needs_checkpoint: AtomicBool::new(false),
             archive: Watch::new(ArchiveRoom {
                 room_bytes: u64::MAX,
@@ -163,6 +165,11 @@ impl DiskBudget {
         self.record_limit.get()
     }
 
+    /// How large a record of expiry's delete markers a majority has room for.
+    pub fn marker_limit(&self) -> RecordLimit {
+        self.marker_limit.get()
+    }
+
     pub(super) fn archive_room(&self) -> ArchiveRoom {
         self.archive.get()
     }
@@ -211,6 +218,7 @@ impl DiskBudget {
         voters
             .resize(voters.len() + self.context.peers.heard_only_by_others(), VoterRoom::default());
         self.record_limit.set(RecordLimit::of_majority(self.context.identity.shape, &voters));
+        self.marker_limit.set(RecordLimit::for_new_keys(self.context.identity.shape, &voters));
         let room = disk_budget::majority_room(self.context.identity.shape, &voters);
         self.majority.update(|majority| *majority = room);
     }

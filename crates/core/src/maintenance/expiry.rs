@@ -208,6 +208,10 @@ impl Search {
         self.idle_until_ms <= now_ms
     }
 
+    pub(super) fn rule(&self) -> &ExpiryRule {
+        &self.rule
+    }
+
     pub(super) fn idle_until_ms(&self) -> u64 {
         self.idle_until_ms
     }

@@ -42,6 +42,7 @@ pub struct Rounds {
     is_index_full: bool,
     /// The size of the keys that have been given markers since the voters' room was last awaited.
     marker_bytes: u64,
+    marker_limit: RecordLimit,
 }
 
 /// When a bucket is due, and a number that orders those of one time.
@@ -75,6 +76,11 @@ impl Rounds {
         }
     }
 
+    /// Notes how many markers there is room for at once.
+    pub fn limit_markers(&mut self, limit: RecordLimit) {
+        self.marker_limit = limit;
+    }
+
     /// Notes that `passed_ms` has passed, and returns whether a round has anything to do.
     pub fn is_due(&mut self, catalog: &Arc<Catalog>, passed_ms: u64) -> bool {
         // If the clocks have been set back, start afresh, or the searches would be postponed for too long.
@@ -105,7 +111,8 @@ impl Rounds {
             let turn = searches.iter().position(|search| search.is_due(self.now_ms));
             if let Some(mut search) = turn.and_then(|turn| searches.remove(turn)) {
                 let read_before = search.read_rows();
-                search.fit(limit);
+                let marks = adds_markers(search.rule(), &state.meta.catalog);
+                search.fit(if marks { limit.min(self.marker_limit) } else { limit });
                 round.expiries.extend(search.steps(
                     state.view(),
                     self.now_ms,
@@ -122,12 +129,12 @@ impl Rounds {
         }
         let expired: usize = round.expiries.iter().map(|expiry| expiry.keys.len()).sum();
         self.own_position = Some(position + expired as u64);
-        if limit < RecordLimit::default() {
+        if self.marker_limit < RecordLimit::default() {
             let marked =
                 round.expiries.iter().filter(|it| adds_markers(&it.rule, &state.meta.catalog));
             let sizes = marked.flat_map(|it| &it.keys).map(|(key, _)| key.len() as u64);
             self.marker_bytes += sizes.map(|bytes| bytes + MARKER_BYTES).sum::<u64>();
-            if self.marker_bytes >= limit.joined_bytes() / 2 {
+            if self.marker_bytes >= self.marker_limit.joined_bytes().div_ceil(2).max(1) {
                 (self.marker_bytes, round.awaits_room) = (0, true);
             }
         }

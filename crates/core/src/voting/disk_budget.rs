@@ -103,7 +103,21 @@ impl RecordLimit {
 
     /// The limit of a majority, or of all these voters if they are fewer.
     pub fn of_majority(shape: Shape, voters: &[VoterRoom]) -> RecordLimit {
-        let mut limits = Vec::from_iter(voters.iter().map(|voter| voter.own.record_limit));
+        RecordLimit::of_most(shape, voters.iter().map(|voter| voter.own.record_limit).collect())
+    }
+
+    /// The same for a record that adds keys which no client has asked for. It spares the reserve.
+    pub fn for_new_keys(shape: Shape, voters: &[VoterRoom]) -> RecordLimit {
+        let limits = voters.iter().map(|voter| RecordLimit::within(voter.free_for_keys_bytes));
+        RecordLimit::of_most(shape, limits.collect())
+    }
+
+    fn within(room_bytes: u64) -> RecordLimit {
+        let bytes = (room_bytes / RECORD_DIVISOR).clamp(1, RecordLimit::default().bytes());
+        RecordLimit(1 << bytes.ilog2())
+    }
+
+    fn of_most(shape: Shape, mut limits: Vec<RecordLimit>) -> RecordLimit {
         limits.sort_unstable();
         limits.get(limits.len().saturating_sub(shape.threshold())).copied().unwrap_or_default()
     }
@@ -259,8 +273,7 @@ impl Limits {
 
     /// See [`IndexRoom::record_limit`]. It is a power of two, so that it seldom changes.
     pub fn record_limit(&self, disk: &Measurement) -> RecordLimit {
-        let bytes = (disk.free_bytes.max(self.reserve_bytes) / RECORD_DIVISOR).max(1);
-        RecordLimit(1 << bytes.min(RecordLimit::default().bytes()).ilog2())
+        RecordLimit::within(disk.free_bytes.max(self.reserve_bytes))
     }
 
     /// How much the index may grow before this voter has no room for keys. The archive is dropped

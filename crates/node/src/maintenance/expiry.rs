@@ -71,6 +71,9 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
     if let Some(ceiling) = ceiling {
         voter.propose_once(Record::Ceiling(ceiling));
     }
+    rounds.limit_markers(voter.disk_budget().marker_limit());
+    let scan = move || Ok((rounds.next(&state, run_keys, limit)?, rounds));
+    let (Round { expiries, unschedule, read_rows, awaits_room }, rounds) = voter.read(scan).await?;
     context.counters.expiry_reads.inc_by(read_rows);
     if read_rows > 0 {
         tracing::debug!("read keys to see whether they have expired");
