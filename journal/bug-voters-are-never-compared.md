@@ -9,7 +9,7 @@
 **Fix.** It has two parts.
 
 - The memtable checks a key and its value against their hashes whenever they are read, and all of them before a flush is committed. The server then restarts and replays its log. A cached block is checked at each use, and read again if it has changed.
-- From level 12 the leader has every voter hash its metadata and a slice of its rows at one Raft index. A voter that is outside the largest group twice in a row halts, saves `outvoted`, and tells all servers, which then free no shares. At first that held only while it ran, so stopping it to copy its directory let the disputed shares go. Now the other voters save its name in `disputed`, and repeat it until it runs again with another state.
+- From level 12 the leader has every voter hash its metadata and a slice of its rows at one Raft index. A tie once halted both sides for good, as a model that tested the comparison found by pausing the third voter; now requests only wait for it. A voter that differs from a majority twice in a row halts, saves `outvoted`, and tells all servers, which then free no shares. At first that held only while it ran, so stopping it to copy its directory let the disputed shares go. Now the other voters save its name in `disputed`, and repeat it until it runs again with another state.
 
 | way to compare | verdict |
 |---|---|

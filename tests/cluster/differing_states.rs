@@ -74,9 +74,17 @@ async fn writes_stop_if_no_majority_agrees() {
     plant_row(&cluster, 1);
     cluster.start(&[1]);
     for id in [0, 1] {
-        says(&mut cluster, id, "no majority has this server's").await;
+        says(&mut cluster, id, "until the absent voters decide").await;
     }
-    assert!(cluster.at(0).put(BUCKET, "key", Bytes::from("value")).await.is_err());
+    let (first, second) = (cluster.at(0), cluster.at(1));
+    let (put, get) =
+        tokio::join!(first.put(BUCKET, "key", Bytes::from("value")), second.get(BUCKET, "key"));
+    assert!(put.is_err() && get.is_err());
+
+    cluster.start(&[2]);
+    says(&mut cluster, 1, "no majority has this server's").await;
+    let sound = cluster.client_of(&[0, 2]);
+    Values::write(&sound, [KIB]).await.check(&sound).await;
 }
 
 #[tokio::test]

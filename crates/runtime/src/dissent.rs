@@ -83,6 +83,11 @@ pub(crate) fn problem(context: &Context) -> Option<String> {
     if let Some(dissent) = context.peers.dissent() {
         return Some(explain(&dissent));
     }
+    if context.peers.is_undecided() {
+        return Some(format!(
+            "the voters' states differ, and requests wait until the absent voters decide; {ADVICE}"
+        ));
+    }
     let named = context.peers.dissenters().into_iter().map(|voter| format!("server {voter}"));
     let named = named.reduce(|a, b| format!("{a} and {b}"))?;
     Some(format!("the voters' states differ, which has stopped {named}; {ADVICE}"))

@@ -14,7 +14,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::stored::Format;
 use shardwright_core::state::query::Reach;
 use shardwright_core::state::read::State;
-use shardwright_core::voting::comparison::{Comparison, Digest};
+use shardwright_core::voting::comparison::{Comparison, Digest, Finding};
 use shardwright_env::Lane;
 use shardwright_runtime::dissent;
 use shardwright_runtime::rpc::message::{Notice, Reply, Request};
@@ -82,12 +82,16 @@ impl Voter {
         let me = context.identity.me;
         let own = comparison.digests.get(&me).map(|&digest| (comparison.index, digest));
         if own == *self.shared.comparing.given.lock()
-            && comparison.dissenters(context.identity.shape).is_some_and(|all| all.contains(&me))
+            && let Finding::Outvoted(voters) = comparison.finding(context.identity.shape)
+            && voters.contains(&me)
         {
-            let meta = self.state().meta;
-            let servers = meta.sets.keys().flat_map(|&set| meta.numbering.span(set).servers());
-            dissent::halt(context, comparison, servers.collect());
+            dissent::halt(context, comparison, self.servers_of_all_sets());
         }
+    }
+
+    fn servers_of_all_sets(&self) -> Vec<ServerId> {
+        let meta = self.state().meta;
+        meta.sets.keys().flat_map(|&set| meta.numbering.span(set).servers()).collect()
     }
 
     /// Leads the comparisons, while this voter is the leader.
@@ -95,14 +99,22 @@ impl Voter {
         let context = &self.shared.context;
         let mut suspects: Vec<ServerId> = Vec::new();
         loop {
-            context.env.sleep(if suspects.is_empty() { INTERVAL } else { LEAD_TIME }).await;
+            let is_urgent = !suspects.is_empty() || context.peers.is_undecided();
+            context.env.sleep(if is_urgent { LEAD_TIME } else { INTERVAL }).await;
             if !self.is_leader() || context.peers.is_halted() || context.peers.level() < Format::V12
             {
                 suspects.clear();
                 continue;
             }
             let (comparison, next) = self.gather_digests().await;
-            let Some(dissenters) = comparison.dissenters(context.identity.shape) else { continue };
+            let dissenters = match comparison.finding(context.identity.shape) {
+                Finding::Outvoted(voters) => voters,
+                Finding::Nothing if !context.peers.is_undecided() => continue,
+                Finding::Nothing | Finding::Undecided => {
+                    context.peers.show_undecided(&self.servers_of_all_sets());
+                    continue;
+                }
+            };
             if dissenters.is_empty() {
                 context.counters.compared_indexes.inc_by(next.is_empty().into());
                 *self.shared.comparing.from.lock() = next;

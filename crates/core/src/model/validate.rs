@@ -50,6 +50,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         },
         b'N' if name.contains(&0) => exactly::<Anchors>(row),
         b'O' if rows::name_in(key).is_ok() => exactly::<Value>(row),
+        b'T' if name.len() > size_of::<u64>() => exactly::<()>(row),
         b'U' => exactly::<UploadUsage>(row),
         b'W' => match (name.first()?, name.len()) {
             (b'a', 1) => exactly::<Doubts>(row),

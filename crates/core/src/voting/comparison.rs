@@ -1,8 +1,8 @@
 //! Which voters must stop, given the digests of their states at one Raft index.
 //!
 //! Equal logs do not prove equal states: a bug or a flipped bit can make one voter apply an entry
-//! differently. Only the largest group of equal digests goes on. If that is no majority, it cannot
-//! commit, so writes stop until enough voters that agree with it return.
+//! differently. Only a majority with equal digests goes on. While absent voters could still make one,
+//! all wait for them.
 
 use std::collections::BTreeMap;
 
@@ -24,14 +24,33 @@ pub struct Comparison {
     pub digests: BTreeMap<ServerId, Digest>,
 }
 
+/// What a comparison shows.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Finding {
+    /// Too few have answered, and those agree.
+    Nothing,
+    /// The states differ, and the silent voters would decide.
+    Undecided,
+    /// These must stop: those that differ from a majority, or all if there can be none.
+    Outvoted(Vec<ServerId>),
+}
+
 impl Comparison {
-    /// The voters outside the largest group, or all if there is a tie. A minority's answers decide nothing.
-    pub fn dissenters(&self, shape: Shape) -> Option<Vec<ServerId>> {
+    /// Counts the digests.
+    pub fn finding(&self, shape: Shape) -> Finding {
         let groups = self.digests.values().sorted().dedup_with_count();
-        let winner = groups.max_set_by_key(|&(size, _)| size).into_iter().exactly_one().ok();
-        let dissenters =
-            self.digests.iter().filter(|&(_, digest)| winner.is_none_or(|it| it.1 != digest));
-        (self.digests.len() > shape.faults().into()).then(|| dissenters.map(|it| *it.0).collect())
+        let Some((most, commonest)) = groups.max() else { return Finding::Nothing };
+        let silent = shape.servers().saturating_sub(self.digests.len());
+        if most >= shape.threshold() {
+            let others = self.digests.iter().filter(|&(_, digest)| digest != commonest);
+            Finding::Outvoted(others.map(|(&voter, _)| voter).collect())
+        } else if most == self.digests.len() {
+            Finding::Nothing
+        } else if most + silent >= shape.threshold() {
+            Finding::Undecided
+        } else {
+            Finding::Outvoted(self.digests.keys().copied().collect())
+        }
     }
 }
 
@@ -40,19 +59,21 @@ mod tests {
     use super::*;
 
     /// Each letter is a voter's digest, and a dash is silence.
-    fn dissenters(answers: &str) -> Option<String> {
+    fn finding(answers: &str) -> Finding {
         let answered = (0..).zip(answers.bytes()).filter(|&(_, letter)| letter != b'-');
         let digests = answered.map(|(id, letter)| (ServerId(id), [letter; 32])).collect();
-        let found = Comparison { index: 1, digests }.dissenters(Shape::new(5).unwrap())?;
-        Some(found.iter().map(|it| it.0).join(""))
+        Comparison { index: 1, digests }.finding(Shape::new(5).unwrap())
     }
 
     #[test]
-    fn only_the_one_largest_group_goes_on() {
-        assert_eq!(dissenters("aa-aa").unwrap(), "");
-        assert_eq!(dissenters("abaab").unwrap(), "14");
-        assert_eq!(dissenters("a-b-a").unwrap(), "2");
-        assert_eq!(dissenters("aabbc").unwrap(), "01234");
-        assert_eq!(dissenters("a---b"), None);
+    fn only_a_majority_outvotes_and_the_silent_are_awaited() {
+        let outvoted =
+            |ids: &[u16]| Finding::Outvoted(ids.iter().map(|&id| ServerId(id)).collect());
+        assert_eq!(finding("aa-aa"), outvoted(&[]));
+        assert_eq!(finding("abaab"), outvoted(&[1, 4]));
+        assert_eq!(finding("aabbc"), outvoted(&[0, 1, 2, 3, 4]));
+        assert_eq!(finding("a-b-a"), Finding::Undecided);
+        assert_eq!(finding("a---b"), Finding::Undecided);
+        assert_eq!(finding("a---a"), Finding::Nothing);
     }
 }

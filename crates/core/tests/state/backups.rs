@@ -1,12 +1,14 @@
 //! Backups' snapshots, and the running hash.
 
 use shardwright_api::{
-    Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Item, Name, Point, Position,
+    Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Grantee, Item, Name, Point,
+    Position, Step,
 };
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::Hash;
 use shardwright_core::model::session::Outcome;
+use shardwright_core::recovery::snapshot::is_valid_row;
 
 use crate::story::{Story, VALUE_BYTES, append, delete, key, put};
 
@@ -140,4 +142,20 @@ fn a_restore_skips_only_unused_positions_and_not_too_far() {
     assert_eq!([skip(2, 9), skip(2, 9)], [true; 2]);
     assert_eq!(story.write([put("key")]), [Ok(Position(10))]);
     assert_eq!((live_values(&mut story), story.rows_in(b"h")), (1, 1));
+}
+
+#[test]
+fn the_rows_of_an_open_restore_may_be_in_a_snapshot() {
+    let mut story = Story::new();
+    story.apply(Record::Found(shardwright_core::model::stored::Format::V12));
+    let head = take(&mut story, 1, None);
+    assert!(change(&mut story, BackupChange::Open { id: 7, after: None }));
+    assert!(change(&mut story, BackupChange::Begin { head, skip_from: None }));
+    let begin = Command::Multipart { key: key("k"), step: Step::Begin { headers: vec![] }.into() };
+    story.write([put("k"), begin].map(|it| it.by(Some(Grantee::Restore("f".into(), 7)))));
+    let rows = story.state.all_rows().unwrap();
+    for table in [b"Ba", b"Br", b"Bu"] {
+        let (key, row) = rows.iter().find(|row| row.0.starts_with(table)).unwrap();
+        assert!(is_valid_row(key, Some(row)));
+    }
 }

@@ -242,6 +242,11 @@ impl Driver {
             }
             Event::Propose(proposal) => self.leading.propose(&self.raft, proposal),
             Event::Committed(commit) => self.learn_commit(commit),
+            // Any voter may be the one with the wrong state, so no read is confirmed.
+            Event::BeginPoll(_) if self.shared.context.peers.is_undecided() => {}
+            Event::ReadIndex(responder) if self.shared.context.peers.is_undecided() => {
+                responder.reply(Reply::Refused)
+            }
             Event::BeginPoll(reader) => self.begin_poll(reader),
             Event::Poll { from, number } => self.answer_poll(from, number),
             Event::Polled { from, number, standing } => self.take_standing(from, number, standing),
@@ -562,6 +567,9 @@ impl Driver {
     /// How many bytes a leader may add to its log now.
     fn allowance_bytes(&mut self) -> u64 {
         let Context { identity, peers, .. } = &*self.shared.context;
+        if peers.is_undecided() {
+            return 0;
+        }
         let disks = self.shared.disk_budget.now();
         let pausing = identity.peers().filter(|&peer| peers.wants_pause(peer));
         self.pacing.update(&self.raft, &disks, self.ticks, pausing, |peer| {

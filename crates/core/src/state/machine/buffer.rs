@@ -11,9 +11,9 @@ use serde::Serialize;
 
 use crate::model::index::{Index, Result, View};
 use crate::model::row_map::{self, RowMap};
-use crate::model::rows;
 use crate::model::stored::{self, Stored};
 use crate::model::versions::Rows;
+use crate::model::{rows, validate};
 
 pub(super) struct WriteBuffer {
     view: Arc<dyn View>,
@@ -45,6 +45,11 @@ impl WriteBuffer {
     }
 
     pub(super) fn put(&mut self, key: impl AsRef<[u8]>, value: &(impl Stored + Serialize)) {
+        debug_assert!(
+            validate::in_current_format(key.as_ref(), &stored::encode(value)).is_some(),
+            "a snapshot may have the row {}",
+            key.as_ref().escape_ascii()
+        );
         let encode = |bytes: &mut Vec<u8>| stored::encode_to(value, bytes);
         self.changes.insert_with(key.as_ref(), Some(encode));
     }

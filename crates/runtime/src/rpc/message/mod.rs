@@ -138,7 +138,7 @@ pub enum Body {
     /// The sender has halted, because its state was outvoted.
     /// It names the servers that must be told so, if it stops.
     Dissents(Vec<ServerId>),
-    /// These voters were outvoted, and have not been replaced.
+    /// These voters were outvoted, and have not been replaced. If it names none, that is undecided.
     Disputed(Vec<ServerId>),
 }
 

@@ -66,6 +66,17 @@ impl Peers {
         self.tell(&dispute.servers, || Body::Disputed(Vec::from_iter(dispute.voters.clone())));
     }
 
+    /// Tells these servers, and this one, that the voters' states differ and no majority decides.
+    pub fn show_undecided(&self, servers: &[ServerId]) {
+        self.heard_of_dispute(self.identity.me, Vec::new());
+        self.tell(servers, || Body::Disputed(Vec::new()));
+    }
+
+    /// Whether that has lately been said. Nothing may be ordered then.
+    pub fn is_undecided(&self) -> bool {
+        self.undecided_at.lock().is_some_and(|at| self.env.since(at) < HALT_REPORT_TIME)
+    }
+
     fn tell(&self, servers: &[ServerId], body: impl Fn() -> Body) {
         for &server in servers.iter().filter(|&&server| server != self.identity.me) {
             self.send(server, Lane::Order, body());
@@ -84,6 +95,9 @@ impl Peers {
 
     pub(super) fn heard_of_dispute(&self, from: ServerId, voters: Vec<ServerId>) {
         if self.voters().contains(from) {
+            if voters.is_empty() {
+                *self.undecided_at.lock() = Some(self.env.now());
+            }
             self.dissenters.lock().extend(voters.into_iter().map(|it| (it, self.env.now())));
         }
     }

@@ -140,6 +140,8 @@ pub struct Peers {
     dissent: Watch<Option<Arc<Dissent>>>,
     /// When each other voter last said that of itself.
     dissenters: Mutex<BTreeMap<ServerId, Moment>>,
+    /// When the leader last found that the voters' states differ, and that no majority decides.
+    undecided_at: Mutex<Option<Moment>>,
     /// What this server remembers of outvoted peers, and when one of them last spoke.
     pub(crate) dispute: Watch<(Dispute, Option<Moment>)>,
     is_shut_down: AtomicBool,
@@ -207,6 +209,7 @@ impl Peers {
             halted_peer: Mutex::new(None),
             dissent: Watch::new(None),
             dissenters: Mutex::default(),
+            undecided_at: Mutex::default(),
             dispute: Watch::new(Default::default()),
             is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),
