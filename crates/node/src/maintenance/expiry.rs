@@ -67,7 +67,8 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
         let ceiling = Doubts::read(state.view())?.next_ceiling(&state.meta, now);
         Ok((rounds.next(&state, run_keys, limit)?, ceiling, rounds))
     };
-    let (Round { expiries, unschedule, read_rows, awaits_room }, ceiling, rounds) = voter.read(scan).await?;
+    let (Round { expiries, unschedule, read_rows, awaits_room }, ceiling, rounds) =
+        voter.read(scan).await?;
     if let Some(ceiling) = ceiling {
         voter.propose_once(Record::Ceiling(ceiling));
     }
