@@ -111,7 +111,7 @@ impl Rounds {
             let turn = searches.iter().position(|search| search.is_due(self.now_ms));
             if let Some(mut search) = turn.and_then(|turn| searches.remove(turn)) {
                 let read_before = search.read_rows();
-                let marks = adds_markers(search.rule(), &state.meta.catalog);
+                let marks = search.rule().adds_markers(&state.meta.catalog);
                 search.fit(if marks { limit.min(self.marker_limit) } else { limit });
                 round.expiries.extend(search.steps(
                     state.view(),
@@ -131,7 +131,7 @@ impl Rounds {
         self.own_position = Some(position + expired as u64);
         if self.marker_limit < RecordLimit::default() {
             let marked =
-                round.expiries.iter().filter(|it| adds_markers(&it.rule, &state.meta.catalog));
+                round.expiries.iter().filter(|it| it.rule.adds_markers(&state.meta.catalog));
             let sizes = marked.flat_map(|it| &it.keys).map(|(key, _)| key.len() as u64);
             self.marker_bytes += sizes.map(|bytes| bytes + MARKER_BYTES).sum::<u64>();
             if self.marker_bytes >= self.marker_limit.joined_bytes().div_ceil(2).max(1) {
