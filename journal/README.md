@@ -108,6 +108,12 @@ In this order, they explain why the system is as it is.
 - [Settings, and who they are for](settings.md)
 - [The mirror](mirror.md)
 - [Backups that never overwrite](backups.md)
+- [Knowing that a disk has not gone back](bookmarks.md)
+- [Restores that are fenced, and that check their result](fenced-restores.md)
+- [Each server empties its own flash](flash-overflow.md)
+- [A front that does not give up](front-without-deadlines.md)
+- [Contests by evidence](measured-contests.md)
+- [Settling every write in the log](settled-writes.md)
 
 ### Code and tests
 
@@ -251,6 +257,26 @@ the README's [known issues](../README.md#known-issues).
 - [One flipped bit in memory destroyed or altered a value](bug-bit-flip-in-memory.md)
 - [Nothing could be moved while a server was down](bug-no-move-with-a-server-down.md)
 - [The search around miscoded shares could accept wrong bytes](bug-search-matches-by-chance.md)
+- [A cut segment ended cleanly through a balancer](bug-balancer-ends-cut-segment-cleanly.md)
+- [The balancers repeated a change of tags](bug-balancer-repeats-tags.md)
+- [HAProxy lost large segments, and nginx conditional writes](bug-balancers-drop-unkept-writes.md)
+- [A delete overtook a pipelined put](bug-delete-overtakes-pipelined-put.md)
+- [After growth from 3 to 7, empty indexes elected each other](bug-empty-indexes-elect-each-other.md)
+- [A front could not resume a signed range](bug-front-breaks-signed-range.md)
+- [A front lost a long recording, and segments after a long outage](bug-front-id-grows-too-old.md)
+- [A front reordered the writes of one key](bug-front-reorders-writes.md)
+- [A front withheld playlists of byte ranges](bug-front-withholds-byte-ranges.md)
+- [A front stored writes in a clone on a removed set's machines](bug-front-writes-to-a-clone.md)
+- [A halted voter hid its position once it had restarted](bug-halted-voter-hides-position.md)
+- [HAProxy dropped an upload that lasted over a minute](bug-haproxy-drops-long-upload.md)
+- [HAProxy answered a DELETE with 101](bug-haproxy-upgrades-delete.md)
+- [Voters diverged in a bucket with versions and a quota](bug-lanes-miss-markers.md)
+- [A rewind into a closed pipe exited with 0, undone](bug-piped-rewind-succeeds-undone.md)
+- [The front and the balancers removed a client's write id](bug-proxy-drops-write-id.md)
+- [A rewind deleted keys whose old versions had just expired](bug-rewind-deletes-expired-keys.md)
+- [A rewind of `ch1` also rewound `ch10/`](bug-rewind-takes-too-many-keys.md)
+- [A rewind to a time kept later writes](bug-rewind-to-time-keeps-later-writes.md)
+- [After going back to the last release, an old snapshot can lose a write](bug-rollback-leaves-a-bookmark.md)
 
 ### Backups and disaster recovery
 
@@ -343,6 +369,58 @@ the README's [known issues](../README.md#known-issues).
 - [Two sets with one id were both admitted if they first started together](bug-two-newcomers-at-once.md)
 - [One voter's index from before a recovery halted the whole cluster](bug-old-index-after-recovery.md)
 - [`cluster recover` counted voters that could not start, and refused to do anything](bug-recover-counts-old-indexes.md)
+- [One 429 ended a backup command](bug-backup-gives-up-at-429.md)
+- [No backup could be written to a bucket that demands `Content-MD5`](bug-backup-sends-no-md5.md)
+- [A proxy's 404 passed for a lost object](bug-backup-trusts-proxy-404.md)
+- [A completion confirmed a lost part, and freed a sound value](bug-completion-of-lost-parts.md)
+- [A drain discarded the shares that a recovery kept](bug-drain-discards-kept-shares.md)
+- [A fill wrote into the mirror's own source](bug-fill-into-own-source.md)
+- [A fill from MinIO leaves out the keys under another key's name](bug-fill-misses-keys-that-minio-hides.md)
+- [A fill replaced an acknowledged write](bug-fill-overwrites-a-write.md)
+- [A fill from SeaweedFS left out objects](bug-fill-trusts-order-of-listing.md)
+- [Shares that turned up after a recovery were never searched](bug-late-shares-are-not-searched.md)
+- [`lost` never ended while releases were mixed](bug-lost-never-ends-across-releases.md)
+- [`lost` left out undecided writes](bug-lost-omits-undecided-writes.md)
+- [A mirror to MinIO never resumed](bug-mirror-cannot-resume-with-minio.md)
+- [The copy kept a temporary `max-age=1`](bug-mirror-copies-short-lifetime.md)
+- [A key with `..` or a stray slash changed other keys of the copy](bug-mirror-joins-keys.md)
+- [The mirror deleted a lost write that had been copied in the second of its mark](bug-mirror-misses-a-write-of-the-same-second.md)
+- [The mirror missed that a copy had lost its last writes](bug-mirror-progress-passes-mark.md)
+- [One key's name stopped the mirror](bug-mirror-takes-object-for-mark.md)
+- [The steps for leaving MinIO left a kept film due to expire](bug-move-from-minio-expires-kept-objects.md)
+- [One old snapshot and a late voter lost a write](bug-old-snapshot-and-late-voter.md)
+- [A key that may only add destroyed an undecided write, and quotas ignored one](bug-put-key-destroys-undecided-write.md)
+- [`cluster recover` went ahead while the new voters served](bug-recover-ignores-new-voters.md)
+- [`cluster recover` dropped one of two histories unasked](bug-recover-picks-a-history.md)
+- [After a recovery from a fork, the other side's readers get no 410](bug-recovery-hides-a-forks-lost-lines.md)
+- [A recovery skipped the steps that begin format 11](bug-recovery-skips-the-upgrade.md)
+- [Finishing a restore undid clients' writes](bug-restore-claims-clients-writes.md)
+- [A restore deleted a bucket with acknowledged parts](bug-restore-deletes-an-upload.md)
+- [A restore destroyed the cluster's null versions](bug-restore-destroys-null-versions.md)
+- [A restore left out a bucket's versions and locks](bug-restore-drops-versions.md)
+- [A head's rules removed its locked versions during a restore](bug-restore-expires-locked-versions.md)
+- [An earlier head revived trimmed appends and erased versions](bug-restore-forgets-an-early-head.md)
+- [A leaked admin key made a key that the clean-up missed](bug-restore-hides-issuer.md)
+- [What a revived rule had expired was not restored](bug-restore-keeps-a-revived-expiry.md)
+- [The removal of an old version left a stale value current](bug-restore-keeps-a-stale-value.md)
+- [Deleted objects stayed as readable versions](bug-restore-keeps-deleted-as-versions.md)
+- [A compliance lock stayed in governance mode](bug-restore-leaves-governance.md)
+- [A restore made a later private bucket public](bug-restore-opens-a-later-bucket.md)
+- [A restore left out a value because another had its ETag](bug-restore-pairs-by-etag.md)
+- [A lost object got the head's older tags](bug-restore-reverts-lost-tags.md)
+- [A revoked token worked again](bug-restore-revives-a-token.md)
+- [After a restore, no voter could be given a snapshot](bug-restore-rows-spoil-snapshots.md)
+- [One retention date stopped every restore](bug-restore-stops-at-a-late-date.md)
+- [One damaged page, and nothing was restored](bug-restore-stops-at-a-page.md)
+- [One object made a head unrestorable](bug-restore-stops-at-long-tags.md)
+- [After a trim, a restore undid the cluster's changes](bug-restore-trusts-a-trimmed-log.md)
+- [A restore's writes landed after its end](bug-restore-writes-late.md)
+- [The search of the kept shares ended without an absent server](bug-search-ends-without-a-server.md)
+- [The search ended without a set that the lost history had added](bug-search-ends-without-a-set.md)
+- [The search moved values to a smaller set](bug-search-shrinks-values.md)
+- [A whole encrypted segment was lost with one server](bug-spare-lost-with-its-server.md)
+- [`unapplied/` showed a refused delete as one to repeat](bug-unapplied-hides-conditions.md)
+- [An undecided version could not be deleted](bug-undecided-version-blocks-its-key.md)
 
 ### Wrong answers
 
@@ -395,6 +473,17 @@ the README's [known issues](../README.md#known-issues).
 - [Just after a bucket was opened, another server could call its objects private](bug-open-object-called-private.md)
 - [A value that miscoded shares kept from being read was in no report](bug-undecodable-value-unreported.md)
 - [`log trim` said more than it did](bug-trim-overstates.md)
+- [A challenged piece of a stream was stored before the earlier bytes](bug-challenged-piece-stored-first.md)
+- [Commands read and changed the wrong files](bug-commands-use-wrong-files.md)
+- [A cut listing or a web page passed for a whole listing](bug-cut-listing-passes-for-whole.md)
+- [An empty prefix opened a whole bucket](bug-empty-prefix-opens-bucket.md)
+- [An interrupted `put` kept its quota, and an interrupted `get` its file](bug-interrupted-transfers-leave-remains.md)
+- [`bucket keep` said that nothing expires, and left rules that delete](bug-keep-leaves-rules.md)
+- [One bucket kept the others' streams from ending](bug-one-bucket-holds-all-ends.md)
+- [A write that a front or a balancer had refused took effect later](bug-proxy-refusal-takes-effect.md)
+- [Small ways in which commands did or said the wrong thing](bug-small-untruths-of-commands.md)
+- [A tail gave heartbeats as lines, dropped `was_latest`, and refused a bucket's key](bug-tail-misreports-the-log.md)
+- [The example transcoder skipped segments after a trim](bug-transcoder-skips-after-trim.md)
 
 ### Security, and clients that harm others
 
@@ -432,6 +521,14 @@ the README's [known issues](../README.md#known-issues).
 - [A rolling restart that stopped half way exited with 0](bug-rolling-restart-exits-0.md)
 - [One key's downloads took all the memory for reads](bug-read-memory-taken-by-one-key.md)
 - [One key's unread downloads got another key's reads shed](bug-reads-shed-for-another-key.md)
+- [Deleting empty buckets stopped a cluster that had many tokens](bug-deleting-buckets-reads-every-token.md)
+- [`--endpoints` signed with the admin key](bug-endpoints-sign-with-admin-key.md)
+- [A presigned DELETE or copy acted long after its expiry](bug-expired-url-still-acts.md)
+- [A revoked admin key worked again after a recovery](bug-old-revocation-lists.md)
+- [The ACL `public-read` opened every object](bug-public-read-opens-objects.md)
+- [A `put` key overwrote while versioning was suspended](bug-put-key-overwrites-while-suspended.md)
+- [One bad request made HAProxy drop other encoders' segments](bug-stranger-drops-segments-in-haproxy.md)
+- [A client with no credential stopped a front's writes](bug-stranger-holds-up-front.md)
 
 ### Hangs, and repair that does not end
 
@@ -507,6 +604,34 @@ the README's [known issues](../README.md#known-issues).
 - [With 4 of 25 down, overhead took the disk over 2.5 times](bug-overhead-with-four-down.md)
 - [With 4 of 25 down, a few overwrites took the disk over 2.5 times](bug-dead-bytes-with-four-down.md)
 - [With 4 of 25 down and long keys or headers, disk settles over 2.5 times](bug-long-keys-with-four-down.md) (a limit, with its proof)
+- [Commands gave up beside frozen servers](bug-commands-give-up-beside-frozen-servers.md)
+- [With `wait_for_all_voters`, one crash in a hand-over stopped the cluster](bug-crash-stops-a-hand-over.md)
+- [Expiry's delete markers filled the voters, and nothing could be deleted again](bug-expiry-fills-the-voters.md)
+- [With F servers down, or one dead drive, the flash was never emptied](bug-flash-fills-during-an-outage.md)
+- [A front held a viewer at a frozen server](bug-front-holds-viewer-at-frozen-server.md)
+- [One server's full drives stopped every write of its set](bug-full-drives-stop-a-set.md)
+- [A full spool cut an encoder's other segments](bug-full-spool-cuts-segment.md)
+- [One frozen server stopped ffmpeg behind HAProxy](bug-haproxy-hangs-ffmpeg.md)
+- [A disk that hung during its refill stopped other servers' refills](bug-hung-disk-stops-refills.md)
+- [Idempotency keys outlasted a trim, and took the disk over 2.5 times](bug-idempotency-keys-outlast-a-trim.md)
+- [An overwrite cut a download that was slow, or that met a rolling restart](bug-leases-lapse-too-soon.md)
+- [With 4 of 25 down, 400 bytes of key and headers take the disk over 2.5 times](bug-long-keys-over-the-bound.md)
+- [One long upload stopped a front for all encoders](bug-long-upload-stops-front.md)
+- [`may-stop` counted on a disk whose reads hung, or that was frozen](bug-may-stop-counts-a-hung-disk.md)
+- [A move to reused machines made the cluster's directory unreadable](bug-move-to-reused-machines.md)
+- [Moved voters could be formatted again](bug-moved-voters-formatted-again.md)
+- [One nearly full voter had every put refused](bug-one-full-voter-stops-keys.md)
+- [Voters that are installed afresh found an empty cluster](bug-reinstalled-voters-found-a-cluster.md)
+- [Removed voters on old snapshots serve a second history](bug-removed-voters-serve-again.md)
+- [A rewind gave up under its own load](bug-rewind-gives-up-under-its-own-load.md)
+- [A steady slow download was cut](bug-slow-download-is-cut.md)
+- [A track of thumbnails stalled the takeover](bug-slow-track-stalls-takeover.md)
+- [With a small reserve, deletes in a full cluster freed nothing](bug-small-reserve-stays-full.md)
+- [With 3 of 25 down, the disk settled at 2.64 times](bug-three-down-over-the-bound.md)
+- [The alert for unreachable data could not fire](bug-unreachable-data-raises-no-alert.md)
+- [One flipped bit forked a voter, and nobody noticed](bug-voters-are-never-compared.md)
+- [The voters moved to full servers](bug-voters-move-to-full-servers.md)
+- [After a recovery from an heir's index, the voters could never move again](bug-voters-never-move-again.md)
 
 ### Low latency and redundant encoders
 
@@ -516,6 +641,16 @@ the README's [known issues](../README.md#known-issues).
 - [A stream got no end if one encoder died just before the other stopped](bug-stream-without-an-end.md)
 - [A stub whose frames could not be counted was never replaced](bug-opaque-stub-stays.md)
 - [A cache could keep a stub that was then replaced](bug-cache-keeps-a-stub.md)
+- [Some stubs of audio, and some encrypted ones, were never replaced](bug-audio-and-encrypted-stubs-stay.md)
+- [A DASH manifest's window shrank, and its first number went back](bug-dash-window-goes-back.md)
+- [A manifest with no timeline never came back from an end](bug-ended-manifest-never-resumes.md)
+- [An event's playlist lost its beginning](bug-event-loses-its-beginning.md)
+- [Merged playlists broke two rules of HLS](bug-merged-playlist-breaks-hls.md)
+- [After ten minutes, an old playlist replaced the final one](bug-old-playlist-outlasts-its-series.md)
+- [An outage ended a stream while one encoder ran](bug-outage-ends-redundant-stream.md)
+- [A streamed stub could be cached for an hour](bug-streamed-stub-is-cached.md)
+- [A stub replaced a whole encrypted segment](bug-stub-replaces-whole-segment.md)
+- [A stopped encoder of a VOD playlist ends the stream](bug-vod-encoder-ends-the-stream.md)
 
 ### Tests that failed by chance
 
