@@ -62,6 +62,7 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
     let run_keys = context.settings.expiry_run_keys as usize * factor;
     let state = voter.state();
     let limit = voter.disk_budget().record_limit();
+    rounds.limit_markers(voter.disk_budget().marker_limit());
     let now = context.peers.time_for_log();
     let scan = move || {
         let ceiling = Doubts::read(state.view())?.next_ceiling(&state.meta, now);
@@ -72,9 +73,6 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
     if let Some(ceiling) = ceiling {
         voter.propose_once(Record::Ceiling(ceiling));
     }
-    rounds.limit_markers(voter.disk_budget().marker_limit());
-    let scan = move || Ok((rounds.next(&state, run_keys, limit)?, rounds));
-    let (Round { expiries, unschedule, read_rows, awaits_room }, rounds) = voter.read(scan).await?;
     context.counters.expiry_reads.inc_by(read_rows);
     if read_rows > 0 {
         tracing::debug!("read keys to see whether they have expired");
