@@ -6,7 +6,7 @@ use shardwright_client::Status;
 
 use crate::harness::memory::FaultyMemory;
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, eventually, expect_failure};
 
 /// It is odd, so the coder copies the last fragment in order to pad it.
 const VALUE_BYTES: usize = 300 * KIB + 1;
@@ -148,4 +148,24 @@ async fn a_bit_that_flips_in_the_cache_is_not_served() {
         assert!(read(&cluster, 1, "key").await == Some(value.clone()));
     }
     assert!(memory.heal());
+}
+
+#[tokio::test]
+async fn a_put_is_refused_or_stored_under_its_key_whichever_copy_of_that_has_a_flipped_bit() {
+    let mut cluster = Cluster::formatted(1).await;
+    let memory = FaultyMemory::open(&mut cluster).await;
+    let verdict = async {
+        for nth in 1.. {
+            let key = format!("{nth}: {}", FaultyMemory::marked_text());
+            memory.flip_in_copy(nth, 0);
+            let answer = cluster.at(0).put(BUCKET, &key, "value").await;
+            if !memory.heal() {
+                break;
+            }
+            let is_missing = answer.is_ok() && read(&cluster, 0, &key).await.is_none();
+            ensure!(!is_missing, "a put was acknowledged, but its key is missing");
+        }
+        Ok(())
+    };
+    expect_failure("flipped-key-is-stored", "its key is missing", verdict.await);
 }

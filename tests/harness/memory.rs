@@ -46,6 +46,11 @@ impl FaultyMemory {
         [&Value::fresh(len - MARK.len()).bytes(), MARK].concat().into()
     }
 
+    /// A text in which a bit can be flipped.
+    pub fn marked_text() -> &'static str {
+        str::from_utf8(MARK).unwrap()
+    }
+
     /// Spoils the `nth` copy from now, counted from 1, that any server makes of at least
     /// `least_bytes` with the end of a marked value.
     pub fn flip_in_copy(&self, nth: i32, least_bytes: usize) {

@@ -35,6 +35,7 @@ mod repair;
 mod server;
 mod service;
 mod shutdown;
+mod spread;
 mod startup;
 mod stream;
 mod stubs;

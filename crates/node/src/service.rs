@@ -31,6 +31,7 @@ use crate::maintenance::mending::Mender;
 use crate::maintenance::rescue;
 use crate::node::Node;
 use crate::server::Server;
+use crate::spread;
 use crate::telemetry::{status, survey};
 
 const TOO_FEW_FRAGMENTS: &str = "the value exists, but too few of its fragments could be read: \
@@ -108,12 +109,15 @@ impl Service for Node {
     }
 
     async fn change(&self, author: Author, change: Change) -> Result<()> {
+        let mut is_news = false;
         // Every voter would write a setting to its log, however large it is, before finding that it is
         // refused or changes nothing. A current catalog's answer is as linearizable as the state machine's.
         if let Change::Configure { bucket, setting } = change.plain() {
             let catalog = self.serve(async |server| Ok(server.order.current().await.catalog));
             let catalog = catalog.await?;
             catalog.keyring.check(&author)?;
+            let old = catalog.configs.get(bucket).cloned().unwrap_or_default();
+            is_news = spread::is_news(&old, setting.clone());
             match catalog.configured(bucket, setting.clone(), Some(&author)) {
                 Err(Refusal::TooMuchConfig) => return Err(Refusal::TooMuchConfig.into()),
                 // Only the log knows whether another copy has taken effect, and can stop a later one.
@@ -137,7 +141,11 @@ impl Service for Node {
         if let Change::GiveUpLostWrites = change.plain() {
             self.serve(async |server| rescue::check_over(server.loss_search()).await).await?;
         }
-        self.commit_and_catch_up(Action::Change(author, change)).await.map(drop)
+        self.commit_and_catch_up(Action::Change(author, change)).await?;
+        if is_news && let Some(server) = self.server.get() {
+            Box::pin(spread::to_all(&server.context, &server.order)).await;
+        }
+        Ok(())
     }
 
     async fn issue_token(

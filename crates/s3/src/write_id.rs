@@ -29,6 +29,9 @@ const MAX_LEAD_MS: u64 = 5 * 60_000;
 #[derive(Clone)]
 pub struct Once {
     pub id: WriteId,
+    /// Its digest before level 12, if that differs. Another copy may have been ordered under it before
+    /// `cluster upgrade`, or still lie with it at a paused server.
+    pub former: Option<[u8; 16]>,
     /// Whether it is the client's own, from [`ONCE_HEADER`].
     pub is_own: bool,
     /// Whether the request has the answer that the log gives to all its copies.
@@ -38,10 +41,12 @@ pub struct Once {
 impl Once {
     /// The id of one of several writes of the request.
     pub fn nth(&self, number: usize) -> Once {
-        let hash =
-            Sha256::new_with_prefix(self.id.digest).chain_update((number as u64).to_be_bytes());
-        let digest = *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes");
-        Once { id: WriteId { digest, ..self.id }, ..self.clone() }
+        let derive = |digest: [u8; 16]| {
+            let hash = Sha256::new_with_prefix(digest).chain_update((number as u64).to_be_bytes());
+            *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
+        };
+        let id = WriteId { digest: derive(self.id.digest), ..self.id };
+        Once { id, former: self.former.map(derive), ..self.clone() }
     }
 
     /// Says so in the answer, if that is the log's.
@@ -74,7 +79,7 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
         Caller::Token(token) => token.serial,
         Caller::FoundingKey(key) | Caller::Key(key) => FIRST_KEY_SERIAL | short_hash(&key.id),
     };
-    let (sent, balancer) = parse(text).ok_or_else(|| {
+    let (sent, balancer) = parse(text, is_own).ok_or_else(|| {
         s3_error!(InvalidArgument, "{name} must be TIME BALANCER UNIQUE [PROCESS COUNT]")
     })?;
     if serial >= FIRST_KEY_SERIAL
@@ -92,34 +97,47 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
         *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
     };
     // A copy may reach a server of the last release, which hashes the query as it is spelled.
-    let target = match is_own || settles(service) {
-        true => query.canonical(),
-        false => head.uri.query().unwrap_or_default().into(),
-    };
+    let spelled = head.uri.query().unwrap_or_default();
+    let target = if is_own || settles(service) { query.canonical() } else { spelled.into() };
+    let digest_of = |target| hash(&[head.method.as_str(), target, text]);
+    let former = (!is_own && target != spelled).then(|| digest_of(spelled));
     let is_playlist = !is_own && is_playlist(request.key) && query.beyond(&[]).is_none();
     let id = WriteId {
         token: serial,
         sent,
-        digest: hash(&[head.method.as_str(), &target, text]),
+        digest: digest_of(&target),
         series: is_playlist.then(|| hash(&[balancer])),
     };
-    Ok(Some(Once { id, is_own, is_settled: Arc::default() }))
+    Ok(Some(Once { id, former, is_own, is_settled: Arc::default() }))
 }
 
 fn short_hash(text: &str) -> u64 {
     u64::from_be_bytes(*Sha256::digest(text).first_chunk().expect("SHA-256 has 32 bytes"))
 }
 
-fn parse(text: &str) -> Option<(Sent, &str)> {
+fn parse(text: &str, is_own: bool) -> Option<(Sent, &str)> {
     let (time, balancer, process, count) = match Vec::from_iter(text.split_whitespace())[..] {
         [time, balancer, _] => (time, balancer, "", 0),
         [time, balancer, _, process, count] => (time, balancer, process, count.parse().ok()?),
         _ => return None,
     };
-    let sender = short_hash(&[balancer, process].join(" "));
+    // A client's date is not limited, so it must not count for a proxy of the same name.
+    let sender = short_hash(&[balancer, process].join(if is_own { " itself " } else { " " }));
     let ms = match time.split_once('.') {
         Some((seconds, ms)) if ms.len() == 3 => [seconds, ms].concat().parse(),
         _ => time.parse(),
     };
     Some((Sent { ms: ms.ok()?, sender, count }, balancer))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse;
+
+    #[test]
+    fn a_clients_own_id_cannot_name_a_proxy_as_its_sender() {
+        let sender = |text, is_own| parse(text, is_own).unwrap().0.sender;
+        assert_eq!(sender("1 proxy a 7 1", false), sender("2 proxy b 7 2", false));
+        assert_ne!(sender("1 proxy a 7 1", false), sender("2 proxy b 7 2", true));
+    }
 }

@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use s3s::{S3Request, S3Result};
 use shardwright_api::{
     Author, Change, Checksummed, Command, Error, Etag, Grantee, Key, Position, Receipt, Refusal,
-    Result, Seal, Service, Upload,
+    Result, Seal, Service, Upload, WriteId,
 };
 
 use crate::auth::caller::Caller;
@@ -93,6 +93,18 @@ impl Writer {
         }
     }
 
+    /// Ends a put that this server has composed no value for. If another copy has stored one, the
+    /// refusal is a [`Refusal::Duplicate`] that names it. Otherwise no copy ever will.
+    pub async fn forgo(&self, service: &dyn Service, key: Key) -> Result<()> {
+        if self.once.is_none() || !write_id::settles(service) {
+            return Ok(());
+        }
+        let etag = self.seal.map(|_| Etag::default());
+        let command =
+            StandIn { key: Some(key), etag, idempotency_key: None }.refuse(Refusal::CalledOff);
+        self.noted(service.commit(self.identify(command)).await).map(drop)
+    }
+
     async fn order<F: Future<Output = Result<Receipt>>>(
         &self,
         service: &dyn Service,
@@ -116,11 +128,12 @@ impl Writer {
     }
 
     fn identify(&self, command: Command) -> Command {
-        match (&self.once, self.seal) {
-            (Some(once), Some(seal)) => {
-                Command::Sealed { id: once.id, seal, command: command.into() }
-            }
-            (once, _) => command.once(once.as_ref().map(|once| once.id)),
+        let Some(Once { mut id, former, .. }) = self.once else { return command };
+        // The inner id has the series, so that a copy is recognised before it can be called overtaken.
+        let former = former.map(|digest| WriteId { digest, series: id.series.take(), ..id });
+        match (command.once(former), self.seal) {
+            (command, Some(seal)) => Command::Sealed { id, seal, command: command.into() },
+            (command, None) => command.once(Some(id)),
         }
     }
 

@@ -7,6 +7,7 @@ use tokio::io::AsyncReadExt;
 
 use super::{ask, bearer, new_id, ok, run, tagging};
 use crate::harness::front::send_to;
+use crate::harness::monitoring::two_sets_of_three;
 use crate::harness::{BUCKET, Clocks, Cluster, Request, SHARES, Shim, eventually};
 
 #[tokio::test]
@@ -200,4 +201,27 @@ async fn removing_an_old_version_of_a_playlist_and_putting_a_new_one_do_not_over
     }
     let listed = ok(cluster, "GET B?versions", &[], "").await;
     assert_eq!(listed.element("VersionId"), old.header("x-amz-version-id"));
+}
+
+#[tokio::test]
+async fn every_server_goes_by_a_setting_as_soon_as_it_is_answered() {
+    let cluster = &two_sets_of_three().await;
+    // A server that stalls is not waited for, so the test may have to begin again.
+    eventually("many changes in a row", async || {
+        for number in 0..40 {
+            let origin = format!("https://{number}.example");
+            let rule = format!(
+                "<AllowedOrigin>{origin}</AllowedOrigin><AllowedMethod>GET</AllowedMethod>"
+            );
+            let rules =
+                format!("<CORSConfiguration><CORSRule>{rule}</CORSRule></CORSConfiguration>");
+            ok(cluster, "PUT B?cors", &[], rules).await;
+            let url = format!("http://{}/{BUCKET}/k", cluster.endpoint(1 + number % 5));
+            let preflight = Request::new("OPTIONS", &url).header(&format!("Origin: {origin}"));
+            let (status, _) = preflight.header("Access-Control-Request-Method: GET").send().await;
+            anyhow::ensure!(status == 200, "{url} has yet to hear of change {number}");
+        }
+        Ok(())
+    })
+    .await;
 }

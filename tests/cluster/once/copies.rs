@@ -158,4 +158,29 @@ async fn a_late_copy_of_a_merged_playlist_does_not_replace_a_newer_one() {
     ok(cluster, put, &[&one, &new_id()], playlist(11, 15, range)).await;
     assert_eq!(ok(cluster, put, &[&one, &id], playlist(10, 15, "")).await.gist(), first.gist());
     assert!(ok(cluster, "GET B/live/index.m3u8", &[], "").await.text.contains(range));
+    ok(cluster, put, &[&other], playlist(12, 17, "")).await;
+    assert_eq!(ok(cluster, put, &[&one, &id], playlist(10, 15, "")).await.gist(), first.gist());
+}
+
+#[tokio::test]
+async fn a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled() {
+    let mut cluster = Cluster::formatted(1).await;
+    let mut previous = cluster.command("node", 0);
+    cluster.start_with(0, previous.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));
+    cluster.open().await;
+    cluster.kill(&[0]);
+    cluster.start(&[0]);
+    cluster.serving().await;
+    let (cluster, id, put) = (&cluster, new_id(), "PUT B/a.m3u8?x-id=PutObject");
+    let first = ok(cluster, put, &[&id], "first").await;
+    assert_eq!(first.header("x-shardwright-level"), "11");
+    eventually("the upgrade", async || Ok(cluster.client().raise_level(12, false).await?)).await;
+    eventually("the level", async || {
+        let later = ok(cluster, put, &[&new_id()], "later").await;
+        anyhow::ensure!(later.header("x-shardwright-level") == "12");
+        Ok(())
+    })
+    .await;
+    assert_eq!(ok(cluster, put, &[&id], "first").await.gist(), first.gist());
+    assert_eq!(ok(cluster, "GET B/a.m3u8", &[], "").await.text, "later");
 }

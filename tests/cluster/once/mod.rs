@@ -3,6 +3,7 @@
 mod answers;
 mod commands;
 mod copies;
+mod lines;
 
 use std::time::UNIX_EPOCH;
 

@@ -41,7 +41,7 @@ async fn it_gets_a_write_that_overtakes_the_upload() {
 #[tokio::test]
 async fn it_gets_nothing_that_is_written_after_its_token_has_expired() {
     let origin = origin().await;
-    let _silent = silent_upload(&origin).await;
+    let silent = silent_upload(&origin).await;
     let create = format!("token create --bucket {BUCKET} --prefix live --expires-in 8s");
     let bearer = format!("Authorization: Bearer {}", origin.run(&create).await);
     let answer =
@@ -53,7 +53,9 @@ async fn it_gets_nothing_that_is_written_after_its_token_has_expired() {
     })
     .await;
     origin.cluster.client().put(BUCKET, KEY, "another value").await.unwrap();
-    assert_eq!(answer.await.unwrap().0, 403);
+    drop(silent);
+    let (status, text) = answer.await.unwrap();
+    assert!(status == 403 && text.contains("expired"), "{status}: {text}");
 }
 
 #[tokio::test]

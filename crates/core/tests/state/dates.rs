@@ -1,7 +1,9 @@
 //! The dates of objects.
 
 use shardwright_api::{Command, Name, Time};
+use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::{self, Value};
+use shardwright_core::model::stored::Format;
 
 use crate::story::{Story, delete, key, put};
 
@@ -99,4 +101,12 @@ fn an_object_knows_whether_its_key_had_another_value_in_its_second() {
     assert_eq!(at(2000, put("k")), Some(false));
     assert_eq!([at(2001, delete("k")), at(4000, put("j"))], [None; 2]);
     assert_eq!(story.rows_in(b"dg"), 0);
+}
+
+#[test]
+fn overwrites_add_nothing_to_a_date_that_lies_ahead() {
+    let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
+    story.apply(Record::Found(Format::V12));
+    let ahead_ms = dated(&mut story, Time { latest_ms: NOW_MS + HOUR_MS, ..now }, "k");
+    assert_eq!([(); 3].map(|()| dated(&mut story, now, "k")), [ahead_ms; 3]);
 }

@@ -10,14 +10,14 @@ use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
 use hyper::{Method, StatusCode};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Condition, Error, Etag, Grantee, Key, Lock, Refusal, Service, Tags, TokenSerial, is_playlist,
+    Condition, Etag, Grantee, Key, Lock, Refusal, Service, Tags, TokenSerial, is_playlist,
 };
 
 use super::endings::{Endings, LastPlaylist};
 use super::merge::{Merged, merged};
 use super::playlists::Whole;
 use super::rivals::StandIn;
-use super::summary::{Summary, window_of};
+use super::summary::Summary;
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
@@ -181,14 +181,8 @@ impl Contender {
             return Err(from_service(refusal.into()));
         }
         let Some(text) = merged(own, &held.text, service.time().latest_ms) else {
-            // An end that changes nothing now must not end the stream when a copy of it comes late.
-            if window_of(own).is_some_and(|window| window.has_ended) {
-                match writer.refuse_unless_made(service, self.key.clone(), Refusal::CalledOff).await
-                {
-                    Ok(_) | Err(Error::Refused(_)) => {}
-                    Err(error) => return Err(from_service(error)),
-                }
-            }
+            // Another copy may have found something to merge, or may yet.
+            writer.forgo(service, self.key.clone()).await.map_err(from_service)?;
             return Ok(None);
         };
         let outcome = if text == own { Outcome::Won } else { Outcome::Merged };

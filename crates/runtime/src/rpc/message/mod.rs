@@ -366,6 +366,8 @@ pub enum Request {
     IsHeirReady(u64),
     /// Asks a voter for the digest of its state at a Raft index, with the slice of rows from this key on.
     Digest { index: u64, from: Vec<u8> },
+    /// Reply with [`Reply::Echo`] once the receiver's configuration is current, and `with_set` its peers'.
+    CatchUp { with_set: bool },
 }
 
 /// What a server asks of a helper.
@@ -481,6 +483,7 @@ impl Request {
                 | Request::Stream { .. }
                 | Request::Echo
                 | Request::Close
+                | Request::CatchUp { .. }
                 | Request::CheckSetLinks(_)
                 | Request::ConfirmDisks
                 | Request::KeptShares(_)
