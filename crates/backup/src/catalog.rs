@@ -8,9 +8,9 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
 use crate::format::{
-    DATA, Entry, FLOORS, FORMAT, HEADS, HeadName, Manifest, RECEIPTS, Record, Slot, padded,
+    DATA, Entry, FLOORS, FORMAT, FULLS, HEADS, HeadName, Manifest, RECEIPTS, Record, Slot, padded,
 };
-use crate::store::{OBJECTS_IN_FLIGHT, Store, sound};
+use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
 
 /// How many manifests are read at once, in the hope that a chain leads through them.
 const READ_AHEAD: usize = 64;
@@ -40,6 +40,8 @@ pub struct Catalog {
     /// Every head of which there is a trace, even if it has been pruned, and its date.
     pub names: BTreeMap<HeadName, String>,
     pub receipts: BTreeSet<HeadName>,
+    /// The heads of full runs.
+    fulls: BTreeSet<HeadName>,
     /// The objects that prunes have written in place of these heads' manifests.
     floors: BTreeMap<HeadName, String>,
     manifests: BTreeMap<HeadName, Arc<Manifest>>,
@@ -51,6 +53,7 @@ impl Catalog {
             store: store.clone(),
             names: BTreeMap::new(),
             receipts: BTreeSet::new(),
+            fulls: BTreeSet::new(),
             floors: BTreeMap::new(),
             manifests: BTreeMap::new(),
         }
@@ -62,6 +65,27 @@ impl Catalog {
         catalog.list_from(0).await?;
         ensure!(catalog.newest().is_some(), "there is no backup in {}", store.place());
         Ok(catalog)
+    }
+
+    /// Does `work` with the catalog of a backup that must exist. If that meets damage, or its result is not
+    /// `whole`, and a prune has meanwhile taken objects away, it begins again.
+    pub async fn despite_prunes<T>(
+        store: &Store,
+        mut work: impl AsyncFnMut(&mut Catalog) -> Result<T>,
+        is_whole: impl Fn(&T) -> bool,
+    ) -> Result<(Catalog, T)> {
+        let mut catalog = Catalog::read(store).await?;
+        loop {
+            let done = work(&mut catalog).await;
+            if done.as_ref().map_or_else(|error| error.is::<Damage>(), |it| !is_whole(it))
+                && let Ok(later) = Catalog::read(store).await
+                && later.floors.values().any(|new| catalog.floors.values().all(|old| old != new))
+            {
+                catalog = later;
+                continue;
+            }
+            return Ok((catalog, done?));
+        }
     }
 
     /// Lists what has been added since the last time, or everything if the newest head has vanished.
@@ -85,6 +109,7 @@ impl Catalog {
                 found.extend(name.map(|name| (folder, name, listed.last_modified)));
             }
         }
+        self.fulls = self.list_fulls().await?;
         let floors = self.store.list(FLOORS, None).await?;
         self.names.retain(|name, _| name.number < number);
         self.receipts.retain(|name| name.number < number);
@@ -102,6 +127,26 @@ impl Catalog {
             }
         }
         Ok(())
+    }
+
+    async fn list_fulls(&self) -> Result<BTreeSet<HeadName>> {
+        let listed = self.store.list(FULLS, None).await?;
+        Ok(listed.iter().filter_map(|it| HeadName::parse(it.key.strip_prefix(FULLS)?)).collect())
+    }
+
+    /// Whether a full run has ended since the catalog was listed.
+    pub async fn has_new_full(&self) -> Result<bool> {
+        Ok(!self.list_fulls().await?.is_subset(&self.fulls))
+    }
+
+    /// The head of a branch's last full run.
+    pub fn last_full(&self, branch: u64) -> Option<HeadName> {
+        self.heads().rfind(|it| it.branch == branch && self.fulls.contains(it))
+    }
+
+    /// The last head of a full run among a head and its ancestors.
+    pub fn full_under(&self, name: HeadName, head: &Manifest) -> Option<HeadName> {
+        self.fulls.get(&name).copied().or(head.last_full)
     }
 
     /// The oldest head that the last prune has kept.
@@ -205,6 +250,24 @@ impl Catalog {
         }
         seen.extend(chain.keys());
         Ok(chain.into_values().rev().collect())
+    }
+
+    /// The values that a head's own pages list, as far as those are sound.
+    pub async fn sound_entries(&mut self, head: HeadName) -> Result<Vec<Entry>> {
+        let Ok(manifest) = sound(self.manifest_going_back(head).await)? else {
+            return Ok(Vec::new());
+        };
+        let pages =
+            stream::iter(&manifest.pages).map(|it| self.store.read_json::<Vec<Record>>(&it.object));
+        let (mut pages, mut entries) = (pages.buffered(OBJECTS_IN_FLIGHT), Vec::new());
+        while let Some(page) = pages.next().await {
+            for record in sound(page)?.unwrap_or_default() {
+                if let Record::Value(entry) = record {
+                    entries.push(entry);
+                }
+            }
+        }
+        Ok(entries)
     }
 
     /// All the values of a head.

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `heads/NUMBER-BRANCH-POSITION-SERIAL-DIGEST` | a [`Manifest`] |
 //! | `receipts/` and the same | nothing: it is written after the manifest, so that the loss of that shows |
+//! | `full/` and the same | nothing: it says that every value was copied again for that head |
 //! | `floors/` and the same, then `-DIGEST` | the manifest of the oldest head that a prune has kept, with no parent |
 //! | `pages/NUMBER-RANDOM-DIGEST` | [`Record`]s |
 //! | `pages/NUMBER-floor-RANDOM-DIGEST` | those of a floor, whose own number is one less |
@@ -17,7 +18,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    BucketConfig, ClusterIdentity, Digest, Key, Point, Position, Version, VersionId,
+    BucketConfig, ClusterIdentity, Digest, Key, Point, Position, Series, Version, VersionId,
 };
 use shardwright_client::Metadata;
 
@@ -26,6 +27,7 @@ use crate::progress::Amount;
 pub const FORMAT: u32 = 1;
 pub const HEADS: &str = "heads/";
 pub const RECEIPTS: &str = "receipts/";
+pub const FULLS: &str = "full/";
 pub const FLOORS: &str = "floors/";
 pub const PAGES: &str = "pages/";
 pub const DATA: &str = "data/";
@@ -95,6 +97,12 @@ pub struct Manifest {
     pub(crate) is_after_restore: bool,
     /// Whether the pages list every value, and not only the changes since the parent.
     pub is_base: bool,
+    /// It passes from parent to child.
+    #[serde(default)]
+    pub(crate) series: Series,
+    /// The last of its ancestors for which every value was copied again.
+    #[serde(default)]
+    pub(crate) last_full: Option<HeadName>,
     pub(crate) pages: Vec<Piece>,
     /// The points between the parent's and this one, as far as the cluster still had them.
     pub(crate) points: Vec<Piece>,

@@ -5,12 +5,14 @@
 //! that nothing else ever gets, and a head's manifest is written after all that it refers to. So a late,
 //! repeated or interrupted write harms nothing, and there is no state outside the store.
 //!
-//! - `format` says what the objects hold, `store` reads and writes them, and `catalog` finds the heads.
+//! - `format` says what the objects hold, `store` reads and writes them, `catalog` finds the heads,
+//!   and `copies` the values.
 //! - `snapshot` reads the cluster, `lines` its log, and `access` its credentials.
 //! - `run`, `verify`, `restore` and `prune` are the commands.
 
 mod access;
 mod catalog;
+mod copies;
 mod format;
 mod lines;
 mod progress;

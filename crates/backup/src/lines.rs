@@ -46,19 +46,23 @@ pub async fn read(
     Ok(is_whole)
 }
 
-/// Stores the digests of those lines, for the head with this number.
+/// Stores the digests of those lines, for the head with this number. Also returns whether none was trimmed.
 pub async fn write(
     client: &Client,
     positions: (Position, Position),
-    store: &Store,
-    number: u64,
-) -> Result<Vec<Piece>> {
+    (store, number): (&Store, u64),
+    mut note: impl FnMut(LogLine),
+) -> Result<(Vec<Piece>, bool)> {
     let (mut digests, mut pieces) = (Vec::new(), Vec::new());
-    read(client, positions, |line| digests.extend(digest(&line, line.position))).await?;
+    let note = |line: LogLine| {
+        digests.extend(digest(&line, line.position));
+        note(line)
+    };
+    let is_whole = read(client, positions, note).await?;
     for bytes in digests.chunks(OBJECT_BYTES) {
         pieces.push(store.add(DATA, number, bytes.to_vec().into()).await?);
     }
-    Ok(pieces)
+    Ok((pieces, is_whole))
 }
 
 /// Removes from `sought` the digests that a head has stored.

@@ -31,7 +31,20 @@ type Uses = BTreeSet<(Piece, Option<Slot>)>;
 
 /// Checks the head with this number or name, or else all heads.
 pub async fn verify(store: &Store, head: Option<&str>, progress: &Progress) -> Result<Verified> {
-    let mut catalog = Catalog::read(store).await?;
+    let mut passed = BTreeMap::new();
+    let work = async |catalog: &mut Catalog| {
+        verify_listed((store, catalog), head, progress, &mut passed).await
+    };
+    Ok(Catalog::despite_prunes(store, work, |it| it.damage.is_empty()).await?.1)
+}
+
+/// It does not read again what has `passed` already, so that it ends however often the backup is pruned.
+async fn verify_listed(
+    (store, catalog): (&Store, &mut Catalog),
+    head: Option<&str>,
+    progress: &Progress,
+    passed: &mut BTreeMap<Arc<str>, Uses>,
+) -> Result<Verified> {
     catalog.warn_of_later_run().await?;
     let mut unread: BTreeSet<HeadName> = match head {
         Some(_) => [catalog.choose(head)?].into(),
@@ -72,11 +85,18 @@ pub async fn verify(store: &Store, head: Option<&str>, progress: &Progress) -> R
     }
 
     verified.read = objects.values().map(size).sum();
-    progress.begin("verifying", verified.read);
-    let check = |(name, uses)| spawned(check(store.clone(), name, uses, progress.clone()));
+    objects.retain(|name, uses| passed.get(name).is_none_or(|sound| !uses.is_subset(sound)));
+    progress.begin("verifying", objects.values().map(size).sum());
+    let check = |(name, uses): (Arc<str>, Uses)| {
+        let (store, progress) = (store.clone(), progress.clone());
+        spawned(async move { Ok((check(&store, &name, &uses, &progress).await?, name, uses)) })
+    };
     let mut checks = stream::iter(objects).map(check).buffer_unordered(OBJECTS_IN_FLIGHT);
-    while let Some(found) = checks.try_next().await? {
-        verified.damage.extend(found.map(|(damage, slots)| (damage.to_string(), slots)));
+    while let Some((found, name, uses)) = checks.try_next().await? {
+        match found {
+            Some((damage, slots)) => _ = verified.damage.insert(damage.to_string(), slots),
+            None => _ = passed.insert(name, uses),
+        }
     }
     Ok(verified)
 }
@@ -92,20 +112,20 @@ fn size(uses: &Uses) -> u64 {
 }
 
 async fn check(
-    store: Store,
-    name: Arc<str>,
-    uses: Uses,
-    progress: Progress,
+    store: &Store,
+    name: &str,
+    uses: &Uses,
+    progress: &Progress,
 ) -> Result<Option<(Damage, BTreeSet<Slot>)>> {
-    let bytes = sound(store.fetch(&name, None).await)?;
-    progress.advance(1, size(&uses));
+    let bytes = sound(store.fetch(name, None).await)?;
+    progress.advance(1, size(uses));
     let mut found = None;
     if let Ok(bytes) = &bytes {
-        found = Store::check_whole(&name, bytes).err().map(|damage| (damage, BTreeSet::new()));
+        found = Store::check_whole(name, bytes).err().map(|damage| (damage, BTreeSet::new()));
     }
     for (piece, slot) in uses {
         if let Err(damage) = bytes.clone().and_then(|bytes| piece.cut_from(&bytes, 0)) {
-            found.get_or_insert((damage, BTreeSet::new())).1.extend(slot);
+            found.get_or_insert((damage, BTreeSet::new())).1.extend(slot.clone());
         }
     }
     Ok(found)

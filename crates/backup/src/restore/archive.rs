@@ -76,8 +76,10 @@ pub fn extract(
     for (_, version) in values.extract_if(.., |slot, _| is_version(slot)) {
         archive.entry(key_of(&version)).or_default().own.push(version);
     }
-    for version in head.lacking.iter().filter(|it| it.kept.is_some()) {
-        archive.entry(key_of(version)).or_default().lacking.insert(version.position);
+    for version in head.lacking.iter().filter(|it| it.key.is_some()) {
+        if version.kept.is_some() || archive.contains_key(&key_of(version)) {
+            archive.entry(key_of(version)).or_default().lacking.insert(version.position);
+        }
     }
     for (key, stack) in &mut archive {
         let slot = Slot::Object(key.clone());
@@ -86,7 +88,7 @@ pub fn extract(
         stack.head.sort_by_key(|it| it.version.position);
         stack.own.sort_by_key(|it| it.position);
         let positions = stack.own.iter().map(|it| it.position);
-        stack.restored = positions.filter(|&at| relation.is_attempted(at)).collect();
+        stack.restored = positions.filter(|&at| relation.is_unfinished(at)).collect();
         // An earlier version must not pass for a latest one that is lacking.
         if stack.lacking.last() <= stack.head.last().map(|it| &it.version.position) {
             let plain = |version: &Version| {
@@ -151,12 +153,23 @@ impl Stack {
                 }
             }
         }
-        for is_exact in [true, false] {
+        // Of equal versions, a restore adds those first that the cluster has never had.
+        let mut unseen = BTreeMap::<_, usize>::new();
+        for (_, it) in found.iter().zip(&self.head).filter(|it| it.0.is_none()) {
+            *unseen.entry(&it.version.etag).or_default() +=
+                usize::from(!relation.has_had(it.version.position));
+        }
+        for (is_exact, yields) in [(true, true), (true, false), (false, true), (false, false)] {
             for (found, entry) in found.iter_mut().zip(&self.head).filter(|it| it.0.is_none()) {
-                let is_marker = entry.version.is_marker();
+                let (is_marker, was_had) =
+                    (entry.version.is_marker(), relation.has_had(entry.version.position));
                 let Some(alike) = copies.get_mut(&(&entry.version.etag, is_marker)) else {
                     continue;
                 };
+                let rivals = unseen.entry(&entry.version.etag).or_default();
+                if yields && was_had && alike.len() <= *rivals {
+                    continue;
+                }
                 let fits = |at: &Position| {
                     let fits = |it: &Reading| match is_exact {
                         true => it.equals(entry),
@@ -165,6 +178,7 @@ impl Stack {
                     is_marker || readings.get(at).is_some_and(fits)
                 };
                 *found = alike.iter().position(fits).and_then(|at| alike.remove(at));
+                *rivals -= usize::from(found.is_some() && !was_had);
             }
         }
         self.counterparts = found;

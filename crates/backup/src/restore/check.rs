@@ -3,9 +3,9 @@
 //! This knows nothing of the plan, so it also finds what the plan has forgotten. A difference is in
 //! order only if the restore has named it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use shardwright_api::{TAGS_HEADER, Version};
+use shardwright_api::{Position, TAGS_HEADER, Version};
 
 use super::notes::{Notes, Subject};
 use super::survey::{Cluster, Survey};
@@ -38,12 +38,17 @@ pub fn differences(head: &Manifest, now: &Survey, told: &Told) -> Vec<(Subject, 
         latest.is_some_and(|it| told.missing.names(&Slot::of(&it.version)))
     };
     let has = |slot: &Slot| same.contains(slot) && !lost.contains(&values[slot].position);
+    let lacking = BTreeSet::from_iter(head.lacking.iter().map(Slot::of));
     let mut moved = BTreeMap::<_, usize>::new();
     for (slot, own) in values {
         match slot {
             Slot::Append(_) if has(slot) || lost.contains(&own.position) => {}
             Slot::Append(_) => *moved.entry(&own.etag).or_default() += 1,
-            _ => expect(slot, entries.contains_key(slot), "is not in the head"),
+            _ => expect(
+                slot,
+                entries.contains_key(slot) || lacking.contains(slot),
+                "is not in the head",
+            ),
         }
     }
     for (slot, entry) in entries.iter().filter(|(slot, _)| !has(slot) && !is_named(slot)) {
@@ -91,4 +96,15 @@ pub fn differences(head: &Manifest, now: &Survey, told: &Told) -> Vec<(Subject, 
         }
     }
     found
+}
+
+/// The keys on which the restore has put a version after a client did, since the plan was made. A marker on
+/// top of another can have no condition.
+pub fn buried(now: &Survey, planned_at: Position) -> impl Iterator<Item = Slot> {
+    let is_restored = |it: &Version| now.cluster.relation.restorer(it.position).is_some();
+    let stacks = now.archive.iter().filter(move |(_, stack)| {
+        stack.own.last().is_some_and(is_restored)
+            && stack.own.iter().any(|it| it.position > planned_at && !is_restored(it))
+    });
+    stacks.map(|(key, _)| Slot::Object(key.clone()))
 }

@@ -78,6 +78,8 @@ pub struct Relation {
     runs: Vec<RestoredRun>,
     /// Where the restore of this head began, if it is unfinished.
     resumed_at: Option<Position>,
+    /// Where the restores of any heads began that are unfinished.
+    unfinished_at: Option<Position>,
     /// Whether it may have done more since the fork than create buckets.
     pub has_written: bool,
     /// The position of its last recovery, if that ended the head's generation.
@@ -112,6 +114,7 @@ impl Relation {
             restored: ancestry.restored,
             has_other_restore: restores.copied().any(|point| point != head.point),
             resumed_at: (snapshot.restoring == Some(head.point)).then_some(snapshot.skipped.end),
+            unfinished_at: snapshot.restoring.map(|_| snapshot.skipped.end),
             ..Relation::default()
         };
         let mut next = Some(name);
@@ -260,7 +263,8 @@ impl Relation {
 
     /// Learns of the positions that this attempt has taken. They count as the cluster's from now on.
     pub async fn conclude(&mut self, client: &Client) -> Result<()> {
-        (self.runs, self.resumed_at) = (attempt::restored_runs(client).await?, None);
+        self.runs = attempt::restored_runs(client).await?;
+        (self.resumed_at, self.unfinished_at) = (None, None);
         Ok(())
     }
 
@@ -274,6 +278,16 @@ impl Relation {
     pub fn is_attempted(&self, position: Position) -> bool {
         self.resumed_at.is_some_and(|at| position >= at)
             && self.restorer(position) == Some(self.head)
+    }
+
+    /// Whether a restore of this head has taken a position before this one.
+    pub fn has_restored_before(&self, position: Position) -> bool {
+        self.runs.iter().any(|it| it.head == self.head && it.positions.start < position)
+    }
+
+    /// Whether a restore of any head made it, and none has been finished since.
+    pub fn is_unfinished(&self, position: Position) -> bool {
+        self.unfinished_at.is_some_and(|at| position >= at) && self.restorer(position).is_some()
     }
 
     /// Whether the write at this position is in both histories.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 
 use crate::catalog::Catalog;
 use crate::format::{Entry, HeadName, Record, Slot};
@@ -22,7 +22,9 @@ pub async fn read(
     let damage = match sound(catalog.values(name).await)? {
         Ok(values) => return Ok((values, None)),
         Err(damage) if !allows_missing => {
-            bail!("{damage}. With --allow-missing, what the index lists after that is restored")
+            let hint =
+                "with --allow-missing, what the index lists after its damaged part is restored";
+            return Err(damage).context(hint);
         }
         Err(damage) => format!("all that the index lists up to its damaged part: {damage}"),
     };

@@ -121,16 +121,21 @@ pub async fn restore(
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         progress.begin("reading the index", Amount::default());
-        let mut catalog = Catalog::read(store).await?;
-        let name = catalog.choose(options.head.as_deref())?;
-        catalog.warn_of_later_run().await?;
-        let values = index::read(store, &mut catalog, name, options.allows_missing).await;
-        let values = values.with_context(|| format!("cannot restore head {}", name.number))?;
-        let head = catalog.manifest(name).await?;
-        let credentials = Credentials::read(store, &mut catalog, &head, options).await?;
-        anyhow::Ok((catalog, name, head, values, credentials))
+        let read = async |catalog: &mut Catalog| {
+            let name = catalog.choose(options.head.as_deref())?;
+            catalog.warn_of_later_run().await?;
+            let values = index::read(store, catalog, name, options.allows_missing).await;
+            let values = values.with_context(|| format!("cannot restore head {}", name.number))?;
+            let head = catalog.manifest(name).await?;
+            let credentials = Credentials::read(store, catalog, &head, options).await?;
+            Ok((name, head, values, credentials))
+        };
+        Catalog::despite_prunes(store, read, |(.., (_, damage), credentials)| {
+            damage.is_none() && credentials.damage.is_empty()
+        })
+        .await
     };
-    let (mut catalog, name, head, (values, damage), credentials) = tokio::select! {
+    let (mut catalog, (name, head, (values, damage), credentials)) = tokio::select! {
         read = read => read?,
         error = &mut stop => return Err(error),
     };
@@ -212,7 +217,15 @@ impl Restore<'_> {
         let sizes = entries.chain(&plan.appends).chain(versions).map(|it| it.version.size);
         progress.begin("restoring", sizes.sum());
         let mut damaged = self.writer.write_all(plan.writes).await?;
-        damaged.extend(self.writer.append_all(&plan.appends, self.options.allows_missing).await?);
+        let note = |old, new| {
+            if new < held.snapshot.trimmed_before {
+                plan.kept
+                    .add(&Slot::Append(old), "was restored before, and trimmed in the cluster");
+            }
+        };
+        damaged.extend(
+            self.writer.append_all(&plan.appends, self.options.allows_missing, note).await?,
+        );
         plan.kept.lines.extend(self.writer.remove_versions(&mut plan.archive).await?);
         damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
         let restored = Restored {
@@ -282,6 +295,11 @@ impl Restore<'_> {
                     true => kept.add(subject, "has changed in the cluster meanwhile"),
                     false => restored.differences.push(format!("{subject} {what}")),
                 }
+            }
+            for key in check::buried(&now, planned.snapshot.point.position) {
+                restored
+                    .differences
+                    .push(format!("{key} was written meanwhile, and that is no longer current"));
             }
             held.confirm().await
         };

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use shardwright_api::{Digest, Key, Span, TAGS_HEADER};
+use shardwright_api::{Digest, Key, Position, Span, TAGS_HEADER};
 use shardwright_client::{Client, Condition, Error, Metadata, Payload};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
@@ -218,8 +218,14 @@ impl Writer {
     }
 
     /// Appends values in order, each once however often the restore is run. Unless it `goes_on`, it
-    /// stops at a damaged one, which could otherwise never be put before the rest.
-    pub async fn append_all(&self, entries: &[Entry], goes_on: bool) -> Result<Damaged> {
+    /// stops at a damaged one, which could otherwise never be put before the rest. `note` is told each
+    /// one's old and new position.
+    pub async fn append_all(
+        &self,
+        entries: &[Entry],
+        goes_on: bool,
+        mut note: impl FnMut(Position, Position),
+    ) -> Result<Damaged> {
         let read = |entry: &Entry| {
             let (mut source, size) =
                 (Source::new(&self.store, entry.pieces.clone()), entry.version.size);
@@ -231,11 +237,9 @@ impl Writer {
             let appended = async {
                 let value = values.next().await.expect("there is one for each")?;
                 let once = format!("restore-{}", entry.version.fingerprint);
-                Ok(self
-                    .client
-                    .append_with_metadata(&once, value, &entry.headers)
-                    .await
-                    .map(drop)?)
+                let new = self.client.append_with_metadata(&once, value, &entry.headers).await?;
+                note(entry.version.position, Position(new));
+                Ok(())
             };
             damaged.extend(self.conclude(entry, appended.await)?);
             if !damaged.is_empty() && !goes_on {
@@ -263,7 +267,7 @@ impl Writer {
 }
 
 /// The client settles its own repeats, so a condition fails only for somebody else's write.
-fn unless_overtaken(written: Result<(), Error>) -> Result<()> {
+pub fn unless_overtaken(written: Result<(), Error>) -> Result<()> {
     match written {
         Err(error) if matches!(error.status(), Some(404 | 412)) => bail!(OVERTAKEN),
         written => Ok(written?),

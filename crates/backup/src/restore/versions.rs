@@ -10,7 +10,7 @@ use shardwright_client::Condition;
 
 use super::archive::{Archive, Step};
 use super::locks::unless_locked;
-use super::values::{Damaged, Writer};
+use super::values::{Damaged, Writer, unless_overtaken};
 use crate::format::Slot;
 
 impl Writer {
@@ -70,7 +70,11 @@ impl Writer {
                         Some(stack.head[at].version.etag.clone())
                     }
                     Some(Step::Copy(position)) => {
-                        copies.push(self.copy(key, VersionId::Value(position)));
+                        copies.push(self.copy(
+                            key,
+                            VersionId::Value(position),
+                            unchanged.unwrap_or(Condition::Absent),
+                        ));
                         None
                     }
                     _ => {
@@ -106,12 +110,11 @@ impl Writer {
         Ok(damaged)
     }
 
-    async fn copy(&self, key: &Key, id: VersionId) -> Result<Option<String>> {
-        let copied = self
-            .client
-            .make_current(&key.bucket, &key.key, &id.to_string(), Condition::Always)
-            .await;
-        copied.with_context(|| format!("cannot keep {}", Slot::Version(key.clone(), id)))?;
+    async fn copy(&self, key: &Key, id: VersionId, condition: Condition) -> Result<Option<String>> {
+        let copied =
+            self.client.make_current(&key.bucket, &key.key, &id.to_string(), condition).await;
+        unless_overtaken(copied.map(drop))
+            .with_context(|| format!("cannot keep {}", Slot::Version(key.clone(), id)))?;
         Ok(None)
     }
 

@@ -1,7 +1,6 @@
 //! Copying values' bytes: small ones many to an object, and large ones in chunks. Each value is checked
 //! against its ETag on the way.
 
-use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -14,9 +13,9 @@ use shardwright_client::{Client, Metadata};
 use tokio::sync::Semaphore;
 use tracing::warn;
 
-use crate::format::{DATA, Entry, Piece, Record, Slot};
+use crate::format::{DATA, Entry, Piece, Slot};
 use crate::progress::Progress;
-use crate::store::{OBJECTS_IN_FLIGHT, Store, sound};
+use crate::store::{OBJECTS_IN_FLIGHT, Store};
 use crate::tasks::spawned;
 
 /// The largest object that is written.
@@ -157,33 +156,6 @@ impl Copier {
         tag.check()?;
         Ok(Entry { version: version.clone(), headers, pieces })
     }
-}
-
-/// Takes out of `lacking` the values of which the backup has a sound copy, which is now the only one.
-pub async fn salvage(
-    store: &Store,
-    mut known: HashMap<Digest, Entry>,
-    lacking: &mut Vec<Version>,
-) -> Result<Vec<Record>> {
-    let check = async |(entry, version): (Option<Entry>, Version)| {
-        let Some(entry) = entry else { return Ok(Copied::Unreadable(version)) };
-        for piece in &entry.pieces {
-            if sound(store.read(piece).await)?.is_err() {
-                return Ok(Copied::Unreadable(version));
-            }
-        }
-        anyhow::Ok(Copied::Value(Entry { version, ..entry }))
-    };
-    let sought = std::mem::take(lacking).into_iter().map(|it| (known.remove(&it.fingerprint), it));
-    let mut checked = stream::iter(sought).map(check).buffered(OBJECTS_IN_FLIGHT);
-    let mut records = Vec::new();
-    while let Some(copied) = checked.try_next().await? {
-        match copied {
-            Copied::Value(entry) => records.push(Record::Value(entry)),
-            Copied::Unreadable(version) => lacking.push(version),
-        }
-    }
-    Ok(records)
 }
 
 fn readable<T>(result: Result<T>) -> Result<Option<T>> {

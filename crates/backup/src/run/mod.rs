@@ -1,42 +1,37 @@
 //! `backup run`: adding a head.
 //!
-//! 1. Find the newest tip of a branch that the cluster's history includes. If there is none, the cluster
+//! 1. [Find](parent) the newest tip of a branch that the cluster's history includes. If there is none, the cluster
 //!    has gone back or is another, and the head begins a new branch.
 //! 2. Take a snapshot, and list the writes since that parent. If the log does not reach back that far,
 //!    list all values instead: the head is then a *base*.
 //! 3. [Copy](copy) the values that the backup does not have, and write their pages meanwhile. The pages
 //!    of an interrupted run tell the next what it need not copy.
-//! 4. Write the manifest.
+//! 4. Write the manifest, and once the store lists that, its receipt.
 
 mod copy;
+mod gaps;
+mod parent;
+mod values;
 
-use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
-use shardwright_api::{
-    Access, Ancestry, BucketConfig, Digest, Point, Position, Secret, Version, Versioning,
-};
-use shardwright_client::{Client, Error};
-use tokio::time::{MissedTickBehavior, interval};
+use shardwright_api::{Access, Digest, Point, Position, Secret};
+use shardwright_client::{Client, Error, LogLine};
 use tracing::warn;
 
-use self::copy::{Copied, Copier, salvage};
+use self::gaps::Again;
+use self::parent::{Parent, Start};
+use self::values::Written;
 use crate::catalog::Catalog;
-use crate::format::{
-    DATA, Entry, FORMAT, HEADS, HeadName, Manifest, PAGES, Piece, RECEIPTS, Record, Slot, padded,
-};
+use crate::format::{DATA, FORMAT, FULLS, HEADS, HeadName, Manifest, Piece, RECEIPTS, Slot};
 use crate::progress::{Amount, Progress};
-use crate::snapshot::{self, Held, Versions, Wanted, holding};
-use crate::store::{OBJECTS_IN_FLIGHT, Store, json, sound};
+use crate::snapshot::{self, Wanted, holding};
+use crate::store::{Store, json, sound};
 use crate::{access, lines};
 
-/// An interrupted run loses what it has copied in this time.
-const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 const POINTS_PER_OBJECT: usize = 1 << 16;
 
 /// How to make heads.
@@ -71,35 +66,6 @@ pub struct Runner {
     has_warned_of_secrets: bool,
 }
 
-/// A head that the cluster's history includes.
-struct Parent {
-    name: HeadName,
-    manifest: Arc<Manifest>,
-    /// Whether the history passed through it, rather than having it restored.
-    is_own: bool,
-}
-
-/// What has been written of a head's values.
-#[derive(Default)]
-struct Written {
-    pages: Vec<Piece>,
-    copied: Amount,
-    lacking: Vec<Version>,
-}
-
-#[derive(Debug, thiserror::Error)]
-#[error("a bucket has gained or lost versioning, so its values are in other slots")]
-struct OtherSlots;
-
-/// Whether a head of the writes since its parent has failed in a way that a base would not. An older
-/// value is not in its snapshot, and so can be `Gone` although a change to its lock has listed it.
-fn needs_base(error: &anyhow::Error) -> bool {
-    error.is::<OtherSlots>()
-        || error
-            .downcast_ref()
-            .is_some_and(|it: &Error| it.has_code("Trimmed") || it.has_code("Gone"))
-}
-
 impl Runner {
     /// It makes no request yet.
     pub fn new(source: Client, store: Store, options: RunOptions, progress: Progress) -> Runner {
@@ -120,40 +86,64 @@ impl Runner {
     pub async fn run(&mut self, stop: impl Future<Output = anyhow::Error>) -> Result<Made> {
         let mut stop = pin!(stop);
         loop {
-            let (ancestry, parent) = tokio::select! {
-                found = self.find_parent() => found?,
+            let start = tokio::select! {
+                found = self.find_start() => found?,
                 error = &mut stop => return Err(error),
             };
-            let last = parent.as_ref().filter(|it| it.is_own && !self.options.is_full);
-            let whole = last.filter(|last| last.manifest.lacking.is_empty());
+            let last = start.parent.as_ref().filter(|it| it.is_own && !self.options.is_full);
+            let whole =
+                last.filter(|it| it.manifest.lacking.is_empty() && Some(it.name) == start.tip);
             if let Some(Parent { name, manifest, .. }) = whole
-                && Some(manifest.point) == ancestry.point
+                && Some(manifest.point) == start.ancestry.point
                 && self.has_own_secrets(manifest).await?
             {
                 return Ok(Made { name: *name, manifest: manifest.clone(), is_new: false });
             }
             let since = last.map(|last| last.manifest.point.position);
-            let made = match self.add_head(parent.as_ref(), since, &mut stop).await {
-                Err(error) if needs_base(&error) => {
-                    self.add_head(parent.as_ref(), None, &mut stop).await
-                }
-                made => made,
-            };
+            let mut made = self.add_head(&start, since, &mut stop).await;
+            let again = |made: &Result<Made>| Again::after(made.as_ref().err()?);
+            if again(&made) == Some(Again::AsBase) {
+                made = self.add_head(&start, None, &mut stop).await;
+            }
             self.progress.begin("", Amount::default());
-            let made = made?;
-            // A run that others have overtaken may have been pruned before it ended.
-            self.catalog.refresh().await?;
-            let floor = self.catalog.floor().filter(|&floor| floor != made.name);
-            if floor.is_some_and(|floor| floor.number >= made.name.number) {
+            if again(&made) == Some(Again::Afresh) {
                 continue;
             }
-            // Or the branch that it has built on may have been dropped.
-            self.options.is_full =
-                floor.zip(parent).is_some_and(|(floor, it)| floor.number > it.name.number);
-            if !self.options.is_full {
+            let made = made?;
+            if self.stands(&made).await? {
                 return Ok(made);
             }
         }
+    }
+
+    /// Whether the run may end with a head that it has just written.
+    async fn stands(&mut self, Made { name, manifest, .. }: &Made) -> Result<bool> {
+        self.catalog.refresh().await?;
+        // A run that others have overtaken may have been pruned before it ended.
+        if self.catalog.floor().is_some_and(|it| it != *name && it.number >= name.number) {
+            return Ok(false);
+        }
+        ensure!(
+            self.catalog.names.contains_key(name),
+            "the store has taken head {}, but does not list it",
+            name.number
+        );
+        let is_sound = self.confirm(*name, manifest).await?;
+        if std::mem::replace(&mut self.options.is_full, !is_sound) && is_sound {
+            self.store.put(&format!("{FULLS}{name}"), Bytes::new()).await?;
+            self.catalog.refresh().await?;
+            return Ok(self.catalog.tips().contains(name));
+        }
+        Ok(is_sound)
+    }
+
+    /// Writes a head's receipt, unless a prune may have deleted what the head builds on without seeing it.
+    async fn confirm(&self, name: HeadName, head: &Manifest) -> Result<bool> {
+        let floor = self.catalog.floor().filter(|&floor| floor != name);
+        if floor.zip(head.parent).is_some_and(|(floor, parent)| floor.number > parent.number) {
+            return Ok(false);
+        }
+        self.store.put(&format!("{RECEIPTS}{name}"), Bytes::new()).await.map(|()| true)
     }
 
     /// Whether a head has the secrets under this run's passphrase, if that has one.
@@ -169,33 +159,6 @@ impl Runner {
         Ok(self.sealed == head.secrets)
     }
 
-    async fn find_parent(&mut self) -> Result<(Ancestry, Option<Parent>)> {
-        if self.catalog.newest().is_none() {
-            self.check_stores().await?;
-        }
-        self.catalog.refresh().await?;
-        let ancestry = snapshot::ancestry(&self.source).await?;
-        for name in self.catalog.tips().into_iter().rev() {
-            let manifest = match sound(self.catalog.manifest(name).await)? {
-                Ok(manifest) => manifest,
-                Err(damage) => {
-                    warn!("{damage}, so branch {} cannot be continued", name.branch);
-                    continue;
-                }
-            };
-            let point @ Point { serial, .. } = manifest.point;
-            let is_own = ancestry.landmarks.contains(&point)
-                || snapshot::points(&self.source, serial..serial + 1).await? == [point];
-            if is_own || ancestry.restored == Some(point) {
-                if !self.catalog.receipts.contains(&name) {
-                    self.write_receipt(name).await?;
-                }
-                return Ok((ancestry, Some(Parent { name, manifest, is_own })));
-            }
-        }
-        Ok((ancestry, None))
-    }
-
     async fn check_stores(&self) -> Result<()> {
         snapshot::ancestry(&self.source).await?;
         let (source, store) = (self.source.identity().await?, self.store.client.identity().await?);
@@ -207,21 +170,24 @@ impl Runner {
     /// Adds a head with the writes `since` a position, or else a base.
     async fn add_head(
         &mut self,
-        parent: Option<&Parent>,
+        Start { tip, parent, .. }: &Start,
         since: Option<Position>,
         stop: impl Future<Output = anyhow::Error>,
     ) -> Result<Made> {
+        let parent = parent.as_ref();
         let own = parent.filter(|parent| parent.is_own).map(|parent| &parent.manifest);
         let lacking = own.filter(|_| since.is_some()).map_or(&[][..], |it| &it.lacking);
         let after = since.filter(|_| lacking.is_empty()).unwrap_or_default();
-        let wanted = Wanted { is_head: true, parent: own.map(|it| it.point), after, series: 0 };
+        let series = parent.map(|it| it.manifest.series).filter(|&it| it != 0);
+        let series = series.unwrap_or_else(|| rand::random_range(1..u32::MAX));
+        let wanted = Wanted { is_head: true, parent: own.map(|it| it.point), after, series };
         let number = self.catalog.newest().map_or(1, |newest| newest.number + 1);
         let last_branch = self.catalog.heads().map(|name| name.branch).max();
-        let branch = parent.map_or(last_branch.unwrap_or(0) + 1, |parent| parent.name.branch);
+        let branch = tip.map_or(last_branch.unwrap_or(0) + 1, |tip| tip.branch);
         holding(&self.source.clone(), wanted, stop, async |held| {
             let snapshot = &held.snapshot;
             ensure!(snapshot.restoring.is_none(), "a restore into the cluster is unfinished");
-            if parent.is_none() && number > 1 {
+            if tip.is_none() && number > 1 {
                 ensure!(
                     snapshot.point.position > Position(0),
                     "the cluster is empty, and the backup is not: did you mean `backup restore`?"
@@ -231,34 +197,34 @@ impl Runner {
                      If it has lost writes, the earlier branches still have them"
                 );
             }
-            let is_versioned = |config: &BucketConfig| config.versioning != Versioning::Off;
-            for (name, before) in own.filter(|_| since.is_some()).iter().flat_map(|it| &it.buckets)
-            {
-                // A snapshot lists the removals from a deleted bucket as if it had had no versions.
-                let is_now = snapshot.buckets.get(name).is_some_and(|now| is_versioned(now));
-                ensure!(is_now == is_versioned(before), OtherSlots);
-            }
-            let issued = access::read(&self.source, false).await?;
-            let mut versions = held.list(since, &self.progress).await?.versions;
+            let last = own.filter(|_| since.is_some());
+            ensure!(!last.is_some_and(|it| gaps::has_other_slots(it, snapshot)), Again::AsBase);
+            let issued = gaps::credentials(&self.source, snapshot).await?;
+            let mut listing = held.list(since, &self.progress).await?;
+            let mut is_whole = true;
+            let note = |line| {
+                is_whole &= since
+                    .is_none_or(|it| gaps::accounts_for((&listing.versions, it), snapshot, line))
+            };
+            let history = self.write_history(number, own.map(|it| it.point), snapshot.point, note);
+            let (points, (lines, is_untrimmed)) = history.await?;
+            ensure!(since.is_none() || is_whole && is_untrimmed, Again::AsBase);
             for version in lacking {
-                versions.entry(Slot::of(version)).or_insert_with(|| Some(version.clone()));
+                listing.versions.entry(Slot::of(version)).or_insert_with(|| Some(version.clone()));
             }
-            let versions = versions.split_off(&Slot::Append(snapshot.trimmed_before));
-            let (points, lines) =
-                self.write_history(number, own.map(|it| it.point), snapshot.point).await?;
+            if !lacking.is_empty() && listing.tags.is_some() {
+                listing.tags = held.list(None, &self.progress).await?.tags;
+            }
+            listing.versions = listing.versions.split_off(&Slot::Append(snapshot.trimmed_before));
             let basis = parent.map(|it| it.name).or(self.catalog.newest());
-            let is_full = self.options.is_full;
-            let known = self.known(number, basis.filter(|_| since.is_none() && !is_full)).await?;
-            let mut written = self.write_values(held, number, versions, known).await?;
-            if is_full && !written.lacking.is_empty() {
-                let known = self.known(number, basis).await?;
-                let records = salvage(&self.store, known, &mut written.lacking).await?;
-                written.pages.extend(self.store.add_pages(number, &records).await?);
-            }
+            let reused = basis.filter(|_| since.is_none() && !self.options.is_full);
+            let known = self.known(number, reused).await?;
+            let mut written = self.write_values(held, number, &mut listing, known).await?;
+            self.salvage(number, (basis, own.is_some()), &listing, &mut written).await?;
             let Written { pages, copied, lacking } = written;
-            let (access, secrets) =
-                self.write_access(number, own.filter(|_| since.is_some()), &issued).await?;
+            let (access, secrets) = self.write_access(number, last, &issued).await?;
             held.confirm().await?;
+            ensure!(self.options.is_full || !self.catalog.has_new_full().await?, Again::Afresh);
             let manifest = Manifest {
                 format: FORMAT,
                 nonce: rand::random(),
@@ -267,6 +233,8 @@ impl Runner {
                 parent: parent.map(|parent| parent.name),
                 is_after_restore: parent.is_some() && own.is_none(),
                 is_base: since.is_none(),
+                series,
+                last_full: parent.and_then(|it| self.catalog.full_under(it.name, &it.manifest)),
                 pages,
                 points,
                 lines,
@@ -281,14 +249,9 @@ impl Runner {
             let (bytes, Point { position, serial, .. }) = (json(&manifest), manifest.point);
             let name = HeadName { number, branch, position, serial, digest: Digest::of(&bytes) };
             self.store.put(&format!("{HEADS}{name}"), bytes).await?;
-            self.write_receipt(name).await?;
             Ok(Made { name, manifest: Arc::new(manifest), is_new: true })
         })
         .await
-    }
-
-    async fn write_receipt(&self, name: HeadName) -> Result<()> {
-        self.store.put(&format!("{RECEIPTS}{name}"), Bytes::new()).await
     }
 
     /// Writes the points and the lines' digests between two heads. By those a restore recognises a cluster
@@ -298,7 +261,8 @@ impl Runner {
         number: u64,
         from: Option<Point>,
         to: Point,
-    ) -> Result<(Vec<Piece>, Vec<Piece>)> {
+        note: impl FnMut(LogLine),
+    ) -> Result<(Vec<Piece>, (Vec<Piece>, bool))> {
         let points =
             snapshot::points(&self.source, from.map_or(0, |it| it.serial + 1)..to.serial).await?;
         let mut pieces = Vec::new();
@@ -306,108 +270,10 @@ impl Runner {
             pieces.push(self.store.add(DATA, number, json(points)).await?);
         }
         let first = from.or(points.first().copied()).unwrap_or(to).position + 1;
-        Ok((pieces, lines::write(&self.source, (first, to.position), &self.store, number).await?))
-    }
-
-    /// The values that need not be copied, by fingerprint: those of `basis`, and those that other runs
-    /// have copied for a head of this number.
-    async fn known(
-        &mut self,
-        number: u64,
-        basis: Option<HeadName>,
-    ) -> Result<HashMap<Digest, Entry>> {
-        let mut entries = Vec::new();
-        let mut folder = format!("{DATA}{}", padded(number));
-        if let Some(basis) = basis {
-            folder = DATA.into();
-            match sound(self.catalog.values(basis).await)? {
-                Ok(values) => entries.extend(values.into_values()),
-                Err(damage) => warn!("{damage}, so every value is copied again"),
-            }
-        }
-        let pages = self.store.list(&format!("{PAGES}{}", padded(number)), None).await?;
-        let pages = stream::iter(&pages).map(|page| self.store.read_json::<Vec<Record>>(&page.key));
-        let mut pages = pages.buffer_unordered(OBJECTS_IN_FLIGHT);
-        while let Some(page) = pages.next().await {
-            for record in sound(page)?.unwrap_or_default() {
-                if let Record::Value(entry) = record {
-                    entries.push(entry);
-                }
-            }
-        }
-        if !entries.is_empty() {
-            let present = self.store.list(&folder, None).await?;
-            let present = BTreeSet::from_iter(present.iter().map(|listed| &*listed.key));
-            entries.retain(|entry| entry.pieces.iter().all(|it| present.contains(&*it.object)));
-        }
-        Ok(entries.into_iter().map(|entry| (entry.version.fingerprint, entry)).collect())
-    }
-
-    async fn write_values(
-        &self,
-        held: &Held<'_>,
-        number: u64,
-        versions: Versions,
-        mut known: HashMap<Digest, Entry>,
-    ) -> Result<Written> {
-        // Each read of a lost value would take as long as the client's patience.
-        let status = self.source.status().await?;
-        let has_losses =
-            status.lost_packs > 0 || status.sets.iter().any(|set| set.damaged_values > 0);
-        let lost = if has_losses { snapshot::lost(&self.source).await? } else { BTreeSet::new() };
-        let mut written = Written::default();
-        let (mut records, mut wanted) = (Vec::new(), Vec::new());
-        for (slot, version) in versions {
-            match (slot, version) {
-                (_, Some(version)) if version.is_marker() => records.push(Record::Value(Entry {
-                    version,
-                    headers: <_>::default(),
-                    pieces: Vec::new(),
-                })),
-                (_, Some(version)) if let Some(entry) = known.remove(&version.fingerprint) => {
-                    records.push(Record::Value(Entry { version, ..entry }))
-                }
-                (_, Some(version)) if lost.contains(&version.position) => {
-                    written.lacking.push(version)
-                }
-                (_, Some(version)) => wanted.push(version),
-                (slot, None) => records.extend(slot.emptied()),
-            }
-        }
-        self.progress.begin("copying", wanted.iter().map(|version| version.size).sum());
-        let Runner { source, store, options, progress, .. } = self;
-        let mut copies =
-            pin!(Copier::new(source, store, number, options.parallel, progress).copy(wanted));
-        let mut fresh = Vec::new();
-        let mut ticks = interval(PAGE_INTERVAL);
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            let batch = tokio::select! {
-                batch = copies.next() => batch,
-                _ = ticks.tick() => {
-                    written.pages.extend(store.add_pages(number, &std::mem::take(&mut fresh)).await?);
-                    continue;
-                }
-            };
-            let Some(batch) = batch else { break };
-            if batch.is_err() {
-                held.confirm().await?;
-            }
-            for copied in batch? {
-                match copied {
-                    Copied::Value(entry) => {
-                        written.copied += entry.version.size;
-                        fresh.push(Record::Value(entry));
-                    }
-                    Copied::Unreadable(version) => written.lacking.push(version),
-                }
-            }
-        }
-        // An earlier value of such a key must not pass for the one that is lacking.
-        let lacking = written.lacking.iter().filter_map(|version| Slot::of(version).emptied());
-        records.extend(fresh.into_iter().chain(lacking));
-        written.pages.extend(store.add_pages(number, &records).await?);
-        Ok(written)
+        Ok((
+            pieces,
+            lines::write(&self.source, (first, to.position), (&self.store, number), note).await?,
+        ))
     }
 
     /// Writes the credentials and their secrets, unless they are as in the `last` head.

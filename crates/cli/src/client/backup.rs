@@ -310,6 +310,7 @@ impl Prune {
         let pruned = showing(&progress, pruned).await?;
         let (deleted, oldest) = (describe(pruned.deleted, "objects"), pruned.oldest.number);
         say!("deleted {deleted}; the oldest head is {oldest}");
+        print_all("a later head lacks what only that one has", &pruned.last_copies);
         if pruned.ends_branch {
             say!("more heads are kept, since an earlier branch ends there: see --drop-branches");
         }

@@ -1,6 +1,6 @@
 //! Deciding which appends the cluster lacks, and at which positions it gets them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use shardwright_api::Version;
 use shardwright_client::Condition;
@@ -18,19 +18,23 @@ impl Planner<'_> {
         });
         let replayed = BTreeMap::from_iter(replayed);
         let open = &snapshot.skipped;
+        let has_trimmed_renumbered = relation.restored == Some(self.head.point)
+            && snapshot.skipped_before <= self.head.point.position
+            && relation.has_restored_before(snapshot.trimmed_before);
         let was_trimmed = |position| {
             let is_fork_unknown =
                 relation.fork.is_none() && relation.restored.is_none() && !relation.is_stranger;
-            position < snapshot.trimmed_before
-                && (open.contains(&position)
-                    || is_fork_unknown
-                    || relation.restored.is_some_and(|head| position <= head.position))
+            has_trimmed_renumbered
+                || position < snapshot.trimmed_before
+                    && (open.contains(&position)
+                        || is_fork_unknown
+                        || relation.restored.is_some_and(|head| position <= head.position))
         };
         // What a restore of this head has appended may lie where the head has an equal value.
         let is_renumbered = |position| relation.restorer(position) == Some(self.head.point);
-        let mut renumbered = BTreeMap::<_, usize>::new();
+        let mut renumbered = BTreeMap::<_, VecDeque<_>>::new();
         for own in values.values().filter(|own| own.key.is_none() && is_renumbered(own.position)) {
-            *renumbered.entry(&*own.etag).or_default() += 1;
+            renumbered.entry(&*own.etag).or_default().push_back(own);
         }
         let (mut missing, mut trimmed) = (Vec::new(), Vec::new());
         for entry in appends {
@@ -40,10 +44,16 @@ impl Planner<'_> {
                     .writes
                     .extend(lost.contains(&position).then_some((entry, Condition::Always)));
             } else if replayed.get(&position) != Some(&etag) {
-                match renumbered.get_mut(&**etag) {
-                    _ if relation.is_shared(position) => trimmed.push(position),
-                    Some(count @ 1..) => *count -= 1,
-                    _ if was_trimmed(position) => trimmed.push(position),
+                let copies = renumbered.get_mut(&**etag).filter(|_| !relation.is_shared(position));
+                match copies.and_then(VecDeque::pop_front) {
+                    Some(own) if lost.contains(&own.position) => self
+                        .plan
+                        .writes
+                        .push((Entry { version: own.clone(), ..entry }, Condition::Always)),
+                    Some(_) => {}
+                    _ if relation.is_shared(position) || was_trimmed(position) => {
+                        trimmed.push(position)
+                    }
                     _ => missing.push(entry),
                 }
             }

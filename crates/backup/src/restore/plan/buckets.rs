@@ -5,6 +5,9 @@ use std::collections::BTreeSet;
 use shardwright_api::{BucketConfig, Version, Versioning};
 
 use super::{Act, Archive, Changed, Cluster, Planner, Standing, Subject};
+use crate::format::Slot;
+
+pub const CLOSED: &str = "is left out, since the cluster's bucket is public and may be another";
 
 impl Planner<'_> {
     pub(super) fn plan_buckets(&mut self, archive: &Archive) {
@@ -59,10 +62,11 @@ impl Planner<'_> {
         let is_prepared = is_blank
             && !has_own_writes
             && relation.changed(Act::DeleteBucket(bucket.clone())) == Changed::No;
+        let is_same = self.is_shared(bucket) && self.lasting.contains(bucket);
         let is_behind = is_blank && relation.restored_buckets.contains(bucket)
             || self.has_configured_none()
                 && !relation.includes_head
-                && (is_prepared || self.is_shared(bucket));
+                && (is_prepared || is_same || self.is_shared(bucket) && !has_own_writes);
         let standing = if is_behind { Standing::Behind } else { Standing::Unknown };
         let what = "is configured otherwise in the cluster";
         if self.replaces(standing, Subject::Bucket(bucket.clone()), what) {
@@ -72,13 +76,41 @@ impl Planner<'_> {
             }
             return self.plan.configured.push(bucket.clone());
         }
-        let needed = match (own.versioning, self.head.buckets[bucket].versioning) {
-            (Versioning::Locked(_), _) | (_, Versioning::Off) => return,
-            (_, Versioning::Locked(_)) => Versioning::Locked(None),
-            (Versioning::Off, versioning) => versioning,
-            _ => return,
-        };
-        self.plan.versioned.push((bucket.clone(), needed));
+        let config = &self.head.buckets[bucket];
+        let shows_more = own.is_public && !config.is_public
+            || own.policy.is_some() && own.policy != config.policy;
+        if shows_more && !is_same && self.options.resolution.is_some() {
+            self.closed.insert(bucket.clone());
+            let is_in = |it: &Version| it.key.as_ref().is_some_and(|key| key.bucket == *bucket);
+            for (entry, _) in self.plan.writes.extract_if(.., |(it, _)| is_in(&it.version)) {
+                self.plan.kept.add(&Slot::of(&entry.version), CLOSED);
+            }
+        }
+    }
+
+    /// A bucket that keeps its settings gets only what the head's versions in it need, since it can lose
+    /// neither versioning nor Object Lock again.
+    pub(super) fn plan_versioning(&mut self) {
+        let (mut growing, mut locked) = (BTreeSet::new(), BTreeSet::new());
+        for (key, stack) in &self.plan.archive {
+            let held = stack.pairs().filter_map(|(entry, own)| own.and(Some(entry)));
+            let mut kept = held.chain(stack.additions()).filter_map(|it| it.version.kept);
+            locked.extend(kept.any(|it| it.lock != <_>::default()).then_some(&key.bucket));
+            growing.extend((!stack.steps.is_empty()).then_some(&key.bucket));
+        }
+        for (bucket, own) in &self.cluster.snapshot.buckets {
+            let wanted = self.head.buckets.get(bucket).map_or(Versioning::Off, |it| it.versioning);
+            let needed = match (own.versioning, wanted) {
+                (Versioning::Locked(_), _) | (_, Versioning::Off) => continue,
+                _ if self.plan.configured.contains(bucket) => continue,
+                _ if locked.contains(bucket) => Versioning::Locked(None),
+                _ if !growing.contains(bucket) => continue,
+                (Versioning::Off, Versioning::Locked(_)) => Versioning::Enabled,
+                (Versioning::Off, wanted) => wanted,
+                _ => continue,
+            };
+            self.plan.versioned.push((bucket.clone(), needed));
+        }
     }
 
     /// Whether nobody has configured any bucket since the fork.
@@ -94,6 +126,6 @@ impl Planner<'_> {
     }
 }
 
-fn buckets_of<'a>(versions: impl Iterator<Item = &'a Version>) -> BTreeSet<&'a String> {
+pub fn buckets_of<'a>(versions: impl Iterator<Item = &'a Version>) -> BTreeSet<&'a String> {
     versions.filter_map(|it| Some(&it.key.as_ref()?.bucket)).collect()
 }

@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use shardwright_api::{Key, Position, TAGS_HEADER, Version, Versioning};
 use shardwright_client::Condition;
 
+use self::buckets::{CLOSED, buckets_of};
 use super::archive::{Archive, Decision, Stack};
 use super::history::{Act, Changed};
 use super::notes::{Notes, Subject};
@@ -60,6 +61,10 @@ struct Planner<'a> {
     /// Whether all that the head has is known. If not, nothing is deleted for not being in it.
     is_whole: bool,
     options: &'a RestoreOptions,
+    /// The buckets that the head's history is known to have had ever since the fork.
+    lasting: BTreeSet<String>,
+    /// The buckets that get none of the head's values.
+    closed: BTreeSet<String>,
     plan: Plan,
 }
 
@@ -69,7 +74,11 @@ pub fn plan(
     cluster: &Cluster,
     options: &RestoreOptions,
 ) -> Plan {
-    let mut planner = Planner { head, cluster, is_whole, options, plan: Plan::default() };
+    let entries = values.values().chain(archive.values().flat_map(|it| &it.head));
+    let shared = entries.map(|it| &it.version).filter(|it| cluster.relation.has_had(it.position));
+    let (lasting, closed) = (buckets_of(shared).into_iter().cloned().collect(), BTreeSet::new());
+    let mut planner =
+        Planner { head, cluster, is_whole, options, lasting, closed, plan: Plan::default() };
     planner.plan_extra_objects(&values, &archive);
     let (appends, objects): (Vec<_>, _) =
         values.into_values().partition(|it| it.version.key.is_none());
@@ -77,6 +86,7 @@ pub fn plan(
     objects.into_iter().for_each(|entry| planner.plan_object(entry, &archive));
     planner.plan_buckets(&archive);
     planner.plan_versions(archive);
+    planner.plan_versioning();
     planner.plan
 }
 
@@ -239,8 +249,13 @@ impl Planner<'_> {
             }
         }
         for (slot, version) in lacking {
-            let readable = own.get(&slot).filter(|held| !lost.contains(&held.position));
-            if readable.is_none_or(|held| held.fingerprint != version.fingerprint) {
+            let stack = version.key.as_ref().and_then(|key| archive.get(key));
+            let held = own.get(&slot).into_iter().chain(stack.into_iter().flat_map(|it| &it.own));
+            let is_it = |it: &Version| {
+                it.fingerprint == version.fingerprint
+                    || relation.origin(it.position) == Some(version.position)
+            };
+            if !held.filter(|it| !lost.contains(&it.position)).any(is_it) {
                 self.plan.lacking.push(slot);
             }
         }
@@ -298,6 +313,7 @@ impl Planner<'_> {
                     () if had_it || relation.restored == Some(self.head.point) && !has_losses => {
                         (was_removed, "was removed in the cluster")
                     }
+                    () if self.closed.contains(&key.bucket) => (Standing::Unknown, CLOSED),
                     () if is_untouched => (Standing::Behind, ""),
                     () => (Standing::Unknown, "may have been removed in the cluster"),
                 };

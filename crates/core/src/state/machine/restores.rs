@@ -19,6 +19,7 @@ use crate::model::backups::revoked_key;
 use crate::model::ids::COUNTER_LIMIT;
 use crate::model::index::Result;
 use crate::model::rows::{self, ByPosition, Value};
+use crate::model::stored::Format;
 use crate::state::read::Answer;
 
 /// A restore may raise no counter beyond this, which leaves room for any number of recoveries.
@@ -84,7 +85,9 @@ impl Machine {
             self.meta.backups.skipped = skipped;
         }
         let (backups, next) = (&mut self.meta.backups, self.meta.position + 1);
-        if backups.restoring.replace(head) != Some(head) && backups.skipped.is_empty() {
+        let unfinished = backups.restoring.replace(head);
+        let goes_on = unfinished.is_some_and(|it| it == head || self.meta.format >= Format::V12);
+        if !goes_on && backups.skipped.is_empty() {
             backups.skipped = next..next;
         }
         Ok(true)

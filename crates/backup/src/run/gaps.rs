@@ -1,0 +1,83 @@
+//! Finding, by the cluster's log, where what a run has read is not of its snapshot.
+
+use anyhow::{Result, ensure};
+use shardwright_api::{Access, Key, Position, Snapshot, VersionId, Versioning};
+use shardwright_client::{Client, Error, LogLine, LogOp};
+
+use crate::format::{Manifest, Slot};
+use crate::snapshot::{self, Versions};
+use crate::{access, lines};
+
+/// Why a head must be begun again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Again {
+    #[error("the writes since the last head do not say what the cluster holds")]
+    AsBase,
+    #[error("the cluster or the backup has changed under the run")]
+    Afresh,
+}
+
+impl Again {
+    /// An older value is not in a snapshot of the latest writes, and so can be `Gone` although a change
+    /// to its lock has listed it.
+    pub fn after(error: &anyhow::Error) -> Option<Again> {
+        let is_gone = |it: &Error| it.has_code("Trimmed") || it.has_code("Gone");
+        let gone = error.downcast_ref().is_some_and(is_gone).then_some(Again::AsBase);
+        error.downcast_ref().copied().or(gone)
+    }
+}
+
+/// Whether a bucket has gained or lost versioning since a head, so that its values are in other slots.
+/// A snapshot lists the removals from a deleted bucket as if it had had no versions.
+pub fn has_other_slots(head: &Manifest, snapshot: &Snapshot) -> bool {
+    let mut buckets = head.buckets.iter();
+    buckets.any(|(name, was)| has_versions(snapshot, name) != (was.versioning != Versioning::Off))
+}
+
+/// Whether a listing of the writes `since` a position accounts for one of their lines.
+pub fn accounts_for(
+    (listed, since): (&Versions, Position),
+    snapshot: &Snapshot,
+    line: LogLine,
+) -> bool {
+    let Some((bucket, key)) = line.bucket.zip(line.key) else { return true };
+    let (has_versions, key) = (has_versions(snapshot, &bucket), Key { bucket, key });
+    match line.op {
+        // An older value is not kept for the snapshot, and may have died before it was listed.
+        LogOp::ChangeVersion if has_versions => {
+            let id = line.version_id.and_then(|it| it.parse().ok()).unwrap_or_default();
+            listed.contains_key(&Slot::Version(key, id))
+        }
+        LogOp::ChangeVersion => listed.contains_key(&Slot::Object(key)),
+        // It may have come before a new bucket's versioning, and another snapshot may have kept its victim.
+        LogOp::Delete => {
+            let null = listed.get(&Slot::Version(key, VersionId::Null)).and_then(Option::as_ref);
+            null.is_none_or(|it| it.position <= since || it.position.0 >= line.position)
+        }
+        _ => true,
+    }
+}
+
+fn has_versions(snapshot: &Snapshot, bucket: &str) -> bool {
+    snapshot.buckets.get(bucket).is_some_and(|it| it.versioning != Versioning::Off)
+}
+
+/// The cluster's credentials, of which none is for a later bucket that has the name of one in the snapshot.
+pub async fn credentials(client: &Client, snapshot: &Snapshot) -> Result<Access> {
+    let access = access::read(client, false).await?;
+    let is_named = |bucket: &String| {
+        let mut grants = (access.keys.iter().map(|it| &it.grant))
+            .chain(access.tokens.iter().map(|(_, it)| &it.terms.grant));
+        snapshot.buckets.contains_key(bucket) && grants.any(|it| it.names(bucket))
+    };
+    if snapshot.buckets.keys().any(is_named) {
+        let now = snapshot::ancestry(client).await?.point.unwrap_or_default();
+        let since = (snapshot.point.position + 1, now.position);
+        let mut has_passed_on = false;
+        let note = |line: LogLine| {
+            has_passed_on |= line.op == LogOp::DeleteBucket && line.bucket.iter().any(is_named)
+        };
+        ensure!(lines::read(client, since, note).await? && !has_passed_on, Again::Afresh);
+    }
+    Ok(access)
+}
