@@ -115,6 +115,7 @@ def back_up_under_faults(drill: Drill) -> Callable[[], None]:
         heads = sorted(backup.heads().items())
         for head, position in (heads[0], heads[len(heads) // 2], heads[-1]):
             new = backup.restore(head, position)
+            drill.saw("confirmations after a restore", head, new.ask("key", "confirm", "--all").returncode, 0)
             for right, status in zip(rights, (404, 404, 403, 403), strict=True):
                 answer = new.call(new.everyone, "GET", f"/{backup.meta['bucket']}/{right.prefix}absent", credential=right.credential)
                 drill.saw("restored credentials and revocations", [head, right.name], answer.status, status)

@@ -137,3 +137,37 @@ async fn a_clients_append_does_not_pass_for_a_restored_one() {
     ok(&new, &store, "restore --keep").await;
     assert_eq!(appends(&new.client(), 1).await.len(), 3);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_failed_restore_only_the_buckets_with_versions_stay_exempt_from_expiry() {
+    let (source, store, new) = source_store_and_new().await;
+    put(&source, "brief", "value").await;
+    ok(&source, &store, "run").await;
+    add_damaged_head(&source, &store).await;
+    refused(&new, &store, "restore").await;
+    let client = new.client();
+    client.create_bucket("kept").await.unwrap();
+    client.set_versioning("kept", Versioning::Enabled).await.unwrap();
+    client.put("kept", "brief", "value").await.unwrap();
+    for bucket in ["kept", BUCKET] {
+        client
+            .set_expiries(bucket, &[Expiry { prefix: "brief".into(), after_s: 1 }])
+            .await
+            .unwrap();
+    }
+    let expired = async |bucket| {
+        eventually("expiry", async || {
+            ensure!(client.head(bucket, "brief").await?.is_none());
+            Ok(())
+        })
+        .await
+    };
+    expired(BUCKET).await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    assert!(client.head("kept", "brief").await.unwrap().is_some());
+
+    client.set_expiries(BUCKET, &[]).await.unwrap();
+    ok(&new, &store, "restore --keep --allow-missing").await;
+    assert_holds(&new, "brief=value").await;
+    expired("kept").await;
+}

@@ -6,10 +6,10 @@ use shardwright_client::{
 };
 
 use super::faults::READ;
-use super::{command, objects, ok, signed, start};
+use super::stalled::Stalled;
+use super::{command, objects, ok, signed};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
-use crate::mirror::proxy::{Withheld, withholding};
 use crate::mirror::{go_back, keep_disk, put, recover};
 
 /// A key and a token that may read.
@@ -33,6 +33,10 @@ async fn statuses(cluster: &Cluster, [key, token]: &[IssuedCredential; 2]) -> [u
     let signed = get().signed(&Config::new(&key.id, &key.secret.0));
     let with_token = get().header(&format!("authorization: Bearer {}", token.secret.0));
     [signed.send().await.0, with_token.send().await.0]
+}
+
+async fn confirm(cluster: &Cluster) {
+    cluster.client().confirm(&Confirmation { all: true, ..Default::default() }).await.unwrap();
 }
 
 #[tokio::test]
@@ -62,6 +66,9 @@ async fn credentials_work_in_a_new_cluster_unless_any_head_has_revoked_them() {
     assert!(fails(restore().env("BACKUP_PASSPHRASE", "wrong")).await.contains("is not the one"));
     assert_eq!(new.client().log_end().await.unwrap(), 0);
     assert!(!succeeds(&mut restore()).await.contains("not restored"));
+    assert_eq!(statuses(&new, &good).await, [403; 2], "they may have been revoked after the head");
+    assert!(succeeds(&mut restore()).await.contains("key confirm"));
+    confirm(&new).await;
     assert_eq!(statuses(&new, &good).await, [200; 2]);
     for credentials in [revoked, revoked_later, unknown] {
         assert_eq!(statuses(&new, &credentials).await, [403; 2]);
@@ -137,6 +144,7 @@ async fn a_restore_gives_no_credential_a_later_bucket_of_its_buckets_name() {
     go_back(&mut source).await;
     for cluster in [&source, &new] {
         ok(cluster, &store, "restore").await;
+        confirm(cluster).await;
         assert_eq!(statuses(cluster, &former).await, [403; 2]);
     }
 }
@@ -163,6 +171,7 @@ async fn a_restored_key_has_the_bucket_that_it_made_again_but_not_the_next_of_on
     assert_eq!(status(&source, "PUT", "remade").await, 200);
     ok(&source, &store, "run").await;
     ok(&new, &store, "restore").await;
+    confirm(&new).await;
 
     new.client().create_bucket("left").await.unwrap();
     for bucket in ["remade", "left"] {
@@ -197,7 +206,7 @@ async fn a_restore_ends_no_suspension_and_leaves_nothing_to_confirm_that_was_wit
     ok(&source, &store, "run").await;
     ok(&new, &store, "restore").await;
 
-    for cluster in [&source, &new] {
+    for (cluster, last) in [(&source, 200), (&new, 403)] {
         let access = async || {
             let mut all = Vec::new();
             for credentials in [&good, &leaked, &lost, &later] {
@@ -213,8 +222,8 @@ async fn a_restore_ends_no_suspension_and_leaves_nothing_to_confirm_that_was_wit
             }
             all
         };
-        assert_eq!(access().await, [403, 403, 403, 403, 403, 403, 200, 200, 403, 403]);
-        cluster.client().confirm(&Confirmation { all: true, ..Default::default() }).await.unwrap();
+        assert_eq!(access().await, [403, 403, 403, 403, 403, 403, last, last, 403, 403]);
+        confirm(cluster).await;
         assert_eq!(access().await, [200, 200, 403, 403, 200, 403, 200, 200, 200, 403]);
     }
 }
@@ -242,23 +251,20 @@ async fn credentials_for_a_bucket_that_is_made_again_during_a_run_do_not_open_th
     let (source, store, new) =
         (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
     put(&source, "key", "private").await;
-    let (proxy, mut withheld) = withholding(&source, READ.into(), |it| it).await;
-    let mut run = start(&source, command(&source, &store, &format!("run --endpoints {proxy}")));
-    let Withheld { request, answer } = withheld.recv().await.unwrap();
-    run.pause();
+    let run = Stalled::by_source((&source, &store), "run", READ).await;
     source.client().delete(BUCKET, "key").await.unwrap();
     source.client().delete_bucket(BUCKET).await.unwrap();
     source.client().create_bucket(BUCKET).await.unwrap();
     let later = issue(&source).await;
-    _ = answer.send(request.send(source.endpoint(0)).await);
-    run.signal(rustix::process::Signal::CONT);
-    assert!(run.exit().await.success());
+    run.finish().await;
     ok(&new, &store, "restore").await;
+    confirm(&new).await;
     assert_eq!(statuses(&new, &later).await, [403; 2]);
 
     ok(&source, &store, "run").await;
     let newer = empty_cluster().await;
     ok(&newer, &store, "restore").await;
+    confirm(&newer).await;
     put(&newer, "key", "value").await;
     assert_eq!(statuses(&newer, &later).await, [200; 2]);
 }
@@ -276,6 +282,7 @@ async fn a_new_passphrase_encrypts_the_secrets_of_an_idle_cluster_again() {
     assert!(!with_new(&source, "run").await.contains("nothing has changed"));
     assert!(with_new(&source, "run").await.contains("nothing has changed"));
     with_new(&new, "restore").await;
+    confirm(&new).await;
     assert_eq!(statuses(&new, &issued).await, [200; 2]);
 }
 
@@ -291,8 +298,25 @@ async fn a_restore_without_the_secrets_does_not_hide_a_revocation_from_the_next(
     ok(&new, &store, "restore --without-secrets").await;
     ok(&new, &store, "run").await;
     ok(&new, &store, "restore --head 1").await;
+    confirm(&new).await;
     assert_eq!(
         (statuses(&new, &revoked).await, statuses(&new, &standing).await),
         ([403; 2], [200; 2])
     );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_that_passes_on_before_the_credentials_are_read_is_not_mixed_with_them() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "private").await;
+    let run = Stalled::by_source((&source, &store), "run", r#"{"access""#).await;
+    source.client().delete(BUCKET, "key").await.unwrap();
+    source.client().delete_bucket(BUCKET).await.unwrap();
+    source.client().create_bucket(BUCKET).await.unwrap();
+    let later = issue(&source).await;
+    run.finish().await;
+    ok(&new, &store, "restore").await;
+    confirm(&new).await;
+    assert_eq!(statuses(&new, &later).await, [404; 2]);
 }

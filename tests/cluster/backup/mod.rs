@@ -4,12 +4,17 @@ mod appended;
 mod attempts;
 mod changed_versions;
 mod credentials;
+mod curing;
+mod earlier;
+mod exact;
 mod expiry;
 mod faults;
 mod generated;
 mod growing;
 mod histories;
+mod keeping;
 mod pruning;
+mod stalled;
 mod versions;
 mod whole;
 

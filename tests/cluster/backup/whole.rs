@@ -14,14 +14,14 @@ use crate::harness::{
 use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, recover, value};
 
-async fn source_and_store(versioning: Versioning) -> (Cluster, Cluster) {
+pub async fn source_and_store(versioning: Versioning) -> (Cluster, Cluster) {
     let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
     source.client().set_versioning(BUCKET, versioning).await.unwrap();
     (source, store)
 }
 
 /// The values of a key's versions, newest first.
-async fn values(cluster: &Cluster, key: &str) -> Vec<bytes::Bytes> {
+pub async fn values(cluster: &Cluster, key: &str) -> Vec<bytes::Bytes> {
     let (client, mut found) = (cluster.client(), Vec::new());
     for it in client.list_all_versions(BUCKET, key).await.unwrap().iter().filter(|it| !it.is_marker)
     {
@@ -30,7 +30,7 @@ async fn values(cluster: &Cluster, key: &str) -> Vec<bytes::Bytes> {
     found
 }
 
-async fn tags(cluster: &Cluster, key: &str) -> Option<String> {
+pub async fn tags(cluster: &Cluster, key: &str) -> Option<String> {
     let (_, headers) = cluster.client().head_with_metadata(BUCKET, key).await.unwrap().unwrap();
     headers.get(TAGS_HEADER).map(Into::into)
 }

@@ -83,7 +83,7 @@ pub struct Withheld {
     pub answer: oneshot::Sender<Vec<u8>>,
 }
 
-/// A proxy that hands over the first request whose head starts so. `dress` alters every answer.
+/// A proxy that hands over the first request whose head or body starts so. `dress` alters every answer.
 pub async fn withholding(
     cluster: &Cluster,
     start: String,
@@ -92,7 +92,9 @@ pub async fn withholding(
     let (server, has_withheld) = (cluster.endpoint(0).to_owned(), AtomicBool::new(false));
     let (sender, withheld) = mpsc::channel(1);
     let proxy = serve(move |request| {
-        let is_it = request.head.starts_with(&start) && !has_withheld.swap(true, Ordering::Relaxed);
+        let is_it = (request.head.starts_with(&start)
+            || request.body.starts_with(start.as_bytes()))
+            && !has_withheld.swap(true, Ordering::Relaxed);
         let (server, sender) = (server.clone(), sender.clone());
         async move {
             if !is_it {

@@ -94,10 +94,18 @@ impl Credentials {
         self.revocations.iter().flat_map(|access| &access.revoked_keys).cloned().collect()
     }
 
-    /// Gives the cluster the credentials. Returns the ids of those that it does not have afterwards.
-    pub async fn add(&self, client: &Client, attempt: AttemptId) -> Result<Vec<String>> {
+    /// Gives the cluster the credentials. Returns the ids of those that it does not have afterwards, and
+    /// whether any is suspended. `is_new` says that the cluster is not the one that made the head. That one
+    /// may have revoked any of them since, so they wait to be confirmed.
+    pub async fn add(&self, client: &Client, attempt: AttemptId, is_new: bool) -> Result<(Vec<String>, bool)> {
         let merge = async |access| merge(client, Some(attempt), access).await;
-        let Access { token_keys, suspended, last_token, revoked_tokens, .. } = self.listed.clone();
+        let Access { token_keys, mut suspended, last_token, revoked_tokens, .. } = self.listed.clone();
+        if is_new {
+            suspended.keys.extend(self.listed.keys.iter().map(|key| key.id.clone()));
+            if !self.listed.tokens.is_empty() {
+                suspended.tokens.insert(0..last_token.saturating_add(1));
+            }
+        }
         let blank = || Access {
             token_keys: token_keys.clone(),
             suspended: suspended.clone(),
@@ -121,7 +129,8 @@ impl Credentials {
         let own_tokens = BTreeSet::from_iter(own_tokens.map(|&(serial, _)| serial));
         let keys = self.listed.keys.iter().filter(|key| !own_keys.contains(&key.identity()));
         let tokens = self.listed.tokens.iter().filter(|(serial, _)| !own_tokens.contains(serial));
-        Ok(keys.map(|key| key.id.clone()).chain(tokens.map(|it| token_id(it.0))).collect())
+        let absent = keys.map(|key| key.id.clone()).chain(tokens.map(|it| token_id(it.0)));
+        Ok((absent.collect(), own.suspended != <_>::default()))
     }
 
     /// Makes the revocations. That of the key with which the restore signs comes last.
@@ -138,7 +147,8 @@ impl Credentials {
         for keys in others.chunks(PER_REQUEST) {
             merge(client, None, Access { revoked_keys: keys.into(), ..Access::default() }).await?;
         }
-        merge(client, None, last).await
+        let hint = "a revoked admin key stays until another works: see `shardwright key confirm`, and restore again";
+        merge(client, None, last).await.context(hint)
     }
 }
 

@@ -74,6 +74,8 @@ pub struct Relation {
     pub tagged: BTreeSet<Position>,
     /// The newest version of each key that this restore has removed, unless a client has removed one since.
     attempted_removals: BTreeMap<Key, Position>,
+    /// The keys that this restore has put last.
+    attempted_puts: BTreeSet<Key>,
     /// The positions that restores have taken.
     runs: Vec<RestoredRun>,
     /// Where the restore of this head began, if it is unfinished.
@@ -197,8 +199,18 @@ impl Relation {
                 let newest = self.attempted_removals.entry(Key { bucket, key }).or_default();
                 return *newest = written.unwrap_or(Position(0)).max(*newest);
             }
+            LogOp::Put => {
+                match self.is_attempted(at) {
+                    true => self.attempted_puts.insert(Key { bucket, key }),
+                    false => self.attempted_puts.remove(&Key { bucket, key }),
+                };
+                return;
+            }
             _ if self.is_attempted(at) => return,
-            LogOp::Delete => Act::Delete(Key { bucket, key }),
+            LogOp::Delete => match (Key { bucket, key }) {
+                key if self.attempted_puts.remove(&key) && is_expiry => return,
+                key => Act::Delete(key),
+            },
             LogOp::DeleteVersion | LogOp::Unknown => {
                 let key = Key { bucket, key };
                 self.attempted_removals.remove(&key);
@@ -219,7 +231,7 @@ impl Relation {
                 Act::DeleteBucket(bucket)
             }
             LogOp::Recover => return self.recovered_at = Some(at),
-            LogOp::Put | LogOp::Append | LogOp::Trim => return,
+            LogOp::Append | LogOp::Trim => return,
         };
         self.acts.insert(act, Changed::Yes { at, is_expiry });
     }

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use shardwright_api::{Key, Lock, Retention, RetentionMode, Version};
 use shardwright_client::Error;
 
-use super::archive::Archive;
+use super::history::{Act, Changed};
+use super::survey::Survey;
 use super::values::{Damaged, Writer, is_unacceptable};
 use crate::format::Slot;
 
@@ -23,7 +24,7 @@ impl Writer {
     /// refuses, and those whose lock the cluster will not take.
     pub async fn lock_all(
         &self,
-        archive: &Archive,
+        Survey { archive, cluster, .. }: &Survey,
         overwrites: bool,
     ) -> Result<(Vec<String>, Damaged)> {
         let lock = async |(slot, own, lock): (Slot, &Version, Lock)| match self
@@ -35,7 +36,15 @@ impl Writer {
             }
             locked => Ok(unless_locked(own, locked)?.map(Ok)),
         };
-        let pairs = archive.values().flat_map(|stack| stack.pairs());
+        let repeats = archive.values().filter_map(|stack| {
+            // A current value that had to be written once more is as locked as the first.
+            let (entry, top) = stack.head.last().zip(stack.own.last())?;
+            let is_repeat = cluster.relation.restorer(top.position).is_some()
+                && !stack.counterparts.contains(&Some(top.position))
+                && cluster.readings.get(&top.position)?.equals(entry);
+            is_repeat.then_some((entry, Some(top)))
+        });
+        let pairs = archive.values().flat_map(|stack| stack.pairs()).chain(repeats);
         let locks = pairs
             .filter_map(|(it, own)| Some((Slot::of(&it.version), own?, it.version.kept?.lock)));
         let (mut kept, mut refused) = (Vec::new(), Damaged::new());
@@ -73,6 +82,18 @@ impl Writer {
             retained => retained,
         }
     }
+}
+
+/// The versions whose lock the cluster may have lifted or shortened since the histories parted.
+pub fn lifted(Survey { archive, cluster, .. }: &Survey) -> impl Iterator<Item = Slot> {
+    archive.values().flat_map(|stack| stack.pairs()).filter_map(|(entry, own)| {
+        let (own, wanted, relation) = (own?, entry.version.kept?.lock, &cluster.relation);
+        let (lock, end) = (own.kept?.lock, |it: Lock| Some(it.retention?.until_ms));
+        let is_weaker = wanted.legal_hold == Some(true) && lock.legal_hold == Some(false)
+            || end(wanted) > end(lock) && relation.restorer(own.position).is_none();
+        let changed = relation.changed(Act::retag(own.key.as_ref()?, own));
+        (is_weaker && changed != Changed::No).then(|| Slot::of(own))
+    })
 }
 
 /// Whether the cluster's version can get the mode of the head's only with an earlier date.

@@ -97,6 +97,10 @@ pub struct Restored {
     pub differences: Vec<String>,
     /// The ids of the head's keys and tokens that the cluster does not have.
     pub absent_credentials: Vec<String>,
+    /// Whether some access waits to be confirmed.
+    pub has_suspended: bool,
+    /// The versions that have got the head's lock, although the cluster may have lifted it.
+    pub relocked: Vec<Slot>,
 }
 
 struct Restore<'a> {
@@ -166,7 +170,7 @@ pub async fn restore(
                 return Ok(Restored { conflicts, kept, mended, ..<_>::default() });
             }
             let (mut restored, notes) = restore.carry_out(held, plan).await?;
-            restored.absent_credentials = credentials.add(client, attempt).await?;
+            (restored.absent_credentials, restored.has_suspended) = credentials.add(client, attempt, held.cluster.id != head.cluster.id).await?;
             restored.missing.extend(damage.iter().chain(&credentials.damage).cloned());
             restore.conclude(held, (cluster, values), notes, Restored { mended, ..restored }).await
         };
@@ -281,7 +285,8 @@ impl Restore<'_> {
         let work = async |held: &Held| {
             let now = survey(held).await?;
             let overwrites = self.options.resolution == Some(Resolution::Overwrite);
-            let (locked, refused) = self.writer.lock_all(&now.archive, overwrites).await?;
+            let (locked, refused) = self.writer.lock_all(&now, overwrites).await?;
+            restored.relocked = locks::lifted(&now).collect();
             kept.lines.extend(locked);
             refused.into_iter().for_each(|(slot, why)| missing.explain(slot, &why));
             let told = Told { kept: &kept, missing: &missing, before: &values };

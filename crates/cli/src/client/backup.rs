@@ -273,6 +273,7 @@ impl Restore {
             say!("gave {} lost versions their bytes again", restored.mended);
         }
         print_all("kept", &restored.kept);
+        print_all("locked again", &restored.relocked);
         print_all("conflict", &restored.conflicts);
         print_all("missing", &restored.missing);
         print_all("differs", &restored.differences);
@@ -286,6 +287,11 @@ impl Restore {
         );
         let (written, deleted) = (describe(restored.written, "values"), restored.deleted);
         say!("head {number} at position {}: wrote {written}, deleted {deleted}", name.position);
+        if restored.has_suspended {
+            say!(
+                "keys and tokens may have been revoked since, and are suspended: see `shardwright key confirm`"
+            );
+        }
         if restored.renumbered > 0 {
             say!("{} appends are at new positions, in their old order", restored.renumbered);
         }

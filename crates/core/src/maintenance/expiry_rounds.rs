@@ -11,6 +11,7 @@ use std::sync::Arc;
 use shardwright_api::Position;
 
 use super::expiry::{RECORD_KEYS, ScheduleCleanup, Search};
+use crate::model::backups::Backups;
 use crate::model::catalog::Catalog;
 use crate::model::index::Result;
 use crate::model::record::{Expiry, Unschedule};
@@ -43,6 +44,8 @@ pub struct Rounds {
     /// The size of the keys that have been given markers since the voters' room was last awaited.
     marker_bytes: u64,
     marker_limit: RecordLimit,
+    /// A restore is unfinished, so versions may lack their locks, or not be current as they should.
+    spares_versions: bool,
 }
 
 /// When a bucket is due, and a number that orders those of one time.
@@ -72,7 +75,7 @@ impl Rounds {
     pub fn note_room(&mut self, room: Room) {
         let is_index_full = room.check_write(true).is_err();
         if is_index_full != self.is_index_full {
-            *self = Rounds { is_index_full, now_ms: self.now_ms, ..Rounds::default() };
+            *self = Rounds { is_index_full, ..self.afresh() };
         }
     }
 
@@ -81,11 +84,25 @@ impl Rounds {
         self.marker_limit = limit;
     }
 
+    /// Notes whether a restore is unfinished. Returns whether it is running too, so that nothing may expire.
+    pub fn note_restore(&mut self, backups: &Backups) -> bool {
+        let spares_versions = backups.restoring.is_some();
+        if spares_versions != self.spares_versions {
+            *self = Rounds { spares_versions, ..self.afresh() };
+        }
+        spares_versions && !backups.holds.is_empty()
+    }
+
+    fn afresh(&self) -> Rounds {
+        let Rounds { is_index_full, spares_versions, now_ms, marker_limit, .. } = *self;
+        Rounds { is_index_full, spares_versions, now_ms, marker_limit, ..Rounds::default() }
+    }
+
     /// Notes that `passed_ms` has passed, and returns whether a round has anything to do.
     pub fn is_due(&mut self, catalog: &Arc<Catalog>, passed_ms: u64) -> bool {
         // If the clocks have been set back, start afresh, or the searches would be postponed for too long.
         if passed_ms.saturating_add(SET_BACK_MS) < self.now_ms {
-            *self = Rounds { is_index_full: self.is_index_full, ..Rounds::default() };
+            *self = Rounds { now_ms: 0, ..self.afresh() };
         }
         self.now_ms = self.now_ms.max(passed_ms);
         let is_due = self.catalog.as_ref().is_none_or(|known| !Arc::ptr_eq(known, catalog))
@@ -97,7 +114,7 @@ impl Rounds {
 
     /// Scans a state that is about as recent as the time of the last [`Rounds::is_due`].
     pub fn next(&mut self, state: &State, run_keys: usize, limit: RecordLimit) -> Result<Round> {
-        if state.meta.backups.pauses_expiry() {
+        if self.note_restore(&state.meta.backups) {
             return Ok(Round::default());
         }
         self.follow(&state.meta.catalog);
@@ -169,6 +186,7 @@ impl Rounds {
                 }
                 let mut rules = BTreeSet::from_iter(ExpiryRule::of(name, new));
                 rules.retain(|rule| !(self.is_index_full && rule.adds_markers(new)));
+                rules.retain(|_| !self.spares_versions || new.versioning(name) == Versioning::Off);
                 self.enqueue(
                     name.clone(),
                     rules.into_iter().map(|rule| Search::filtered(rule, new)).collect(),

@@ -108,11 +108,6 @@ impl Landmark {
 }
 
 impl Backups {
-    /// Nothing expires while a restore is unfinished, since its versions may still lack their locks.
-    pub fn pauses_expiry(&self) -> bool {
-        self.restoring.is_some()
-    }
-
     pub(crate) fn hold(&self, id: SnapshotId) -> Option<&Hold> {
         self.holds.iter().find(|hold| hold.id == id)
     }

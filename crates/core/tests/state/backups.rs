@@ -3,11 +3,13 @@
 use shardwright_api::{
     Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Grantee, Item, Name, Point,
     Position, Step,
+Tags, VersionChange,
 };
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::Hash;
 use shardwright_core::model::session::Outcome;
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::snapshot::is_valid_row;
 
 use crate::story::{Story, VALUE_BYTES, append, delete, key, put};
@@ -147,7 +149,7 @@ fn a_restore_skips_only_unused_positions_and_not_too_far() {
 #[test]
 fn the_rows_of_an_open_restore_may_be_in_a_snapshot() {
     let mut story = Story::new();
-    story.apply(Record::Found(shardwright_core::model::stored::Format::V12));
+    story.apply(Record::Found(Format::V12));
     let head = take(&mut story, 1, None);
     assert!(change(&mut story, BackupChange::Open { id: 7, after: None }));
     assert!(change(&mut story, BackupChange::Begin { head, skip_from: None }));
@@ -158,4 +160,57 @@ fn the_rows_of_an_open_restore_may_be_in_a_snapshot() {
         let (key, row) = rows.iter().find(|row| row.0.starts_with(table)).unwrap();
         assert!(is_valid_row(key, Some(row)));
     }
+}
+
+#[test]
+fn each_snapshot_has_the_tags_of_its_own_position_and_leaves_no_row_behind() {
+    let mut story = Story::new();
+    story.apply(Record::Found(Format::V12));
+    story.write([put("key")]);
+    let tags = |take: u64| Tags::from([("take".into(), take.to_string())]);
+    let tag = |take| Command::Version {
+        key: key("key"),
+        id: None,
+        change: VersionChange::Tag(tags(take)).into(),
+    };
+    for id in 1..=3 {
+        story.write([tag(0), tag(id)]);
+        take(&mut story, id, None);
+    }
+    story.write([tag(0), delete("key")]);
+    for id in [2, 1, 3] {
+        let query = BackupQuery::Tagged { id, from: Vec::new(), only_writes: false };
+        let page = story.state.answer_backup(&query);
+        let Ok(Ok(BackupAnswer::Tagged(_, mut listed, None))) = page else { panic!("{page:?}") };
+        listed.dedup();
+        assert_eq!(listed, [(Position(2), tags(id))]);
+        let rows = story.state.all_rows().unwrap();
+        assert!(rows.iter().all(|(key, row)| is_valid_row(key, Some(row))));
+        release(&mut story, id);
+        assert_eq!(live_values(&mut story), u64::from(id != 3));
+    }
+    assert!(story.state.all_rows().unwrap().iter().all(|(key, _)| !key.starts_with(b"Bf")));
+}
+
+#[test]
+fn a_series_keeps_its_last_few_landmarks_and_takes_none_from_another() {
+    let mut story = Story::new();
+    story.apply(Record::Found(Format::V12));
+    let [nightly, frequent] = [1, 2].map(|series: u64| series << 32);
+    let mut parent = None;
+    for id in [nightly, frequent] {
+        parent = Some(take(&mut story, id, None));
+        release(&mut story, id);
+    }
+    take(&mut story, frequent + 1, parent);
+    for number in 2..300 {
+        if number == 298 {
+            release(&mut story, frequent + 1);
+        }
+        story.write([put("key")]);
+        parent = Some(take(&mut story, frequent + number, parent));
+        release(&mut story, frequent + number);
+    }
+    let ids = Vec::from_iter(story.state.meta.backups.landmarks.iter().map(|it| it.id));
+    assert_eq!(ids, [nightly, frequent + 297, frequent + 1, frequent + 298, frequent + 299]);
 }

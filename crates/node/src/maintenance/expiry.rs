@@ -45,7 +45,7 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
         while context.peers.passed_ms().is_some_and(|ms| {
             rounds.note_room(voter.disk_budget().room());
             let meta = &voter.state().meta;
-            !meta.backups.pauses_expiry() && rounds.is_due(&meta.catalog, ms)
+            !rounds.note_restore(&meta.backups) && rounds.is_due(&meta.catalog, ms)
         }) {
             // Catch up first. Keys that a stale state lacks would be taken for newer ones, and
             // expire late.

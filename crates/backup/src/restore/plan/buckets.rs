@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use shardwright_api::{BucketConfig, Version, Versioning};
+use shardwright_api::{Acl, BucketConfig, Version, Versioning};
 
 use super::{Act, Archive, Changed, Cluster, Planner, Standing, Subject};
 use crate::format::Slot;
@@ -77,7 +77,7 @@ impl Planner<'_> {
             return self.plan.configured.push(bucket.clone());
         }
         let config = &self.head.buckets[bucket];
-        let shows_more = own.is_public && !config.is_public
+        let shows_more = own.acl != Acl::Private && own.acl != config.acl
             || own.policy.is_some() && own.policy != config.policy;
         if shows_more && !is_same && self.options.resolution.is_some() {
             self.closed.insert(bucket.clone());
