@@ -4,6 +4,6 @@
 
 **Cause.** Credentials were read at the run's end, so as to have the latest revocations.
 
-**Fix.** They are also read just after the snapshot is taken, and later ones are left to the next head. A run that stalls between those two steps still has the gap; closing it needs the snapshot to record the keyring's revision.
+**Fix.** They are also read just after the snapshot is taken, and later ones are left to the next head. The gap between those two steps was [closed later](bug-backup-reads-later-credentials.md).
 
 **Test.** `credentials_for_a_bucket_that_is_made_again_during_a_run_do_not_open_the_old_one`.

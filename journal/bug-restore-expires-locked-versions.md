@@ -6,6 +6,6 @@ A model that tested restores found this.
 
 **Cause.** The rules were set first, and the locks last.
 
-**Fix.** Nothing expires while a restore is unfinished, and the result is compared with the whole head. That is part of [a redesign](fenced-restores.md), which has the costs.
+**Fix.** No version expires while a restore is unfinished, and the result is compared with the whole head. That is part of [a redesign](fenced-restores.md), which has the costs.
 
 **Test.** `nothing_expires_until_the_restore_has_ended` and `a_restore_fails_if_what_it_did_not_have_to_write_differs_in_the_end`.

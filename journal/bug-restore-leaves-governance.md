@@ -2,10 +2,15 @@
 
 A model that tested restores found this.
 
-**How it showed.** An admin could remove the restored version.
+**How it showed.** The head had compliance for seven years, and old disks had governance for ten. The restore said nothing, and an admin could remove the version.
 
-**Cause.** Locks were ordered by date first.
+**Cause.** Locks were ordered by date first, but neither of these is the stronger.
 
-**Fix.** A version gets the later date and the stricter mode. That is part of [a redesign](fenced-restores.md), which has the costs.
+**Fix.** That is a conflict: `--overwrite` takes the head's lock, and `--keep` names the version.
+The first fix gave the later date and the stricter mode. It was undone, since nobody had chosen ten years of compliance, and nobody could shorten them.
 
-**Test.** `a_longer_lock_in_governance_mode_becomes_one_in_compliance_mode`.
+A current value that is written once more now gets its lock too. A lock that the cluster has lifted still comes back, as is promised, but the restore names it.
+
+**Cost.** The operator must choose.
+
+**Test.** `a_lock_in_compliance_mode_comes_back_but_never_with_the_date_of_one_in_governance_mode`, `a_current_value_that_is_written_once_more_is_locked_too`.

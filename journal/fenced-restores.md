@@ -7,16 +7,15 @@
 - `Relation::changed` alone reads the log, and answers yes, no or unknown. Unknown is a conflict.
 - Each run opens an attempt in the state machine, which closes the last. Its writes name the attempt as their sender. The machine refuses those of a closed attempt, aborts its uploads, and remembers the positions that it took.
 - Such a write always adds a version, and gets no default retention. That replaces the interim configuration.
-- The leader scans for no expiry while a restore is unfinished.
+- The leader scans for no expiry while a restore runs, nor in buckets with versions until it is finished.
 - The restore lists the cluster again, and compares it with the whole head, without looking at the plan.
 
-**Other options.** A lease, as the mirror has, covers one bucket, and neither appends nor tags. Write ids settle a run's own repeats, but do not stop a run that was only paused. The lines' authors do not outlast a trim.
+**Other options.** A lease, as the mirror has, covers one bucket, and neither appends nor tags. Write ids settle a run's own repeats, so it leaves those to the client. But they do not stop a run that was paused or killed. The lines' authors do not outlast a trim.
 
 **Not done.** A version's lock, and tags over 4 KiB, still follow it in records of their own. Heads still know buckets only by name, and `configured_at` is one number for all buckets, so some settings are conflicts that need not be.
-With a trimmed log, new tags on an object without versions go unseen if the head has replaced that object.
 
 **Costs,** none of them measured. A restore needs level 12. Its writes are not applied in lanes, and each takes one more read. The check reads the headers of every restored value, and the list of values is held twice.
-A restore reads every manifest. An unfinished restore stops expiry in all buckets.
+A restore reads every manifest.
 
 **The model.** `tests/cluster/backup/generated.rs` draws histories for 100 keys, on both sides of a fork, with and without a trim or a recovery. It kills restores at random writes, and delivers those writes after the end.
 It found that a resumed restore took its own removal of a key's latest version for the cluster's, and then made an old value current.

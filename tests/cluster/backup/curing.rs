@@ -10,7 +10,7 @@ use super::{heads, objects, ok, refused};
 use crate::harness::backup::PLACE;
 use crate::harness::{BUCKET, Cluster, KIB, Value};
 use crate::lost_values::{listed_as_gone, lose_shares};
-use crate::mirror::{assert_holds, put, value};
+use crate::mirror::{assert_holds, put};
 
 /// Alters the copy that the first head has of the first value.
 async fn rot(store: &Cluster) {
@@ -88,6 +88,7 @@ async fn a_damaged_newest_manifest_is_cured_on_the_same_branch() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn what_a_prune_deletes_meanwhile_is_not_taken_for_damage() {
     let (source, store) = with_one_object().await;
+    ok(&source, &store, "run").await;
     for command in ["verify", "prune --keep 2", "restore"] {
         for take in ["1", "2", "3"] {
             put(&source, "take", take).await;
@@ -131,7 +132,7 @@ async fn a_lost_version_stays_in_the_backup_when_its_tags_and_its_lock_change() 
     assert_eq!(heads(&store).await.len(), 1);
     ok(&source, &store, "restore --keep").await;
     for cluster in [&source, &restored(&store).await] {
-        assert_eq!(value(cluster, "key").await.unwrap(), bytes);
+        assert_eq!(cluster.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, bytes);
         assert_eq!(tags(cluster, "key").await.unwrap(), "case=1");
     }
 }
@@ -148,7 +149,7 @@ async fn a_prune_stops_at_the_last_head_with_a_value_that_a_later_one_lacks() {
     refused(&new, &store, "run").await;
     assert!(ok(&new, &store, "prune --keep 1").await.contains(&format!("{BUCKET}/key")));
     ok(&new, &store, "restore --head 1 --keep").await;
-    assert_eq!(value(&new, "key").await.unwrap(), bytes);
+    assert_eq!(new.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, bytes);
     ok(&new, &store, "run").await;
     ok(&new, &store, "prune --keep 1").await;
     assert_eq!(heads(&store).await.len(), 1);

@@ -97,8 +97,8 @@ async fn private_objects_are_not_put_into_another_bucket_that_is_public() {
     client.open_bucket("video", &["s".into()]).await.unwrap();
     assert!(ok(&source, &store, "restore --keep").await.contains("video/secret is left out"));
     assert!(client.head("video", "secret").await.unwrap().is_none());
-    client.close_bucket("video").await.unwrap();
-    ok(&source, &store, "restore --keep").await;
+    ok(&source, &store, "restore --overwrite").await;
+    assert_eq!(anonymous(&source, "video/secret").await, 403);
     assert!(client.head("video", "secret").await.unwrap().is_some());
 }
 

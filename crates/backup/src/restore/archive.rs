@@ -118,13 +118,15 @@ impl Stack {
             .filter_map(|step| if let Step::Add(at) = *step { self.head.get(at) } else { None })
     }
 
-    /// Whether the cluster has had one of the head's versions that is newer than its latest. It has
-    /// then removed that, whatever its log says.
+    /// Whether the cluster has had one of the head's versions that is newer than its latest, or the head's
+    /// latest, and lacks it. It has then removed that, whatever its log says.
     pub fn is_rolled_back(&self, key: &Key, relation: &Relation) -> bool {
         let latest = self.latest().map(|it| relation.origin(it.position).unwrap_or(it.position));
         let latest = latest.max(relation.attempted_removal(key));
-        let mut positions = self.head.iter().map(|it| it.version.position);
-        positions.any(|at| relation.has_had(at) && Some(at) > latest)
+        let is_gone = |&at: &Position| self.own.iter().all(|it| relation.origin(it.position) != Some(at));
+        let positions = self.head.iter().map(|it| it.version.position);
+        let last = positions.clone().next_back().filter(is_gone);
+        positions.filter(|&at| Some(at) > latest).chain(last).any(|at| relation.has_had(at))
     }
 
     /// Each of the head's versions, with its counterpart.
@@ -184,16 +186,18 @@ impl Stack {
         self.counterparts = found;
     }
 
-    /// Takes out the versions that only the head's history has removed, if `removes` agrees.
+    /// Takes out the versions that only the head's history has removed, if `removes` agrees. A key that is
+    /// left keeps its latest, unless that is a marker without which a resumed restore would still delete it.
     pub fn plan_removals(
         &mut self,
-        decision: Decision,
+        (decision, is_behind): (Decision, bool),
         relation: &Relation,
         mut removes: impl FnMut(&Version) -> bool,
     ) {
-        let has_value = self.head.last().is_some_and(|it| !it.version.is_marker());
-        let left = self.latest().filter(|_| matches!(decision, Decision::Leave));
-        let left = left.filter(|it| !it.is_marker() || has_value).map(|it| it.position);
+        let is_deleted = is_behind && self.head.last().is_none_or(|it| it.version.is_marker());
+        let hides_nothing = self.own.iter().chain(self.head.last().map(|it| &it.version)).all(Version::is_marker);
+        let left = self.latest().filter(|_| matches!(decision, Decision::Leave) && !hides_nothing);
+        let left = left.filter(|it| !(it.is_marker() && is_deleted)).map(|it| it.position);
         let is_removed = |own: &Version| {
             relation.is_shared(own.position)
                 && !self.lacking.contains(&own.position)

@@ -97,9 +97,15 @@ impl Credentials {
     /// Gives the cluster the credentials. Returns the ids of those that it does not have afterwards, and
     /// whether any is suspended. `is_new` says that the cluster is not the one that made the head. That one
     /// may have revoked any of them since, so they wait to be confirmed.
-    pub async fn add(&self, client: &Client, attempt: AttemptId, is_new: bool) -> Result<(Vec<String>, bool)> {
+    pub async fn add(
+        &self,
+        client: &Client,
+        attempt: AttemptId,
+        is_new: bool,
+    ) -> Result<(Vec<String>, bool)> {
         let merge = async |access| merge(client, Some(attempt), access).await;
-        let Access { token_keys, mut suspended, last_token, revoked_tokens, .. } = self.listed.clone();
+        let Access { token_keys, mut suspended, last_token, revoked_tokens, .. } =
+            self.listed.clone();
         if is_new {
             suspended.keys.extend(self.listed.keys.iter().map(|key| key.id.clone()));
             if !self.listed.tokens.is_empty() {

@@ -170,7 +170,8 @@ pub async fn restore(
                 return Ok(Restored { conflicts, kept, mended, ..<_>::default() });
             }
             let (mut restored, notes) = restore.carry_out(held, plan).await?;
-            (restored.absent_credentials, restored.has_suspended) = credentials.add(client, attempt, held.cluster.id != head.cluster.id).await?;
+            (restored.absent_credentials, restored.has_suspended) =
+                credentials.add(client, attempt, held.cluster.id != head.cluster.id).await?;
             restored.missing.extend(damage.iter().chain(&credentials.damage).cloned());
             restore.conclude(held, (cluster, values), notes, Restored { mended, ..restored }).await
         };

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use shardwright_api::Position;
+use shardwright_api::{Position, Versioning};
 
 use super::expiry::{RECORD_KEYS, ScheduleCleanup, Search};
 use crate::model::backups::Backups;

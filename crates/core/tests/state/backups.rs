@@ -171,7 +171,7 @@ fn each_snapshot_has_the_tags_of_its_own_position_and_leaves_no_row_behind() {
     let tag = |take| Command::Version {
         key: key("key"),
         id: None,
-        change: VersionChange::Tag(tags(take)).into(),
+        change: VersionChange::Tag(tags(take)),
     };
     for id in 1..=3 {
         story.write([tag(0), tag(id)]);

@@ -241,7 +241,7 @@ impl Planner<'_> {
                 continue;
             }
             let changed = match self.changed_value(key, archive.get(key)) {
-                Changed::No => relation.retagged(key, held),
+                Changed::No if !archive.contains_key(key) => relation.retagged(key, held),
                 changed => changed,
             };
             if self.deletes(self.standing(changed) == Standing::Behind, slot) {
@@ -294,7 +294,8 @@ impl Planner<'_> {
                 && relation.changed(Act::DeleteBucket(key.bucket.clone())) == Changed::No;
             let has_losses = stack.own.iter().any(|it| lost.contains(&it.position));
             let current = stack.latest().filter(|it| !it.is_marker()).cloned();
-            stack.plan_removals(decision, relation, |own| {
+            let is_behind = self.standing(self.changed_value(key, Some(stack))) == Standing::Behind;
+            stack.plan_removals((decision, is_behind), relation, |own| {
                 let (standing, what) = match relation.retagged(key, own) {
                     Changed::No => (Standing::Behind, ""),
                     Changed::Unknown => (Standing::Unknown, "may have new tags or a new lock"),
