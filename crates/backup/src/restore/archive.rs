@@ -123,7 +123,8 @@ impl Stack {
     pub fn is_rolled_back(&self, key: &Key, relation: &Relation) -> bool {
         let latest = self.latest().map(|it| relation.origin(it.position).unwrap_or(it.position));
         let latest = latest.max(relation.attempted_removal(key));
-        let is_gone = |&at: &Position| self.own.iter().all(|it| relation.origin(it.position) != Some(at));
+        let is_gone =
+            |&at: &Position| self.own.iter().all(|it| relation.origin(it.position) != Some(at));
         let positions = self.head.iter().map(|it| it.version.position);
         let last = positions.clone().next_back().filter(is_gone);
         positions.filter(|&at| Some(at) > latest).chain(last).any(|at| relation.has_had(at))
@@ -195,7 +196,8 @@ impl Stack {
         mut removes: impl FnMut(&Version) -> bool,
     ) {
         let is_deleted = is_behind && self.head.last().is_none_or(|it| it.version.is_marker());
-        let hides_nothing = self.own.iter().chain(self.head.last().map(|it| &it.version)).all(Version::is_marker);
+        let hides_nothing =
+            self.own.iter().chain(self.head.last().map(|it| &it.version)).all(Version::is_marker);
         let left = self.latest().filter(|_| matches!(decision, Decision::Leave) && !hides_nothing);
         let left = left.filter(|it| !(it.is_marker() && is_deleted)).map(|it| it.position);
         let is_removed = |own: &Version| {

@@ -2,8 +2,7 @@
 
 use shardwright_api::{
     Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Grantee, Item, Name, Point,
-    Position, Step,
-Tags, VersionChange,
+    Position, Step, Tags, VersionChange,
 };
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::retained::Caps;
