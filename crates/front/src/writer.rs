@@ -133,10 +133,15 @@ impl Writer {
                 Body::Arriving(_) => unreachable!("the answer to a write is read whole"),
             });
             if delivery.finish() {
-                // A 4xx would say that nothing was written, but a credential may end between attempts.
+                // A refusal would say that nothing was written.
                 let why = "a second attempt was denied, and the first may have taken effect";
-                let is_denied = reply.status == StatusCode::FORBIDDEN && !reply.is_settled();
-                return if is_denied { Reply::unavailable(why) } else { reply };
+                let is_denied = matches!(reply.status.as_u16(), 401 | 403 | 507)
+                    || reply.field("Code") == "SlowDown";
+                return if is_denied && !reply.is_settled() {
+                    Reply::unavailable(why)
+                } else {
+                    reply
+                };
             }
             let is_too_old = reply.status.is_server_error() && is_refusal(&reply, Refusal::TooLate);
             if !(is_too_old && tape.has_start() && std::mem::take(&mut may_renew)) {

@@ -161,3 +161,14 @@ async fn a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect(pro
     // A front goes on until the write is settled, so that no later one can go first.
     assert_eq!(put("/b/fatal/full").await, if program == Program::Front { 200 } else { 503 });
 }
+
+#[tokio::test]
+async fn no_balancer_says_slow_down_while_an_earlier_attempt_may_take_effect() {
+    for program in [Program::Haproxy, Program::Nginx] {
+        let stage = Stage::new(program, &[]).await;
+        let (status, body) =
+            stage.request("PUT", "/b/fatal/busy").header(TOKEN).chunked("x").send().await;
+        assert!(status >= 500 && !body.contains("SlowDown"), "{status} {body}");
+        assert!(stage.servers_of("/b/fatal/busy").len() > 1);
+    }
+}

@@ -42,7 +42,8 @@ struct Record {
 }
 
 /// A server answers with its id. But it never answers a GET of `/b/popular`, and it hangs up on the
-/// first request for any path under `/b/fatal/`. It has no room for the first two to a key `full`.
+/// first request for any path under `/b/fatal/`. It has no room for the first two to a key `full`, and
+/// tells all to a key `busy` to slow down.
 async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> Option<()> {
     let mut stream = BufReader::new(stream);
     loop {
@@ -68,7 +69,14 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
             let is_fatal = path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;
             let is_full = path.ends_with("/full") && record.servers_of(path).len() <= 2;
             let status = if is_full { 507 } else { 200 };
-            (if record.unhealthy.contains(&id) { 503 } else { status }, is_fatal)
+            (
+                if record.unhealthy.contains(&id) || path.ends_with("/busy") {
+                    503
+                } else {
+                    status
+                },
+                is_fatal,
+            )
         };
         if is_fatal {
             while record.lock().unwrap().are_failures_held_back {
@@ -79,7 +87,9 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
         if head.starts_with("get /b/popular ") {
             std::future::pending::<()>().await;
         }
-        let answer = format!("HTTP/1.1 {status} -\r\ncontent-length: 1\r\n\r\n{id}");
+        let body =
+            if path.ends_with("/busy") { "<Code>SlowDown</Code>".into() } else { id.to_string() };
+        let answer = format!("HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n{body}", body.len());
         stream.write_all(answer.as_bytes()).await.ok()?;
     }
 }
