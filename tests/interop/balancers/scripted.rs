@@ -383,6 +383,10 @@ pub async fn stop_gracefully(stage: &Stage, program: Program) {
         Program::Front => Signal::TERM,
     });
     eventually("the port to close", async || {
+        // HAProxy's master misses a signal that comes just after its worker has started.
+        if program == Program::Haproxy {
+            stage.balancer.process.signal(Signal::USR1);
+        }
         ensure!(TcpStream::connect(&stage.balancer.address).await.is_err());
         Ok(())
     })
