@@ -8,6 +8,7 @@
 If not, no such key is written or deleted there, and each is named as not copied. A fill checks that such a name gives the object that was listed.
 
 **What failed.** Trusting a key that the store lists when asked for that prefix let `d//e` through to SeaweedFS. Refusing such keys for every other store kept them from those that hold them faithfully.
+Another model then found three forms that had been missed: in SeaweedFS a delete of `film/` deletes `film`, and bytes under `film/` replace `film/film`; in MinIO `a__XLDIR__` replaces `a/`.
 
 **Cost.** A few requests for each form in each run. A versioned copy keeps the empty versions.
 

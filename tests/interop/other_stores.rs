@@ -116,6 +116,9 @@ async fn resumes_and_keeps_keys_apart(source: &Cluster, other: Other, keeps_back
     }
     assert_eq!(tags(copy, BUCKET).await, tags(&client, BUCKET).await);
 
+    fs::remove_dir_all(source.site.path("mirror")).unwrap();
+    assert!(fails(&mut other.mirror(source, "--fill")).await.contains("a copy of this one"));
+
     let (new, store) = (empty_cluster().await, (other.endpoint.as_str(), &other.key));
     for (cluster, verb) in [(source, "run"), (source, "verify"), (&new, "restore")] {
         succeeds(&mut backup::command(cluster, store, verb)).await;
@@ -185,7 +188,8 @@ async fn is_complete_only_if_a_fill_finds_all(source: &Cluster, other: Other, pa
 #[tokio::test]
 async fn no_key_is_sent_that_minio_would_hide_or_that_would_hide_others() {
     let source = Cluster::new(1).await;
-    let pairs = [["show", "show/1"], ["film/a/1", "film"], ["d/e", "d/e/f/g"]];
+    let pairs =
+        [["show", "show/1"], ["film/a/1", "film"], ["d/e", "d/e/f/g"], ["a/", "a__XLDIR__"]];
     is_complete_only_if_a_fill_finds_all(&source, Other::minio(&source.site).await, &pairs).await;
 }
 
@@ -196,6 +200,7 @@ async fn no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others() {
         ["show", "show/1"],
         ["film/a/1", "film"],
         ["a", "a/"],
+        ["d/d", "d/"],
         ["b", ".uploads/b"],
         ["c", "c.versions/1"],
     ];
@@ -261,4 +266,19 @@ async fn keys_that_an_earlier_release_left_unlisted_in_minio_are_named() {
     }
     succeeds(&mut once).await;
     assert!(tags(&other.client, BUCKET).await.contains_key("show/a/1"));
+}
+
+#[tokio::test]
+async fn a_listing_after_a_gap_finds_every_deleted_key_in_minio() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::minio(&source.site).await);
+    let keys = || (0..1100).flat_map(|n| [format!("ch1/{n:04}"), format!("ch1-hd/{n:04}")]);
+    let put = async |key: String| _ = client.put(BUCKET, &key, "value").await.unwrap();
+    stream::iter(keys()).for_each_concurrent(32, put).await;
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    let delete = async |key: String| _ = client.delete(BUCKET, &key).await.unwrap();
+    stream::iter(keys().step_by(19)).for_each_concurrent(32, delete).await;
+    client.trim(u64::MAX).await.unwrap();
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    assert_eq!(tags(&other.client, BUCKET).await, tags(&client, BUCKET).await);
 }

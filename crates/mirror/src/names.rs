@@ -34,6 +34,8 @@ pub enum Form {
     Uploads,
     #[error("a name under `.versions/`")]
     Versions,
+    #[error("a name with `__XLDIR__`")]
+    FolderSuffix,
     #[error("both an object and keys under its name")]
     Nested,
     #[error("a name both with and without a last slash")]
@@ -53,6 +55,7 @@ impl Form {
             (Form::DotsWithParameter, has(|segment| segment.starts_with("..;"))),
             (Form::Uploads, key.starts_with(".uploads/") || key.contains("/.uploads/")),
             (Form::Versions, key.contains(".versions/")),
+            (Form::FolderSuffix, key.contains("__XLDIR__")),
         ];
         forms.into_iter().filter_map(|(form, is_had)| is_had.then_some(form))
     }
@@ -68,6 +71,7 @@ impl Form {
             Form::DotsWithParameter => &["a/..;/b"],
             Form::Uploads => &[".uploads/a"],
             Form::Versions => &["a.versions/b"],
+            Form::FolderSuffix => &["a__XLDIR__"],
             Form::Nested => &["a", "a/b"],
             Form::Twins => &["a"],
         };

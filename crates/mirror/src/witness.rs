@@ -176,6 +176,7 @@ impl Witness {
         let left = self.left.lock().clone();
         for (name, left) in left {
             if left.lock().await.is_object {
+                unless_refused(leave_origin(copier, &name, self.cluster).await)?;
                 for found in objects(copier, &name).await? {
                     remove(copier, &name, &found).await?;
                 }
@@ -235,7 +236,26 @@ pub fn is_mark(object: &Listed) -> bool {
     object.size == 0 && cluster_in(&object.key).is_some()
 }
 
+/// Says whose copy this is, once its mark is gone. Some stores list an upload only by its whole key, so
+/// this one's has no position in it.
+async fn leave_origin(copier: &Copier, name: &str, cluster: ClusterIdentity) -> Result<(), Error> {
+    let (store, key) = (&copier.destination, origin_key(cluster));
+    for earlier in store.ask(|| store.client.unfinished(name, &key)).await? {
+        store.ask(|| store.client.abort_upload(&earlier.upload)).await?;
+    }
+    store.ask(|| store.client.begin_upload(name, &key, None)).await.map(drop)
+}
+
+fn origin_key(cluster: ClusterIdentity) -> String {
+    format!(".shardwright-copy-of-{cluster}")
+}
+
 pub async fn has_mark_of(copier: &Copier, name: &str, cluster: ClusterIdentity) -> Result<bool> {
+    let (store, key) = (&copier.destination, origin_key(cluster));
+    let origins = unless_refused(store.ask(|| store.client.unfinished(name, &key)).await);
+    if origins.context(LISTING)?.is_some_and(|it| !it.is_empty()) {
+        return Ok(true);
+    }
     let found = list(copier, name).await?;
     Ok(found.iter().filter_map(|it| cluster_in(&it.key)).any(|it| it.id == cluster.id))
 }

@@ -20,6 +20,8 @@ pub enum Unfit {
     Form(Form),
     #[error("its name is one that the mirror uses itself. Rename it or delete it")]
     Reserved,
+    #[error("the store takes it for a directory, which can hold no bytes. Rename it or delete it")]
+    Directory,
 }
 
 /// What the copiers know of the store's names.
@@ -56,6 +58,13 @@ impl Copier {
             }
         }
         Ok(None)
+    }
+
+    /// A store that takes `a/` for `a` puts its bytes under another name, or nowhere.
+    pub(super) async fn check_size(&self, bucket: &str, key: &str, size: u64) -> Result<()> {
+        let is_plain = size == 0 || !key.ends_with('/');
+        ensure!(is_plain || self.keeps(bucket, Form::Twins).await?, Unfit::Directory);
+        Ok(())
     }
 
     async fn keeps(&self, bucket: &str, form: Form) -> Result<bool> {
