@@ -14,4 +14,4 @@
 **Cost.** The servers are unchanged. On a slow machine the tail is shorter: 547 and 1,219 writes, with three copies of the test on 16 of those busy cores. One of those three runs lost its leader before any write, and failed; so did one in a starved full run. We infer that opening 5,000 connections took too long, so the first 100 writes now go ahead of the rest. Later failures with no writes had another cause: writes had begun to carry their author, and the test no longer recognised them.
 
 **A second reader judges the tail's test weaker,** since it demands 100 writes where it demanded 5,000, and accepts answers that leave a write's fate open. Its last two runs had tails of 4,840 and 4,862.
-To be as strict, it would have to demand a full window of 512 KiB, without depending on how much a machine can write before its leader resigns. We have not found how.
+It has since been [made as strict as it was](bug-tests-that-forgave.md).

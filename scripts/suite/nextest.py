@@ -106,6 +106,8 @@ def profile(report: Path, which: str, servers: Mapping[Test, int]) -> str:
         # A test without the harness is given a core.
         known = servers.get(test, weights.SLOTS_PER_CORE), costs.get(test)
         slots = weights.slots(*known) if test in servers else weights.SLOTS_PER_CORE
+        if test.name.startswith(weights.ALONE):
+            slots = weights.SLOTS
         lines += [
             "[[profile.weighed.overrides]]",
             # Without the binary, since nextest refuses the name of one that no longer exists.

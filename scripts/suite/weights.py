@@ -30,6 +30,8 @@ PROMPT = (
     "recovery::stuck_leaders::",
     "slow_clients::stalled_",
 )
+# No election can end while these stall a majority's disks, so no server may be starved into starting one.
+ALONE = ("faults::failover::",)
 # A test that takes less time than this, and less processor time, is not recorded.
 COSTLY_S = 5
 

@@ -76,7 +76,7 @@ def unaltered(history, finding):
 
 
 def survives(history, finding):
-    """Within the limit of failures, service never stops for 20 s. Refusals end within 20 s of a probe's start, and on each server once it has taken a write."""
+    """Within the limit of failures, no sound server's service stops for 20 s, even by shedding or silence. Refusals end within 20 s of a probe's start, and on each server once it has taken a write."""
     finding.needs("reads with servers down", "windows with writes acknowledged", "answers with F down and service resumed")
     last_attempts, beginnings = {}, {}
     for read in history.requests:
@@ -98,10 +98,12 @@ def survives(history, finding):
         finding.expect("windows with writes acknowledged", served, "a majority was up but took no write", window)
     for begin, end in history.windows("steady"):
         requests, resumed = [r for r in history.requests if begin < r["begin"] and r["end"] < end and r["status"]], {}
-        for op in ("get", "put"):
-            moments = [begin, *sorted(r["end"] for r in requests if r["op"] == op and succeeded(r)), end]
+        sound = next((n.get("sound", []) for n in history.notes if (n["note"], n["at"]) == ("steady-begin", begin)), [])
+        for op, endpoint in itertools.product(("get", "put"), (None, *sound)):
+            served = (r for r in requests if r["op"] == op and succeeded(r) and endpoint in (None, r["endpoint"]))
+            moments = [begin, *sorted(r["end"] for r in served), end]
             gap_s = max(later - earlier for earlier, later in itertools.pairwise(moments)) / 1e9
-            finding.expect("longest waits with F down", gap_s <= SERVICE_S, f"no {op} succeeded for {gap_s:.1f} s", {"begin": begin, "end": end})
+            finding.expect("longest waits with F down", gap_s <= SERVICE_S, f"no {op} succeeded through {endpoint or 'any server'} for {gap_s:.1f} s", {"begin": begin, "end": end})
         for write in (r for r in requests if r["op"] == "put" and succeeded(r)):
             resumed.setdefault(write["endpoint"], write["end"])
         for request in (r for r in requests if r["begin"] > resumed.get(r["endpoint"], end) and not _lost_its_source(history, r)):

@@ -297,8 +297,8 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         self.do("restart", [*servers, *along_with])
 
     @contextlib.contextmanager
-    def window(self, kind):
-        note(self.directory, f"{kind}-begin")
+    def window(self, kind, **facts):
+        note(self.directory, f"{kind}-begin", **facts)
         yield
         note(self.directory, f"{kind}-end")
 
@@ -312,9 +312,12 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
     def serve_without(self, victims):
         if not victims:
             return
-        with self.window("minority-down"), self.window("steady"):
+        survivors = [self.endpoint(s) for s in self.everyone if s not in victims]
+        sound = [self.endpoint(s) for s in self.everyone if s not in victims and s not in self.harms and self.cluster.running(s)]
+        with self.window("minority-down"), self.window("steady", sound=sound):
             time.sleep(7)
-            survivors = [self.endpoint(s) for s in self.everyone if s not in victims]
+            for endpoint in sound:
+                readback.write_through(self.target, self.directory, [endpoint], [endpoint])
             readback.probe(self.target, self.directory, survivors)
 
     def asking(self, servers):

@@ -196,6 +196,14 @@ DOCTORINGS = {
         "survives",
         lambda s: s.notes.extend([{"note": "steady-begin", "at": 10**9}, {"note": "steady-end", "at": 22 * 10**9}]),
     ),
+    "one_sound_server_only_sheds": (
+        "survives",
+        lambda s: [
+            s.notes.extend([{"note": "steady-begin", "at": 10**9, "sound": ["shedding"]}, {"note": "steady-end", "at": 22 * 10**9}]),
+            *(s.add(f"served {op}", op, key="a", begin=10**10, end=10**10 + 1) for op in ("get", "put")),
+            s.add("shed", "put", key="a", endpoint="shedding", status=503, error="SlowDown", begin=10**10, end=10**10 + 1),
+        ],
+    ),
     "probe_refused_for_too_long": (
         "survives",
         lambda s: [

@@ -234,6 +234,17 @@ async fn a_server_that_fills_during_a_snapshot_waits_and_says_why() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
+    // A leader stops at 512 KiB uncommitted. It stops sooner if it must stand again for a follower that
+    // the load has starved, since no election ends on these disks. Such a round shows nothing.
+    let mut sizes = Vec::new();
+    while sizes.last().is_none_or(|&log_bytes| log_bytes <= MIB as u64 / 4) {
+        assert!(sizes.len() < 5, "only {sizes:?} bytes reached the log");
+        sizes.push(flood_a_stalled_majority().await);
+    }
+}
+
+/// Returns the size that the leader's log has reached.
+async fn flood_a_stalled_majority() -> u64 {
     const WAITING: usize = 512;
     allow_open_files(4 * WAITING);
     let mut cluster = Cluster::new(3).await;
@@ -251,14 +262,11 @@ async fn the_leaders_log_stays_bounded_while_a_majority_cannot_write() {
     stream::iter(0..40 * MIB / KEY_BYTES).for_each_concurrent(WAITING, delete).await;
     // The log in memory has the same entries, so this bounds it too.
     let log_bytes = files::allocated_bytes(&cluster.data_dir(leader).join(RAFT_LOG));
-    // A leader stops at 512 KiB uncommitted. It stops sooner if it must stand again for a follower that
-    // the load has starved, since no election ends on these disks.
-    let leads = cluster.at(leader).status().await.is_ok_and(|it| it.leader == Some(leader as u16));
-    assert!(log_bytes > MIB as u64 / 4 || !leads, "only {log_bytes} bytes reached the log");
     assert!(log_bytes < 4 * MIB as u64, "the log has {log_bytes} bytes");
 
     drop(stall);
     let client = cluster.client_of(&[1, 2]);
     client.delete(BUCKET, &key).await.unwrap();
     values.check(&client).await;
+    log_bytes
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use shardwright_api::{DefaultRetention, NodeState, Period, RetentionMode, Versioning, checksum};
@@ -135,12 +135,17 @@ async fn servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good(
     assert_eq!(refusal(client.delete_version(BUCKET, "k", &id, true).await), 403);
 
     let verdict = within(Duration::from_secs(5), async || {
-        let states = Vec::from_iter(client.status().await?.nodes.iter().map(|it| it.state));
-        ensure!(states == [NodeState::Up; 3], "{states:?}");
+        let states = eventually("all servers to run", async || {
+            let states = Vec::from_iter(client.status().await?.nodes.iter().map(|it| it.state));
+            let is_running = |it: &NodeState| matches!(it, NodeState::Up | NodeState::Recovering);
+            ensure!(states.iter().all(is_running), "{states:?}");
+            Ok(states)
+        })
+        .await;
+        ensure!(states == [NodeState::Up; 3], "some stay recovering: {states:?}");
         Ok(())
     });
-    let verdict = verdict.await.context("not all are up");
-    expect_failure("lost-locked-version-stays", "not all are up", verdict);
+    expect_failure("lost-locked-version-stays", "some stay recovering", verdict.await);
 }
 
 #[tokio::test]

@@ -15,6 +15,7 @@ pub struct Other {
     pub client: Client,
     pub endpoint: String,
     pub key: Config,
+    writers: usize,
     _processes: Vec<Process>,
 }
 
@@ -49,7 +50,8 @@ impl Other {
             weed.env("AWS_ACCESS_KEY_ID", "admin").env("AWS_SECRET_ACCESS_KEY", "password");
             weed
         });
-        Other::start(site, commands.collect(), first + 6).await
+        // It answers some concurrent writes with 500, and the mirror waits 30 s after each.
+        Other { writers: 1, ..Other::start(site, commands.collect(), first + 6).await }
     }
 
     async fn start(site: &Site, commands: Vec<Command>, port: u16) -> Other {
@@ -68,14 +70,14 @@ impl Other {
         eventually("a bucket", async || Ok(client.create_bucket(BUCKET).await?)).await;
         eventually("a write", async || Ok(client.put(BUCKET, "first", "value").await?)).await;
         client.delete(BUCKET, "first").await.unwrap();
-        Other { client, endpoint, key, _processes: processes }
+        Other { client, endpoint, key, writers: 8, _processes: processes }
     }
 
     fn mirror(&self, cluster: &Cluster, options: &str) -> Command {
         mirror::command(
             cluster,
             (&self.endpoint, &self.key),
-            &format!("{BUCKET} --parallel 8 {options}"),
+            &format!("{BUCKET} --parallel {} {options}", self.writers),
         )
     }
 }
@@ -281,4 +283,15 @@ async fn a_listing_after_a_gap_finds_every_deleted_key_in_minio() {
     client.trim(u64::MAX).await.unwrap();
     succeeds(&mut other.mirror(&source, "--once")).await;
     assert_eq!(tags(&other.client, BUCKET).await, tags(&client, BUCKET).await);
+}
+
+#[tokio::test]
+async fn of_two_keys_that_clash_in_minio_one_is_copied_although_both_come_at_once() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::minio(&source.site).await);
+    for key in (0..20).flat_map(|n| [format!("{n}"), format!("{n}/below")]) {
+        client.put(BUCKET, &key, "value").await.unwrap();
+    }
+    assert!(fails(&mut other.mirror(&source, "--once")).await.contains("why 20 of its keys"));
+    assert_eq!(tags(&other.client, BUCKET).await.len(), 20);
 }

@@ -121,6 +121,8 @@ pub enum Flaw {
     TrustOwnCommits,
     /// A poll ends with the leader's answer alone.
     PollLeaderAlone,
+    /// Under load, a read waits for the next round of writes.
+    ReadWithWrites,
     /// A voter says nothing of its log until it can answer an inquiry in full.
     KeepCommitsQuiet,
     /// A voter whose log is a copy gives up on silent voters, like any other.
@@ -236,7 +238,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 77] = [
+    pub const ALL: [Flaw; 78] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -289,6 +291,7 @@ impl Flaw {
         Flaw::OverlookLapse,
         Flaw::TrustOwnCommits,
         Flaw::PollLeaderAlone,
+        Flaw::ReadWithWrites,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
         Flaw::LeaveSharesUnstamped,

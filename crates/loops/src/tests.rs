@@ -92,6 +92,27 @@ fn thrifty_loops_fire_timers_beside_a_stream_of_wake_ups_and_still_use_all_threa
 }
 
 #[test]
+fn an_urgent_task_passes_a_long_queue() {
+    let loops = start(1);
+    // If the loop is held up, another thread stands in. Such a round says nothing of the order.
+    let ahead = (0..1000).find_map(|_| {
+        let (loops, (seen, passed)) = (loops.clone(), mpsc::channel());
+        loops.clone().spawn(async move {
+            for seen in std::iter::repeat_n(seen.clone(), 1000) {
+                loops.spawn(async move { seen.send((thread::current().id(), false)).unwrap() });
+            }
+            let urgent = seen.clone();
+            loops.spawn_urgent(async move { urgent.send((thread::current().id(), true)).unwrap() });
+            seen.send((thread::current().id(), false)).unwrap();
+        });
+        let ran = Vec::from_iter(passed);
+        let is_one_thread = ran.iter().all(|it| it.0 == ran[0].0);
+        ran[1..].iter().position(|&(_, is_urgent)| is_urgent).filter(|_| is_one_thread)
+    });
+    assert!(ahead.unwrap() <= 32, "{ahead:?} tasks ran first");
+}
+
+#[test]
 fn an_urgent_task_gets_its_timers_and_disk_work_while_every_loop_is_stuck() {
     let (loops, kind) = (start(1), TypeId::of::<()>());
     while !loops.0.forecast.is_short(kind) {

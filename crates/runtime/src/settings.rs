@@ -214,6 +214,11 @@ pub struct Settings {
     pub lookahead_from_bytes: u64,
     /// How many threads do those lookups, and so how many such reads the disk is given at once.
     pub lookahead_threads: u64,
+    /// How much a leader may have uncommitted, beyond what it has lately committed. At 1 MB/s, a
+    /// successor takes 6 s to send twelve copies of the default.
+    pub uncommitted_bytes: u64,
+    /// A leader that has work, and commits none of it for this long, gives way to another.
+    pub resign_after_ms: u64,
 }
 
 impl Default for Settings {
@@ -280,6 +285,8 @@ impl Default for Settings {
             expiry_run_keys: 1024,
             lookahead_from_bytes: 1024 * MIB,
             lookahead_threads: 16,
+            uncommitted_bytes: MIB / 2,
+            resign_after_ms: 10_000,
         }
     }
 }
@@ -320,6 +327,8 @@ impl Settings {
         let limits = [
             ("request_timeout_ms", self.request_timeout_ms, 1, 3_600_000),
             ("election_timeout_ms", self.election_timeout_ms, 200, 3_600_000),
+            ("uncommitted_bytes", self.uncommitted_bytes, MIB / 2, 16 * MIB),
+            ("resign_after_ms", self.resign_after_ms, 10_000, 3_600_000),
             ("stop_notice_ms", self.stop_notice_ms, 0, 3_600_000),
             ("stop_timeout_ms", self.stop_timeout_ms, 0, 3_600_000),
             ("silence_limit_ms", self.silence_limit_ms, 1000, 3_600_000),

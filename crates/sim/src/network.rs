@@ -229,7 +229,6 @@ impl SimNetwork {
     }
 
     /// Holds up the frames on these links, and releases those on any others.
-    #[cfg(test)]
     pub fn stall(&self, links: &[Link]) {
         self.state.lock().stalled = links.to_vec();
     }

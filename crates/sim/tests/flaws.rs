@@ -120,6 +120,11 @@ fn reading_without_a_read_index_is_caught() {
 }
 
 #[test]
+fn confirming_reads_with_old_answers_is_caught() {
+    is_caught_by(Schedule::DeposedLeader, Flaw::TrustOldEchoes, "not linearizable");
+}
+
+#[test]
 fn dropping_an_orphan_without_a_fence_is_caught() {
     is_caught(Flaw::DropUnfenced, "not durable");
 }

@@ -4,8 +4,8 @@
 //! Heartbeats and shares flow as ever, so the leader stays and keeps appending, but it gets only 12
 //! acknowledgements. The other 12 survivors then hold the whole tail, and it is read from their disks.
 //!
-//! A leader limits its tail, and copies of writes that are proposed again count towards that. So on a
-//! slow machine not all of the writes get into the log before the leader resigns.
+//! By default a leader keeps its tail short, and soon resigns. Both limits are raised, so that the tail
+//! does not depend on the machine's speed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -17,11 +17,10 @@ use shardwright_client::{Condition, Position};
 use tokio::task::JoinSet;
 
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, wait_ms};
-use crate::harness::{Cluster, KIB, PATIENCE, RAFT_LOG, Shim, UNCACHED, eventually};
+use crate::harness::{Cluster, KIB, MIB, PATIENCE, RAFT_LOG, Shim, UNCACHED, eventually};
 use crate::history::{Answer, Mix, Name, Recorder, Traffic};
 
 const LIMIT: Duration = Duration::from_secs(2);
-const LEAST_TAIL: usize = 100;
 const TAIL_VALUE_BYTES: usize = 4 * KIB;
 const BACKGROUND: Mix = Mix {
     clients: 16,
@@ -45,6 +44,7 @@ async fn fail_over(writes: usize) -> Duration {
     let mut cluster = Cluster::formatted(SERVERS).await;
     cluster.tune(&cluster.all(), &[("request_timeout_ms", PATIENCE.as_millis() as usize)]);
     cluster.tune(&cluster.all(), &UNCACHED);
+    cluster.tune(&cluster.all(), &[("uncommitted_bytes", 16 * MIB), ("resign_after_ms", 600_000)]);
     if !is_long() {
         // No election could finish during the stall, so a busy machine must not start one by
         // accident.
@@ -60,23 +60,13 @@ async fn fail_over(writes: usize) -> Duration {
     let stalled = cluster.leader_and_others(FAULTS + 1).await;
     let (victims, unstalled) = (&stalled[..FAULTS], cluster.all_but(&stalled));
     let stall = shim.stall(&stalled, RAFT_LOG);
-    let (mut keys, mut tail, mut waiting) = (BTreeSet::new(), BTreeSet::new(), JoinSet::new());
-    // A few go first, since opening all the connections can take as long as the leader lasts.
-    for wave in [0..LEAST_TAIL, LEAST_TAIL..writes] {
-        for number in wave {
-            let key = format!("tail/{number}");
-            waiting.spawn(insist(recorder.clone(), number % SERVERS, key.clone()));
-            keys.insert(key);
-        }
-        let watched = if keys.len() < writes { &unstalled[..1] } else { &unstalled };
-        tail = await_tail(&cluster, watched, &keys).await;
-    }
+    let tail: BTreeSet<String> = (0..writes).map(|number| format!("tail/{number}")).collect();
+    let mut waiting: JoinSet<_> = (tail.iter().zip((0..SERVERS).cycle()))
+        .map(|(key, server)| insist(recorder.clone(), server, key.clone()))
+        .collect();
+    let entries = await_tail(&cluster, &unstalled, &tail).await;
     let applied = furthest_position(&cluster).await;
-    while let Some(answer) = waiting.try_join_next() {
-        // A server that finds no leader gives up, and cannot tell what will become of its writes.
-        let has_given_up = matches!(answer, Ok(Answer::Unknown));
-        assert!(has_given_up, "a write was answered without a majority: {answer:?}");
-    }
+    assert!(waiting.try_join_next().is_none(), "a write was answered without a majority");
 
     let killed = recorder.now();
     cluster.kill(victims);
@@ -92,55 +82,47 @@ async fn fail_over(writes: usize) -> Duration {
     let log = recorder.log(survivors[0]).await;
     let inherited =
         log.iter().filter(|line| line.key.as_ref().is_some_and(|key| tail.contains(key)));
-    assert_eq!(inherited.filter(|line| line.position > applied).count(), tail.len());
+    assert_eq!(inherited.filter(|line| line.position > applied).count(), writes);
     let read = recorder.read_everything(&survivors).await;
-    assert!(tail.iter().all(|key| read.binary_search(&Name::Key(key.clone())).is_ok()));
+    assert!(tail.into_iter().all(|key| read.binary_search(&Name::Key(key)).is_ok()));
     recorder.check(&survivors).await;
 
     cluster.start(victims);
     let tally = conclude(&mut cluster, &recorder).await;
-    println!("tail of {} writes: a new write after {outage:.0?}; {tally}", tail.len());
+    println!(
+        "tail of {writes} writes in {entries} entries: a new write after {outage:.0?}; {tally}"
+    );
     outage
 }
 
-/// Makes a write, and repeats it elsewhere if the server refuses it before doing anything.
-async fn insist(recorder: Recorder, mut server: usize, key: String) -> Answer {
-    loop {
-        match recorder.put(server, &key, TAIL_VALUE_BYTES, Condition::Always).await {
-            Answer::Declined => server = (server + 1) % SERVERS,
-            answer => return answer,
-        }
+/// Makes a write, and repeats it if the server refuses it before doing anything.
+async fn insist(recorder: Recorder, server: usize, key: String) {
+    while recorder.put(server, &key, TAIL_VALUE_BYTES, Condition::Always).await == Answer::Declined
+    {
         wait_ms(10..100).await;
     }
 }
 
-/// Waits until each of `survivors` has a write of every key on disk, above its commit index, or else
-/// until the leader has resigned. Returns the keys that any of them has there.
-async fn await_tail(
-    cluster: &Cluster,
-    survivors: &[usize],
-    keys: &BTreeSet<String>,
-) -> BTreeSet<String> {
-    let mut tail = BTreeSet::new();
+/// Waits until each of `survivors` has every write of the tail on disk, above its commit index.
+/// Returns the number of uncommitted batches that the last of them has.
+async fn await_tail(cluster: &Cluster, survivors: &[usize], tail: &BTreeSet<String>) -> usize {
+    let mut entries = 0;
     for &id in survivors {
-        let found = eventually("the tail to be logged", async || {
-            let has_resigned = cluster.at(id).status().await?.leader.is_none();
+        entries = eventually("the tail to be logged", async || {
             let mut logged = raft_log::read(cluster, id)?;
             logged.batches.retain(|&(index, _)| index > logged.commit);
             let writes = logged.batches.iter().flat_map(|(_, batch)| &batch.writes);
-            let found: BTreeSet<_> = writes
-                .filter_map(|write| match write.action.command()?.plain() {
-                    Command::Put { key, .. } => keys.get(&key.key).cloned(),
-                    _ => None,
-                })
-                .collect();
-            ensure!(found == *keys || has_resigned, "server {id} has {} uncommitted", found.len());
-            Ok(found)
-        });
-        tail.extend(found.await);
+            let keys = writes.filter_map(|write| match write.action.command()?.plain() {
+                Command::Put { key, .. } => tail.get(&key.key),
+                _ => None,
+            });
+            let found = keys.collect::<BTreeSet<_>>().len();
+            ensure!(found == tail.len(), "server {id} has {found} of its writes uncommitted");
+            Ok(logged.batches.len())
+        })
+        .await;
     }
-    assert!(tail.len() >= LEAST_TAIL, "only {} writes were logged", tail.len());
-    tail
+    entries
 }
 
 async fn furthest_position(cluster: &Cluster) -> Position {

@@ -106,8 +106,9 @@ async fn each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_faile
     // Each of these calls panics if a request fails.
     let load = async {
         while !is_over.load(Ordering::Relaxed) {
-            let new = Values::write(&client, [300, 20 * KIB, 64 * KIB]).await;
+            let mut new = Values::write(&client, [300, 20 * KIB, 64 * KIB, 200 * KIB]).await;
             new.check(&client).await;
+            new.delete_some(&client, 0.8).await;
             values.merge(new);
             rounds.fetch_add(1, Ordering::Relaxed);
             tokio::time::sleep(Duration::from_millis(20)).await;

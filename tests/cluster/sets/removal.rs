@@ -37,5 +37,6 @@ async fn a_removed_server_that_knows_no_later_set_exits_although_the_voters_have
     cluster.start(&[0]);
     let mut server = cluster.release(&[0]).remove(0);
     let exit = within(Duration::from_secs(8), async || server.ended().context("it stays up"));
-    expect_failure("removed-voter-never-exits", "it stays up", exit.await.map(drop));
+    let verdict = exit.await.map(|status| assert!(status.success(), "it ended with {status}"));
+    expect_failure("removed-voter-never-exits", "it stays up", verdict);
 }

@@ -4,17 +4,21 @@
 //! reason, if the others could elect another.** Raft keeps a leader for as long as a majority
 //! answers its heartbeats, and a server can do that while it is of no other use.
 
-use super::backpressure::STALL_TICKS;
 use super::raft::RaftView;
 
 /// For how long a leader has been waiting to commit.
-#[derive(Default)]
 pub struct Headway {
+    limit_ticks: u64,
     committed: u64,
     stalled_ticks: u64,
 }
 
 impl Headway {
+    /// For a voter that resigns after so many ticks.
+    pub fn new(limit_ticks: u64) -> Headway {
+        Headway { limit_ticks, committed: 0, stalled_ticks: 0 }
+    }
+
     /// Advances time by one tick, and returns whether this voter must resign as leader.
     /// `has_proposals` says that records are waiting to enter its log.
     ///
@@ -33,6 +37,6 @@ impl Headway {
         // Voters that have just come back are given the full time, to catch up with this leader.
         let is_stalled = has_work && !has_committed && could_be_replaced();
         self.stalled_ticks = if is_stalled { self.stalled_ticks + 1 } else { 0 };
-        self.stalled_ticks >= STALL_TICKS
+        self.stalled_ticks >= self.limit_ticks
     }
 }

@@ -4,18 +4,21 @@
 //! they are limited to what the links have lately carried in half a second. The limit grows with
 //! every commit, and so does not bound the rate.
 
-/// The limit after a rest. At 1 MB/s, twelve copies of this take 6 s.
-const LEAST_BYTES: u64 = 512 << 10;
 /// Commits are remembered for about this many ticks of 20 ms.
 const MEMORY_TICKS: u64 = 25;
 
 /// What one leader has lately committed.
-#[derive(Default)]
 pub struct Window {
+    least_bytes: u64,
     recent_bytes: u64,
 }
 
 impl Window {
+    /// After a rest, the limit is `least_bytes`.
+    pub fn new(least_bytes: u64) -> Window {
+        Window { least_bytes, recent_bytes: 0 }
+    }
+
     /// Notes that entries of this size have been committed.
     pub fn note_commit(&mut self, bytes: u64) {
         self.recent_bytes += bytes;
@@ -28,7 +31,7 @@ impl Window {
 
     /// How much may be added to what is uncommitted.
     pub fn room_bytes(&self, uncommitted_bytes: u64) -> u64 {
-        (LEAST_BYTES + self.recent_bytes).saturating_sub(uncommitted_bytes)
+        (self.least_bytes + self.recent_bytes).saturating_sub(uncommitted_bytes)
     }
 }
 
@@ -38,7 +41,7 @@ mod tests {
 
     #[test]
     fn it_opens_within_a_second_though_commits_take_100_ms_and_closes_after_a_rest() {
-        let mut window = Window::default();
+        let mut window = Window::new(512 << 10);
         for _ in 0..7 {
             window.note_commit(window.room_bytes(0));
             (0..5).for_each(|_| window.tick());

@@ -243,7 +243,7 @@ fn a_leader_resigns_wherever_its_own_checkpoint_stops_its_log() {
 fn a_leader_that_has_work_and_commits_nothing_resigns_if_it_could_be_replaced() {
     let resigns_at = |committed, has_proposals, could_be_replaced| {
         let raft = PlainRaft { committed, ..leader(3, 9) };
-        let mut headway = Headway::default();
+        let mut headway = Headway::new(STALL_TICKS);
         (0..3 * STALL_TICKS).find(|_| headway.tick(&raft, has_proposals, || could_be_replaced))
     };
     assert_eq!(resigns_at(9, false, true), None);

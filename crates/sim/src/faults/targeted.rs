@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all, select};
-use shardwright_api::NodeState;
+use shardwright_api::{Command, Name, NodeState};
 use shardwright_env::{DiskImage, Lane};
 
 use super::budget::{self, GRACE};
@@ -19,6 +19,7 @@ use super::{Disabled, replace_disk};
 use crate::check;
 use crate::client::{Client, Workload};
 use crate::cluster::{Cluster, End};
+use crate::history::Request;
 use crate::network::{both_ways, one_way};
 use crate::rng::SimRng;
 use crate::trace::{count, say};
@@ -67,6 +68,8 @@ pub enum Schedule {
     MiscodedRange,
     /// A backup's snapshot is read after clients have gone on writing, and a voter has crashed.
     BackupSnapshot,
+    /// The leader is frozen after a read, and is asked again as it wakes, before it hears of its successor.
+    DeposedLeader,
 }
 
 impl Schedule {
@@ -110,6 +113,7 @@ impl Schedule {
                 Schedule::UnheardOfSession => stage.unheard_of_session().await,
                 Schedule::MiscodedRange => stage.miscoded_range().await,
                 Schedule::BackupSnapshot => stage.backup_snapshot().await,
+                Schedule::DeposedLeader => stage.deposed_leader().await,
                 Schedule::StaleSubscribers => stage.stale_subscribers().await,
             }
         };
@@ -141,6 +145,25 @@ impl Stage<'_> {
         let Some(cast) = self.write_and_forget(set).await else { return };
         cast.forgetful.iter().for_each(|&id| cluster.start(id));
         join(self.start_late(&cast.remembering), check::serves(cluster, &cast.away)).await;
+    }
+
+    async fn deposed_leader(&mut self) {
+        let cluster = self.cluster;
+        let Some(leader) = cluster.leader().filter(|_| cluster.shape.faults() > 0) else { return };
+        let others = Vec::from_iter(cluster.members(0).filter(|&id| id != leader));
+        let put = check::put(cluster);
+        let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
+        let get = || Request::Get(Name::Key(key.clone()), None);
+        Client::prompt(cluster).retry(leader, get).await;
+        self.wait(50).await;
+
+        let Some((process, _)) = cluster.process(leader) else { return };
+        cluster.world.pause(process);
+        cluster.network.stall(&both_ways(&[leader], &others));
+        Client::prompt(cluster).retry(self.rng.pick(&others), || put.clone()).await;
+        cluster.world.resume(process);
+        Client::prompt(cluster).ask(leader, get(), Duration::from_secs(2)).await;
+        cluster.network.stall(&[]);
     }
 
     async fn faulty_minority(&mut self) {

@@ -257,6 +257,7 @@ pub(super) fn memory_bytes(node: &Node, purpose: &str) -> u64 {
 /// A voter begins to fetch the value that it knows while it asks whether that is the current one.
 #[test]
 fn an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_is_fetched() {
+    // Of three, the write would first wait for an election, and the reader be cut off by then.
     const SIZE: u64 = 100_000;
     run(5, Settings { cache_bytes: 0, ..Settings::default() }, |cluster| async move {
         end_disk_stalls(&cluster);

@@ -47,17 +47,29 @@ fn a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes()
         }));
         let reads = async {
             // Every fourth server feels the same pressure on its processors.
-            let busy = median_read(&cluster, (leader + 4) % 8, ms(2)).await;
-            println!("round {round:?}, idle {idle:?}, busy {busy:?}");
+            let [at_follower, at_leader] =
+                [(leader + 4) % 8, leader].map(|id| median_read(&cluster, id, ms(2)));
+            let (busy, leading) = join(at_follower, at_leader).await;
+            println!(
+                "round {round:?}, idle {idle:?}, busy {busy:?}, at server {leader}, which leads, {leading:?}"
+            );
             // The next round of writes is usually half an interval away.
             let interval = ms([9, 22, 36, 36][leader % 4]);
             assert!(
                 busy < round * 2 + interval / 2,
                 "a busy read takes {busy:?}, and a round {round:?}"
             );
+            assert!(leading < round + interval / 2, "a busy read takes {leading:?} at the leader");
         };
         join(deletes, reads).await;
     });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn keeping_reads_for_the_rounds_of_writes_is_caught() {
+    let scenario = a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes;
+    super::fails_with(crate::Flaw::ReadWithWrites, "a busy read takes", scenario);
 }
 
 /// The leader and one follower are frozen while the others elect and write, and wake up together.

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use raft::eraftpb::{Entry, Message, MessageType};
+use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::{RaftId, Step, server_of};
 use shardwright_core::model::meta::ClusterMeta;
@@ -106,7 +107,7 @@ impl Leading {
             staging: Staging::default(),
             is_overdue: false,
             rounds: VecDeque::new(),
-            window: Window::default(),
+            window: Window::new(settings.uncommitted_bytes),
             write_spacing: RoundSpacing::new(settings.round_interval_from_requests),
             read_spacing: RoundSpacing::new(settings.round_interval_from_requests),
             announced: 0,
@@ -224,7 +225,8 @@ impl Leading {
             tracing::debug!("proposals wait for the round interval");
         }
         self.is_overdue = (self.is_overdue || ticked && may_append) && !self.proposals.is_empty();
-        let may_read = self.read_spacing.allows(now);
+        let may_read =
+            self.read_spacing.allows(now) && (may_append || !Flaw::ReadWithWrites.is_planted());
         let may_stage = may_append && confirmation.has_room() && !raft.is_transferring_leadership();
         let has_room = self.rounds.len() + self.staging.rounds() < ROUNDS_IN_FLIGHT;
         let mut staged = Staged::default();

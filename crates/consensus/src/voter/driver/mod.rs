@@ -170,7 +170,7 @@ impl Driver {
             handoff: Handoff::new(applies, meta.applied),
             persistence,
             backpressure: Backpressure::new(context.settings.log_tail_bytes(), meta.applied),
-            headway: Headway::default(),
+            headway: Headway::new(context.settings.resign_after_ms / TICK.as_millis() as u64),
             renewal: Renewal::default(),
             compressor: Compressor::default(),
             lookahead: lookahead.clone(),
@@ -394,7 +394,10 @@ impl Driver {
         {
             tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
         } else if self.headway.tick(&self.raft, self.leading.has_proposals(), could_be_replaced) {
-            tracing::warn!("this server has committed nothing for 10 s, so it resigns as leader");
+            let limit_s = self.shared.context.settings.resign_after_ms / 1000;
+            tracing::warn!(
+                "this server has committed nothing for {limit_s} s, so it resigns as leader"
+            );
         } else {
             return;
         }
