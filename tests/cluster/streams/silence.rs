@@ -52,7 +52,16 @@ async fn it_gets_nothing_that_is_written_after_its_token_has_expired() {
         Ok(())
     })
     .await;
-    origin.cluster.client().put(BUCKET, KEY, "another value").await.unwrap();
+    // Unlike a put, a copy is no upload that the viewer could turn to.
+    origin.cluster.client().put(BUCKET, "source", "another value").await.unwrap();
+    eventually("the copy", async || {
+        let copy =
+            origin.request("PUT", 0, KEY).header(&format!("x-amz-copy-source: {BUCKET}/source"));
+        let (status, text) = copy.chunked("").signed(&origin.cluster.credentials()).send().await;
+        anyhow::ensure!(status == 200, "{text}");
+        Ok(())
+    })
+    .await;
     drop(silent);
     let (status, text) = answer.await.unwrap();
     assert!(status == 403 && text.contains("expired"), "{status}: {text}");
