@@ -19,6 +19,13 @@ It was written after the rules, and found four mistakes in them:
 - A full window was held back for a rival that was behind.
 - An outage of under 1.5 target durations counted towards three missed segments.
 
-**An encoder that restarts from 0** has its segments answered with `duplicate`, and discarded. That stays. It cannot be told from one that lags, or that repeats a write, and to store its segments would replace acknowledged ones that viewers and caches hold.
+**Sizes decide one case.** The manual promises that a stub gives way once its own playlist has come, and the other encoder's may never come. So if the winner's playlist ends the stream with a short segment, an unmeasured copy with more bytes replaces it.
+That is wrong only if both encoders stop in that segment, and the one that stops sooner spends more bytes.
+
+**Three missed segments** count only if over two target durations have passed, as they have at a live pace. Without that, one of 6,000 generated relays ended early.
+
+**An ended input has gone at once.** So if both encoders stop and restart within one outage, the stream may end until a restart is heard.
+
+[An encoder that restarts from 0](bug-restart-from-0-is-discarded.md) is still ignored.
 
 With three inputs, the promotion of one spare frees the other, even if that has yet to be measured.

@@ -24,12 +24,17 @@ pub enum Content {
     Manifest(Window),
     /// A copy of the segment that the voters have kept in this upload.
     Spare(crate::UploadId),
+    /// From level 12, a media playlist whose type says that it never drops a segment.
+    Event(Window),
 }
 
 impl Content {
     /// What it lists, if it is a playlist or a manifest.
     pub fn window(self) -> Option<Window> {
-        if let Content::Playlist(it) | Content::Manifest(it) = self { Some(it) } else { None }
+        match self {
+            Content::Playlist(it) | Content::Manifest(it) | Content::Event(it) => Some(it),
+            _ => None,
+        }
     }
 
     /// Whether this segment has fewer frames than that one. Two whole ones may differ by one, since

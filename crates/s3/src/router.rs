@@ -360,7 +360,8 @@ impl Router {
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let bearer = (request.reads() && request.query.has("versionId")).then(|| caller.clone());
         let input = Contender::input_of(&operation, &payload);
-        let contender = Contender::enter(&self.service, &operation, request, &mut payload)?;
+        let spares = &self.dispatcher.playlists.spares;
+        let contender = Contender::enter(&self.service, spares, &operation, request, &mut payload)?;
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
         if let Some(contender) =
             contender.or_else(|| Contender::unforeseen(input?, request, &outcome))

@@ -217,16 +217,18 @@ async fn a_stub_is_replaced_even_if_its_frames_cannot_be_counted() {
     assert_eq!(a.put("1.ts", scrambled(5)).await, "");
     assert_eq!(a.put("a.m3u8", ended(1)).await, "duplicate");
     assert_eq!(get(&a.address, "1.ts").await.header("cache-control"), "no-cache");
-    assert_eq!(b.put("1.ts", scrambled(50)).await, "duplicate");
-    assert_eq!(b.put("a.m3u8", playlist(0..2, "")).await, "");
+    assert_eq!(b.put("1.ts", scrambled(50)).await, "");
     assert_eq!(get(&a.address, "1.ts").await.body, scrambled(50));
 
     // The whole segment comes before the playlist that shows the stub to be one.
     assert_eq!(a.put("2.ts", scrambled(5)).await, "");
     assert_eq!(b.put("2.ts", scrambled(50)).await, "duplicate");
     assert_eq!(a.put("a.m3u8", ended(2)).await, "duplicate");
-    assert_eq!(b.put("a.m3u8", playlist(0..3, "")).await, "");
-    assert_eq!(get(&a.address, "2.ts").await.body, scrambled(50));
+    eventually("the spare to be put", async || {
+        ensure!(get(&a.address, "2.ts").await.body == scrambled(50), "the stub stays");
+        Ok(())
+    })
+    .await;
 }
 
 #[tokio::test]

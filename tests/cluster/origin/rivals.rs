@@ -1,8 +1,10 @@
 //! What one encoder's stop, restart or late start must not do to the other's stream.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
+use futures::future::join_all;
 use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
@@ -10,11 +12,15 @@ use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, run, send, to};
 use crate::harness::front::send_to;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, Request, eventually};
+use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
 
 /// A playlist of whole segments, and then one of this length.
 fn up_to(number: u64, seconds: f64, tail: &str) -> String {
     playlist(0..number, &format!("#EXTINF:{seconds},\n{number}.ts\n{tail}"))
+}
+
+fn event(segments: Range<u64>, tail: &str) -> String {
+    playlist(segments, tail).replace(":600", ":600\n#EXT-X-PLAYLIST-TYPE:EVENT")
 }
 
 #[tokio::test]
@@ -60,6 +66,104 @@ async fn an_event_keeps_its_beginning_when_a_late_encoder_restarts_and_ends_last
         encoder.put("a.m3u8", playlist(own, tail)).await;
         assert_eq!(get(&a.address, "a.m3u8").await.text(), stored);
     }
+}
+
+#[tokio::test]
+async fn an_encrypted_stub_is_replaced_in_whatever_order_the_segments_and_playlists_come() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let encrypted = |text: String| text.replace("#EXTINF", "#EXT-X-KEY:METHOD=AES-128\n#EXTINF");
+    let puts = [
+        (&a, "0.ts", "a stub with more bytes".to_owned()),
+        (&a, "a.m3u8", encrypted(up_to(0, 0.4, ENDLIST))),
+        (&b, "0.ts", "whole".to_owned()),
+        (&b, "a.m3u8", encrypted(up_to(0, 2.0, ENDLIST))),
+    ];
+    let orders = (0..256).map(|it: usize| [it & 3, it >> 2 & 3, it >> 4 & 3, it >> 6]);
+    let orders = orders.filter(|order| (0..4).all(|it| order.contains(&it)));
+    join_all(orders.map(async |order| {
+        let directory = order.map(|it| it.to_string()).concat();
+        for (encoder, name, body) in order.map(|it| &puts[it]) {
+            encoder.put(&format!("{directory}/{name}"), body).await;
+        }
+        eventually("the whole segment", async || {
+            let stored = get(&a.address, &format!("{directory}/0.ts")).await;
+            ensure!(stored.text() == "whole", "the stub stays after {order:?}");
+            Ok(())
+        })
+        .await
+    }))
+    .await;
+}
+
+#[tokio::test]
+async fn an_event_keeps_its_beginning_when_restarts_look_like_a_sliding_window() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    a.put("a.m3u8", event(0..3, "")).await;
+    b.put("a.m3u8", event(0..3, ENDLIST)).await;
+    for (own, tail) in [(2..3, ""), (3..4, ""), (4..5, ""), (4..6, ""), (5..8, ENDLIST)] {
+        a.put("a.m3u8", event(own.clone(), tail)).await;
+        assert_eq!(get(&a.address, "a.m3u8").await.text(), event(0..own.end, tail));
+    }
+}
+
+#[tokio::test]
+async fn an_event_keeps_its_beginning_across_a_gap_that_no_encoder_fills() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    a.put("a.m3u8", event(0..2, "")).await;
+    assert_eq!(b.put("a.m3u8", event(4..5, "")).await, "duplicate");
+    a.put("a.m3u8", event(0..3, "")).await;
+    a.put("a.m3u8", event(0..3, ENDLIST)).await;
+    assert_eq!(b.put("a.m3u8", event(4..6, "")).await, "merged");
+    let marked = event(0..6, "").replace("#EXTINF:2,\n3.ts", "#EXT-X-GAP\n#EXTINF:2,\ngap.ts");
+    assert_eq!(get(&a.address, "a.m3u8").await.text(), marked);
+}
+
+#[tokio::test]
+async fn a_merged_playlist_keeps_its_date_ranges_and_ends_with_no_hint() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let range = "#EXT-X-DATERANGE:ID=\"ad\",START-DATE=\"2027-01-01T10:00:00Z\",DURATION=120\n";
+    let text = |own, tail| playlist(own, tail).replacen("#EXTINF", &format!("{range}#EXTINF"), 1);
+    a.put("a.m3u8", text(2..5, "")).await;
+    let hint = "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"6.0.ts\"\n";
+    assert_eq!(b.put("a.m3u8", text(0..6, hint)).await, "merged");
+    b.put("a.m3u8", text(0..6, ENDLIST)).await;
+    assert_eq!(a.put("a.m3u8", text(2..5, ENDLIST)).await, "merged");
+    let stored = get(&a.address, "a.m3u8").await;
+    let stored = stored.text();
+    assert!(stored.contains(range) && stored.ends_with(&format!("5.ts\n{ENDLIST}")), "{stored}");
+}
+
+#[tokio::test]
+async fn an_encrypted_stub_is_replaced_although_many_segments_precede_the_others_playlist() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    a.put("0.ts", "a stub with more bytes").await;
+    a.put("a.m3u8", up_to(0, 0.4, ENDLIST)).await;
+    join_all((0..70).map(async |number| b.put(&format!("{number}.ts"), "whole").await)).await;
+    b.put("a.m3u8", playlist(0..70, ENDLIST)).await;
+    eventually("the whole segment", async || {
+        ensure!(get(&a.address, "0.ts").await.text() == "whole", "the stub stays");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_channel_that_starts_again_from_0_is_stored() {
+    let cluster = &Cluster::new(1).await;
+    let [a, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    a.put("0.ts", segment(50, 1)).await;
+    a.put("a.m3u8", playlist(0..1, ENDLIST)).await;
+    let outcome = a.put("0.ts", segment(50, 2)).await;
+    let verdict = async {
+        ensure!(get(&a.address, "0.ts").await.body == segment(50, 2), "it is a {outcome}");
+        Ok(())
+    };
+    expect_failure("restart-from-0-is-discarded", "it is a duplicate", verdict.await);
 }
 
 #[tokio::test]

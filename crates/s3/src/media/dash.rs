@@ -99,6 +99,32 @@ pub fn window(text: &str) -> Option<Window> {
 
 /// The same manifest, with a length and no promise of an update. One with no timeline ends at `at_ms`.
 pub fn ended(text: &str, at_ms: u64) -> Option<String> {
+    with_length(text, |root, window| match window.edge.within {
+        0 => at_ms.checked_sub(date_ms(root, "availabilityStartTime")?),
+        _ => Some(length_ms(window)),
+    })
+}
+
+/// An ended manifest with the length of its timelines. It is `None` unless the length that it states
+/// leaves a segment out, as that of a restarted encoder does.
+pub fn lengthened(text: &str) -> Option<String> {
+    with_length(text, |root, window| {
+        let stated_ms = duration_ms(root, "mediaPresentationDuration")?;
+        let lacking_ms = length_ms(window).checked_sub(stated_ms)?;
+        (window.has_ended && lacking_ms > u64::from(window.target_ms) / 2)
+            .then(|| length_ms(window))
+    })
+}
+
+fn length_ms(Window { edge, target_ms, .. }: Window) -> u64 {
+    // A track that is far behind, such as one of thumbnails, must not cut the others short.
+    if edge.within - edge.segment > 2 * u64::from(target_ms) { edge.within } else { edge.segment }
+}
+
+fn with_length(
+    text: &str,
+    length_ms: impl Fn(&BytesStart, Window) -> Option<u64>,
+) -> Option<String> {
     let text = text.trim_start_matches('\u{feff}');
     let mut reader = Reader::from_str(text);
     let (start, root) = loop {
@@ -108,13 +134,7 @@ pub fn ended(text: &str, at_ms: u64) -> Option<String> {
             _ => {}
         }
     };
-    let Window { edge, target_ms, .. } = window(text)?;
-    let length_ms = match edge.within {
-        0 => at_ms.checked_sub(date_ms(&root, "availabilityStartTime")?)?,
-        // A track that is far behind, such as one of thumbnails, must not cut the others short.
-        last_ms if last_ms - edge.segment > 2 * u64::from(target_ms) => last_ms,
-        _ => edge.segment,
-    };
+    let length_ms = length_ms(&root, window(text)?)?;
     let root = tag_without(&root, &["minimumUpdatePeriod", "mediaPresentationDuration"])?;
     let edited = format!("{}{root}", text.get(..start)?);
     let (length_s, rest) = (length_ms as f64 / 1e3, text.get(reader.buffer_position() as usize..)?);

@@ -8,12 +8,14 @@ use shardwright_api::{Edge, Window};
 use time::format_description::well_known::{Iso8601, Rfc3339};
 use time::{Duration, OffsetDateTime};
 
+use super::LONGEST_GAP;
 use crate::query;
 
 const SEQUENCE: &str = "#EXT-X-MEDIA-SEQUENCE";
 const DISCONTINUITIES: &str = "#EXT-X-DISCONTINUITY-SEQUENCE";
 const DATE: &str = "#EXT-X-PROGRAM-DATE-TIME";
 const RANGE: &str = "#EXT-X-DATERANGE";
+const TYPE: &str = "#EXT-X-PLAYLIST-TYPE";
 const END: &str = "#EXT-X-ENDLIST";
 /// Segments that are meant to be equally long may differ by this much, which is about a frame.
 const ROUNDING_MS: u32 = 50;
@@ -155,7 +157,20 @@ fn beside(playlist: &str, path: &str) -> Option<String> {
 
 /// Whether it is a playlist of playlists.
 pub fn is_multivariant(text: &str) -> bool {
-    lines(text).is_some_and(|mut lines| lines.any(|line| split(line).0 == "#EXT-X-STREAM-INF"))
+    has_tag(text, "#EXT-X-STREAM-INF")
+}
+
+/// Whether it promises to drop no segment.
+pub fn is_event(text: &str) -> bool {
+    has_tag(text, TYPE)
+}
+
+pub fn is_encrypted(text: &str) -> bool {
+    has_tag(text, "#EXT-X-KEY")
+}
+
+fn has_tag(text: &str, tag: &str) -> bool {
+    lines(text).is_some_and(|mut lines| lines.any(|line| split(line).0 == tag))
 }
 
 /// The same playlist, as that of a stream which is over.
@@ -174,10 +189,18 @@ pub fn reopened(text: &str) -> Option<String> {
     Some(format!("#EXTM3U\n{}\n", all.join("\n")).replace("-TYPE:VOD\n", "-TYPE:EVENT\n"))
 }
 
-/// `held`, followed by the later segments of `own`. It is `None` if there is a gap between them.
+/// `held`, followed by the later segments of `own`. If there is a gap between them, it is `None` unless
+/// they are of one event, which must not lose its beginning for that. The gap is then marked.
 pub fn continued(held: &str, own: &str) -> Option<String> {
     let (old, new) = (Outline::of(held)?.window, Outline::of(own)?.window);
-    let later = starting_at(own, old.edge.segment)?;
+    let missing = new.first.saturating_sub(old.edge.segment);
+    if missing > 0 && (missing > LONGEST_GAP || old.has_ended || !is_event(own)) {
+        return None;
+    }
+    let later = starting_at(own, old.edge.segment + missing)?;
+    let &(uri, ms) = segments(own).first().or(segments(held).last())?;
+    let extension = uri.split('?').next()?.rsplit_once('.').map_or("ts", |it| it.1);
+    let gap = format!("#EXT-X-GAP\n#EXTINF:{},\ngap.{extension:.8}", f64::from(ms) / 1e3);
     let mut all = Vec::from_iter(lines(held)?);
     all.truncate(all.iter().rposition(|line| !line.starts_with('#'))? + 1);
     let target =
@@ -187,6 +210,7 @@ pub fn continued(held: &str, own: &str) -> Option<String> {
     let is_inherited = |tag| matches!(tag, "#EXT-X-KEY" | "#EXT-X-MAP" | "#EXT-X-BITRATE");
     let mut in_force =
         HashMap::<_, _>::from_iter(all.iter().map(|it| split(it)).filter(|it| is_inherited(it.0)));
+    all.extend((0..missing).map(|_| &*gap));
     for line in lines(&later)? {
         let (tag, value) = split(line);
         let is_known = match tag {
@@ -211,7 +235,7 @@ pub fn starting_at(text: &str, first: u64) -> Option<String> {
     for line in lines(text)? {
         match split(line) {
             // Only a playlist of no type may lose segments.
-            (SEQUENCE | "#EXT-X-PLAYLIST-TYPE", _) => {}
+            (SEQUENCE | TYPE, _) => {}
             ("#EXT-X-SKIP", _) => return None,
             (DISCONTINUITIES, count) => {
                 discontinuities = discontinuities.saturating_add(number(count))

@@ -69,11 +69,9 @@ pub fn merged(own_text: &[u8], held_text: &[u8], at_ms: u64) -> Option<Vec<u8>> 
         Some(_) => hls::continued(&old, &new),
         None => timelines::joined(&new, &old),
     };
-    Some(
-        joined
-            .filter(|it| it.len() <= MAX_PLAYLIST_BYTES)
-            .map_or_else(|| own_text.into(), Into::into),
-    )
+    let joined = joined.filter(|it| it.len() <= MAX_PLAYLIST_BYTES);
+    let edited = dash::lengthened(joined.as_deref().unwrap_or(&new)).or(joined);
+    Some(edited.map_or_else(|| own_text.into(), Into::into))
 }
 
 /// The same playlist or manifest, as that of a stream which ended at this time.

@@ -2,6 +2,7 @@
 //!
 //! One encoder runs from the first segment to the last. The other starts late, stops, crashes and
 //! restarts. Each lags by its own amount, and outages hold both back and then let them go in any order.
+//! In a *relay* both stop and restart, in turns, and a backlog takes time to send.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -25,6 +26,8 @@ const FITFUL: u64 = 2;
 struct Step {
     at_ms: u64,
     input: u64,
+    /// The first segment since its encoder was started.
+    began: u64,
     listed: Range<u64>,
     has_ended: bool,
     is_stub: bool,
@@ -52,7 +55,7 @@ fn generate(rng: &mut SmallRng, window: u64) -> Vec<Step> {
             let is_stub = stops && end < SEGMENTS && rng.random();
             let (listed, has_ended) =
                 (first.max(end.saturating_sub(window))..end, is_stub || end == SEGMENTS);
-            steps.push(Step { at_ms, input, listed, has_ended, is_stub });
+            steps.push(Step { at_ms, input, began: first, listed, has_ended, is_stub });
             if stops {
                 first = end + rng.random_range(0..6);
             }
@@ -63,23 +66,110 @@ fn generate(rng: &mut SmallRng, window: u64) -> Vec<Step> {
     steps
 }
 
-fn text_of(Step { listed, has_ended, .. }: &Step, is_dash: bool) -> Vec<u8> {
-    let first = listed.start;
-    if is_dash {
-        let (kind, repeats) =
-            (if *has_ended { "static" } else { "dynamic" }, listed.end - first - 1);
-        let timeline = format!(
-            "<SegmentTimeline><S t='{}' d='2' r='{repeats}'/></SegmentTimeline>",
-            2 * first
-        );
+/// Some run of one encoder or the other has each segment. A run may begin with a number that the one before it has used.
+/// One or both are `fitful`. If both had stopped in one outage, their ends would be the stream's.
+fn generate_relay(rng: &mut SmallRng, window: u64, outage_ms: u64, fitful: usize) -> Vec<Step> {
+    let start_ms = rng.random_range(10_000..40_000);
+    let outage = start_ms..start_ms + outage_ms;
+    let (mut runs, mut firsts, mut stop) = ([Vec::new(), Vec::new()], [0, 0], 4);
+    loop {
+        let which = rng.random_range(0..fitful);
+        stop = (stop.max(firsts[which]) + rng.random_range(1..4)).max(firsts[1 - which] + 4);
+        if stop + 16 > SEGMENTS {
+            break;
+        }
+        runs[which].push((firsts[which]..stop, rng.random() && (outage_ms == 0 || fitful == 1)));
+        firsts[which] = stop - 1 + [0, 1, 1, rng.random_range(2..15)][rng.random_range(0..4)];
+    }
+    let mut steps = Vec::new();
+    for (input, (runs, first)) in (1..).zip(runs.into_iter().zip(firsts)) {
+        let (lag_ms, upload_ms) = (rng.random_range(0..1500), rng.random_range(5..1500));
+        let mut at_ms = 0;
+        for (run, ends) in runs.into_iter().chain([(first..SEGMENTS, true)]) {
+            for end in run.start + 1..=run.end {
+                at_ms = at_ms.max(end * SEGMENT_MS + lag_ms) + upload_ms;
+                if outage.contains(&at_ms) {
+                    at_ms = outage.end + upload_ms;
+                }
+                let listed = run.start.max(end.saturating_sub(window))..end;
+                let has_ended = ends && end == run.end;
+                steps.push(Step {
+                    at_ms,
+                    input,
+                    began: run.start,
+                    listed,
+                    has_ended,
+                    is_stub: false,
+                });
+            }
+        }
+    }
+    steps.sort_by_key(|step| step.at_ms);
+    steps
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Form {
+    Dash,
+    Hls,
+    HlsEvent,
+}
+
+/// As ffmpeg does, a manifest that has ended states the length of its own part alone.
+fn text_of(Step { began, listed, has_ended, .. }: &Step, form: Form) -> Vec<u8> {
+    let (first, count) = (listed.start, listed.end - listed.start);
+    if form == Form::Dash {
+        let kind = match has_ended {
+            true => format!("'static' mediaPresentationDuration='PT{}S'", 2 * (listed.end - began)),
+            false => "'dynamic'".into(),
+        };
+        let (ticks, repeats) = (2 * first, count - 1);
+        let timeline =
+            format!("<SegmentTimeline><S t='{ticks}' d='2' r='{repeats}'/></SegmentTimeline>");
         let template =
             format!("<SegmentTemplate startNumber=\"{first}\">{timeline}</SegmentTemplate>");
-        return format!("<MPD type='{kind}'><Period>{template}</Period></MPD>").into();
+        return format!("<MPD type={kind}><Period>{template}</Period></MPD>").into();
     }
     let segments = String::from_iter(listed.clone().map(|it| format!("#EXTINF:2,\n{it}.ts\n")));
+    let kind = if form == Form::HlsEvent { "#EXT-X-PLAYLIST-TYPE:EVENT\n" } else { "" };
     let end = if *has_ended { "#EXT-X-ENDLIST\n" } else { "" };
-    format!("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{first}\n{segments}{end}")
-        .into()
+    let head = format!("#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{first}\n");
+    format!("{head}{kind}{segments}{end}").into()
+}
+
+/// A playlist's key.
+#[derive(Default)]
+struct Stored {
+    contest: Option<Contest>,
+    text: Vec<u8>,
+}
+
+impl Stored {
+    fn put(&mut self, step: &Step, form: Form) {
+        let (own, &Step { input, at_ms, .. }) = (text_of(step, form), step);
+        let content = |text: &[u8]| content_of(text, MEASURING_LEVEL);
+        let Some(contest) = &mut self.contest else {
+            self.contest = Some(Contest::opened_by(input, content(&own), "a.mpd", at_ms));
+            self.text = own;
+            return;
+        };
+        let mut decide = |text: &[u8], condition| {
+            contest.decide(Bid { input, content: Some(content(text)) }, "a.mpd", &condition, at_ms)
+        };
+        let winner = match decide(&own, Condition::Always) {
+            Ruling::Wins => Some(own),
+            Ruling::Loses => None,
+            Ruling::NeedsMerging => merged(&own, &self.text, at_ms)
+                .filter(|text| decide(text, Condition::Unchanged(Position(1))) == Ruling::Wins),
+        };
+        if let Some(text) = winner {
+            self.text = text;
+        }
+    }
+
+    fn owes_end(&self) -> bool {
+        self.contest.as_ref().is_some_and(|it| it.ignored_end().is_some())
+    }
 }
 
 /// The segments that a viewer finds, which must have their right numbers, and whether the stream is over.
@@ -87,7 +177,10 @@ fn view(text: &[u8], is_dash: bool) -> (Range<u64>, bool) {
     let (window, unit) = (window_of(text).unwrap(), if is_dash { SEGMENT_MS } else { 1 });
     let (listed, text) =
         (window.first / unit..window.edge.segment / unit, str::from_utf8(text).unwrap());
-    let named = text.lines().filter_map(|line| line.strip_suffix(".ts")?.parse::<u64>().ok());
+    let names = text.lines().filter_map(|line| line.strip_suffix(".ts"));
+    let named = names
+        .zip(listed.start..)
+        .map(|(it, at)| if it == "gap" { at } else { it.parse().unwrap() });
     let start = format!("startNumber=\"{}\"", listed.start);
     assert!(text.contains(&start) || named.eq(listed.clone()), "{text}");
     (listed, window.has_ended)
@@ -98,42 +191,57 @@ fn a_playlist_has_all_that_the_steady_encoder_lists_and_ends_with_it() {
     for seed in 0..4000 {
         let rng = &mut SmallRng::seed_from_u64(seed);
         let (is_dash, window) = (rng.random(), if rng.random() { SEGMENTS } else { 6 });
-        let (mut contest, mut held) = (None, Vec::new());
+        let mut stored = Stored::default();
         let (mut before, mut steady, mut furthest) = (0..0, (0, false), 0);
         for step in generate(rng, window) {
-            let (own, Step { input, at_ms, .. }) = (text_of(&step, is_dash), &step);
-            let content = |text: &[u8]| content_of(text, MEASURING_LEVEL);
-            let bid = |text: &[u8]| Bid { input: *input, content: Some(content(text)) };
-            let Some(contest) = &mut contest else {
-                contest = Some(Contest::opened_by(*input, content(&own), "a.mpd", *at_ms));
-                held = own;
-                continue;
-            };
-            match contest.decide(bid(&own), "a.mpd", &Condition::Always, *at_ms) {
-                Ruling::Wins => held = own,
-                Ruling::Loses => {}
-                Ruling::NeedsMerging => {
-                    let seen = Condition::Unchanged(Position(1));
-                    let wins = |text: &Vec<u8>| {
-                        contest.decide(bid(text), "a.mpd", &seen, *at_ms) == Ruling::Wins
-                    };
-                    held = merged(&own, &held, *at_ms).filter(wins).unwrap_or(held);
-                }
-            }
+            let input = &step.input;
+            stored.put(&step, if is_dash { Form::Dash } else { Form::Hls });
             if *input == STEADY {
                 steady = (step.listed.end, step.has_ended);
             }
             furthest = furthest.max(step.listed.end);
-            let (now, has_ended) = view(&held, is_dash);
+            let (now, has_ended) = view(&stored.text, is_dash);
             let case = format!("seed {seed}: {step:?} turned {before:?} into {now:?}");
             assert!(now.start >= before.start && now.end >= before.end, "it went back, {case}");
             assert!(now.start <= furthest.saturating_sub(window), "it lost segments, {case}");
             assert!(now.end >= steady.0 || steady.1, "it is behind, {case}");
             assert!(!has_ended || steady.1, "it ended early, {case}");
             let is_owed = *input == STEADY && step.has_ended && !has_ended;
-            assert!(!is_owed || contest.ignored_end().is_some(), "the end is lost, {case}");
+            assert!(!is_owed || stored.owes_end(), "the end is lost, {case}");
             before = now;
         }
+    }
+}
+
+#[test]
+fn a_playlist_stays_whole_while_its_encoders_restart_in_turns() {
+    for seed in 0..6000 {
+        let rng = &mut SmallRng::seed_from_u64(seed);
+        let form = [Form::Dash, Form::Hls, Form::HlsEvent][rng.random_range(0..3)];
+        let window = if form == Form::HlsEvent || rng.random() { SEGMENTS } else { 6 };
+        let (mut stored, mut before, mut furthest) = (Stored::default(), 0..0, 0);
+        let outage_ms = rng.random_range(0..2) * rng.random_range(0..30_000);
+        // If both restart in one backlog, no later playlist may list some segments.
+        let marks_gaps = form == Form::HlsEvent;
+        let fitful = if outage_ms == 0 || marks_gaps && rng.random() { 2 } else { 1 };
+        let steps = generate_relay(rng, window, outage_ms, fitful);
+        for step in &steps {
+            stored.put(step, form);
+            furthest = furthest.max(step.listed.end);
+            let (now, has_ended) = view(&stored.text, form == Form::Dash);
+            let case = format!("seed {seed}, {form:?}: {step:?} turned {before:?} into {now:?}");
+            assert!(now.start >= before.start && now.end >= before.end, "it went back, {case}");
+            assert!(now.start <= furthest.saturating_sub(window), "it lost segments, {case}");
+            assert!(!has_ended || now.end == SEGMENTS, "it ended early, {case}");
+            before = now;
+        }
+        let text = str::from_utf8(&stored.text).unwrap();
+        assert!(view(&stored.text, form == Form::Dash).1, "seed {seed} has no end: {text}");
+        assert!(outage_ms > 0 && fitful == 2 || !text.contains("GAP"), "seed {seed}: {text}");
+        let has_slid = steps.iter().any(|it| it.listed == (SEGMENTS - 9..SEGMENTS - 3));
+        assert!(!has_slid || before.start + 2 * window >= SEGMENTS, "seed {seed} kept {before:?}");
+        let length = text.split_once("Duration=").map(|it| &it.1[1..5]);
+        assert_eq!(length, (form == Form::Dash).then_some("PT80"), "seed {seed}: {text}");
     }
 }
 
@@ -169,9 +277,15 @@ fn an_uncounted_segment_never_gets_shorter_and_ends_up_whole() {
                 )
             };
             if is_playlist {
-                contest.measure(input, ms);
+                contest.measure(input, ms, ms < whole_ms(number));
             } else {
                 assert_eq!(put(contest, Content::Unknown), Ruling::Loses, "seed {seed}");
+                // Bytes may mislead, since encoders spend different numbers of them.
+                if rng.random() && contest.outweigh(input, Content::Unknown) == Ruling::Wins {
+                    assert!(ms > *held_ms, "seed {seed}: {number} got shorter");
+                    *held_ms = ms;
+                    continue;
+                }
                 assert!(contest.needs_spare(input, Content::Unknown), "seed {seed}");
                 // Here a spare's id is its length.
                 contest.keep_spare(input, ms.into());
@@ -180,7 +294,7 @@ fn an_uncounted_segment_never_gets_shorter_and_ends_up_whole() {
                 assert_eq!(put(contest, Content::Spare(spare)), Ruling::Wins, "seed {seed}");
                 assert!(spare > u64::from(*held_ms), "seed {seed}: {number} got shorter");
                 *held_ms = spare as u32;
-                assert_eq!(contest.measure(input, ms), [spare]);
+                assert_eq!(contest.measure(input, ms, false), [spare]);
             }
         }
         for (number, (contest, ms)) in stored {

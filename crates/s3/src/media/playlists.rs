@@ -22,6 +22,7 @@ use shardwright_api::{BucketConfig, Download, Etag, Info, Key, Name, Position, R
 use super::MAX_PLAYLIST_BYTES;
 use super::endings::Endings;
 use super::hls::{self, Outline, Progress};
+use super::spares::Spares;
 use crate::auth::caller::Caller;
 use crate::body::payload::Payload;
 use crate::budget::pool::{Pool, Reservation, UNCOUNTED_BYTES};
@@ -47,6 +48,7 @@ const TARGET_DURATIONS: u32 = 3;
 pub struct Playlists {
     digests: Cache<(Position, Etag), Digest, BySize>,
     pub endings: Arc<Endings>,
+    pub spares: Arc<Spares>,
 }
 
 /// What is kept of one version.
@@ -77,7 +79,7 @@ pub struct Whole {
 impl Playlists {
     pub fn new(service: Arc<dyn Service>) -> Playlists {
         let digests = Cache::with_weighter(256, CACHE_BYTES, BySize);
-        Playlists { digests, endings: Endings::new(service) }
+        Playlists { digests, endings: Endings::new(service.clone()), spares: Spares::new(service) }
     }
 
     /// Answers a GET or a HEAD of a playlist or a manifest.

@@ -1,4 +1,4 @@
-//! A token's PUT or DELETE under a redundant prefix. The voters decide it (`core/src/model/contest.rs`);
+//! A token's PUT or DELETE under a redundant prefix. The voters decide it (`core/src/model/contest`);
 //! this gives them a [`Summary`] to decide by, and turns a loss into a success with the winner's tag.
 //!
 //! A playlist can deserve to win and yet not fit: it starts earlier or later than the stored one, or it is
@@ -17,6 +17,7 @@ use super::endings::{Endings, LastPlaylist};
 use super::merge::{Merged, merged};
 use super::playlists::Whole;
 use super::rivals::StandIn;
+use super::spares::Spares;
 use super::summary::Summary;
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
@@ -79,6 +80,7 @@ impl Contender {
     /// Has the payload summed up, if this is such a write.
     pub fn enter(
         shared: &Arc<dyn Service>,
+        spares: &Arc<Spares>,
         operation: &Operation,
         request: &Request,
         payload: &mut Payload,
@@ -110,6 +112,7 @@ impl Contender {
             let (budgets, connection) = (payload.budgets(), payload.connection());
             let mut summary = Summary::new(
                 shared,
+                spares,
                 (input, key),
                 headers.contains_key(DEFECT),
                 budgets,

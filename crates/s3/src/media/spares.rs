@@ -3,49 +3,189 @@
 //! The voters keep such a segment as a *spare* if it loses. Once playlists have shown it to be longer than
 //! the winner, this puts it in that one's place. Both happen before the playlist is ordered, so that its
 //! viewers find the whole segment, and so that its repeat finishes the work of a server that has failed.
+//!
+//! Behind a balancer a playlist can overtake its segments, and a stopped encoder sends no later one.
+//! So a segment that its input has yet to put is awaited, and measured when it comes.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
+use parking_lot::Mutex;
 use shardwright_api::{
     Client, Command, Condition, Content, Download, Error, Grantee, Key, Name, Refusal, Result,
     Service, TokenSerial, UploadId,
 };
+use tokio::task::JoinHandle;
+use tokio::time::{sleep, timeout};
 
 use super::hls;
 
-/// A front may drop a playlist for a later one, so each speaks for this many of its last segments.
+/// A playlist may be the first to list many segments. It waits until this many of them are measured.
 const MOST_MEASURED: usize = 64;
+/// An older segment that no input has put is taken to be deleted.
+const MOST_OVERTAKEN: usize = 2;
 const MAX_KEY_BYTES: usize = 1024;
+const MAX_URI_BYTES: usize = 8 << 10;
+/// So many segments of one input are awaited at a time.
+const MOST_AWAITED: usize = 128;
+/// One is awaited for this long, not counting the time in which the cluster fails to answer.
+const PATIENCE: Duration = Duration::from_secs(60);
+const FIRST_PAUSE: Duration = Duration::from_millis(10);
+/// The pause between looks grows to this. A playlist waits as long for its last segment.
+const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 
-/// Measures the segments of an input's playlist, from the last back to one that was settled before.
-pub async fn measure(
-    service: &dyn Service,
+pub struct Spares {
+    service: Arc<dyn Service>,
+    awaited: Mutex<HashMap<TokenSerial, HashSet<Listing>>>,
+}
+
+/// What an input's playlist says of a segment.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Listing {
     input: TokenSerial,
-    playlist: &Key,
-    text: &str,
-) -> Result<()> {
-    let segments = hls::segments(text);
-    let usual_ms = hls::usual_ms(&segments);
-    for (age, &(uri, duration_ms)) in segments.iter().rev().take(MOST_MEASURED).enumerate() {
-        let key = match find(service, playlist, uri).await? {
-            Some((key, found)) if found.is_uncounted => key,
-            // The last segment may still be on its way.
-            None if age == 0 => continue,
-            _ => break,
-        };
-        let is_short = hls::is_short(duration_ms, usual_ms);
-        let measure = Command::Measure { key: key.clone(), duration_ms, is_short };
-        let measure = measure.by(Some(Grantee::Token(input)));
-        match unless_refused(service.execute(measure.clone()).await)? {
-            None if age > 0 => break,
-            Some(spare) if spare.0 != 0 => {
-                unless_refused(promote(service, input, key, spare.0).await)?;
-                // This lets go of the spare.
-                unless_refused(service.execute(measure).await)?;
+    playlist: Arc<Key>,
+    uri: String,
+    duration_ms: u32,
+    is_short: bool,
+    ends_stream: bool,
+}
+
+/// What has come of trying to measure an input's copy of a segment.
+enum Finding {
+    Measured,
+    MeasuredBefore,
+    /// Its frames tell its length.
+    Counted,
+    /// Only other inputs have put it.
+    Late,
+    Missing,
+}
+
+impl Spares {
+    pub fn new(service: Arc<dyn Service>) -> Arc<Spares> {
+        Arc::new(Spares { service, awaited: Mutex::default() })
+    }
+
+    /// Measures the segments of an input's playlist, from the last back to one that was settled before.
+    pub async fn measure(
+        self: &Arc<Self>,
+        input: TokenSerial,
+        playlist: &Key,
+        text: &str,
+    ) -> Result<()> {
+        let segments = hls::segments(text);
+        let usual_ms = hls::usual_ms(&segments);
+        let (mut absent, mut is_uncounted) = (Vec::new(), hls::is_encrypted(text));
+        let has_ended = hls::Outline::of(text).is_some_and(|it| it.window.has_ended);
+        let named =
+            segments.iter().rev().take_while(|it| (1..=MAX_URI_BYTES).contains(&it.0.len()));
+        let named = &segments[segments.len() - named.count()..];
+        let playlist = Arc::new(playlist.clone());
+        let listing_at = |age: usize| {
+            let (uri, duration_ms) = named[named.len() - 1 - age];
+            let (is_short, ends_stream) =
+                (hls::is_short(duration_ms, usual_ms), has_ended && age == 0);
+            Listing {
+                input,
+                playlist: playlist.clone(),
+                uri: uri.into(),
+                duration_ms,
+                is_short,
+                ends_stream,
             }
-            _ => {}
+        };
+        for age in 0..named.len() {
+            if age == MOST_MEASURED {
+                if absent.len() < MOST_MEASURED {
+                    tokio::spawn(
+                        self.clone().measure_all((age..named.len()).map(listing_at).collect()),
+                    );
+                }
+                break;
+            }
+            let listing = listing_at(age);
+            let finding = listing.measure(&*self.service).await?;
+            is_uncounted |= !matches!(finding, Finding::Counted | Finding::Missing);
+            match finding {
+                Finding::Measured => {}
+                Finding::MeasuredBefore if age == 0 => {}
+                Finding::Late => absent.push((age, listing)),
+                Finding::Missing if age < MOST_OVERTAKEN => absent.push((age, listing)),
+                _ => break,
+            }
+        }
+        let mut last = None;
+        for (age, listing) in absent.into_iter().filter(|_| is_uncounted) {
+            last = last.or(self.expect(listing).filter(|_| age == 0));
+        }
+        if let Some(measured) = last {
+            _ = timeout(LONGEST_PAUSE, measured).await;
+        }
+        Ok(())
+    }
+
+    async fn measure_all(self: Arc<Self>, listings: Vec<Listing>) {
+        for listing in listings {
+            if !matches!(listing.measure_on_arrival(&*self.service).await, Finding::Measured) {
+                break;
+            }
         }
     }
-    Ok(())
+
+    /// Starts to await a segment, unless it or too many others are awaited already.
+    fn expect(self: &Arc<Self>, listing: Listing) -> Option<JoinHandle<()>> {
+        let (spares, mut awaited) = (self.clone(), self.awaited.lock());
+        let of_input = awaited.entry(listing.input).or_default();
+        if of_input.len() >= MOST_AWAITED || !of_input.insert(listing.clone()) {
+            return None;
+        }
+        Some(tokio::spawn(async move {
+            listing.measure_on_arrival(&*spares.service).await;
+            spares.awaited.lock().retain(|_, of_input| {
+                of_input.remove(&listing);
+                !of_input.is_empty()
+            });
+        }))
+    }
+}
+
+impl Listing {
+    async fn measure(&self, service: &dyn Service) -> Result<Finding> {
+        let &Listing { input, duration_ms, is_short, ends_stream, .. } = self;
+        let key = match find(service, &self.playlist, &self.uri).await? {
+            None => return Ok(Finding::Missing),
+            Some((_, found)) if !found.is_uncounted => return Ok(Finding::Counted),
+            Some((_, found)) if !found.inputs.contains(&input) => return Ok(Finding::Late),
+            Some((key, _)) => key,
+        };
+        let measure = Command::Measure { key: key.clone(), duration_ms, is_short, ends_stream };
+        let measure = measure.by(Some(Grantee::Token(input)));
+        let Some(spare) = unless_refused(service.execute(measure.clone()).await)? else {
+            return Ok(Finding::MeasuredBefore);
+        };
+        if spare.0 != 0 {
+            unless_refused(promote(service, input, key, spare.0).await)?;
+            // This lets go of the spare.
+            unless_refused(service.execute(measure).await)?;
+        }
+        Ok(Finding::Measured)
+    }
+
+    async fn measure_on_arrival(&self, service: &dyn Service) -> Finding {
+        let (mut waited, mut pause) = (Duration::ZERO, FIRST_PAUSE);
+        while waited < PATIENCE {
+            sleep(pause).await;
+            match self.measure(service).await {
+                Ok(Finding::Late | Finding::Missing) => waited += pause,
+                Ok(finding) => return finding,
+                Err(_) => {}
+            }
+            pause = LONGEST_PAUSE.min(pause * 3 / 2);
+        }
+        Finding::Missing
+    }
 }
 
 /// The key that a playlist means by a URI, and what it holds.

@@ -8,7 +8,8 @@ use shardwright_api::{Content, Edge, Key, Service, TokenSerial, Window, is_playl
 
 use super::frames::Frames;
 use super::rivals::StandIn;
-use super::{MAX_PLAYLIST_BYTES, MEASURING_LEVEL, dash, hls, spares};
+use super::spares::Spares;
+use super::{MAX_PLAYLIST_BYTES, MEASURING_LEVEL, dash, hls};
 use crate::budget::Budgets;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::connections::Connection;
@@ -29,6 +30,7 @@ enum Reading {
     Segment(Frames),
     Playlist {
         service: Arc<dyn Service>,
+        spares: Arc<Spares>,
         input: TokenSerial,
         key: Key,
         text: Vec<u8>,
@@ -51,13 +53,19 @@ pub fn content_of(text: &[u8], level: u8) -> Content {
             Content::Playlist(Window { first: 0, edge, ..window })
         }
     };
-    let playlist = hls::Outline::of(&text).map(|outline| Content::Playlist(outline.window));
+    let playlist = hls::Outline::of(&text).map(|outline| {
+        match level >= MEASURING_LEVEL && hls::is_event(&text) {
+            true => Content::Event(outline.window),
+            false => Content::Playlist(outline.window),
+        }
+    });
     playlist.or_else(|| dash::window(&text).map(manifest)).unwrap_or_default()
 }
 
 impl Summary {
     pub fn new(
         service: &Arc<dyn Service>,
+        spares: &Arc<Spares>,
         (input, key): (TokenSerial, &Key),
         is_defective: bool,
         budgets: &Budgets,
@@ -66,6 +74,7 @@ impl Summary {
         let reading = match is_playlist(&key.key) {
             true => Reading::Playlist {
                 service: service.clone(),
+                spares: spares.clone(),
                 input,
                 key: key.clone(),
                 text: Vec::new(),
@@ -101,12 +110,12 @@ impl Summary {
     pub async fn end(&mut self) -> S3Result<()> {
         self.content = match &self.reading {
             Reading::Segment(frames) => frames.count().map(Content::Frames).unwrap_or_default(),
-            Reading::Playlist { service, input, key, text, memory } => {
+            Reading::Playlist { service, spares, input, key, text, memory } => {
                 memory.await_server();
                 let level = service.level();
                 if level >= MEASURING_LEVEL {
                     let text = String::from_utf8_lossy(text);
-                    spares::measure(&**service, *input, key, &text).await.map_err(from_service)?;
+                    spares.measure(*input, key, &text).await.map_err(from_service)?;
                     if let Some(stand_in) = self.stand_in.take() {
                         stand_in.put(&**service, &text).await.map_err(from_service)?;
                     }

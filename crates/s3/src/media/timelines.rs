@@ -5,7 +5,8 @@ use std::ops::Range;
 use quick_xml::Reader;
 use quick_xml::events::Event;
 
-use super::dash::{get, tag_without};
+use super::LONGEST_GAP;
+use super::dash::{get, tag_without, window};
 
 /// A manifest that lists more segments than this is not edited.
 const MOST_SEGMENTS: usize = 1 << 20;
@@ -24,15 +25,18 @@ struct Timeline {
 }
 
 /// `own`, with the earlier segments of `held`, and with none before those. It is `None` if their
-/// timelines do not pair up, or leave a gap.
+/// timelines do not pair up, or leave a gap. But an event that goes on may have one, if times name its segments.
 pub fn joined(own: &str, held: &str) -> Option<String> {
     let own = own.trim_start_matches('\u{feff}');
     let (news, olds) = (timelines(own)?, timelines(held)?);
+    let is_event = !window(held)?.has_ended && !held.contains("timeShiftBufferDepth");
     let (mut text, mut copied) = (String::new(), 0);
     for (new, old) in news.iter().zip(&olds) {
         let (&(last, length), &(first, _)) = (old.segments.last()?, new.segments.first()?);
+        let is_timed = new.identity[1].as_ref().is_some_and(|media| media.contains("$Time"));
+        let missing = first.saturating_sub(last + length / 2) / length.max(1);
         if new.identity != old.identity
-            || first > last.checked_add(length)?.checked_add(length / 2)?
+            || missing > if is_event && is_timed { LONGEST_GAP } else { 0 }
         {
             return None;
         }
@@ -88,5 +92,28 @@ fn timelines(text: &str) -> Option<Vec<Timeline>> {
             Event::Eof => return Some(all),
             _ => {}
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_event_whose_segments_are_named_by_time_is_joined_across_a_gap() {
+        let join = |root: &str, name: &str| {
+            let [own, held] = [8, 0].map(|ticks| {
+                format!(
+                    "<MPD type={root}><SegmentTemplate media='{name}'><SegmentTimeline>\
+                     <S t='{ticks}' d='2'/></SegmentTimeline></SegmentTemplate></MPD>"
+                )
+            });
+            joined(&own, &held)
+        };
+        let both = r#"<S t="0" d="2" r="0"/><S t="8" d="2" r="0"/>"#;
+        assert!(join("'dynamic'", "$Time$").unwrap().contains(both));
+        assert_eq!(join("'dynamic'", "$Number$"), None);
+        assert_eq!(join("'static'", "$Time$"), None);
+        assert_eq!(join("'dynamic' timeShiftBufferDepth='PT2S'", "$Time$"), None);
     }
 }

@@ -11,10 +11,11 @@ mod playlists;
 mod segments;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Condition, Content, IgnoredEnd, TokenSerial, UploadId, is_playlist};
+use shardwright_api::{Condition, Content, IgnoredEnd, TokenSerial, is_playlist};
 
 use self::level_11::Heard;
 use self::playlists::Listed;
+use self::segments::Sent;
 use crate::flaws::Flaw;
 
 /// A key remembers this many inputs, and forgets the one that has been silent for longest.
@@ -61,11 +62,7 @@ enum Report {
     Nothing,
     Heard(Heard),
     Playlist(Listed),
-    /// How long its copy is by its playlist, and where that is kept if it has lost.
-    Segment {
-        ms: Option<u32>,
-        spare: Option<UploadId>,
-    },
+    Segment(Sent),
 }
 
 /// What becomes of a [`Bid`].
@@ -86,7 +83,7 @@ impl Contest {
         let mut contest = Contest { winner: Some(input), content, ..Contest::default() };
         let report = match is_playlist(key) {
             true => Report::Playlist(Listed::new(content, None, now_ms)),
-            false => Report::Segment { ms: None, spare: None },
+            false => Report::Segment(Sent::default()),
         };
         contest.enter(input, report);
         contest

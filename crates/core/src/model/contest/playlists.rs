@@ -19,8 +19,10 @@ const LONGEST_TARGET_MS: u64 = 600_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) struct Listed {
     window: Window,
-    /// Whether its input drops old segments as it adds new ones.
+    /// Whether its input dropped an old segment when it last added one.
     slides: bool,
+    /// Whether its input has started, or restarted, after the stream did.
+    is_late: bool,
     at_ms: u64,
     /// For how long the cluster has since been seen to take other inputs' puts.
     silent_ms: u64,
@@ -43,15 +45,19 @@ impl Listed {
     pub(super) fn new(content: Content, before: Option<Listed>, at_ms: u64) -> Listed {
         let (window, scale) = (content.window().unwrap_or_default(), Scale::of(content));
         let slides = before.is_some_and(|Listed { window: old, slides, .. }| {
-            // A restart raises the start too, but leaves nothing of the old window.
-            let overlaps = window.first.saturating_add(scale.slack) < scale.end(old);
+            // A restart raises the start too, but its window begins with one segment, and grows.
             let has_one = |window| scale.length(window) <= scale.segment + scale.slack;
-            let steps = has_one(old) && has_one(window) && window.first == scale.end(old);
-            if window.first > old.first { overlaps || steps && !old.has_ended } else { slides }
+            let follows = match has_one(window) {
+                true => has_one(old) && window.first.abs_diff(scale.end(old)) <= scale.slack,
+                false => window.first.saturating_add(scale.slack) < scale.end(old),
+            };
+            let grows = scale.end(window) > scale.end(old).saturating_add(scale.slack);
+            if window.first > old.first { follows && !old.has_ended } else { slides && !grows }
         });
         Listed {
             window,
-            slides,
+            slides: slides && !matches!(content, Content::Event(_)),
+            is_late: before.is_some_and(|it| it.is_late),
             at_ms,
             silent_ms: 0,
             is_excused: false,
@@ -107,7 +113,11 @@ impl Contest {
                 }
             }
             let mut listed = Listed::new(content, own, now_ms);
-            listed.stream_end = listed.stream_end.max(Scale::of(self.content).end(held));
+            let scale = Scale::of(self.content);
+            listed.stream_end = listed.stream_end.max(scale.end(held));
+            let start = own.map_or(held.first, |it| it.window.first);
+            listed.is_late |=
+                !listed.slides && listed.window.first > start.saturating_add(scale.slack);
             self.enter(input, Report::Playlist(listed));
         }
         let ruling = self.judge(input, content, is_merged, now_ms);
@@ -122,8 +132,8 @@ impl Contest {
     fn judge(&self, input: TokenSerial, content: Content, is_merged: bool, now_ms: u64) -> Ruling {
         let [held, new] = [self.content, content].map(|it| it.window().unwrap_or_default());
         // What a key, a restore or an earlier release has put has no summary to compare with.
-        let is_blind = std::mem::discriminant(&content) != std::mem::discriminant(&self.content)
-            && content.window().is_some();
+        let kind = |it: Content| it.window().map(|_| Scale::of(it).is_time);
+        let is_blind = kind(content).is_some() && kind(content) != kind(self.content);
         let (scale, target_ms) = (Scale::of(self.content), target_ms(held));
         let rivals = || self.lists().filter(|(token, it)| *token != input && !it.window.has_ended);
         let is_owed = |end: IgnoredEnd| {
@@ -186,19 +196,25 @@ impl Contest {
             && is_close
             && !is_alone
             && rivals().any(|it| is_prompt(it.1));
-        if !is_wanted || is_hasty && !is_blind {
+        // A manifest may state the length of its own encoder's part alone.
+        let understates = scale.is_time
+            && new.has_ended
+            && !is_merged
+            && self.lists().any(|(token, it)| token == input && it.is_late);
+        let could_go_on = |it: Listed| {
+            (held.first..=scale.end(held)).contains(&it.window.first)
+                || cuts && it.window.first < held.first
+        };
+        let is_needed = is_alone || !rivals().any(|it| could_go_on(it.1));
+        let skips = cuts && new.first > scale.end(held).saturating_add(scale.slack);
+        if !is_wanted || (is_hasty || skips && !is_needed) && !is_blind {
             Ruling::Loses
-        } else if !(cuts || goes_back || is_blind) {
+        } else if !(cuts || goes_back || is_blind || understates) {
             Ruling::Wins
         } else if !is_merged {
             Ruling::NeedsMerging
         } else {
-            // The two could not be joined, as when there is a gap between them.
-            let could_go_on = |it: Listed| {
-                (held.first..=scale.end(held)).contains(&it.window.first)
-                    || cuts && it.window.first < held.first
-            };
-            let is_needed = is_alone || !rivals().any(|it| could_go_on(it.1));
+            // The two could not be joined.
             Ruling::wins_if(is_blind || is_needed && new.edge >= held.edge)
         }
     }

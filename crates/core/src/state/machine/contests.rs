@@ -45,6 +45,7 @@ impl Machine {
         key: &Key,
         duration_ms: u32,
         is_short: bool,
+        ends_stream: bool,
         incoming: &Incoming,
     ) -> Result<Verdict> {
         let row = rows::object(key);
@@ -52,7 +53,7 @@ impl Machine {
             && let Some(contest) = held.contest.as_mut().filter(|it| it.is_uncounted())
         {
             let before = contest.clone();
-            let needless = contest.measure(bid.input, duration_ms);
+            let needless = contest.measure(bid.input, duration_ms, is_short && ends_stream);
             let longer = contest.longer_spare().map(|(_, upload)| upload);
             if *contest != before || longer.is_some() {
                 if is_short {
@@ -122,9 +123,9 @@ impl Machine {
         &mut self,
         (key, row): (&Key, &[u8]),
         condition: &Condition,
-        &Incoming { bid, time_ms, .. }: &Incoming,
+        incoming: &Incoming,
     ) -> Answer<Option<Box<Contest>>> {
-        let Some(bid) = bid else { return Ok(Ok(None)) };
+        let &Incoming { bid: Some(bid), time_ms, .. } = incoming else { return Ok(Ok(None)) };
         let is_old = self.meta.format < Format::V12;
         let open = if is_old { Contest::opened_at_11 } else { Contest::opened_by };
         let decide = if is_old { Contest::decide_at_11 } else { Contest::decide };
@@ -137,7 +138,12 @@ impl Machine {
         let contest = held.contest.get_or_insert_default();
         let (position, etag) = (held.info.position, held.info.attributes.etag);
         let mut forgotten = Vec::from_iter(contest.spares());
-        let ruling = decide(contest, bid, &key.key, condition, time_ms);
+        let ruling = match (decide(contest, bid, &key.key, condition, time_ms), bid.content) {
+            (Ruling::Loses, Some(content)) if !is_old && incoming.bytes() > held.info.size => {
+                contest.outweigh(bid.input, content)
+            }
+            (ruling, _) => ruling,
+        };
         forgotten.retain(|&spare| contest.spares().all(|it| it != spare));
         self.drop_spares(key, forgotten)?;
         let refusal = match ruling {

@@ -255,8 +255,8 @@ impl Machine {
                 }
             }
             Command::Place { position, attributes } => self.place(position, attributes, incoming),
-            Command::Measure { key, duration_ms, is_short } => {
-                self.measure(&key, duration_ms, is_short, incoming)
+            Command::Measure { key, duration_ms, is_short, ends_stream } => {
+                self.measure(&key, duration_ms, is_short, ends_stream, incoming)
             }
             Command::Disown { key } => self.disown(&key, incoming),
             Command::Once { id, command } | Command::Sealed { id, command, .. } => {

@@ -1,0 +1,13 @@
+# A front's backlog ended a stream, and erased an event's beginning
+
+**Found by** a model that tested clients and connectors.
+
+**How it showed.** After an outage of 30 s, a stopped encoder's end was published while the other ran. If the first had restarted, its playlist replaced the event.
+
+**Cause.** The running encoder's front sent its whole backlog at once, and its playlists last, so nothing of it was heard for 30 s. And a playlist after a gap replaced the stored one.
+
+**Fix.** A front sends a backlog oldest first, with its playlists in between. An event is joined across a gap, so a wrong guess that an input has gone does not cost its beginning.
+
+**Cost.** A player that does not know `#EXT-X-GAP` gets 404 for the missing segments. A playlist with no type, or a manifest with `$Number$`, is still replaced after a gap that no input fills.
+
+**Test.** `a_playlist_stays_whole_while_its_encoders_restart_in_turns` and `an_event_keeps_its_beginning_across_a_gap_that_no_encoder_fills`.
