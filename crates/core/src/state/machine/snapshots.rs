@@ -126,18 +126,17 @@ impl Machine {
         let series = Some(series_of(id)).filter(|&it| it != 0 && has_series);
         let all = || backups.landmarks.iter().enumerate();
         let kin = || all().filter(|(_, it)| Some(series_of(it.id)) == series);
-        let ended = || kin().filter(|(_, it)| backups.hold(it.id).is_none());
-        let known = match kin().next() {
-            Some(_) => ended().next().filter(|_| ended().count() >= LANDMARKS_PER_SERIES),
-            None => all()
-                .find(|(_, it)| Some(it.point) == parent)
-                .or_else(|| all().find(|(_, it)| it.parent.is_some() && it.parent == parent)),
-        };
-        let most = MOST_LANDMARKS * if has_series { LANDMARKS_PER_SERIES } else { 1 };
-        let replaced = known.map(|(at, _)| at).or((all().len() >= most).then_some(0));
+        let ended = kin().rev().filter(|(_, it)| backups.hold(it.id).is_none());
+        let mut replaced = Vec::from_iter(ended.skip(LANDMARKS_PER_SERIES - 1).map(|(at, _)| at));
+        if kin().next().is_none() {
+            let known = all().position(|(_, it)| Some(it.point) == parent);
+            let sibling = || all().position(|(_, it)| it.parent.is_some() && it.parent == parent);
+            replaced.extend(known.or_else(sibling));
+        }
         let landmarks = Arc::make_mut(&mut self.meta.backups.landmarks);
-        if let Some(replaced) = replaced {
-            landmarks.remove(replaced);
+        replaced.into_iter().for_each(|at| _ = landmarks.remove(at));
+        if landmarks.len() >= MOST_LANDMARKS * if has_series { LANDMARKS_PER_SERIES } else { 1 } {
+            landmarks.remove(0);
         }
         landmarks.push(Landmark { id, point, parent });
     }
