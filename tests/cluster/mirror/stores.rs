@@ -151,7 +151,7 @@ async fn a_bucket_is_not_copied_onto_itself_through_a_proxy_that_has_a_key_of_it
             .await;
         let mut mirror =
             shardwright(&format!("mirror --once --endpoints {from} --to {to} --state"));
-        mirror.arg(source.site.path("mirror"));
+        mirror.arg(source.site.path(&format!("mirror-{has_uploads}")));
         mirror.env("AWS_ACCESS_KEY_ID", &reader.id).env("AWS_SECRET_ACCESS_KEY", &reader.secret.0);
         mirror.env("MIRROR_ACCESS_KEY_ID", &key.access_key);
         mirror.env("MIRROR_SECRET_ACCESS_KEY", &key.secret_key);
