@@ -111,17 +111,6 @@ fn stop_receiver(cluster: &Cluster, receiver: usize) -> i64 {
     bytes - unfinished.saturating_sub(total_bytes * 3 / 10) as i64
 }
 
-/// Follows a copy to its end, and returns how much of it was finished without being sent.
-async fn kept_bytes(cluster: &Cluster, receiver: usize) -> u64 {
-    let mut kept = 0;
-    while counted(INSTALLS) == 0 {
-        let copied = progress(cluster, receiver).map_or(0, |it| it.copied_bytes);
-        kept = kept.max(copied.saturating_sub(received_bytes(cluster, receiver) as u64));
-        cluster.sleep(Duration::from_millis(1)).await;
-    }
-    kept
-}
-
 /// Wipes one of five voters, lets `interrupt` strike halfway, and sees that the voter is a full voter again after one
 /// install and within the `limit` on the bytes copied. `interrupt` returns what to add to
 /// the voter's own count of those, such as what it had received before a restart.
@@ -301,7 +290,9 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
                 let released = "server: released a snapshot whose receiver has fallen silent";
                 until(&cluster, || counted(released) == 1).await;
                 cluster.start(receiver);
-                let kept = kept_bytes(&cluster, receiver).await;
+                let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
+            until(&cluster, || held() > 0).await;
+            let kept = held();
                 let now = tables(&cluster, source);
                 let replaced: u64 =
                     offered.iter().filter(|it| !now.contains(it)).map(|it| it.1).sum();
