@@ -291,8 +291,8 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
                 until(&cluster, || counted(released) == 1).await;
                 cluster.start(receiver);
                 let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
-            until(&cluster, || held() > 0).await;
-            let kept = held();
+                until(&cluster, || held() > 0).await;
+                let kept = held();
                 let now = tables(&cluster, source);
                 let replaced: u64 =
                     offered.iter().filter(|it| !now.contains(it)).map(|it| it.1).sum();
