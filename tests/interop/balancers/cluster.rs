@@ -234,6 +234,25 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
         client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap().bytes == vec![7; 9 * MIB]
     );
 
+    if program == Program::Haproxy {
+        // A persistent ffmpeg's connection goes to HAProxy's own front.
+        let url = |path: &str| format!("https://{}/{path}", balancer.address);
+        let mut curl = std::process::Command::new("curl");
+        let ca = up.file.ca.as_ref().unwrap();
+        curl.args(["-m", "5", "--noproxy", "*", "--cacert"]).arg(ca);
+        curl.args(["-X", "PUT", "-d", "x", "--oauth2-bearer", &token, "-H", "Icy-MetaData: 1"]);
+        curl.args(["-H", "Connection: keep-alive", &url(&format!("{BUCKET}/live/1.ts")), "--next"]);
+        curl.args(["--noproxy", "*", "--cacert"]).arg(ca).arg(url("shardwright/front"));
+        eventually("HAProxy's front to store a write", async || {
+            let report = String::from_utf8(curl.output()?.stdout)?;
+            let stored =
+                serde_json::from_str::<serde_json::Value>(&report)?["stored_writes"].as_u64();
+            ensure!(stored > Some(0), "{report}");
+            Ok(())
+        })
+        .await;
+    }
+
     let url = format!("https://{}/{BUCKET}/empty", balancer.address);
     let put = Request::new("PUT", &url).header("x-amz-meta-under_score: kept").chunked("x");
     let (status, body) =

@@ -18,14 +18,15 @@ pub(super) fn fill(template: &str, cluster: &ClusterFile, server_name: &str) -> 
     }
     let authority = cluster.ca.as_deref().filter(|_| cluster.https).map(quoted);
     // A front verifies certificates by the servers' addresses, which HAProxy does not need them to have.
-    let check = if cluster.https { "health" } else { "front" };
+    let (scheme, check) = if cluster.https { ("https://", "health") } else { ("", "front") };
+    let endpoints = Vec::from_iter(cluster.endpoints().iter().map(|it| format!("{scheme}{it}")));
     Ok(template
         .replace("{binary}", binary.as_deref().unwrap_or("shardwright"))
         .replace(
             "{variables}",
             &authority.transpose()?.map_or("".into(), |it| format!("AWS_CA_BUNDLE={it} ")),
         )
-        .replace("{endpoints}", &cluster.endpoints().join(","))
+        .replace("{endpoints}", &endpoints.join(","))
         .replace("{domains}", &domains.join(","))
         .replace("{own_check}", check))
 }
