@@ -14,6 +14,6 @@ A model that tested the whole system against a record of its answers found it.
 
 Dating such objects anew was rejected, since a cache that has the later date would get 304 for a newer value. So was refusing all writes in doubt. A ceiling from before the doubt began is ignored, or clocks that were all slow for a while would age everything.
 
-**Cost.** A bucket with a default retention takes no writes in doubt, unless they state a retention. `Last-Modified` and `x-amz-expiration` stay ahead, and the object can last two lifetimes from when the clocks agree. Batches in doubt are applied on one thread.
+**Cost.** A bucket with a default retention takes no writes in doubt, unless they state a retention. `Last-Modified` and `x-amz-expiration` stay ahead. Until that date, a busy cluster orders a ceiling every second: with one for each scan, a tester saw objects last two lifetimes. Batches in doubt are applied on one thread.
 
 **Test.** `a_default_retention_waits_until_the_time_is_known`, `an_object_that_was_dated_in_doubt_ages_from_when_the_clocks_agree_again`, `clocks_that_are_all_slow_for_a_while_age_nothing`, `a_version_that_expiry_hides_has_its_whole_grace_however_late_the_time_may_be`, `overwrites_add_nothing_to_a_date_that_lies_ahead`.

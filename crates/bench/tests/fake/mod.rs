@@ -241,5 +241,5 @@ fn write(values: &Values, method: Method, key: String, value: Bytes) {
 fn listing(values: &Values) -> Bytes {
     let entry = |key| format!("<Contents><Key>{key}</Key></Contents>");
     let entries: String = values.lock().keys().map(entry).collect();
-    format!("<ListBucketResult>{entries}</ListBucketResult>").into()
+    format!("<ListBucketResult><IsTruncated>false</IsTruncated>{entries}</ListBucketResult>").into()
 }

@@ -39,8 +39,16 @@ pub(crate) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
 
 async fn lead(context: &Context, voter: &Voter) -> Result<()> {
     let mut rounds = Rounds::default();
+    let (mut doubts, mut was_in_doubt) = (Doubts::default(), false);
     loop {
         context.env.tick(INTERVAL).await;
+        let (state, now) = (voter.state(), context.peers.time());
+        let has_cleared = std::mem::replace(&mut was_in_doubt, now.is_in_doubt()) && !was_in_doubt;
+        let is_ceiling_due = doubts.next_ceiling(&state.meta, now).is_some();
+        drop(state);
+        if has_cleared || is_ceiling_due {
+            doubts = order_ceiling(context, voter).await?;
+        }
         let mut is_current = false;
         while context.peers.passed_ms().is_some_and(|ms| {
             rounds.note_room(voter.disk_budget().room());
@@ -52,27 +60,36 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
             if !std::mem::replace(&mut is_current, true) {
                 voter.current().await;
             }
-            rounds = play_round(context, voter, rounds).await?;
+            (rounds, doubts) = play_round(context, voter, rounds).await?;
         }
     }
 }
 
-async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Result<Rounds> {
+/// Proposes a ceiling if one is due. Returns the doubts that it has gone by.
+async fn order_ceiling(context: &Context, voter: &Voter) -> Result<Doubts> {
+    let (state, now) = (voter.state(), context.peers.time_for_log());
+    let read = move || Doubts::read(state.view()).map(|it| (it.next_ceiling(&state.meta, now), it));
+    let (ceiling, doubts) = voter.read(read).await?;
+    if let Some(ceiling) = ceiling {
+        voter.propose_once(Record::Ceiling(ceiling));
+    }
+    Ok(doubts)
+}
+
+async fn play_round(
+    context: &Context,
+    voter: &Voter,
+    mut rounds: Rounds,
+) -> Result<(Rounds, Doubts)> {
     let factor = if voter.disk_budget().room() >= Room::Reserve { RESERVE_RUN_FACTOR } else { 1 };
     let run_keys = context.settings.expiry_run_keys as usize * factor;
     let state = voter.state();
     let limit = voter.disk_budget().record_limit();
     rounds.limit_markers(voter.disk_budget().marker_limit());
-    let now = context.peers.time_for_log();
-    let scan = move || {
-        let ceiling = Doubts::read(state.view())?.next_ceiling(&state.meta, now);
-        Ok((rounds.next(&state, run_keys, limit)?, ceiling, rounds))
-    };
-    let (Round { expiries, unschedule, read_rows, awaits_room }, ceiling, rounds) =
+    let scan =
+        move || Ok((rounds.next(&state, run_keys, limit)?, rounds, Doubts::read(state.view())?));
+    let (Round { expiries, unschedule, read_rows, awaits_room }, rounds, doubts) =
         voter.read(scan).await?;
-    if let Some(ceiling) = ceiling {
-        voter.propose_once(Record::Ceiling(ceiling));
-    }
     context.counters.expiry_reads.inc_by(read_rows);
     if read_rows > 0 {
         tracing::debug!("read keys to see whether they have expired");
@@ -86,7 +103,7 @@ async fn play_round(context: &Context, voter: &Voter, mut rounds: Rounds) -> Res
     if awaits_room {
         context.env.sleep(ROOM_DELAY).await;
     }
-    Ok(rounds)
+    Ok((rounds, doubts))
 }
 
 /// Proposes the records together and, if that does not get all of them applied, one by one.
