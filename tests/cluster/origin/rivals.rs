@@ -99,9 +99,8 @@ async fn an_encrypted_stub_is_replaced_in_whatever_order_the_segments_and_playli
 #[tokio::test]
 async fn an_event_keeps_its_beginning_when_restarts_look_like_a_sliding_window() {
     let cluster = &Cluster::new(1).await;
-    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let [a, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
     a.put("a.m3u8", event(0..3, "")).await;
-    b.put("a.m3u8", event(0..3, ENDLIST)).await;
     for (own, tail) in [(2..3, ""), (3..4, ""), (4..5, ""), (4..6, ""), (5..8, ENDLIST)] {
         a.put("a.m3u8", event(own.clone(), tail)).await;
         assert_eq!(get(&a.address, "a.m3u8").await.text(), event(0..own.end, tail));
@@ -164,6 +163,41 @@ async fn a_channel_that_starts_again_from_0_is_stored() {
         Ok(())
     };
     expect_failure("restart-from-0-is-discarded", "it is a duplicate", verdict.await);
+}
+
+#[tokio::test]
+async fn a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_server_died() {
+    let mut cluster = Cluster::new(1).await;
+    let [a, b] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
+    a.put("0.ts", "first").await;
+    a.put("a.m3u8", up_to(1, 0.4, ENDLIST)).await;
+    cluster.kill(&[0]);
+    cluster.start(&[0]);
+    cluster.recovered().await;
+    a.put("1.ts", "stub").await;
+    b.put("1.ts", "whole").await;
+    b.put("a.m3u8", playlist(0..2, "")).await;
+    let verdict = async {
+        ensure!(get(&a.address, "1.ts").await.text() == "whole", "the stub stays");
+        Ok(())
+    };
+    expect_failure("overtaken-stub-outlives-a-server", "the stub stays", verdict.await);
+}
+
+#[tokio::test]
+async fn a_playlist_with_no_type_keeps_its_beginning_across_a_gap() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    for (encoder, own, tail) in
+        [(&a, 0..2, ""), (&b, 0..2, ""), (&a, 0..2, ENDLIST), (&b, 4..6, "")]
+    {
+        encoder.put("a.m3u8", playlist(own, tail)).await;
+    }
+    let verdict = async {
+        ensure!(get(&a.address, "a.m3u8").await.text().contains("0.ts"), "its beginning is gone");
+        Ok(())
+    };
+    expect_failure("gap-erases-an-untyped-event", "its beginning is gone", verdict.await);
 }
 
 #[tokio::test]
