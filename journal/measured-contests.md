@@ -21,6 +21,7 @@ It was written after the rules, and found four mistakes in them:
 
 **Sizes decide one case.** The manual promises that a stub gives way once its own playlist has come, and the other encoder's may never come. So if the winner's playlist ends the stream with a short segment, an unmeasured copy with more bytes replaces it.
 That is wrong only if both encoders stop in that segment, and the one that stops sooner spends more bytes.
+A first segment has no others to be short beside, so it needs both playlists. Comparing it with the target duration was tried, and let a stub replace a whole segment.
 
 **Three missed segments** count only if over two target durations have passed, as they have at a live pace. Without that, one of 6,000 generated relays ended early.
 
