@@ -293,8 +293,8 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
                 let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
                 until(&cluster, || held() > 0).await;
                 let kept = held();
-            // By then the source has deleted the tables that it no longer offers.
-            until(&cluster, || counted(INSTALLS) == 1).await;
+                // By then the source has deleted the tables that it no longer offers.
+                until(&cluster, || counted(INSTALLS) == 1).await;
                 let now = tables(&cluster, source);
                 let replaced: u64 =
                     offered.iter().filter(|it| !now.contains(it)).map(|it| it.1).sum();
