@@ -260,7 +260,12 @@ impl Failover {
         let Server { endpoint, answered, .. } = &servers.all[index];
         let trusted = answered.lock().is_some_and(|answered| answered.elapsed() < HEALTHY_FOR);
         if !trusted && must_answer {
-            check_health(endpoint).await.inspect_err(|_| self.leave(&servers, index))?;
+            let health = check_health(endpoint).await;
+            // What may be repeated needs only the level. A server on notice fails the check, but serves.
+            let tells_level = self.level.lock().is_none() && endpoint.level() > Some(0);
+            if !(tells_level && self.may_repeat(request)) {
+                health.inspect_err(|_| self.leave(&servers, index))?;
+            }
             self.note_level(endpoint);
         }
         Ok(Chosen { servers, index, routed })
