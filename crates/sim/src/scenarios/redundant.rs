@@ -50,20 +50,36 @@ async fn insist(cluster: &Arc<Cluster>, request: Request) -> Answer {
 struct Encoder(Arc<Cluster>, u64);
 
 impl Encoder {
-    /// A value's seed has its `number` above eight bits for its input.
+    /// A value's seed has its `number` above six bits for a playlist's start, and two for its input.
+    /// There is no gateway here, so this merges a playlist if the voters ask for that.
     async fn put(&self, key: Key, number: u64, size: u64, content: Content) {
         let Encoder(cluster, input) = self;
         cluster.sleep(cluster.world.with_rng(|rng| rng.millis(0..=300))).await;
-        let attributes = Value { seed: number << 8 | input, size }.attributes();
-        let put = Command::Put { key: key.clone(), attributes, condition: Condition::Always };
-        let put = put.by(Some(Grantee::Encoder(*input, content.into())));
-        match insist(cluster, Request::Write(put)).await {
-            Answer::Written(_) => {}
-            Answer::Refused(Refusal::Duplicate { position, etag }) => {
-                let winner = cluster.oracle.lock().order[position.0 as usize - 1].clone();
-                assert_eq!(winner, Op::Put { key, size: Value::of(etag).size, etag });
-            }
-            other => panic!("a put got {other:?}"),
+        let (own, mut content, mut condition) = (content, content, Condition::Always);
+        loop {
+            let first = content.window().unwrap_or_default().first;
+            let attributes = Value { seed: number << 8 | first << 2 | input, size }.attributes();
+            let is_merged = condition != Condition::Always;
+            let put = Command::Put { key: key.clone(), attributes, condition };
+            let put = put.by(Some(Grantee::Encoder(*input, content.into())));
+            (content, condition) = match (insist(cluster, Request::Write(put)).await, own) {
+                (Answer::Written(_), _) => return,
+                (Answer::Refused(Refusal::Duplicate { position, etag }), _) => {
+                    let winner = cluster.oracle.lock().order[position.0 as usize - 1].clone();
+                    return assert_eq!(winner, Op::Put { key, size: Value::of(etag).size, etag });
+                }
+                (
+                    Answer::Refused(Refusal::GoesBack { position, etag }),
+                    Content::Playlist(window),
+                ) if !is_merged => {
+                    let first = Value::of(etag).seed >> 2 & 63;
+                    (Content::Playlist(Window { first, ..window }), Condition::Unchanged(position))
+                }
+                (Answer::Refused(Refusal::ConditionFailed), _) if is_merged => {
+                    (own, Condition::Always)
+                }
+                (other, _) => panic!("a put got {other:?}"),
+            };
         }
     }
 
