@@ -689,4 +689,4 @@ the README's [known issues](../README.md#known-issues).
 
 - [Failing real servers under load](fault-tests.md)
 - [Trying to break the faster paths](speed-under-faults.md)
-- [Checking every promise from outside](checking-the-promises.md)
+- [Checking every promise from outside](checking-the-promises.md), and [again with level 12](checking-the-fixes.md)

@@ -1,0 +1,25 @@
+# Checking a record of requests against the promises, with level 12
+
+A model that had not written the fixes recorded clients' requests on real servers under faults, and checked the record against [the promises](../tests/blackbox/PROMISES.md). The build was `61f693ba`, on four shared cores. *Held* means that a run could have shown a promise broken.
+
+| run | requests | faults | result |
+|---|---|---|---|
+| 25 servers, with power cuts to 12 at a time | 36,731 | 3 | clean |
+| 5 servers, a rolling upgrade from `6bfd556f`, then `cluster upgrade` | 143,051 | 40 | wrong answers to repeats; each printed example is from before level 12 |
+| 2 sets of 3, back and forth between releases, then level 12 | 71,180 | 77 | the like, and the wait below |
+| 3 servers, long headers, with backups | 126,997 | 35 | a head had the wrong tags |
+| 2 sets of 3, moving the voters, with wrong clocks | 92,533 | 43 | clean |
+| 5 servers, through a front, HAProxy and nginx | 94,264 | 34 | clean |
+| 3 servers of mixed releases, through proxies | | | stalled by that wait, and not judged |
+
+| broken | by |
+|---|---|
+| D3, B10 | [a restore's rows](bug-restore-rows-spoil-snapshots.md) |
+| M8, M9, WI1, B2 | a write id that was repeated across `cluster upgrade`; a merged playlist's copy |
+| A3, A4 | [a tie between voters](bug-voters-are-never-compared.md); and with F voters down, another's first start with the new release [waits as after a boot](bookmarks.md), which still holds |
+| M4, B2 | a balancer's `SlowDown` while another attempt was open |
+| U1 | that head's tags |
+
+**Held,** apart from those cases: B1-4, B6-9, D1-4, D6-9, C1-6, C8-12, O1-5, O7-11, M1-3, M5-9 and P12. The comparison of voters raised no false alarm, also after upgrades from `16c6663`, `da1dde4c` and `6bfd556f` with a lagging voter.
+
+**Not checked:** B5 and K1-4, for too little data; A7 and A10, on shared cores; D14, which needs snapshots of memory. No other promise was tried.
