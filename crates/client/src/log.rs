@@ -257,19 +257,11 @@ impl<R: Route> Client<R> {
         Ok(Lines { answer: self.route.exchange(&request).await?, unparsed: BytesMut::new() })
     }
 
-    /// The value written at `position`. Refused with 410 `Gone` once it is overwritten or deleted, with 410
-    /// `Trimmed` if its line has gone although its object may exist, and with 404 if no value was written there.
+    /// The value written at `position`. Refused with 410 once it is overwritten, deleted or
+    /// trimmed, and with 404 if no value has been written there.
     pub async fn value_at(&self, position: Position) -> Result<Bytes> {
         let request = Request::new(Method::GET, &format!("{LOG}/{position}"));
-        let answer = self.route.exchange(&request).await;
-        // A server says `Gone` for both.
-        if matches!(&answer, Err(Error::Refused(it)) if it.code == "Gone" && it.position.or(it.oldest).is_none())
-        {
-            let line = self.read_log(LogQuery { limit: Some(1), ..LogQuery::from(position) }).await;
-            line.map(drop)
-                .or_else(|error| if error.status() == Some(403) { Ok(()) } else { Err(error) })?;
-        }
-        Ok(answer?.bytes)
+        Ok(self.route.exchange(&request).await?.bytes)
     }
 
     /// The position of the last write, as of some moment during this call. The key must be allowed

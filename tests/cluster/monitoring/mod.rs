@@ -18,9 +18,12 @@ async fn the_routes_need_a_token_that_opens_nothing_else() {
     let basic = |password: &str| {
         format!("Authorization: Basic {}", BASE64_STANDARD.encode(format!("me:{password}")))
     };
+    let endpoint = cluster.endpoint(0).to_string();
+    let local = |path: &str| Request::get(&format!("http://{endpoint}/{path}"));
+    assert_eq!(local(BUCKET).send().await.0, 403);
+    assert_eq!(local(BUCKET).header(&bearer(&token)).send().await.0, 403);
     // Monitoring must work without a majority, since that is when it is needed most.
     cluster.kill(&[1, 2]);
-    let local = |path: &str| Request::get(&format!("http://{}/{path}", cluster.endpoint(0)));
     let remote = |path: &str| local(path).header(&format!("Host: {ELSEWHERE}"));
     for route in ["shardwright/metrics", "shardwright/", "shardwright/?json"] {
         for (case, request, status) in [
@@ -36,8 +39,9 @@ async fn the_routes_need_a_token_that_opens_nothing_else() {
             assert_eq!(request.send().await.0, status, "{route} {case}");
         }
     }
-    for path in ["shardwright/log", "shardwright/keys", BUCKET] {
-        assert_eq!(local(path).send().await.0, 403, "{path}");
+    // A lone server cannot know that the bucket has not been opened.
+    for (path, status) in [("shardwright/log", 403), ("shardwright/keys", 403), (BUCKET, 503)] {
+        assert_eq!(local(path).send().await.0, status, "{path}");
         assert_eq!(local(path).header(&bearer(&token)).send().await.0, 403, "{path}");
     }
 }

@@ -9,12 +9,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::stored::Format;
 use shardwright_core::state::query::Reach;
 use shardwright_core::state::read::State;
-use shardwright_core::voting::comparison::{Comparison, Digest, Finding};
+use shardwright_core::voting::comparison::{Comparison, Finding};
 use shardwright_env::Lane;
 use shardwright_runtime::dissent;
 use shardwright_runtime::rpc::message::{Notice, Reply, Request};
@@ -27,31 +26,6 @@ const INTERVAL: Duration = Duration::from_secs(5);
 /// The leader names the index that it expects to reach after this long.
 const LEAD_TIME: Duration = Duration::from_millis(300);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// What a voter remembers from one comparison to the next.
-#[derive(Default)]
-pub(super) struct Comparing {
-    /// The index at which the state is wanted.
-    wanted: Mutex<Option<(u64, oneshot::Sender<State>)>>,
-    /// The last digest that this voter gave, and its index.
-    given: Mutex<Option<(u64, Digest)>>,
-    /// The first key of the current slice. Followers note it too, so that a new leader goes on there.
-    from: Mutex<Vec<u8>>,
-}
-
-impl Comparing {
-    /// The entry after which the applier should publish its state.
-    pub(super) fn wanted_index(&self) -> Option<u64> {
-        self.wanted.lock().as_ref().map(|&(index, _)| index)
-    }
-
-    /// Takes each state that the applier has published.
-    pub(super) fn offer(&self, state: &State) {
-        if let Some((_, sender)) = self.wanted.lock().take_if(|it| it.0 <= state.meta.applied) {
-            let _ = sender.send(state.clone());
-        }
-    }
-}
 
 impl Voter {
     /// Answers [`Request::Digest`].

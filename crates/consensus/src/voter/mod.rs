@@ -14,6 +14,7 @@
 //! When the role is to move, a voter keeps an [`estate`] of entries, which each [`heir`] follows.
 
 mod apply;
+mod appointment;
 mod change_log;
 mod comparing;
 mod copied;

@@ -17,8 +17,8 @@ use shardwright_runtime::rpc::message::Commit;
 use shardwright_runtime::watch::Watch;
 use tokio::sync::mpsc;
 
+use super::appointment::Comparing;
 use super::change_log::ChangeLog;
-use super::comparing::Comparing;
 use super::currency::Currency;
 use super::disk_budget::DiskBudget;
 use super::estate::Estate;

@@ -214,9 +214,15 @@ struct TableBuilder {
     root: BlockBuilder,
 }
 
+/// Beyond this length, a key makes its block larger: by one usual block for every few bytes.
+const SHORT_KEY_BYTES: usize = 64;
+const KEY_BYTES_PER_BLOCK: usize = 5;
+
 #[derive(Default)]
 struct GroupBuilder {
     directory: BlockBuilder,
+    /// Its size so far, in blocks of the usual size.
+    blocks: usize,
     raw_bytes: u64,
     keys: Vec<KeyHash>,
 }
@@ -261,10 +267,14 @@ impl TableBuilder {
         self.group.keys.push(hash);
         self.contents.tombstones += u64::from(value.is_none());
         self.contents.hidden_bytes += hidden_bytes;
-        if self.block.raw_bytes() >= self.sizes.block_bytes {
+        // The directory repeats each block's last key, so blocks of long keys are several times as large.
+        let longer_bytes = key.len().saturating_sub(SHORT_KEY_BYTES);
+        let blocks = (longer_bytes / KEY_BYTES_PER_BLOCK).min(self.sizes.group_blocks / 4).max(1);
+        if self.block.raw_bytes() >= blocks * self.sizes.block_bytes {
             self.end_block(key);
+            self.group.blocks += blocks;
         }
-        if self.group.directory.len() == self.sizes.group_blocks {
+        if self.group.blocks >= self.sizes.group_blocks {
             self.end_group(key)?;
         }
         Ok(())
