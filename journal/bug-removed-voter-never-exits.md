@@ -9,6 +9,8 @@
 - A server that is cut off shows its seat to one server of a later set every 2 s. One that knows a newer seat answers with that.
 - It may know no other set. So a voter goes on telling the servers that have left its catalog, after a sixteenth of the time since then, for a week. Their addresses may be strangers' by then.
 
-**What remains.** A voter forgets those servers when it restarts. One that returns after that must be stopped by hand, if it knows no address of a later set: because it was down before that was added, or is no voter, or has had its disk replaced and so doubts its own catalog.
+The voters keep those addresses on disk, so their restarts change nothing.
 
-**Tests.** The two scenarios `a_voter_that_was_down_until_its_set_was_removed_exits_…`, one for each way. `a_removed_server_that_knows_no_later_set_exits_although_the_voters_have_restarted` is expected to fail: to keep those addresses would change a format.
+**What remains.** One that returns after that week must be stopped by hand, if it knows no address of a later set: because it was down before that was added, or is no voter, or has had its disk replaced and so doubts its own catalog.
+
+**Tests.** The two scenarios `a_voter_that_was_down_until_its_set_was_removed_exits_…`, one for each way. `a_removed_server_that_knows_no_later_set_exits_although_the_voters_have_restarted` covers the restart.

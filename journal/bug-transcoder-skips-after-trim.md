@@ -6,7 +6,7 @@
 
 **Cause.** A server answers `Gone` for a trimmed position as for a deleted value. The lines were already in the transcoder's pipe.
 
-**Fix.** After `Gone`, `Client::value_at` asks for the position's line, and so it and `log get` say `Trimmed`. The server's answer stays, since programs may match it.
+**Fix.** After `Gone`, `log get` asks for the position's line, and so says `Trimmed`. The answers of the server and of the library stay, since programs may match them.
 
 **Cost.** One more request for each value that is gone.
 

@@ -45,3 +45,15 @@ async fn a_buckets_key_tails_its_lines_and_sees_that_a_removed_version_was_the_l
     });
     assert!(lines.await.contains(r#""was_latest":true"#));
 }
+
+#[tokio::test]
+async fn a_value_whose_line_is_trimmed_is_not_called_gone() {
+    let cluster = &Cluster::new(1).await;
+    let put = async |key| cluster.client().put(BUCKET, key, "1").await.unwrap().position.unwrap();
+    let [kept, replaced, _] = [put("kept").await, put("other").await, put("other").await];
+    cluster.client().trim(replaced).await.unwrap();
+    for (position, code) in [(kept, "410 Trimmed"), (replaced, "410 Gone")] {
+        let said = fails(&mut client(cluster, &format!("log get {position}"))).await;
+        assert!(said.contains(code), "{said}");
+    }
+}

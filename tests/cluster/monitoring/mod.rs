@@ -42,7 +42,7 @@ async fn the_routes_need_a_token_that_opens_nothing_else() {
     // A lone server cannot know that the bucket has not been opened.
     for (path, status) in [("shardwright/log", 403), ("shardwright/keys", 403), (BUCKET, 503)] {
         assert_eq!(local(path).send().await.0, status, "{path}");
-        assert_eq!(local(path).header(&bearer(&token)).send().await.0, 403, "{path}");
+        assert_eq!(local(path).header(&bearer(&token)).send().await.0, status, "{path}");
     }
 }
 

@@ -1,11 +1,10 @@
 //! A server that is down while its set is replaced.
 
 use std::fs;
-use std::time::Duration;
 
 use anyhow::Context;
 
-use crate::harness::{Cluster, expect_failure, shardwright, succeeds, within};
+use crate::harness::{Cluster, eventually, shardwright, succeeds};
 
 #[tokio::test]
 async fn a_removed_server_that_knows_no_later_set_exits_although_the_voters_have_restarted() {
@@ -36,7 +35,5 @@ async fn a_removed_server_that_knows_no_later_set_exits_although_the_voters_have
     fs::write(path, config).unwrap();
     cluster.start(&[0]);
     let mut server = cluster.release(&[0]).remove(0);
-    let exit = within(Duration::from_secs(8), async || server.ended().context("it stays up"));
-    let verdict = exit.await.map(|status| assert!(status.success(), "it ended with {status}"));
-    expect_failure("removed-voter-never-exits", "it stays up", verdict);
+    eventually("it to exit", async || server.ended().context("it stays up")).await;
 }

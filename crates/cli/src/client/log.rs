@@ -102,7 +102,7 @@ impl Log {
                 writeln!(out, "{}", appended.map_err(write_failed)?)?;
             }
             Action::Read { from, limit, view } => read(&client, from, limit, &view).await?,
-            Action::Get { position } => streams::print_whole(&client.value_at(position).await?)?,
+            Action::Get { position } => get(&client, position).await?,
             Action::Tail { from, view } => tail(&client, from, &view).await?,
             Action::Trim { before } => {
                 let before = before.min(client.log_end().await? + 1);
@@ -112,6 +112,20 @@ impl Log {
         }
         Ok(out.flush()?)
     }
+}
+
+async fn get(client: &Client, position: Position) -> Result<()> {
+    let value = client.value_at(position).await;
+    // A server says `Gone` of a trimmed position too, although its object may exist.
+    if matches!(&value, Err(Error::Refused(it)) if it.code == "Gone" && it.position.or(it.oldest).is_none())
+    {
+        match client.read_log(LogQuery { limit: Some(1), ..LogQuery::from(position) }).await {
+            Err(error) if error.status() != Some(403) => return Err(error.into()),
+            _ => {}
+        }
+    }
+    streams::print_whole(&value?)?;
+    Ok(())
 }
 
 async fn read(
