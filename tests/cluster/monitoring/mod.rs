@@ -39,10 +39,13 @@ async fn the_routes_need_a_token_that_opens_nothing_else() {
             assert_eq!(request.send().await.0, status, "{route} {case}");
         }
     }
-    // A lone server cannot know that the bucket has not been opened.
-    for (path, status) in [("shardwright/log", 403), ("shardwright/keys", 403), (BUCKET, 503)] {
-        assert_eq!(local(path).send().await.0, status, "{path}");
-        assert_eq!(local(path).header(&bearer(&token)).send().await.0, status, "{path}");
+    for path in ["shardwright/log", "shardwright/keys"] {
+        assert_eq!(local(path).send().await.0, 403, "{path}");
+        assert_eq!(local(path).header(&bearer(&token)).send().await.0, 403, "{path}");
+    }
+    // Once it knows that it is alone, a server cannot rule out that the bucket has been opened.
+    for request in [local(BUCKET), local(BUCKET).header(&bearer(&token))] {
+        assert!(matches!(request.send().await.0, 403 | 503));
     }
 }
 

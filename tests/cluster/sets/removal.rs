@@ -35,5 +35,6 @@ async fn a_removed_server_that_knows_no_later_set_exits_although_the_voters_have
     fs::write(path, config).unwrap();
     cluster.start(&[0]);
     let mut server = cluster.release(&[0]).remove(0);
-    eventually("it to exit", async || server.ended().context("it stays up")).await;
+    let status = eventually("it to exit", async || server.ended().context("it stays up")).await;
+    assert!(status.success(), "it ended with {status}");
 }
