@@ -277,6 +277,11 @@ the README's [known issues](../README.md#known-issues).
 - [A rewind of `ch1` also rewound `ch10/`](bug-rewind-takes-too-many-keys.md)
 - [A rewind to a time kept later writes](bug-rewind-to-time-keeps-later-writes.md)
 - [After going back to the last release, an old snapshot can lose a write](bug-rollback-leaves-a-bookmark.md)
+- [A reader of one bucket's log got a silent gap](bug-deleted-bucket-leaves-a-silent-gap.md)
+- [A front sent its whole backlog at once](bug-front-sends-backlog-at-once.md)
+- [A front that is killed loses its spool](bug-killed-front-loses-its-spool.md)
+- [Old versions expired late, or never](bug-old-versions-expire-late.md)
+- [A copy onto itself undid a change of tags](bug-self-copy-undoes-tags.md)
 
 ### Backups and disaster recovery
 
@@ -421,6 +426,20 @@ the README's [known issues](../README.md#known-issues).
 - [A whole encrypted segment was lost with one server](bug-spare-lost-with-its-server.md)
 - [`unapplied/` showed a refused delete as one to repeat](bug-unapplied-hides-conditions.md)
 - [An undecided version could not be deleted](bug-undecided-version-blocks-its-key.md)
+- [A head gave a bucket's objects to the next owner of its name](bug-backup-reads-later-credentials.md)
+- [A restore that got 507 kept the cluster full](bug-failed-restore-stops-expiry.md)
+- [A head had objects that were deleted before its run](bug-head-has-deleted-objects.md)
+- [A head had the tags or the lock of another moment](bug-head-has-other-tags.md)
+- [A prune deleted the only copy of a lost value whose tags or lock had changed](bug-prune-deletes-a-retagged-value.md)
+- [The cure for damage deleted the only sound head](bug-prune-deletes-the-full-head.md)
+- [`verify` beside `prune` reported damage](bug-prune-passes-for-damage.md)
+- [`restore --keep` left an older value on top of the cluster's own](bug-restore-buries-a-kept-value.md)
+- [`restore --keep` removed a version whose tags the cluster had changed](bug-restore-discards-new-tags.md)
+- [A restore could not finish once its renumbered appends were lost or trimmed](bug-restore-loses-renumbered-appends.md)
+- [A restore mixed two buckets of one name](bug-restore-mixes-buckets.md)
+- [A restore removed a value that the head only lacked](bug-restore-removes-a-lacking-value.md)
+- [A new cluster accepted keys that were revoked after the newest head](bug-restore-revives-later-revocations.md)
+- [`cluster upgrade` made a copy of a write take effect again](bug-write-id-lost-at-upgrade.md)
 
 ### Wrong answers
 
@@ -484,6 +503,26 @@ the README's [known issues](../README.md#known-issues).
 - [Small ways in which commands did or said the wrong thing](bug-small-untruths-of-commands.md)
 - [A tail gave heartbeats as lines, dropped `was_latest`, and refused a bucket's key](bug-tail-misreports-the-log.md)
 - [The example transcoder skipped segments after a trim](bug-transcoder-skips-after-trim.md)
+- [A front's backlog ended a stream, and erased an event's beginning](bug-backlog-taken-for-silence.md)
+- [A command's write landed after the command had ended](bug-commands-write-late.md)
+- [A copy told a date that it did not have](bug-copy-tells-another-date.md)
+- [A moment's doubt about the time did lasting harm](bug-doubt-about-the-time-lasts.md)
+- [A bit that flips in a write's key is stored](bug-flipped-key-is-stored.md)
+- [A healthy cluster began a new branch](bug-killed-run-begins-a-branch.md)
+- [A server's old copy of the configuration decided who may do what](bug-old-configuration-decides-rights.md)
+- [One sender's clock shut out other senders' writes](bug-one-sender-shuts-out-others.md)
+- [A recording ended up empty at a server](bug-overtaken-put-empties-recording.md)
+- [A panic could travel from server to server with its request](bug-panic-travels-with-its-request.md)
+- [A redundant encoder that starts again from 0 is ignored](bug-restart-from-0-is-discarded.md)
+- [A restart was taken for a sliding window](bug-restart-taken-for-a-slide.md)
+- [After a restart, the default history lost lines that were minutes old](bug-restart-trims-the-last-hour.md)
+- [Runs built on a head whose parent had been pruned](bug-run-builds-on-a-broken-head.md)
+- [A quota, and a bucket with tags, could be set by half](bug-settings-happen-by-half.md)
+- [A silent upload held its viewers](bug-silent-upload-holds-its-viewers.md)
+- [Tests that had been loosened, could not fail, or never ran](bug-tests-that-forgave.md)
+- [The upgrade from format 10 replayed an expiry differently](bug-upgrade-replays-expiry-with-a-suffix.md)
+- [Copies of a write took effect twice, or got different answers](bug-write-id-ignored.md)
+- [Listings repeated versions, and markers were misreported](bug-wrong-answers-about-versions.md)
 
 ### Security, and clients that harm others
 
@@ -632,6 +671,8 @@ the README's [known issues](../README.md#known-issues).
 - [One flipped bit forked a voter, and nobody noticed](bug-voters-are-never-compared.md)
 - [The voters moved to full servers](bug-voters-move-to-full-servers.md)
 - [After a recovery from an heir's index, the voters could never move again](bug-voters-never-move-again.md)
+- [Behind a balancer, reads wait at a frozen server](bug-balancer-holds-reads-at-frozen-server.md)
+- [Both balancers hung ffmpeg 4.4](bug-balancers-hang-ffmpeg-4.md)
 
 ### Low latency and redundant encoders
 
@@ -651,6 +692,13 @@ the README's [known issues](../README.md#known-issues).
 - [A streamed stub could be cached for an hour](bug-streamed-stub-is-cached.md)
 - [A stub replaced a whole encrypted segment](bug-stub-replaces-whole-segment.md)
 - [A stopped encoder of a VOD playlist ends the stream](bug-vod-encoder-ends-the-stream.md)
+- [The cure for damage failed if the newest manifest was damaged](bug-damaged-manifest-ends-a-branch.md)
+- [A gap erases the beginning of an event that does not say it is one](bug-gap-erases-an-untyped-event.md)
+- [A finished DASH event had a restarted encoder's length](bug-manifest-has-restarted-encoders-length.md)
+- [A reload of nginx cuts a persistent encoder off](bug-nginx-reload-cuts-persistent-encoder.md)
+- [An encrypted stub stays if its playlist overtakes it, and a server dies](bug-overtaken-stub-outlives-a-server.md)
+- [An encrypted stub stayed if its playlist overtook it](bug-playlist-overtakes-its-stub.md)
+- [Removing an old version of a playlist caused a false 409](bug-removed-version-overtakes-playlist.md)
 
 ### Tests that failed by chance
 
