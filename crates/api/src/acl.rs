@@ -1,8 +1,11 @@
 //! A bucket's ACL. Formats before 12 stored a `bool`, and the first two variants are still encoded as one.
 
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
-use crate::BucketSetting;
+use crate::{BucketConfig, BucketSetting};
 
 /// What a bucket's ACL lets anyone do.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -72,4 +75,37 @@ impl<'de> Deserialize<'de> for Acl {
             [Acl::Private, Acl::Open, Acl::Listable].into_iter().find(|it| *it as u8 == number);
         known.ok_or_else(|| de::Error::custom("an unknown ACL"))
     }
+}
+
+type Configs = BTreeMap<String, Arc<BucketConfig>>;
+
+/// A configuration in a snapshot's JSON. Clients from before level 12 need a `bool` as its ACL, and so take
+/// a listable bucket for a private one.
+#[derive(Serialize, Deserialize)]
+struct Shown {
+    #[serde(flatten)]
+    config: BucketConfig,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_listable: bool,
+}
+
+pub(crate) fn show_configs<S: Serializer>(configs: &Configs, to: S) -> Result<S::Ok, S::Error> {
+    if !to.is_human_readable() {
+        return configs.serialize(to);
+    }
+    to.collect_map(configs.iter().map(|(name, config)| {
+        let (acl, is_listable) = (Acl::from(config.acl == Acl::Open), config.acl == Acl::Listable);
+        (name, Shown { config: BucketConfig { acl, ..BucketConfig::clone(config) }, is_listable })
+    }))
+}
+
+pub(crate) fn read_configs<'de, D: Deserializer<'de>>(from: D) -> Result<Configs, D::Error> {
+    if !from.is_human_readable() {
+        return Configs::deserialize(from);
+    }
+    let whole = |(name, Shown { config, is_listable })| {
+        let acl = if is_listable { Acl::Listable } else { config.acl };
+        (name, Arc::new(BucketConfig { acl, ..config }))
+    };
+    Ok(BTreeMap::<String, Shown>::deserialize(from)?.into_iter().map(whole).collect())
 }

@@ -204,6 +204,8 @@ pub struct Snapshot {
     /// The log had been trimmed before this position.
     pub trimmed_before: Position,
     /// The buckets.
+    #[serde(serialize_with = "crate::acl::show_configs")]
+    #[serde(deserialize_with = "crate::acl::read_configs")]
     pub buckets: BTreeMap<String, Arc<BucketConfig>>,
     /// The serial number of the point at which anyone but a restore last configured a bucket.
     pub configured_at: u64,

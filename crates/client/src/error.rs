@@ -95,8 +95,11 @@ impl Error {
 
     /// The failure of a long copy or completion, which comes in the body once the status has been sent.
     pub(crate) fn after_200(address: &str, body: &[u8]) -> Option<Error> {
-        let text = str::from_utf8(body).ok()?;
-        let root = text.split_once("?>").map_or(text, |(_, rest)| rest).trim_start();
+        let text = str::from_utf8(body).ok()?.trim_start();
+        let root = match text.strip_prefix("<?xml") {
+            Some(declared) => declared.split_once("?>")?.1.trim_start(),
+            None => text,
+        };
         let has_code = |code: &str| root.contains(&format!("<Code>{code}</Code>"));
         let known = [
             ("PreconditionFailed", 412),

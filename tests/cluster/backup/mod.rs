@@ -1,5 +1,6 @@
 //! `shardwright backup`, with another cluster as its store.
 
+mod answers;
 mod appended;
 mod attempts;
 mod changed_versions;
