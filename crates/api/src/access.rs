@@ -138,6 +138,11 @@ pub struct Credential {
     pub secret: Secret,
 }
 
+impl Credential {
+    /// The issuer of the key that a recovery makes.
+    pub const RECOVERY: &str = "cluster recover";
+}
+
 /// The key that signed an administrative request. It goes into the request's Raft record, so that
 /// the request and any revocation of the key are decided in one order.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

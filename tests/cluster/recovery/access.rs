@@ -1,7 +1,7 @@
 //! `cluster recover` cannot know which keys, tokens and public buckets the lost history had withdrawn.
 
 use anyhow::ensure;
-use shardwright_api::{Access, BackupChange};
+use shardwright_api::{Access, Acl, BackupChange, BucketConfig};
 use shardwright_client::{
     ClusterFile, Config, CredentialKind, Expiry, Grant, NewCredential, Right,
 };
@@ -178,6 +178,22 @@ async fn a_bucket_that_is_closed_again_after_a_recovery_is_not_opened_by_a_confi
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_bucket_that_an_earlier_release_opened_is_opened_again_by_its_acl() {
+    let mut cluster = with_object().await;
+    let config = BucketConfig { acl: Acl::Open, ..BucketConfig::default() };
+    let open = BackupChange::Configure { bucket: BUCKET.into(), config, is_suspended: false };
+    cluster.client().change_for_backup(&open).await.unwrap();
+    cluster.settled().await;
+    recover_from_the_first(&mut cluster, "--yes").await;
+    assert_eq!(status(&cluster, "GET", "/k", |it| it).await, 403);
+    for (acl, of_viewer) in [("public-read", 200), ("private", 403), ("public-read", 403)] {
+        set_acl(&cluster, acl).await;
+        cluster.settled().await;
+        assert_eq!(status(&cluster, "GET", "/k", |it| it).await, of_viewer, "{acl}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_founding_key_that_the_lost_history_revoked_gives_way_to_a_new_key() {
     let mut cluster = with_object().await;
     let founder = cluster.credentials();
@@ -229,6 +245,8 @@ async fn only_the_key_in_the_cluster_file_stays_in_force_unless_a_new_one_is_ask
         assert_eq!(with_key(&cluster, &successor).await, of_successor);
         assert_eq!(with_key(&cluster, &key_in_file(&cluster)).await, 200);
     }
+    let listed = run(&cluster, "key list").await;
+    assert!(listed.contains("cluster recover") && !listed.contains("restored"), "{listed}");
     let mut last =
         shardwright(&format!("key revoke {} --cluster", key_in_file(&cluster).access_key));
     assert!(fails(last.arg(&path)).await.contains("the last admin key"));

@@ -61,9 +61,14 @@ pub async fn current(service: &dyn Service, name: &str) -> S3Result<Arc<BucketCo
     }
 }
 
-/// Whether a request for the ACL `public-read` has anything to change. A bucket that it opened before
-/// level 12 stays open, since tools repeat their settings. No other is ever opened in that way.
-pub async fn needs_public_acl(service: &dyn Service, name: &str) -> S3Result<bool> {
+/// The ACL that a request for `public-read` has to set, if any. A bucket that it opened before level 12
+/// stays open, since tools repeat their settings, or is opened again if a recovery has suspended that.
+/// No other is ever opened in that way.
+pub async fn public_acl_to_set(service: &dyn Service, name: &str) -> S3Result<Option<Acl>> {
+    let keyring = service.current_keyring().await.map_err(from_service)?;
+    if keyring.suspended.buckets.get(name).is_some_and(|it| it.contains(&Acl::Open.setting())) {
+        return Ok(Some(Acl::Open));
+    }
     let config = service.current_bucket(name).await.map_err(from_service)?;
     match config.is_some_and(|config| config.acl == Acl::Open) {
         false if service.level() < Acl::LISTABLE_LEVEL => Err(s3_error!(
@@ -71,7 +76,7 @@ pub async fn needs_public_acl(service: &dyn Service, name: &str) -> S3Result<boo
             "a bucket can get the ACL public-read only after `shardwright cluster upgrade`; \
              to let anyone read its objects, use `shardwright bucket open` or a policy"
         )),
-        is_open => Ok(!is_open),
+        is_open => Ok((!is_open).then_some(Acl::Listable)),
     }
 }
 
@@ -313,10 +318,11 @@ impl S3 for Configs {
             (None, Some(acl)) => policy::is_public(owner(), &acl.grants.unwrap_or_default())?,
             _ => return Err(s3_error!(InvalidRequest, "give either x-amz-acl or a document")),
         };
-        if is_public && !needs_public_acl(&*self.0, &request.input.bucket).await? {
-            return Ok(S3Response::new(PutBucketAclOutput::default()));
-        }
-        let acl = if is_public { Acl::Listable } else { Acl::Private };
+        let acl = match is_public {
+            true => public_acl_to_set(&*self.0, &request.input.bucket).await?,
+            false => Some(Acl::Private),
+        };
+        let Some(acl) = acl else { return Ok(S3Response::new(PutBucketAclOutput::default())) };
         self.set(admin, request.input.bucket, acl.setting()).await
     }
 

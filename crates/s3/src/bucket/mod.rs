@@ -66,7 +66,7 @@ impl S3 for Buckets {
         let is_public =
             acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
         if is_public {
-            config::needs_public_acl(&*self.service, &bucket).await?;
+            config::public_acl_to_set(&*self.service, &bucket).await?;
         }
         // Before level 12, the tags need a record of their own.
         let is_whole = tags.is_empty() || write_id::settles(&*self.service);

@@ -33,7 +33,7 @@ fn new_key() -> Arc<Credential> {
         id,
         label: "the operator's key".into(),
         created_ms: UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
-        issuer: Some("cluster recover".into()),
+        issuer: Some(Credential::RECOVERY.into()),
         grant: Grant::everywhere(Right::Admin),
         class: None,
         secret: Secret(secret),
