@@ -3,10 +3,14 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
-use shardwright_client::{Config, CredentialKind, Grant, IssuedCredential, NewCredential, Right};
+use shardwright_client::{
+    Config, CredentialKind, Grant, IssuedCredential, NewCredential, Right, Versioning,
+};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Clocks, Cluster, Request, eventually, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, Cluster, Request, eventually, expect_failure, run, shardwright, succeeds,
+};
 
 const DAY_S: i64 = 86_400;
 
@@ -268,4 +272,20 @@ async fn a_machine_that_was_suspended_beside_a_dead_server_does_not_outvote_the_
     let listed = eventually("a list", async || Ok(cluster.at(1).credentials().await?)).await;
     let created_ms = listed.iter().find(|it| it.id == id).unwrap().created_ms.unwrap();
     assert!(created_ms + 2000 > asked_ms, "it is dated {} ms early", asked_ms - created_ms);
+}
+
+#[tokio::test]
+async fn a_rewind_to_a_time_keeps_a_write_whose_wrong_date_has_since_passed() {
+    let (mut cluster, clocks) = start(1).await;
+    let client = cluster.client();
+    client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    put_in_doubt(&mut cluster, &clocks, 10).await;
+    eventually("a put", async || Ok(client.put(BUCKET, "film", "").await?)).await;
+    sleep(Duration::from_secs(11)).await;
+    let mut rewind = shardwright(&format!("bucket rewind {BUCKET} --to-time 10s --yes --cluster"));
+    let (status, _, said) = run(rewind.arg(cluster.site.dir())).await;
+    assert!(status.success() || said.contains("a clock was wrong"), "{said}");
+    let film = eventually("an answer", async || Ok(client.head(BUCKET, "film").await?)).await;
+    let verdict = film.map(drop).ok_or_else(|| anyhow::anyhow!("an earlier write was undone"));
+    expect_failure("rewind-believes-a-wrong-date", "was undone", verdict);
 }

@@ -1,5 +1,6 @@
 //! Undoing a mistake with the commands: `bucket rewind`, and single versions.
 
+use std::cmp::Ordering;
 use std::convert::identity;
 use std::process::Command;
 use std::sync::OnceLock;
@@ -7,7 +8,7 @@ use std::time::Instant;
 
 use md5::{Digest, Md5};
 use shardwright_api::TAGS_HEADER;
-use shardwright_client::{Condition, LogQuery, Position, Versioning};
+use shardwright_client::{Condition, LogLine, LogQuery, Position, Versioning};
 
 use crate::harness::{BUCKET, Cluster, MIB, Process, Value, fails, run, shardwright, succeeds};
 use crate::mirror::proxy::{serve, withholding};
@@ -264,6 +265,44 @@ async fn the_early_times_of_expiries_do_not_mislead_a_rewind_to_a_time() {
     for line in lines.iter_mut().filter(|line| line.position > mistake) {
         (line.time, line.cause) = (Some("2001-01-01T00:00:00.000Z".into()), Some("expiry".into()));
     }
+    let said = succeeds(&mut rewind_by_log(cluster, lines, &time).await).await;
+    assert!(said.contains("would restore 1 objects"), "{said}");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lines_that_a_fast_clock_dated_do_not_take_a_rewind_too_far() {
+    let cluster = &versioned().await;
+    let client = cluster.client();
+    put(cluster, &["a/film"; 20].join(" "), "0").await;
+    put(cluster, "a/film", "1").await;
+    let good = client.log_end().await.unwrap();
+    put(cluster, "a/film", "2").await;
+    let lines = client.read_log(LogQuery::from(1)).await.unwrap();
+    let rewind = async |[before, of_good, after]: [u32; 3]| {
+        let mut lines = lines.clone();
+        for line in &mut lines {
+            let year = match line.position.cmp(&good) {
+                Ordering::Less => before,
+                Ordering::Equal => of_good,
+                Ordering::Greater => after,
+            };
+            line.time = Some(format!("{year}-01-01T00:00:00.000Z"));
+        }
+        let mut command = rewind_by_log(cluster, lines, "2002-01-01T00:00:00Z").await;
+        command.arg("--yes");
+        command
+    };
+    for years in [[2001, 2009, 2003], [2001, 2999, 2999]] {
+        let said = fails(&mut rewind(years).await).await;
+        assert!(said.contains("a clock was wrong"), "{said}");
+    }
+    assert_holds(cluster, "a/film=2").await;
+    succeeds(&mut rewind([2009, 2001, 2003]).await).await;
+    assert_holds(cluster, "a/film=1").await;
+}
+
+/// A rewind to a time, which is shown these lines as the log.
+async fn rewind_by_log(cluster: &Cluster, lines: Vec<LogLine>, time: &str) -> Command {
     let server = cluster.endpoint(0).to_owned();
     let proxy = serve(move |request| {
         let query = request.head.strip_prefix("GET /shardwright/log?from=");
@@ -279,9 +318,7 @@ async fn the_early_times_of_expiries_do_not_mislead_a_rewind_to_a_time() {
             format!("HTTP/1.1 200 OK\r\nconnection: close\r\n\r\n{page}").into()
         }
     });
-    let rewind = format!("bucket rewind B --to-time {time} --endpoints {}", proxy.await);
-    let said = succeeds(&mut command(cluster, &rewind)).await;
-    assert!(said.contains("would restore 1 objects"), "{said}");
+    command(cluster, &format!("bucket rewind B --to-time {time} --endpoints {}", proxy.await))
 }
 
 /// One request's own retries end after 12 s.

@@ -1,11 +1,14 @@
 //! Finding the position that the log had reached at a time.
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Position, Refusal};
 use time::format_description::well_known::Rfc3339;
 use time::{Duration, OffsetDateTime};
 
 use crate::client::units;
+
+/// Clocks that count as right may differ by this much.
+const TOLERANCE: Duration = Duration::seconds(2);
 
 pub fn parse(text: &str) -> Result<OffsetDateTime, &'static str> {
     let ago = |seconds: u32| OffsetDateTime::now_utc() - Duration::seconds(seconds.into());
@@ -16,7 +19,46 @@ pub fn parse(text: &str) -> Result<OffsetDateTime, &'static str> {
 
 /// A position after every line up to that time which this client is shown, and before the others.
 pub async fn position_at(client: &Client, time: OffsetDateTime, end: Position) -> Result<Position> {
-    // The answer is in `low..=high`. It is sure once a line, or the log's start, shows that `low` is no later.
+    let (start, mut is_sure) = lower_bound(client, time, end).await?;
+    // A line that was ordered while the clocks disagreed has the latest time that it could be. Any
+    // line after it can show that it was earlier, so all of them are read.
+    let now = OffsetDateTime::now_utc();
+    let (mut position, mut next_time, mut ceiling) = (start, None, now);
+    let note = |line: &LogLine| {
+        match time_of(line) {
+            Some(at) if at > time => {
+                next_time.get_or_insert(at);
+                if !is_expiry(line) {
+                    ceiling = ceiling.min(at);
+                }
+            }
+            Some(_) if !is_expiry(line) => {
+                (position, is_sure, next_time, ceiling) = (line.position, true, None, now);
+            }
+            at if next_time.is_none() && line.op != LogOp::Recover => {
+                (position, is_sure) = (line.position, at.is_some());
+            }
+            _ => {}
+        }
+        false
+    };
+    first_line(client, (start + 1, end), note).await?;
+    ensure!(is_sure, "the log's times do not go back that far; give --to-position");
+    if next_time.is_some_and(|at| at - ceiling > TOLERANCE) {
+        bail!(
+            "a clock was wrong, so the writes after position {position} may be from before that \
+             time; see `shardwright log read --long`, and give --to-position"
+        );
+    }
+    Ok(position)
+}
+
+/// A position that is no later than the answer, and whether a line or the log's start shows that.
+async fn lower_bound(
+    client: &Client,
+    time: OffsetDateTime,
+    end: Position,
+) -> Result<(Position, bool)> {
     let (mut low, mut high, mut is_sure) = (0, end, true);
     while low < high {
         let from = high - (high - low) / 2;
@@ -34,17 +76,7 @@ pub async fn position_at(client: &Client, time: OffsetDateTime, end: Position) -
             },
         }
     }
-    // Up to the first later line, there are now only expiries, and lines without a time.
-    let is_later = |line: &LogLine| {
-        let is_later = time_of(line) > Some(time);
-        if !is_later && line.op != LogOp::Recover {
-            (low, is_sure) = (line.position, line.time.is_some());
-        }
-        is_later
-    };
-    first_line(client, (high + 1, end), is_later).await?;
-    ensure!(is_sure, "the log's times do not go back that far; give --to-position");
-    Ok(low)
+    Ok((low, is_sure))
 }
 
 fn time_of(line: &LogLine) -> Option<OffsetDateTime> {
