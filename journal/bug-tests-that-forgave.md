@@ -6,7 +6,7 @@
 |---|---|---|
 | `a_new_leader_inherits_a_long_uncommitted_tail` | It demanded 100 inherited writes of 5,000, and accepted unknown answers and a leader that had resigned. | It is the original test again: all 5,000 on twelve disks, and no answer before the kill. Two internal settings, `uncommitted_bytes` and `resign_after_ms`, lift the limits that made the tail depend on the machine's speed. The suite runs it alone. |
 | `an_urgent_task_passes_a_long_queue` | It had been replaced by a test of the watchdog. | Both exist. A round in which another thread has stood in is played again. |
-| `a_cluster_grows_from_3_to_5_to_9_under_load_while_servers_are_killed` | The old leader came back before the move. | It misses both moves. If the status says that a move waits for it, as after a stall of the other voters, the round is finished and checked, but does not count. One of three must. |
+| `a_cluster_grows_from_3_to_5_to_9_under_load_while_servers_are_killed` | The old leader came back before the move. | It misses both moves again. |
 | `the_leaders_log_stays_bounded_while_a_majority_cannot_write` | An empty log passed if the leader had gone. | The round is repeated, five times at most, until the log has its evidence. The bound holds in each. |
 | `each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_failed_request` | Its load had lost its deletes and its largest value, and one binary played both releases. | Both are back, and the suite builds the last release from the history. |
 | `a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes` | With the flaw `ReadWithWrites` planted, it still passed. | It also bounds reads at the leader, and catches that flaw. Over 24 seeds, for the three intervals, they took at most 5.1, 11.1 and 18.2 ms, and with the flaw at least 6.1, 14.3 and 26.2. |

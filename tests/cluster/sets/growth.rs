@@ -1,11 +1,10 @@
 //! Growing a cluster by replacing its set with a larger one, with the commands of `docs/growing.md`.
 //! The simulator strikes at every moment of a move; this kills real servers at each step.
 
-use anyhow::ensure;
 use std::fs;
 
 use super::{MIX, Scene};
-use crate::harness::{Cluster, KIB, Values, eventually, fails, shardwright, succeeds};
+use crate::harness::{Cluster, KIB, Values, fails, shardwright, succeeds};
 use crate::history::Mix;
 
 pub(super) fn command(cluster: &Cluster, arguments: &str) -> std::process::Command {
@@ -16,17 +15,6 @@ pub(super) fn command(cluster: &Cluster, arguments: &str) -> std::process::Comma
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cluster_grows_from_3_to_5_to_9_under_load_while_servers_are_killed() {
-    for _ in 0..3 {
-        if grow_twice().await {
-            return;
-        }
-    }
-    panic!("every time, a move has waited for the old leader");
-}
-
-/// Returns whether both moves ended without the old leader. If the machine stalls the other voters, they
-/// overrule that one as after a restart, and a move must then wait for it.
-async fn grow_twice() -> bool {
     let mut cluster = Cluster::with_room_for(3, 17).await;
     for size in [5, 9] {
         cluster.add_set_of(size).await;
@@ -34,7 +22,6 @@ async fn grow_twice() -> bool {
     let mut scene = Scene::of(cluster);
     let traffic = scene.traffic(Mix { clients: 6, ..MIX }).await;
     let Scene { cluster, recorder } = &mut scene;
-    let mut has_waited = false;
     for set in [1, 2] {
         let (old, new) = (cluster.set(set - 1), cluster.set(set));
         let leader = cluster.leader().await;
@@ -51,26 +38,13 @@ async fn grow_twice() -> bool {
         recorder.advance(20).await;
         cluster.kill(&new[1..2]);
         cluster.start(&new[..2]);
-        let waits = eventually("the move to end, or to wait for the old leader", async || {
-            let status = cluster.at(new[2]).status().await?;
-            let mut problems = status.sets.iter().filter_map(|it| it.problem.as_ref());
-            let waits = problems.any(|it| it.contains(&format!("until server {leader} is back")));
-            ensure!(waits || status.voting_set == set as u16, "{status:?}");
-            Ok(waits)
-        });
-        if waits.await {
-            has_waited = true;
-            cluster.start(&[leader]);
-        }
         let said = succeeds(&mut command(cluster, &format!("move-voters --to-set {set}"))).await;
         assert!(said.contains(&format!("of its {} servers may fail", new.len())), "{said}");
         cluster.serving().await;
 
         let victims = [cluster.leader().await];
         assert!(new.contains(&victims[0]), "server {victims:?} leads");
-        if !cluster.running().contains(&leader) {
-            cluster.start(&[leader]);
-        }
+        cluster.start(&[leader]);
         cluster.kill(&victims);
         cluster.serving().await;
         let leaving = cluster.release(&old);
@@ -86,7 +60,6 @@ async fn grow_twice() -> bool {
     recorder.advance(20).await;
     traffic.finish().await;
     scene.check().await;
-    !has_waited
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
