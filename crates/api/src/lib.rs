@@ -335,6 +335,12 @@ pub trait Mending: Send {
 /// A value on its way in. Dropping it before [`Upload::finish`] stores nothing.
 #[async_trait]
 pub trait Upload: Send {
+    /// Under overload, waits until the value is worth reading. Others then wait for this upload, so the
+    /// caller must push its bytes at once, or report a [stall](Upload::on_stall).
+    async fn wait_unread(&mut self) -> Result<()> {
+        Ok(())
+    }
+
     /// Adds the next bytes. Waits while earlier ones are dispersed, so memory stays bounded.
     async fn push_checksummed(&mut self, bytes: Checksummed) -> Result<()>;
 

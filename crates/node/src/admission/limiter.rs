@@ -190,6 +190,14 @@ impl Permit {
         self
     }
 
+    /// Stops the clock of a request that was never served, and so has delivered nothing.
+    pub(crate) fn abandon(&mut self) {
+        self.start = None;
+        if let Some(turn) = self.turn.take() {
+            turn.abandon();
+        }
+    }
+
     /// Ends the request, and lowers the limit to its minimum. The bytes count as in flight until
     /// the permit is dropped.
     pub(super) fn back_off(&mut self) {

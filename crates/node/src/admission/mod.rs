@@ -7,7 +7,7 @@
 //!   takes, with their bodies unread, so that their clients see backpressure and no errors.
 //! - Bulk writes go last in the link queue. Where they fill other queues, such as a disk's, while
 //!   the set has live writes, they [back off](backoff).
-//! - Where the links are slow enough to be paced, live writes also wait for them at a [`turnstile`].
+//! - Where links or processors are too slow for that, live writes also wait at a [`turnstile`].
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
@@ -16,6 +16,7 @@
 mod backoff;
 mod buffer;
 mod limiter;
+mod pace;
 mod turnstile;
 
 use std::pin::{Pin, pin};
@@ -117,7 +118,7 @@ impl WriteAdmission {
             let time = settings.queue_delay() + limiter::ROUND_TRIPS * peers.least_round_trip();
             (rate as f64 * time.as_secs_f64() * own_links / cost) as u64
         };
-        self.turnstile.set_window(peers.outbound.bytes_per_s().map(window_bytes));
+        self.turnstile.set_link_window(peers.outbound.bytes_per_s().map(window_bytes));
     }
 
     /// The classes of write that this gateway has had lately.

@@ -1,13 +1,16 @@
-//! The line for the links.
+//! The line for the links and the processors.
 //!
-//! The limiter admits a flood before any of it is late. On slow links, or while many servers are
-//! down, even its minimum is seconds of work, and what is late is sent again. So only a
+//! The limiter admits a flood before any of it is late. On slow links or few cores, or while many
+//! servers are down, even its minimum is seconds of work, and what is late is sent again. So only a
 //! *window* of values is dispersed at once. The others wait here, where they cost the links nothing,
 //! even if their clients leave. A burst therefore only waits, however small the window is.
 //!
 //! Once the line is long and late, or a client has left it, the newest value goes first, since its
 //! client will still be there for the answer. Only a value that has been passed over for seconds, in
 //! a line that is still long, is refused. That wait also keeps its body from coming again at once.
+//!
+//! While there is a line, an upload may join it with its body unread. Otherwise the digests of values
+//! that are never stored could take all the processors' time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -21,10 +24,11 @@ use shardwright_runtime::settings::Settings;
 use tokio::sync::oneshot;
 
 use super::limiter::MIN_BYTES;
+use super::pace::Pace;
 
 /// Smaller values, such as playlists, do not wait. The limiter bounds them by their fixed cost.
 const SMALL_BYTES: u64 = 16 << 10;
-/// A line is long if it has more windows than this, or more than the limiter takes for load.
+/// A line is long if it has more of the links' windows than this, or more than the limiter takes for load.
 const LONG_WINDOWS: u64 = 8;
 
 /// The path to a principal in the tree of clients.
@@ -40,11 +44,14 @@ pub(super) struct Turn {
     turnstile: Arc<Turnstile>,
     client: Client,
     number: u64,
+    /// When its write was started, and how much had been delivered by then.
+    start: Option<(Moment, u64)>,
 }
 
 struct State {
     /// `None` while the link's rate is unknown.
-    window_bytes: Option<u64>,
+    link_window_bytes: Option<u64>,
+    pace: Pace,
     late_after: Duration,
     patience: Duration,
     lines: BTreeMap<Principal, Line>,
@@ -57,8 +64,10 @@ struct State {
 #[derive(Default)]
 struct Line {
     waiting: VecDeque<Waiter>,
+    waiting_bytes: u64,
     /// The bytes in the window, by the numbers of their turns.
     admitted: BTreeMap<u64, u64>,
+    admitted_bytes: u64,
     last_admission: u64,
 }
 
@@ -76,46 +85,63 @@ impl Turnstile {
         Arc::new(Turnstile { env: env.clone(), state: Mutex::new(State::new(settings)) })
     }
 
-    /// Without a window, nothing waits.
-    pub(super) fn set_window(&self, bytes: Option<u64>) {
+    pub(super) fn set_link_window(&self, bytes: Option<u64>) {
         let mut state = self.state.lock();
-        if std::mem::replace(&mut state.window_bytes, bytes) != bytes {
+        if std::mem::replace(&mut state.link_window_bytes, bytes) != bytes {
             state.advance(self.env.now());
         }
     }
 
-    /// Joins the line with a pack that has arrived, unless it need not.
+    pub(super) fn has_line(&self) -> bool {
+        self.state.lock().lines.values().any(|line| !line.waiting.is_empty())
+    }
+
+    /// Joins the line with a pack, unless it need not.
     pub(super) fn join(
         self: &Arc<Self>,
         client: Client,
         bytes: u64,
         is_first_pack: bool,
     ) -> Option<impl Future<Output = Result<Turn>> + use<>> {
-        let mut state = self.state.lock();
-        state.window_bytes.filter(|_| bytes > SMALL_BYTES)?;
+        let mut state = (bytes > SMALL_BYTES).then(|| self.state.lock())?;
         let (number, admitted) = state.join(client, bytes, is_first_pack, self.env.now());
-        let turn = Turn { turnstile: self.clone(), client, number };
+        let turn = Turn { turnstile: self.clone(), client, number, start: None };
         Some(async { admitted.await.map(|()| turn).map_err(|_| Error::Overloaded) })
+    }
+}
+
+impl Turn {
+    /// Starts the clock, whose time sizes the window.
+    pub(super) fn start(mut self) -> Turn {
+        let Turnstile { env, state } = &*self.turnstile;
+        self.start = Some((env.now(), state.lock().pace.delivered_bytes()));
+        self
+    }
+
+    /// Ends a turn whose write was never made, and so says nothing about the cluster.
+    pub(super) fn abandon(mut self) {
+        self.start = None;
     }
 }
 
 impl Drop for Turn {
     fn drop(&mut self) {
         let Turnstile { env, state } = &*self.turnstile;
-        state.lock().leave(self.client, self.number, env.now());
+        state.lock().leave(self.client, self.number, self.start, env.now());
     }
 }
 
 impl Line {
-    fn admitted_bytes(&self) -> u64 {
-        self.admitted.values().sum()
+    fn take(&mut self, at: usize) -> Option<Waiter> {
+        self.waiting.remove(at).inspect(|waiter| self.waiting_bytes -= waiter.bytes)
     }
 }
 
 impl State {
     fn new(settings: &Settings) -> State {
         State {
-            window_bytes: None,
+            link_window_bytes: None,
+            pace: Pace::new(settings.queue_delay(), settings.write_memory_bytes),
             late_after: settings.queue_delay(),
             patience: settings.request_timeout() * 3 / 8,
             lines: BTreeMap::new(),
@@ -135,21 +161,25 @@ impl State {
         self.events += 1;
         let (number, (admit, admitted)) = (self.events, oneshot::channel());
         let waiter = Waiter { number, bytes, since: now, is_first_pack, admit };
-        self.lines
-            .entry(client.group(Tier::Principal).into())
-            .or_default()
-            .waiting
-            .push_back(waiter);
+        let line = self.lines.entry(client.group(Tier::Principal).into()).or_default();
+        line.waiting.push_back(waiter);
+        line.waiting_bytes += bytes;
         self.advance(now);
         (number, admitted)
     }
 
-    fn leave(&mut self, client: Client, number: u64, now: Moment) {
+    fn leave(&mut self, client: Client, number: u64, start: Option<(Moment, u64)>, now: Moment) {
+        let admitted_bytes = self.admitted_bytes();
         let principal = client.group(Tier::Principal);
         let Some(line) = self.lines.get_mut(principal) else { return };
-        line.admitted.remove(&number);
+        if let Some(bytes) = line.admitted.remove(&number) {
+            line.admitted_bytes -= bytes;
+            if let Some((at, delivered_before)) = start {
+                self.pace.note(bytes, now - at, delivered_before, admitted_bytes - bytes);
+            }
+        }
         if let Ok(at) = line.waiting.binary_search_by_key(&number, |it| it.number) {
-            line.waiting.remove(at);
+            line.take(at);
             self.newest_first_since.get_or_insert(now);
         }
         if line.admitted.is_empty() && line.waiting.is_empty() {
@@ -158,36 +188,41 @@ impl State {
         self.advance(now);
     }
 
+    fn admitted_bytes(&self) -> u64 {
+        self.lines.values().map(|line| line.admitted_bytes).sum()
+    }
+
     /// Admits values until the window is full. The last may overfill it, so none is too large.
     fn advance(&mut self, now: Moment) {
-        let window_bytes = self.window_bytes.unwrap_or(u64::MAX);
-        while self.lines.values().map(Line::admitted_bytes).sum::<u64>() <= window_bytes
+        let window_bytes = self.link_window_bytes.unwrap_or(u64::MAX).min(self.pace.window_bytes());
+        while self.admitted_bytes() <= window_bytes
             && self.decide_one(now).is_some()
         {}
     }
 
     /// Admits or refuses a value of the principal that has least in the window, if any waits.
     fn decide_one(&mut self, now: Moment) -> Option<()> {
-        let waiting = || self.lines.values().flat_map(|line| &line.waiting);
-        let is_late = waiting().any(|it| now > it.since + self.late_after);
-        let is_long = self.window_bytes.is_some_and(|window| {
-            waiting().map(|it| it.bytes).sum::<u64>() > (window * LONG_WINDOWS).min(2 * MIN_BYTES)
-        });
+        let mut oldest = self.lines.values().filter_map(|line| line.waiting.front());
+        let is_late = oldest.any(|it| now > it.since + self.late_after);
+        let long_bytes = self.link_window_bytes.map_or(u64::MAX, |window| window * LONG_WINDOWS);
+        let waiting_bytes: u64 = self.lines.values().map(|line| line.waiting_bytes).sum();
+        let is_long = waiting_bytes > long_bytes.min(2 * MIN_BYTES);
         let reversed_at = self.newest_first_since.or(is_long.then_some(now)).filter(|_| is_late);
         self.newest_first_since = reversed_at;
         let lines = self.lines.values_mut().filter(|line| !line.waiting.is_empty());
-        let line = lines.min_by_key(|line| (line.admitted_bytes(), line.last_admission))?;
+        let line = lines.min_by_key(|line| (line.admitted_bytes, line.last_admission))?;
         let is_overdue = |at: Moment| now > at.max(line.waiting[0].since) + self.patience;
         let next = match (line.waiting.iter().position(|it| !it.is_first_pack), reversed_at) {
             (Some(begun), _) => begun,
             (None, Some(at)) if !is_overdue(at) => line.waiting.len() - 1,
-            (None, Some(_)) if is_long => return line.waiting.pop_front().map(drop),
+            (None, Some(_)) if is_long => return line.take(0).map(drop),
             (None, _) => 0,
         };
-        let waiter = line.waiting.remove(next)?;
+        let waiter = line.take(next)?;
         self.events += 1;
         line.last_admission = self.events;
         line.admitted.insert(waiter.number, waiter.bytes);
+        line.admitted_bytes += waiter.bytes;
         _ = waiter.admit.send(());
         Some(())
     }
@@ -211,7 +246,7 @@ mod tests {
 
     impl Links {
         fn new() -> Links {
-            let state = State { window_bytes: Some(900_000), ..State::new(&Settings::default()) };
+            let state = State { link_window_bytes: Some(900_000), ..State::new(&Settings::default()) };
             Links { state, now: Moment::ZERO, waiting: Vec::new(), served: Vec::new(), refused: 0 }
         }
 
@@ -239,7 +274,7 @@ mod tests {
                 self.now += Duration::from_millis(100);
                 for (client, waited, number) in admitted {
                     self.served.push((client, waited.as_millis() / 100));
-                    self.state.leave(client, number, self.now);
+                    self.state.leave(client, number, None, self.now);
                 }
             }
         }
@@ -283,7 +318,7 @@ mod tests {
         links.offer(Client::default(), 6, true);
         links.run(10, 1);
         let (client, _, number, _) = links.waiting.remove(1);
-        links.state.leave(client, number, links.now);
+        links.state.leave(client, number, None, links.now);
         links.run(5, 1);
         assert_eq!(links.waits(client)[11..], [1; 4]);
         links.run(100, 1);

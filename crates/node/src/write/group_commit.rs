@@ -51,7 +51,7 @@ struct QueuedWrite {
     client: oneshot::Sender<Result<Committed>>,
     _memory: Reservation,
     /// A batch goes on after its clients have left, and so must keep their places in the limiter.
-    _permit: Option<Permit>,
+    permit: Option<Permit>,
 }
 
 impl Queue {
@@ -67,9 +67,10 @@ impl Queue {
 
     /// Drops the writes whose clients have gone.
     fn drop_abandoned(&mut self) {
-        self.writes.retain(|write| {
+        self.writes.retain_mut(|write| {
             let is_abandoned = write.client.is_closed();
             if is_abandoned {
+                write.permit.iter_mut().for_each(Permit::abandon);
                 self.bytes -= write.pending.value.bytes.len();
             }
             !is_abandoned
@@ -95,7 +96,7 @@ impl GroupCommit {
         permit: Option<Permit>,
     ) -> Result<Committed> {
         let (client, committed) = oneshot::channel();
-        self.waiting.lock().push(QueuedWrite { pending, client, _memory: memory, _permit: permit });
+        self.waiting.lock().push(QueuedWrite { pending, client, _memory: memory, permit });
         self.arrived.notify_one();
         committed.await.unwrap_or_else(|_| Err(errors::stopping()))
     }

@@ -146,7 +146,10 @@ impl<'a> Payload<'a> {
         let connection = self.connection().clone();
         let mut stalled = StalledUpload::new(&connection, self.budgets().slow_uploads.clone());
         let upload = service.upload_as(connection.client(), self.declared_bytes, self.class);
-        let upload = upload.await;
+        let mut upload = upload.await;
+        if let Ok(upload) = &mut upload {
+            upload.wait_unread().await.map_err(from_service)?;
+        }
         let upload = if self.is_patient { Patient::around(upload) } else { upload };
         let mut upload = upload.map_err(from_service)?;
         if let Some((streams, put)) = self.streamed.take().map(|streamed| *streamed) {
