@@ -11,6 +11,7 @@ use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::restart;
 use shardwright_core::voting::poll::Standing;
+use shardwright_env::Moment;
 use shardwright_runtime::rpc::message::Commit;
 use shardwright_runtime::rpc::peers::Responder;
 use shardwright_store::archive::{ArchiveFile, Bookmark};
@@ -105,7 +106,12 @@ pub(super) struct Flight {
     pub(super) bytes: u64,
     /// The same, with all that was in flight before it.
     pub(super) queued_bytes: u64,
+    /// When the first of those was sent.
+    pub(super) queued_at: Moment,
+    pub(super) sent_at: Moment,
     pub(super) took: Duration,
+    /// Otherwise it was given up, and its time says nothing of how fast the link is.
+    pub(super) has_arrived: bool,
 }
 
 /// A snapshot that has been copied, and the message with which to give it to Raft.

@@ -66,7 +66,7 @@ pub(super) async fn delete_long_keys(cluster: &Arc<Cluster>, gateway: usize, key
 /// Three followers lack 6 MB each, which the leader's link takes nearly two seconds to carry.
 #[test]
 fn writes_do_not_wait_while_returning_voters_catch_up() {
-    run_on_sizes(&[(9, 4)], Settings::default(), async |cluster: Arc<Cluster>| {
+    run_on_sizes(&[(9, 40)], Settings::default(), async |cluster: Arc<Cluster>| {
         end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
         let leader = cluster.leader().expect("a leader");

@@ -53,6 +53,7 @@ impl Driver {
         confirmation::receive(&mut self.confirmation, &mut self.raft, &message, round)
             .map_err(|WentBack| Stop::went_back(sender))?;
         self.throttle.receive(&message);
+        self.rationing.receive(&self.shared, &message);
         full_disk::probe_after_commit(&self.shared, &mut self.raft, &message);
         if self.must_shed(&message) {
             return Ok(());

@@ -13,12 +13,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use raft::eraftpb::Message;
+use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::membership::server_of;
 use shardwright_core::recovery::timers::ELECTION_TIMEOUT;
 use shardwright_core::voting::raft::{RaftView, Replica};
-use shardwright_env::Lane;
+use shardwright_env::{Lane, Moment};
 
 use crate::voter::event::{Event, Flight};
 use crate::voter::library::RaftNode;
@@ -41,11 +41,29 @@ pub(super) struct Rationing {
     inherited: u64,
     limit_bytes: u64,
     flying_bytes: u64,
+    /// When each of those flights was sent, in order.
+    departures: Vec<Moment>,
     /// How long the last append to each follower took.
     took: BTreeMap<ServerId, Duration>,
+    /// When each follower last answered.
+    answered_at: BTreeMap<ServerId, Moment>,
 }
 
 impl Rationing {
+    pub(super) fn receive(&mut self, shared: &Shared, message: &Message) {
+        use MessageType::{MsgAppendResponse, MsgHeartbeatResponse};
+        if matches!(message.msg_type, MsgAppendResponse | MsgHeartbeatResponse) {
+            self.answered_at.insert(server_of(message.from), shared.context.env.now());
+        }
+    }
+
+    /// A voter that has just returned may answer Raft, and so be sent entries, before its first ping.
+    fn is_alive(&self, shared: &Shared, peer: ServerId) -> bool {
+        let is_recent = |&at| shared.context.env.since(at) < ELECTION_TIMEOUT / 2;
+        shared.context.peers.stage_of(peer).is_some()
+            || self.answered_at.get(&peer).is_some_and(is_recent)
+    }
+
     /// Has a leader send what there is room for. Call this when all of Raft's messages have left.
     pub(super) fn feed(&mut self, shared: &Shared, raft: &mut RaftNode) {
         if !raft.is_leader() {
@@ -64,7 +82,7 @@ impl Rationing {
             it.id != raft.id()
                 && !it.is_paused
                 && raft.log().is_rationed(it.next)
-                && is_alive(shared, server_of(it.id))
+                && self.is_alive(shared, server_of(it.id))
         };
         let mut waiting = Vec::from_iter(raft.replicas().filter(waits));
         // A quorum is had soonest by finishing one follower after another, unless its own link is slow.
@@ -84,34 +102,49 @@ impl Rationing {
     /// Counts bytes that have just been sent, until the link has carried them. Raft's own answer would
     /// wait for the follower's disk, and might never come.
     pub(super) fn note_sent(&mut self, shared: &Arc<Shared>, to: ServerId, bytes: u64) {
-        if bytes == 0 || !is_alive(shared, to) {
+        if bytes == 0 || !self.is_alive(shared, to) {
             return;
         }
         self.flying_bytes += bytes;
         let (task, queued_bytes, sent_at) =
             (shared.clone(), self.flying_bytes, shared.context.env.now());
+        self.departures.push(sent_at);
+        let queued_at = self.departures[0];
         shared.crew.spawn_urgent(async move {
             let (env, peers) = (&task.context.env, &task.context.peers);
-            env.timeout(LONGEST_FLIGHT, peers.flush(to, Lane::Order)).await;
-            let flight = Flight { to, bytes, queued_bytes, took: env.since(sent_at) };
+            let has_arrived =
+                env.timeout(LONGEST_FLIGHT, peers.flush(to, Lane::Order)).await == Some(true);
+            let flight = Flight {
+                to,
+                bytes,
+                queued_bytes,
+                queued_at,
+                sent_at,
+                took: env.since(sent_at),
+                has_arrived,
+            };
             task.tell(Event::Landed(flight)).await;
         });
     }
 
     pub(super) fn note_landed(&mut self, shared: &Shared, raft: &RaftNode, flight: Flight) {
+        self.flying_bytes -= flight.bytes;
+        let departure = self.departures.iter().position(|&at| at == flight.sent_at);
+        self.departures.remove(departure.expect("each flight lands once"));
+        self.took.insert(flight.to, flight.took);
+        // If the follower was away for part of that time, the flight has not measured the link.
+        if shared.context.peers.heard_for(flight.to, |_| true) < Some(flight.took) {
+            return;
+        }
         let delay = if raft.has_committed_in_term() { SERVING_DELAY } else { ELECTION_TIMEOUT / 2 };
         let allowed = delay + 2 * shared.context.peers.least_round_trip();
-        let bytes = flight.queued_bytes as f64 * allowed.div_duration_f64(flight.took);
+        let queue_time = flight.sent_at - flight.queued_at + flight.took;
+        let bytes = flight.queued_bytes as f64 * allowed.div_duration_f64(queue_time);
+        let bytes =
+            if flight.has_arrived { bytes as u64 } else { self.limit_bytes.min(bytes as u64) };
         // However slow the flights are, a follower must gain on the log.
-        let sent_at = shared.context.env.now().saturating_sub(flight.took);
-        let before = raft.log().last_of_oldest(|_, arrived, _| arrived < sent_at);
+        let before = raft.log().last_of_oldest(|_, arrived, _| arrived < flight.sent_at);
         let before = self.inherited.max(before.map_or(0, |last| last.index));
-        self.limit_bytes = LEAST_BYTES.max(bytes as u64).max(3 * raft.log().bytes_after(before));
-        self.flying_bytes -= flight.bytes;
-        self.took.insert(flight.to, flight.took);
+        self.limit_bytes = LEAST_BYTES.max(bytes).max(3 * raft.log().bytes_after(before));
     }
-}
-
-fn is_alive(shared: &Shared, peer: ServerId) -> bool {
-    shared.context.peers.stage_of(peer).is_some()
 }

@@ -277,11 +277,7 @@ impl Peers {
 
     /// For how long a peer has been alive without a break, if it is alive and its report passes a
     /// test.
-    pub(super) fn heard_for(
-        &self,
-        peer: ServerId,
-        passes: impl Fn(&Report) -> bool,
-    ) -> Option<Duration> {
+    pub fn heard_for(&self, peer: ServerId, passes: impl Fn(&Report) -> bool) -> Option<Duration> {
         let all = self.heard.lock();
         let heard = all.get(&peer).filter(|heard| self.is_alive(heard) && passes(&heard.report))?;
         Some(self.env.since(heard.since))

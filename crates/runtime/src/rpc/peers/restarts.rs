@@ -14,7 +14,7 @@ use shardwright_env::Lane;
 use tokio::sync::oneshot;
 
 use super::Peers;
-use crate::rpc::message::{Body, Notice, Request};
+use crate::rpc::message::{Body, Notice, Reply, Request};
 
 /// A log tail larger than this is kept off the ordering lane. There it would delay the pings and
 /// answers by which the other voters judge its sender to be healthy.
@@ -64,13 +64,14 @@ impl Peers {
         self.flying_tails.lock().remove(&(to, lane));
     }
 
-    /// Waits until all that has been handed to a connection has arrived, or is lost.
-    pub async fn flush(self: &Arc<Self>, to: ServerId, lane: Lane) {
+    /// Waits until all that has been handed to a connection has arrived, or may be lost. Says
+    /// whether it has arrived.
+    pub async fn flush(self: &Arc<Self>, to: ServerId, lane: Lane) -> bool {
         let mut echoes = FuturesUnordered::new();
         loop {
             echoes.push(self.call(to, lane, Request::Echo));
-            if self.env.timeout(self.ping_interval, echoes.next()).await.is_some() {
-                return;
+            if let Some(reply) = self.env.timeout(self.ping_interval, echoes.next()).await {
+                return !matches!(reply, Some(Reply::Refused));
             }
         }
     }
