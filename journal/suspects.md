@@ -79,7 +79,7 @@ Things that were once seen, or found by reading, and what became of each.
 | One server that pings, but does nothing else, stops a drain or the recovery of a lost disk. | It did not show, in 45 simulated runs of two sets of five with 40 small values, one seed each. The leader, a follower or a subscriber had a hung disk, or its lanes for upkeep, reads or writes stalled, singly and together. A drain ended within 9 s, and a wiped voter or subscriber was `up` within 31 s. |
 | The limit on records refuses deletes for good, or stops expiry. | It did not show, on real servers whose voters had full disks of 16 MiB. Twelve clients deleted 4,652 keys of 1,000 bytes, halving each request that got 507, and about 125 at once were taken. A lifecycle rule removed as many in a second. Writes resumed after both. |
 | A subscriber's feed waits behind repair. | [A bug](bug-subscriber-behind-upkeep.md), fixed. It showed behind merging. |
-| Simulator seed 5009584 never settles with `--spoil-tables`. | The check is wrong, and the seed still fails it. That option makes every server write wrong tables for ever, also while the run waits for `settled`, so [each merge leaves work for the next](simulator.md#after-the-canvass). Promise 5 does not cover a fault in all servers that never ends, and one right table would end the cycle. No value was lost or read wrongly. |
+| Simulator seed 5009584 never settles with `--spoil-tables`. | [A bug](bug-merging-part-of-a-pack-never-ends.md), whose cause is removed. |
 | In simulator seed 5100379 with `--fill`, a full voter never came back. | The check was wrong. [That voter](simulator.md#a-voter-that-filled-long-before-the-others) had no room for its log, and said so, and went on when it was given some. The schedule adds room only by a figure, which only a wait for a snapshot gives. At `e24a6906` the seed takes another course, and passes. |
 | With F down, one server whose link is full fails reads through the others. | It did not show. With two of five down, links of 150 Mbit/s, and 64 or 200 viewers of 8 MiB at one server, all 78 reads through another took at most 1 s. So did all 42 with 12 of 25 down. A server admits only what its link carries in a second. |
 | One throttled server makes large reads 50 times slower. | True with packs of 256 KiB, and only a matter of speed. Once the budget for hedges is spent, each pair of packs waits 400 ms, which with the usual packs is still 20 MB/s. No read fails or stands still: `a_download_keeps_moving_beside_a_server_whose_fragments_never_come`. |

@@ -7,7 +7,7 @@ mod common;
 use shardwright_erasure::Shape;
 use shardwright_sim::{Flaw, Options, Schedule, run, run_seeds};
 
-use crate::common::{passes_and_reaches, threads};
+use crate::common::{passes, passes_and_reaches, threads};
 
 #[test]
 fn seeds_pass_when_every_deleted_value_is_left_to_part_gc() {
@@ -21,6 +21,13 @@ fn seeds_pass_when_tables_of_contents_are_wrong() {
     let options = Options { spoil_tables: true, ..Options::default() };
     let search = "server: searching the index for values that their packs do not list";
     passes_and_reaches(150, options, &[search, "stop: removed"]);
+}
+
+#[test]
+fn merging_ends_although_every_table_is_wrong() {
+    let shape = Shape::new(3).ok();
+    let options = Options { shape, defer_frees: true, spoil_tables: true, ..Options::default() };
+    passes(5_009_584..5_009_585, options);
 }
 
 #[test]

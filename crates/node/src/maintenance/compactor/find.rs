@@ -31,6 +31,14 @@ pub(super) struct Found {
     pub(super) values: Vec<LiveExtent>,
 }
 
+impl Found {
+    /// Leaves out the values of the packs that also hold some which were not found.
+    pub(super) fn keep_whole_packs(&mut self) {
+        let partial = BTreeSet::from_iter(self.packs.iter().filter(|it| !it.1).map(|it| it.0));
+        self.values.retain(|value| !partial.contains(&value.extent.pack));
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Search {
     /// The packs that the current pass over the index looks for. The pass resumes at the key

@@ -167,7 +167,9 @@ impl Compactor {
     async fn merge(&mut self) -> Result<bool> {
         let Some(round) = self.plan_merging() else { return Ok(false) };
         self.note_begun(&round);
-        let found = self.find(&round.packs).await?;
+        let mut found = self.find(&round.packs).await?;
+        // The rest of a pack would be compacted into a small one, which would be due for merging again.
+        found.keep_whole_packs();
         let context = &self.context;
         let catalog = self.order.set_view().catalog;
         let soon_ms = context.peers.time().latest_ms.saturating_add(self.merge_after_ms());
