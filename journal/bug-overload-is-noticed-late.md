@@ -12,4 +12,8 @@
 
 **Test.** The scenarios `a_flood_on_a_slow_link_is_served_from_its_first_seconds` and `a_crowd_that_repeats_at_once_is_served_steadily_on_slow_links`.
 
-**What is left.** The simulator has no processor time, and its links carry no client's body. So this does nothing that we have shown for servers with far too few cores, or for [refused bodies that fill the links](swamped-links.md#the-problem). `servers_on_one_core_serve_a_crowd_steadily` shows the first, and is expected to fail.
+**What is left.** The simulator has no processor time, and its links carry no client's body. [Servers with few cores](bug-overload-on-few-cores.md) have a fix of their own. These cases remain:
+
+- Values of up to 16 KiB do not wait at the turnstile, and an attempt to send one costs nearly as much as storing it. `servers_on_one_core_serve_a_crowd_with_small_values_steadily` is expected to fail.
+- One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
+- [Repeated bodies may fill the links](swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. That has no test either.

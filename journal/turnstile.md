@@ -52,10 +52,10 @@ But a line that has turned round is less even: the unluckiest of the twelve stor
 
 - With many servers down, `SlowDown` takes 3 to 4 s to come.
 - Where a gateway's line is long, its writes end in another order than they came.
-- Links that are faster than about 2.6 Gbit/s are not paced unless `link_mbit` is set, and so have only the limiter.
+- Links that are faster than about 2.6 Gbit/s are not paced unless `link_mbit` is set, and so have only [the window that latency sets](bug-overload-on-few-cores.md).
 
 ## Refusals are not always slow
 
-`clients_that_repeat_refused_uploads_at_once_do_not_fill_the_link` runs one seed, and allows refused bodies 85% of the link. In seven seeds of eight they take 52%, but with `SCENARIO_SEEDS=8 SCENARIO=9:5` they take 154%.
+`clients_that_repeat_refused_uploads_at_once_do_not_fill_the_link` ran one seed, and allows refused bodies 85% of the link. In seven seeds of eight they take 52%, but with `SCENARIO_SEEDS=8 SCENARIO=9:5` they take 154%.
 There the first 32 writes all end late, and 178 are then refused within one second. We take those for the limiter's, which comes before the turnstile and does not wait 3 s.
-In that run the last five writes also time out, and get no `SlowDown`. Neither is mended.
+In that run the last five writes also time out, and get no `SlowDown`. Since the window is [sized before the first write](bug-overload-is-noticed-late.md), 120 seeds pass, and the test runs 40.

@@ -26,6 +26,7 @@ HEADROOM = 2
 PROMPT = (
     "examples::",
     "faults::failover::",
+    "overload::",
     "recovery::faulty_minorities::",
     "recovery::stuck_leaders::",
     "slow_clients::stalled_",

@@ -15,15 +15,14 @@ use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
 use shardwright_client::{Config, SingleClient};
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{BUCKET, Cluster, KIB, Shim, Value, eventually, within};
+use crate::harness::{BUCKET, Cluster, KIB, Shim, Value, eventually, expect_failure, within};
 
-const VALUE_BYTES: usize = 64 * KIB;
 const CALM_CLIENTS: u32 = 64;
 const CALM_ROUNDS: u32 = 16;
 /// The crowd offers this many times what the servers can store.
 const EXCESS: f64 = 6.0;
-/// The part of that capacity which must be stored in every period. A collapse leaves a hundredth.
-const LEAST_SHARE: f64 = 0.1;
+/// The part of that capacity which must be stored in every period.
+const LEAST_SHARE: f64 = 0.15;
 
 /// Confines the servers to one core, and this thread to the others, if there are any.
 fn share_one_core(cluster: &Cluster) {
@@ -51,8 +50,8 @@ fn clients(cluster: &Cluster, count: usize) -> impl Iterator<Item = (String, Sin
 }
 
 /// The time in which each of a few patient clients stores one value.
-async fn calm_round(cluster: &Cluster) -> Duration {
-    let (value, began) = (Value::fresh(VALUE_BYTES).bytes(), Instant::now());
+async fn calm_round(cluster: &Cluster, bytes: usize) -> Duration {
+    let (value, began) = (Value::fresh(bytes).bytes(), Instant::now());
     let write = async |(key, server): (String, SingleClient)| {
         for _ in 0..CALM_ROUNDS {
             eventually("a write", async || Ok(server.put(BUCKET, &key, value.clone()).await?))
@@ -63,11 +62,17 @@ async fn calm_round(cluster: &Cluster) -> Duration {
     began.elapsed() / CALM_ROUNDS
 }
 
-async fn serves_a_crowd_steadily(cluster: &Cluster) -> Result<()> {
-    let round = calm_round(cluster).await;
+fn elections(cluster: &Cluster) -> usize {
+    let won = |id| cluster.log(id).matches("this server leads").count();
+    cluster.all().into_iter().map(won).sum()
+}
+
+async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> {
+    let round = calm_round(cluster, bytes).await;
+    let elected = elections(cluster);
     let patience = (8 * round).max(Duration::from_secs(1));
     let capacity = |time: Duration| f64::from(CALM_CLIENTS) * time.div_duration_f64(round);
-    let (value, stored) = (Value::fresh(VALUE_BYTES).bytes(), Cell::new(0));
+    let (value, stored) = (Value::fresh(bytes).bytes(), Cell::new(0));
     let insist = async |(key, server): (String, SingleClient)| {
         loop {
             let answer = timeout(patience, server.put(BUCKET, &key, value.clone())).await;
@@ -92,10 +97,11 @@ async fn serves_a_crowd_steadily(cluster: &Cluster) -> Result<()> {
     // The whole crowd connects in the first period.
     let is_steady = counts[1..].iter().all(|&count| f64::from(count) >= LEAST_SHARE * possible);
     ensure!(is_steady, "only {report}");
+    ensure!(elected > 0 && elections(cluster) == elected, "the leader was not kept");
     Ok(())
 }
 
-async fn overload(down: usize) {
+async fn overload(down: usize, bytes: usize) -> Result<()> {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
     let mut cluster = Cluster::formatted(9).await;
@@ -104,20 +110,30 @@ async fn overload(down: usize) {
     cluster.kill(&cluster.all_but(&[leader])[..down]);
     share_one_core(&cluster);
 
-    let verdict = serves_a_crowd_steadily(&cluster).await;
-    crate::harness::expect_failure("overload-is-noticed-late", "were stored, of", verdict);
+    let verdict = serves_a_crowd_steadily(&cluster, bytes).await;
 
     within(Duration::from_secs(20), async || {
         for id in cluster.running() {
-            cluster.at(id).put(BUCKET, "after", Value::fresh(VALUE_BYTES).bytes()).await?;
+            cluster.at(id).put(BUCKET, "after", Value::fresh(bytes).bytes()).await?;
         }
         Ok(())
     })
     .await
     .expect("every server takes writes again");
+    verdict
 }
 
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_steadily() {
-    overload(0).await;
+    overload(0, 64 * KIB).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
+    overload(4, 128 * KIB).await.unwrap();
+}
+
+#[tokio::test]
+async fn servers_on_one_core_serve_a_crowd_with_small_values_steadily() {
+    expect_failure("overload-is-noticed-late", "were stored, of", overload(0, 16 * KIB).await);
 }

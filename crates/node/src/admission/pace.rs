@@ -8,7 +8,8 @@
 
 use std::time::Duration;
 
-const MIN_BYTES: u64 = 128 << 10;
+/// Every gateway of a set may have this much in flight, and one more value.
+const MIN_BYTES: u64 = 32 << 10;
 
 pub(super) struct Pace {
     target: Duration,
@@ -90,7 +91,7 @@ mod tests {
 
     #[test]
     fn writes_that_are_slow_under_any_load_get_their_window_back() {
-        assert_eq!(store(&mut pace(), 30, 100, |_| 600), 100);
+        assert_eq!(store(&mut pace(), 40, 100, |_| 600), 100);
     }
 
     #[test]

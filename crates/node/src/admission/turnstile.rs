@@ -195,9 +195,7 @@ impl State {
     /// Admits values until the window is full. The last may overfill it, so none is too large.
     fn advance(&mut self, now: Moment) {
         let window_bytes = self.link_window_bytes.unwrap_or(u64::MAX).min(self.pace.window_bytes());
-        while self.admitted_bytes() <= window_bytes
-            && self.decide_one(now).is_some()
-        {}
+        while self.admitted_bytes() <= window_bytes && self.decide_one(now).is_some() {}
     }
 
     /// Admits or refuses a value of the principal that has least in the window, if any waits.
@@ -246,7 +244,8 @@ mod tests {
 
     impl Links {
         fn new() -> Links {
-            let state = State { link_window_bytes: Some(900_000), ..State::new(&Settings::default()) };
+            let state =
+                State { link_window_bytes: Some(900_000), ..State::new(&Settings::default()) };
             Links { state, now: Moment::ZERO, waiting: Vec::new(), served: Vec::new(), refused: 0 }
         }
 

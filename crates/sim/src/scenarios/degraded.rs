@@ -93,7 +93,7 @@ fn overload_with_twelve_down_is_shed_and_the_links_carry_only_what_is_stored() {
 fn clients_that_repeat_refused_uploads_at_once_do_not_fill_the_link() {
     const SECONDS: u64 = 12;
     let settings = Settings { link_mbit: LINK_MBIT, ..Settings::default() };
-    run_on_sizes(&[(9, 1)], settings, |cluster| async move {
+    run_on_sizes(&[(9, 40)], settings, |cluster| async move {
         leave_a_bare_majority(&cluster).await;
         let end = cluster.world.now() + Duration::from_secs(SECONDS);
         let insist = async |seed| {

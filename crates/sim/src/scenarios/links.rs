@@ -76,9 +76,14 @@ fn servers_find_out_the_rate_of_their_links() {
 /// The burst takes the gateway's link for a third of a second, far longer than a straggler is waited for.
 #[test]
 fn a_burst_is_served_oldest_first_and_no_share_is_sent_twice() {
-    run(9, paced(), |cluster| async move {
+    run_on_sizes(&[(9, 40)], paced(), |cluster| async move {
         end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
+        // One whose disk stalled as it started is spared, and the others' shares are larger meanwhile.
+        let knows_of_none = |id| {
+            !cluster.process(id).expect("it runs").1.status().nodes.iter().any(|node| node.slow)
+        };
+        super::until(&cluster, || cluster.ids().all(knows_of_none)).await;
         cluster.network.limit_links(LINK_BYTES_PER_S);
         let values: Vec<_> = (0..6).map(|seed| Value { seed, size: PACK_BYTES }).collect();
         let (started, sent_bytes) = (cluster.world.now(), cluster.network.sent_bytes());
