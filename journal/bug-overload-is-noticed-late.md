@@ -14,6 +14,6 @@
 
 **What is left.** The simulator has no processor time, and its links carry no client's body. [Servers with few cores](bug-overload-on-few-cores.md) have a fix of their own. These cases remain:
 
-- Values of up to 16 KiB do not wait at the turnstile, and an attempt to send one costs nearly as much as storing it. `servers_on_one_core_serve_a_crowd_with_small_values_steadily` is expected to fail.
+- Values of up to 16 KiB do not wait at the turnstile, and an attempt to send one costs nearly as much as storing it. `servers_on_one_core_serve_a_crowd_with_small_values_steadily` is marked as an expected failure, but its crowd was too small to show that in its one run. With `bench put --size 4K --concurrency 8000 --attempt-timeout 1`, nine servers on one core stored between 20 and 1,691 a second.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
 - [Repeated bodies may fill the links](swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. That has no test either.
