@@ -32,7 +32,8 @@ PROMPT = (
     "slow_clients::stalled_",
 )
 # No election can end while these stall a majority's disks, so no server may be starved into starting one.
-ALONE = ("faults::failover::",)
+# The tests of overload measure a core first, so no other may take it from them afterwards.
+ALONE = ("faults::failover::", "overload::")
 # A test that takes less time than this, and less processor time, is not recorded.
 COSTLY_S = 5
 
