@@ -21,4 +21,6 @@ With 2,500 such clients, nine servers on one core of a crowded machine then stor
 **Cost.** On any link, `SlowDown` may now take 3 s to come, and a long line is served newest first. A client that leaves while its body is unread is not noticed, so its connection stays for up to 4 s.
 The window begins wide, so that no burst waits on a fast cluster, and a sudden crowd therefore gets little stored for its first 3 to 6 s. We have not measured the highest rate again.
 
-**Test.** `servers_on_one_core_serve_a_crowd_steadily` and `a_bare_majority_on_one_core_serves_a_crowd_steadily`. [Some overload still ends in collapse](bug-overload-is-noticed-late.md).
+**Test.** `servers_on_one_core_serve_a_crowd_steadily` and `a_bare_majority_on_one_core_serves_a_crowd_steadily`. They tell the builds apart poorly. They demand 307 values in the worst period. On a crowded machine the old servers stored 165 to 688, and so mostly pass; the new ones stored 844 to 1,992.
+Run together on two cores, where each crowd takes the other servers' core, the second once failed with 74. So the suite runs them alone.
+[Some overload still ends in collapse](bug-overload-is-noticed-late.md).
