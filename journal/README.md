@@ -282,6 +282,8 @@ the README's [known issues](../README.md#known-issues).
 - [A front that is killed loses its spool](bug-killed-front-loses-its-spool.md)
 - [Old versions expired late, or never](bug-old-versions-expire-late.md)
 - [A copy onto itself undid a change of tags](bug-self-copy-undoes-tags.md)
+- [A rewind to a time undoes a write that a fast clock dated](bug-rewind-believes-a-wrong-date.md)
+- [A rewind to a time went back to an old clock fault](bug-rewind-goes-back-to-a-clock-fault.md)
 
 ### Backups and disaster recovery
 
@@ -440,6 +442,10 @@ the README's [known issues](../README.md#known-issues).
 - [A restore removed a value that the head only lacked](bug-restore-removes-a-lacking-value.md)
 - [A new cluster accepted keys that were revoked after the newest head](bug-restore-revives-later-revocations.md)
 - [`cluster upgrade` made a copy of a write take effect again](bug-write-id-lost-at-upgrade.md)
+- [After a recovery, setting `public-read` again shut out the viewers](bug-acl-after-recovery-shuts-out-viewers.md)
+- [One key's name stopped every backup](bug-key-name-stops-backups.md)
+- [One `public-read` bucket stopped the last release's backups](bug-listable-bucket-stops-earlier-backups.md)
+- [A recovery's key was listed as restored](bug-recovery-key-has-wrong-issuer.md)
 
 ### Wrong answers
 

@@ -92,6 +92,7 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
     let (revoked_key, good_key) = (admin_key(&cluster).await, admin_key(&cluster).await);
     let (revoked_token, good_token) = (token(&cluster).await, token(&cluster).await);
     set_acl(&cluster, "public-read").await;
+    run(&cluster, "bucket open test").await;
     leave_behind(&mut cluster).await;
     let revoke = async |cluster: &Cluster| {
         run(cluster, &format!("key revoke {}", revoked_key.access_key)).await;
@@ -110,6 +111,7 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
     };
     assert_eq!(statuses().await, ([403, 403], [403, 403]));
     assert_eq!(status(cluster, "GET", "", |it| it).await, 403);
+    assert_eq!(status(cluster, "GET", "/k", |it| it).await, 403);
     assert_eq!(with_token(cluster, &token(cluster).await).await, 200);
     let suspended = run(cluster, "key confirm").await;
     assert!(
@@ -128,6 +130,7 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
     assert_eq!(statuses().await, ([403, 200], [403, 200]));
     assert_eq!(with_token(cluster, &lost_token).await, 403);
     assert_eq!(status(cluster, "GET", "", |it| it).await, 200);
+    assert_eq!(status(cluster, "GET", "/k", |it| it).await, 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

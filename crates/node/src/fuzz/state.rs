@@ -229,8 +229,13 @@ fn live_through(random: &mut StdRng, index: &Arc<dyn Index>) -> (State, Vec<Reco
     let (mut state, _) = machine.publish();
     let mut records = Vec::new();
     let mut mutants = 0;
-    for _ in 0..400 {
-        let sound = any_record(random, &state.meta).encode();
+    // About half of the runs reach the current level, at any point.
+    let raised_at = random.random_range(0..400);
+    for turn in 0..400 {
+        let sound = match turn == raised_at {
+            true => Record::Found(Format::CURRENT).encode(),
+            false => any_record(random, &state.meta).encode(),
+        };
         let bytes = if random.random() { mutate(random, &sound) } else { sound.clone() };
         let Some(record) = Record::decode(&bytes) else { continue };
         // A later release's level is meant to stop this one.
