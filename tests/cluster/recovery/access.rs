@@ -91,8 +91,8 @@ async fn no_key_token_or_public_bucket_works_after_a_recovery_until_it_is_confir
     let mut cluster = with_object().await;
     let (revoked_key, good_key) = (admin_key(&cluster).await, admin_key(&cluster).await);
     let (revoked_token, good_token) = (token(&cluster).await, token(&cluster).await);
-    set_acl(&cluster, "public-read").await;
     run(&cluster, "bucket open test").await;
+    set_acl(&cluster, "public-read").await;
     leave_behind(&mut cluster).await;
     let revoke = async |cluster: &Cluster| {
         run(cluster, &format!("key revoke {}", revoked_key.access_key)).await;

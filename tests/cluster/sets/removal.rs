@@ -1,10 +1,11 @@
 //! A server that is down while its set is replaced.
 
 use std::fs;
+use std::time::Duration;
 
 use anyhow::Context;
 
-use crate::harness::{Cluster, eventually, shardwright, succeeds};
+use crate::harness::{Cluster, shardwright, succeeds, within};
 
 #[tokio::test]
 async fn a_removed_server_that_knows_no_later_set_exits_although_the_voters_have_restarted() {
@@ -35,6 +36,8 @@ async fn a_removed_server_that_knows_no_later_set_exits_although_the_voters_have
     fs::write(path, config).unwrap();
     cluster.start(&[0]);
     let mut server = cluster.release(&[0]).remove(0);
-    let status = eventually("it to exit", async || server.ended().context("it stays up")).await;
+    let status = within(Duration::from_secs(8), async || server.ended().context("it stays up"))
+        .await
+        .unwrap();
     assert!(status.success(), "it ended with {status}");
 }
