@@ -733,6 +733,7 @@ the README's [known issues](../README.md#known-issues).
 - [Many sets, and a year of data](scaling-runs.md)
 - [The main job, measured against `16c6663`](main-job.md), and [a fair comparison with SeaweedFS and the roofline](seaweedfs.md)
 - Profiles: [25 small machines](small-machines.md), [CPU for each request](cpu-per-request.md), [the cost of a byte](cost-of-a-byte.md), and [memory](memory.md)
+- [What the fixes of level 12 cost](cost-of-level-12.md)
 - Earlier versions: [the baseline](baseline.md), commit `d21590e`, and [the versions up to `80c4248`](earlier-figures.md)
 
 ### Compatibility

@@ -1,0 +1,15 @@
+# What the fixes of level 12 cost the main job
+
+Processor time did not change measurably. The p99 of reads of 4 MiB rose from 30 to 35 ms at the median, with ranges that overlap.
+
+`BENCH_DIR=/dev/shm benchmarks/bench live --rate 400 --duration 20` ran 25 servers on 32 idle cores, with the two builds in turn, after a warm-up of each. The data was on tmpfs, so this says nothing of disks, nor of the highest rate.
+`f5d59128` lacks the last changes to admission, for [overload on few cores](bug-overload-on-few-cores.md). Every run stored 400 MB/s with no failure or wrong answer.
+
+| build | p99 in ms: put | get | put of 4 MiB | get of 4 MiB | CPU s for each GB |
+|---|---|---|---|---|---|
+| `6bfd556f` | 60.9 | 24.3 | 66.6 | 29.7 | 37.6 |
+| `f5d59128` | 61.7 | 24.8 | 63.0 | 34.6 | 38.0 |
+| `6bfd556f` | 64.8 | 25.9 | 71.2 | 34.0 | 38.4 |
+| `f5d59128` | 60.9 | 24.6 | 63.5 | 38.4 | 37.0 |
+| `6bfd556f` | 60.2 | 23.8 | 69.1 | 29.8 | 37.5 |
+| `f5d59128` | 62.7 | 25.0 | 67.1 | 33.5 | 38.1 |
