@@ -284,6 +284,7 @@ the README's [known issues](../README.md#known-issues).
 - [A copy onto itself undid a change of tags](bug-self-copy-undoes-tags.md)
 - [A rewind to a time undoes a write that a fast clock dated](bug-rewind-believes-a-wrong-date.md)
 - [A rewind to a time went back to an old clock fault](bug-rewind-goes-back-to-a-clock-fault.md)
+- [A returning voter could still stall writes, and depose the leader](bug-returning-voter-escapes-the-ration.md)
 
 ### Backups and disaster recovery
 
@@ -679,6 +680,8 @@ the README's [known issues](../README.md#known-issues).
 - [After a recovery from an heir's index, the voters could never move again](bug-voters-never-move-again.md)
 - [Behind a balancer, reads wait at a frozen server](bug-balancer-holds-reads-at-frozen-server.md)
 - [Both balancers hung ffmpeg 4.4](bug-balancers-hang-ffmpeg-4.md)
+- [Merging could rewrite the same values for ever](bug-merging-part-of-a-pack-never-ends.md)
+- [Servers with few cores stored almost nothing for a crowd](bug-overload-on-few-cores.md)
 
 ### Low latency and redundant encoders
 
