@@ -353,11 +353,12 @@ async fn an_aborted_mark_hides_no_lost_write_of_its_own_second() {
     keep_both(&mut source).await;
     put(&source, "lost", "acknowledged").await;
     succeeds(&mut command(&source, &copy, "--once")).await;
-    let dates = progress(&source).unwrap()["marked"].take();
+    let listed = copy.client().list(BUCKET, &Default::default()).await.unwrap().objects;
+    let date = listed.into_iter().find(|it| it.key == "lost").unwrap().last_modified;
     abort_marks(&copy).await;
     take_both_back(&mut source).await;
     let mut state = progress(&source).unwrap();
-    state["marked"] = dates;
+    *state["marked"].get_mut(BUCKET).unwrap() = date.into();
     fs::write(source.site.path("mirror/progress.json"), state.to_string()).unwrap();
     write_and_trim(&source).await;
     assert!(fails(&mut command(&source, &copy, "--once")).await.contains("has been aborted"));
