@@ -30,6 +30,8 @@ class Plan(NamedTuple):
     has_light_load: bool = True
 
 
+TRUSTING = {"trust_disks_after_boot": "true"}
+"""With this, any F+1 voters serve within 20 s of a power cut."""
 PLANS = {}
 Stage = TypeVar("Stage")
 

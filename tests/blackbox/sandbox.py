@@ -133,6 +133,13 @@ class Sandbox(Cluster):
         for server in servers:
             _run("umount", self.nodes[server]["data_dir"])
             self._mount(server)
+            self._lose_bookmark(server)
+
+    def _lose_bookmark(self, server: int) -> None:
+        """It is in the machine's memory, which a power cut empties."""
+        cluster = re.search(r'(?m)^cluster = "(.*)"', Path(self.nodes[server]["config"]).read_text())[1]
+        for bookmark in Path("/dev/shm").glob(f"shardwright-{cluster}-{server}-*"):
+            bookmark.unlink()
 
     def stop(self):
         super().stop()

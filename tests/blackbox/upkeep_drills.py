@@ -13,7 +13,7 @@ from pathlib import Path
 
 import readback
 from disk_drills import crc_change
-from drill import READ_S, plan, wait_for
+from drill import READ_S, TRUSTING, plan, wait_for
 from operations import DRAIN_S
 from recorder import succeeded
 from restarts import FIRST_BYTES
@@ -81,7 +81,7 @@ def take_the_last_blocks(drill):
         victims = drill.destroy_disks_once_up(sparing=victims)
 
 
-@plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
+@plan(has_own_disks=True, tuning={"merge_after_ms": 1000, **TRUSTING})
 def cut_the_power_during_repairs(drill):
     """F servers lose their disks. The power fails during their repair, and again the moment that they are up. Then F others are lost."""
     victims = []

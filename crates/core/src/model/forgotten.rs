@@ -7,7 +7,7 @@
 use serde::{Deserialize, Serialize};
 use shardwright_api::Sent;
 
-/// The most balancers, or runs of one, that were told apart for a token before format 12.
+/// The most balancers, or runs of one, that a token's common bound tells apart.
 const MOST_SENDERS: usize = 16;
 
 /// Bounds on the forgotten writes of one token.
@@ -34,11 +34,6 @@ pub(crate) fn bounds(latest: Sent, sent: Sent) -> bool {
 }
 
 impl Forgotten {
-    /// Holds a sender's last date against all senders.
-    pub(crate) fn merge(&mut self, latest: Sent) {
-        self.others_ms = self.others_ms.max(Some(latest.ms));
-    }
-
     pub(crate) fn add(&mut self, sent: Sent) {
         match self.latest.iter_mut().find(|latest| latest.sender == sent.sender) {
             Some(latest) => {

@@ -8,6 +8,7 @@ use shardwright_api::{
 };
 use shardwright_core::model::contest::Ruling::{self, Loses, NeedsMerging, Wins};
 use shardwright_core::model::contest::{Bid, Contest};
+use shardwright_core::model::stored::Format;
 
 use crate::repeats::once;
 use crate::story::{Story, delete, put, put_if};
@@ -17,7 +18,12 @@ const A: u64 = 1;
 const B: u64 = 2;
 
 fn redundant() -> Story {
-    let mut story = Story::new();
+    redundant_at(crate::LEVEL)
+}
+
+/// Where the rules of level 12 differ, `shardwright_s3::media` tests them with real playlists.
+fn redundant_at(level: Format) -> Story {
+    let mut story = Story::at(level);
     let setting = BucketSetting::Mode { prefix: "live/".into(), mode: Mode::Redundant(true) };
     story.configure("b", setting).unwrap();
     story
@@ -49,7 +55,7 @@ impl Story {
 
 /// Each step has its second, its input, its playlist and what must become of that.
 fn publish(steps: &[(u64, u64, Window, Ruling)]) {
-    let mut story = redundant();
+    let mut story = redundant_at(Format::V11);
     for step @ &(at_s, input, window, ruling) in steps {
         let command = from(input, Content::Playlist(window), put("live/a.m3u8"));
         assert_eq!(story.ruling(at_s, command), ruling, "{step:?}");
@@ -58,7 +64,7 @@ fn publish(steps: &[(u64, u64, Window, Ruling)]) {
 
 #[test]
 fn the_first_segment_wins_and_its_duplicates_take_no_position_and_no_space() {
-    let mut story = redundant();
+    let mut story = redundant_at(Format::V11);
     let segment = |input, tag| {
         from(
             input,
@@ -100,7 +106,7 @@ fn an_uncounted_segment_is_replaced_only_if_its_own_input_alone_disowns_it() {
         (&[B], Standing::Settled, Loses),
         (&[B, A], Standing::Settled, Loses),
     ] {
-        let mut story = redundant();
+        let mut story = redundant_at(Format::V11);
         let position = story.write([segment(A), segment(B)])[0].unwrap();
         for &input in disowners {
             let disown = Command::Disown { key: key.clone() }.by(Some(Grantee::Token(input)));

@@ -24,12 +24,13 @@ fn write(story: &mut Story, time: Time, command: Command) {
 #[test]
 fn a_date_that_lies_ahead_moves_only_its_own_key_and_outlives_a_delete() {
     let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
+    let step_ms = if crate::LEVEL < Format::V12 { 1000 } else { 0 };
     let ahead_ms = NOW_MS + HOUR_MS;
     assert_eq!(dated(&mut story, Time { latest_ms: ahead_ms, ..now }, "k"), ahead_ms);
-    assert_eq!(dated(&mut story, now, "k"), ahead_ms + 1000);
+    assert_eq!(dated(&mut story, now, "k"), ahead_ms + step_ms);
     write(&mut story, now, delete("k"));
     assert_eq!(dated(&mut story, now, "j"), NOW_MS);
-    assert_eq!(dated(&mut story, now, "k"), ahead_ms + 2000);
+    assert_eq!(dated(&mut story, now, "k"), ahead_ms + 2 * step_ms);
 
     write(&mut story, now, delete("k"));
     write(&mut story, now, delete("j"));

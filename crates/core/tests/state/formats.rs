@@ -5,6 +5,7 @@ use shardwright_api::{
     BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, Position,
     PrefixPattern, Time,
 };
+use shardwright_core::model::stored::Format;
 use shardwright_core::model::ids::{
     BatchId, Incarnation, Owner, PackId, Serial, ServerId, SessionId, SetId,
 };
@@ -28,7 +29,7 @@ const LABEL: Label = Label { pack: PACK, owner: OWNER, layer: 5 };
 
 #[test]
 fn records_and_rows_are_encoded_as_they_always_were() {
-    let mut story = Story::new();
+    let mut story = Story::at(Format::V11);
     let uploads = Some(Lifetime::Days(1));
     story.rule(LifecycleRule { is_enabled: true, uploads, ..LifecycleRule::default() });
     let rule = ExpiryRule::all(&story.state.meta.catalog).next().unwrap();
@@ -75,7 +76,7 @@ fn records_and_rows_are_encoded_as_they_always_were() {
 
 #[test]
 fn dated_batches_and_what_they_store_are_encoded_as_they_always_were() {
-    let mut story = Story::new();
+    let mut story = Story::at(Format::V11);
     let writes = [once(put("k"), 1, 2), once(delete("k"), 1, 3)];
     let ordered = Some(Time { earliest_ms: 4, latest_ms: 5 });
     let record = Record::Batch(Batch { ordered, ..story.batch(1, writes) });

@@ -37,6 +37,9 @@ fn an_hour_is_kept_through_restarts_and_changes_of_the_rate_and_of_the_keys_leng
         let (kept, hour_bytes) =
             (story.state.meta.retained, sizes.iter().rev().take(366).sum::<u64>());
         assert!(kept.history_from <= positions[tick.saturating_sub(360)] + 1, "{tick}");
+        // While all keys have one length, it is at most 4,600 s.
+        let oldest = positions[tick.saturating_sub(460)];
+        assert!(tick > 2000 || kept.history_from >= oldest, "{tick}: {kept:?}");
         assert!(kept.history_bytes <= hour_bytes * 3 / 2, "{tick}: {kept:?}, {hour_bytes}");
     }
 }

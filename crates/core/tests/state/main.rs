@@ -1,40 +1,46 @@
 //! Tests that apply sequences of records to the state machine, and check the resulting states.
 
-mod backups;
-mod bounds;
-mod catalog;
-mod contents;
-mod contests;
-mod dates;
-mod doubts;
-mod expiry_rounds;
-mod formats;
+pub(crate) mod backups;
+pub(crate) mod bounds;
+pub(crate) mod catalog;
+pub(crate) mod contents;
+pub(crate) mod contests;
+pub(crate) mod dates;
+pub(crate) mod doubts;
+pub(crate) mod expiry_rounds;
+pub(crate) mod formats;
 #[path = "../common/index.rs"]
-mod index;
-mod keyring;
-mod lanes;
-mod lanes_together;
-mod last_hour;
-mod levels;
-mod lifecycle;
-mod locks;
-mod lost_values;
-mod migration;
-mod pins;
-mod planner;
-mod queries;
-mod quotas;
-mod records;
-mod repeats;
-mod replays;
-mod schedule;
-mod senders;
-mod sets;
-mod stamps;
-mod story;
-mod succession;
-mod tags;
-mod tokens;
-mod undecided;
-mod uploads;
-mod versions;
+pub(crate) mod index;
+pub(crate) mod keyring;
+pub(crate) mod lanes;
+pub(crate) mod lanes_together;
+pub(crate) mod last_hour;
+pub(crate) mod levels;
+pub(crate) mod lifecycle;
+pub(crate) mod locks;
+pub(crate) mod lost_values;
+pub(crate) mod migration;
+pub(crate) mod pins;
+pub(crate) mod planner;
+pub(crate) mod queries;
+pub(crate) mod quotas;
+pub(crate) mod records;
+pub(crate) mod repeats;
+pub(crate) mod replays;
+pub(crate) mod schedule;
+pub(crate) mod senders;
+pub(crate) mod sets;
+pub(crate) mod stamps;
+pub(crate) mod story;
+pub(crate) mod succession;
+pub(crate) mod tags;
+pub(crate) mod tokens;
+pub(crate) mod undecided;
+pub(crate) mod uploads;
+pub(crate) mod versions;
+
+use shardwright_core::model::stored::Format;
+
+/// The level at which stories begin. `before_upgrade.rs` tells them all again at the one below.
+#[allow(dead_code, reason = "that file has its own")]
+const LEVEL: Format = Format::CURRENT;

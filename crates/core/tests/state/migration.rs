@@ -139,7 +139,7 @@ fn a_bucket_whose_name_was_reused_before_the_upgrade_gets_its_own_identity() {
 
 #[test]
 fn an_expiry_of_format_10_knows_no_suffix_in_a_rules_id() {
-    let mut story = Story::new();
+    let mut story = Story::at(Format::V11);
     let mut search = story.rule(rule("")).unwrap();
     story.rule(LifecycleRule { id: "live;suffix=.ts".into(), ..rule("") });
     story.write_at(0, [put("init.mp4")]);

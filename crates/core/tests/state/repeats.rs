@@ -14,7 +14,8 @@ pub fn once(command: Command, token: u64, ms: u64) -> Command {
 fn once_as(command: Command, token: u64, sent: Sent) -> Command {
     let names = token << 32 | sent.sender << 16 | sent.count;
     let digest = (u128::from(names) << 64 | u128::from(sent.ms)).to_be_bytes();
-    command.once(Some(WriteId { token, sent, digest, series: Some([token as u8; 16]) }))
+    let series = Some([(token + (sent.sender << 2)) as u8; 16]);
+    command.once(Some(WriteId { token, sent, digest, series }))
 }
 
 #[test]
@@ -38,7 +39,7 @@ fn a_copy_that_is_older_than_the_ids_kept_is_refused_and_no_other_token_suffers(
     story.write_dated(now, once(put("j"), hostile, u64::MAX)).unwrap();
     let appended = story.write_dated(now, append(1, Some("x")));
 
-    let later = Time::exactly(NOW_MS + 3_600_000);
+    let later = story.serve_until(NOW_MS + 3_600_000);
     story.write_dated(later, delete("k")).unwrap();
     assert_eq!(story.rows_in(b"lqr"), 0);
     assert_eq!(story.write_dated(later, once(put("k"), token, 7)), Err(Refusal::TooLate));
@@ -50,8 +51,10 @@ fn a_copy_that_is_older_than_the_ids_kept_is_refused_and_no_other_token_suffers(
 fn a_balancer_whose_clock_is_behind_or_set_back_has_only_its_copies_refused() {
     let (mut story, mut now_ms) = (Story::new(), NOW_MS);
     let token = issue(&mut story, 0, None);
+    story.write_dated(Time::exactly(now_ms), put("j")).unwrap();
     let mut write_an_hour_later = |ms, sender, count| {
         now_ms += 3_600_000;
+        story.serve_until(now_ms);
         story.write_dated(Time::exactly(now_ms), put("j")).unwrap();
         let command = once_as(put("k"), token, Sent { ms, sender, count });
         story.write_dated(Time::exactly(now_ms), command).map(drop)
@@ -75,6 +78,7 @@ fn ids_last_two_minutes_however_many_follow_and_then_fall_back_to_a_million() {
     let mut sent_ms = 2..;
     let mut write_many = |story: &mut Story, count, after_ms| {
         let deletes = sent_ms.by_ref().take(count).map(|ms| once(delete("j"), token, ms));
+        story.serve_until(NOW_MS + after_ms);
         let mut batch = story.batch(1, deletes);
         batch.ordered = Some(Time::exactly(NOW_MS + after_ms));
         batch.release.below = batch.id.sequence;

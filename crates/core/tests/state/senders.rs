@@ -22,12 +22,7 @@ fn write_of(sender: u64, ms: u64) -> Command {
 
 /// Has the cluster take a write every ten seconds for so long, and returns the time after that.
 fn serve(story: &mut Story, seconds: u64) -> Time {
-    for _ in 0..seconds / 10 {
-        let mut batch = story.batch(1, [Command::DeleteBucket { bucket: "none".into() }]);
-        batch.ordered = Some(Time::exactly(story.state.meta.passed_ms + 10_000));
-        batch.release.below = batch.id.sequence;
-        story.outcome(&batch).unwrap();
-    }
+    story.serve_until(story.state.meta.passed_ms + seconds * 1000 + 1);
     Time::exactly(story.state.meta.passed_ms)
 }
 

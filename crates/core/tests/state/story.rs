@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use shardwright_api::{
-    Attributes, Command, Condition, Etag, Key, Name, Position, Refusal, Step, Time,
+    Attributes, Author, Change, Command, Condition, Etag, Key, Name, Position, Refusal, Step, Time,
 };
 use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{BatchId, PackId, ServerId, SessionId, SetId};
@@ -12,6 +12,7 @@ use shardwright_core::model::record::{Action, Batch, Cover, NewPack, Record, Sli
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::session::{Outcome, Release};
 use shardwright_core::model::set::SetView;
+use shardwright_core::model::stored::Format;
 use shardwright_core::state::machine::{Machine, PackChanges, Payload};
 use shardwright_core::state::read::State;
 use shardwright_erasure::{Level, Shape};
@@ -33,8 +34,12 @@ pub struct Story {
 }
 
 impl Story {
-    /// Entry 1 opens a session, and entry 2 creates the bucket `b` at position 1.
     pub fn new() -> Story {
+        Story::at(crate::LEVEL)
+    }
+
+    /// Entry 1 opens a session. Entry 2 raises the level, and creates the bucket `b` at position 1.
+    pub fn at(level: Format) -> Story {
         let index = Arc::new(MemoryIndex::default());
         let mut machine = Machine::open(index.clone(), Shape::new(5).unwrap()).unwrap();
         let (state, changes) = machine.publish();
@@ -54,10 +59,14 @@ impl Story {
             nonce: 7,
             seen: 0,
         });
-        assert_eq!(
-            story.write([Command::CreateBucket { bucket: "b".into(), is_public: false }]),
-            [Ok(Position(1))]
-        );
+        let mut batch =
+            story.batch(1, [Command::CreateBucket { bucket: "b".into(), is_public: false }]);
+        if level > Format::BASE {
+            batch.writes.insert(0, raise(level));
+        }
+        assert_eq!(story.positions(&batch).pop(), Some(Ok(Position(1))));
+        assert_eq!(story.state.meta.format, level);
+        story.machine.take_audit_events();
         story
     }
 
@@ -141,6 +150,16 @@ impl Story {
         self.positions(&batch)[0]
     }
 
+    /// Has the cluster take a write every ten seconds before this time, since a leap ages no write id.
+    pub fn serve_until(&mut self, time_ms: u64) -> Time {
+        for at_ms in (self.state.meta.passed_ms..time_ms).step_by(10_000).skip(1) {
+            let mut batch = self.batch(1, [Command::DeleteBucket { bucket: "none".into() }]);
+            (batch.ordered, batch.release.below) = (Some(Time::exactly(at_ms)), batch.id.sequence);
+            self.outcome(&batch).unwrap();
+        }
+        Time::exactly(time_ms)
+    }
+
     /// How many rows the tables with these letters have.
     pub fn rows_in(&self, tables: &[u8]) -> usize {
         self.state.all_rows().unwrap().iter().filter(|(key, _)| tables.contains(&key[0])).count()
@@ -161,6 +180,12 @@ impl Story {
     pub fn live_packs(&self) -> Vec<PackId> {
         self.state.packs(self.set).unwrap().into_iter().map(|(id, _)| id).collect()
     }
+}
+
+pub fn raise(Format(level): Format) -> Write {
+    let change = Change::Raise { level, ignores_down: false };
+    let action = Action::Change(Author::FoundingKey("founder".into()), change);
+    Write { action, slices: Vec::new() }
 }
 
 pub fn key(key: &str) -> Key {

@@ -99,7 +99,7 @@ fn deleting_a_bucket_revokes_its_tokens_and_no_others() {
 #[test]
 fn from_level_12_deleting_a_bucket_does_not_read_the_tokens_of_the_others() {
     let scanned_bytes = |level| {
-        let (mut story, goes) = (Story::new(), [7, 8, 900]);
+        let (mut story, goes) = (Story::at(Format::V11), [7, 8, 900]);
         for serial in 1..=1000 {
             let mut asked = new_token(0, None);
             let Change::IssueToken { token, .. } = &mut asked else { unreachable!() };

@@ -9,6 +9,7 @@ use shardwright_api::{
     BucketSetting, Command, Condition, ListRequest, Name, Position, Refusal, VersionChange,
     VersionId, Versioning, VersionsRequest,
 };
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::snapshot::is_valid_row;
 
 use crate::story::{Story, VALUE_BYTES, delete, key, put, put_if};
@@ -163,7 +164,8 @@ fn a_marker_counts_as_nothing_for_a_put_and_as_a_mismatch_for_a_delete() {
 
 #[test]
 fn a_recovery_replays_each_version_of_its_tail_and_their_old_ids_still_hold() {
-    let mut story = Story::with_versioning(Versioning::Enabled);
+    let mut story = Story::at(Format::V11);
+    story.set_versioning(Versioning::Enabled);
     story.machine.doubt_further_entries();
     let [first, second, third] =
         [(); 3].map(|()| VersionId::Value(story.write([put("k")])[0].unwrap()));

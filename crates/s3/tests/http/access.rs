@@ -202,6 +202,7 @@ fn no_answer_lets_a_browser_guess_its_type() {
 #[test]
 fn below_level_12_the_acl_opens_no_bucket_and_leaves_an_open_one_open() {
     let server = Server::start();
+    server.memory.state.lock().awaits_upgrade = true;
     let publish = |line| request(line).header("x-amz-acl", "public-read");
     server.send(request("PUT /pail/a").body("value")).expect(200);
     for line in ["PUT /pail", "PUT /pail?acl", "PUT /tub"] {

@@ -28,6 +28,8 @@ pub struct State {
     pub cut_downloads: bool,
     /// A write that is ordered just before the next upload's.
     pub overtaking: Option<(Command, Bytes)>,
+    /// The cluster's level is 11.
+    pub awaits_upgrade: bool,
     pub uploads_begun: usize,
     pub log_reads: usize,
     pub keyring_reads: usize,
@@ -92,7 +94,7 @@ impl State {
             Command::Once { .. } | Command::Sealed { .. } | Command::Refuse { .. } => {
                 unreachable!("no test here sends a write's id")
             }
-            Command::CreateTaggedBucket { .. } => unreachable!("this service is at level 11"),
+            Command::CreateTaggedBucket { .. } => unreachable!("that is tested on real servers"),
             Command::Disown { .. } | Command::Measure { .. } => {
                 unreachable!("no test here has redundant encoders")
             }
@@ -228,7 +230,7 @@ impl Service for Memory {
     }
 
     fn level(&self) -> u8 {
-        11
+        shardwright_api::SETTLING_LEVEL - u8::from(self.state.lock().awaits_upgrade)
     }
 
     async fn commit(&self, command: Command) -> Result<Receipt> {

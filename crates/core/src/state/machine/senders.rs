@@ -111,7 +111,7 @@ impl Machine {
             if is_listed {
                 let row = rows::forgotten_writes(token);
                 let mut common: Forgotten = self.buffer.get(&row)?.unwrap_or_default();
-                common.merge(latest);
+                common.add(latest);
                 self.buffer.put(row, &common);
             }
         }
