@@ -6,7 +6,7 @@
 
 **Cause.** The row of a silent sender was merged into one date, which was then held against all senders of its token. Level 11 had told sixteen of them apart.
 
-**Fix.** A silent sender joins those sixteen. Only the oldest date of seventeen is held against all. Some such bound is needed, or the rows would grow for ever.
+**Fix.** A silent sender, or playlist, joins those sixteen. Only the oldest date of seventeen is held against all. Some such bound is needed, or the rows would grow for ever.
 
 **Cost.** Up to 16 dates in each token's row.
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use shardwright_api::Key;
 use shardwright_client::Status;
 use shardwright_core::model::index::Index;
@@ -81,10 +82,34 @@ async fn writes_stop_if_no_majority_agrees() {
         tokio::join!(first.put(BUCKET, "key", Bytes::from("value")), second.get(BUCKET, "key"));
     assert!(put.is_err() && get.is_err());
 
+    cluster.kill(&[0, 1]);
+    cluster.start(&[0, 1]);
+    for id in [0, 1] {
+        let status = cluster.until(id, "a leader", |status| status.leader.is_some()).await;
+        assert!(status.problem.is_some_and(|it| it.contains("absent voters")), "the tie is forgotten");
+    }
+    assert!(cluster.at(0).put(BUCKET, "key", Bytes::from("value")).await.is_err());
+
     cluster.start(&[2]);
     says(&mut cluster, 1, "no majority has this server's").await;
     let sound = cluster.client_of(&[0, 2]);
     Values::write(&sound, [KIB]).await.check(&sound).await;
+}
+
+#[tokio::test]
+async fn a_comparison_ends_while_the_log_grows() {
+    let cluster = Cluster::new(3).await;
+    let (client, key) = (cluster.client(), "k".repeat(1000));
+    let delete = async || _ = join_all((0..100).map(|_| client.delete(BUCKET, &key))).await;
+    for _ in 0..100 {
+        delete().await;
+    }
+    let load = async {
+        loop {
+            delete().await;
+        }
+    };
+    tokio::select! { () = cluster.compared() => {}, () = load => {} }
 }
 
 #[tokio::test]

@@ -21,6 +21,8 @@ use crate::stop::Stop;
 const OUTVOTED: &str = "outvoted";
 /// The file in which the other voters keep its name.
 const DISPUTED: &str = "disputed";
+/// The file in which a voter keeps a tie.
+const TIE: &str = "tie";
 /// How often the other servers are told.
 const INTERVAL: Duration = Duration::from_secs(1);
 const ADVICE: &str = "see \"The voters' states differ\" in docs/runbooks/damage.md";
@@ -37,6 +39,11 @@ pub fn recall(context: &Context) -> Result<bool, Stop> {
         && generation >= context.peers.generation()
     {
         context.peers.dispute.update(|(known, _)| *known = dispute);
+    }
+    if let Some((generation, tie)) = notes::recall::<(Generation, _)>(context, TIE)?
+        && generation >= context.peers.generation()
+    {
+        context.peers.tie.set(tie);
     }
     let dissent = notes::recall::<Dissent>(context, OUTVOTED)?
         .filter(|dissent| !predates(dissent.comparison.index, context.peers.generation()));
@@ -75,6 +82,18 @@ pub async fn remember(context: Arc<Context>) -> Result<(), Stop> {
             saved = dispute;
         }
         context.env.sleep(INTERVAL).await;
+    }
+}
+
+/// Saves the beginning and the end of each tie, so that no restart ends one.
+pub async fn remember_ties(context: Arc<Context>) -> Result<(), Stop> {
+    let (peers, mut saved) = (&context.peers, None);
+    loop {
+        let tie = peers.tie.wait(|tie| (*tie != saved).then(|| tie.clone())).await;
+        match notes::save_note(&context, TIE, (peers.generation(), tie.clone())).await? {
+            true => saved = tie,
+            false => context.env.sleep(INTERVAL).await,
+        }
     }
 }
 

@@ -14,12 +14,18 @@ pub(super) struct Comparing {
     pub(super) given: Mutex<Option<(u64, Digest)>>,
     /// The first key of the current slice. Followers note it too, so that a new leader goes on there.
     pub(super) from: Mutex<Vec<u8>>,
+    /// How much of the log has been applied since this was last taken.
+    pub(super) applied_bytes: Mutex<u64>,
 }
 
 impl Comparing {
     /// The entry after which the applier should publish its state.
     pub(super) fn wanted_index(&self) -> Option<u64> {
         self.wanted.lock().as_ref().map(|&(index, _)| index)
+    }
+
+    pub(super) fn count(&self, applied_bytes: u64) {
+        *self.applied_bytes.lock() += applied_bytes;
     }
 
     /// Takes each state that the applier has published.

@@ -13,7 +13,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::stored::Format;
 use shardwright_core::state::query::Reach;
 use shardwright_core::state::read::State;
-use shardwright_core::voting::comparison::{Comparison, Finding};
+use shardwright_core::voting::comparison::{Comparison, Finding, Question, Slice};
 use shardwright_env::Lane;
 use shardwright_runtime::dissent;
 use shardwright_runtime::rpc::message::{Notice, Reply, Request};
@@ -26,25 +26,34 @@ const INTERVAL: Duration = Duration::from_secs(5);
 /// The leader names the index that it expects to reach after this long.
 const LEAD_TIME: Duration = Duration::from_millis(300);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
+/// A slice has this many times the bytes that were logged since the last. So it gains on the end of a
+/// table that grows.
+const GAIN: u64 = 3;
+/// After this much of the log, the next slice follows at once.
+const BUSY_BYTES: u64 = 256 << 10;
 
 impl Voter {
     /// Answers [`Request::Digest`].
-    pub fn serve_digest(self: Arc<Self>, index: u64, from: Vec<u8>, responder: Responder) {
+    pub fn serve_digest(self: Arc<Self>, question: Question, responder: Responder) {
         self.shared.context.clone().env.spawn(async move {
-            let reply = self.shared.context.env.timeout(ANSWER_TIMEOUT, self.digest(index, from));
+            let reply = self.shared.context.env.timeout(ANSWER_TIMEOUT, self.digest(question));
             responder.reply(reply.await.flatten().unwrap_or(Reply::Refused));
         });
     }
 
-    async fn digest(&self, index: u64, from: Vec<u8>) -> Option<Reply> {
+    async fn digest(&self, question: Question) -> Option<Reply> {
+        let Question { index, slice, is_tied } = question;
+        if let Some(is_tied) = is_tied {
+            self.shared.context.peers.tie.set(is_tied.then(|| slice.clone()));
+        }
         let comparing = &self.shared.comparing;
         let (sender, state) = oneshot::channel();
         *comparing.wanted.lock() = Some((index, sender));
         comparing.offer(&self.state());
-        comparing.from.lock().clone_from(&from);
+        comparing.from.lock().clone_from(&slice.from);
         let state = state.await.ok().filter(|state| state.meta.applied == index)?;
         // Rows that cannot be read are the scrubber's concern.
-        let hash = move |state: &State| Ok(state.digest(&from).ok());
+        let hash = move |state: &State| Ok(state.digest(&slice).ok());
         let (digest, next) = self.query(Reach::Listing, None, state, hash).await.ok()??;
         *comparing.given.lock() = Some((index, digest));
         Some(Reply::Digest { digest, next })
@@ -72,19 +81,32 @@ impl Voter {
     pub(super) async fn compare_states(self: Arc<Self>) {
         let context = &self.shared.context;
         let mut suspects: Vec<ServerId> = Vec::new();
+        let (mut logged_bytes, mut has_agreed) = (0, false);
         loop {
-            let is_urgent = !suspects.is_empty() || context.peers.is_undecided();
+            let is_urgent =
+                !suspects.is_empty() || context.peers.is_undecided() || logged_bytes >= BUSY_BYTES;
             context.env.sleep(if is_urgent { LEAD_TIME } else { INTERVAL }).await;
+            // A slice that has shown a difference is asked for again as it was.
+            if suspects.is_empty() {
+                logged_bytes = std::mem::take(&mut *self.shared.comparing.applied_bytes.lock());
+            }
             if !self.is_leader() || context.peers.is_halted() || context.peers.level() < Format::V12
             {
                 suspects.clear();
+                has_agreed = false;
                 continue;
             }
-            let (comparison, next) = self.gather_digests().await;
+            let tie = context.peers.tie.get();
+            let is_tied = (tie.is_some() || has_agreed).then_some(tie.is_some());
+            let from = self.shared.comparing.from.lock().clone();
+            let slice = tie.unwrap_or(Slice { from, least_bytes: GAIN * logged_bytes });
+            let question = Question { index: self.coming_index().await, slice, is_tied };
+            let (comparison, next) = self.gather_digests(&question).await;
             let dissenters = match comparison.finding(context.identity.shape) {
                 Finding::Outvoted(voters) => voters,
-                Finding::Nothing if !context.peers.is_undecided() => continue,
+                Finding::Nothing if is_tied != Some(true) => continue,
                 Finding::Nothing | Finding::Undecided => {
+                    context.peers.tie.set(Some(question.slice));
                     context.peers.show_undecided(&self.servers_of_all_sets());
                     continue;
                 }
@@ -92,6 +114,8 @@ impl Voter {
             if dissenters.is_empty() {
                 context.counters.compared_indexes.inc_by(next.is_empty().into());
                 *self.shared.comparing.from.lock() = next;
+                context.peers.tie.set(None);
+                has_agreed = true;
             }
             // Once this voter has halted it can tell nobody, so it comes last.
             suspects.sort_by_key(|&voter| voter == context.identity.me);
@@ -102,15 +126,18 @@ impl Voter {
         }
     }
 
-    /// Also returns where the next slice begins.
-    async fn gather_digests(&self) -> (Comparison, Vec<u8>) {
-        let context = &self.shared.context;
+    async fn coming_index(&self) -> u64 {
         let before = self.state().meta.applied;
-        context.env.sleep(LEAD_TIME).await;
-        let index = 2 * self.state().meta.applied - before;
-        let mut from = self.shared.comparing.from.lock().clone();
+        self.shared.context.env.sleep(LEAD_TIME).await;
+        2 * self.state().meta.applied - before
+    }
+
+    /// Also returns where the next slice begins.
+    async fn gather_digests(&self, question: &Question) -> (Comparison, Vec<u8>) {
+        let context = &self.shared.context;
+        let (index, mut from) = (question.index, question.slice.from.clone());
         let ask = |voter| {
-            let request = Request::Digest { index, from: from.clone() };
+            let request = Request::Digest(Box::new(question.clone()));
             context.env.timeout(ANSWER_TIMEOUT, context.peers.call(voter, Lane::Order, request))
         };
         let replies = join_all(context.identity.servers().map(ask)).await;

@@ -3,21 +3,24 @@
 use crate::model::index::Result;
 use crate::model::{rows, validate};
 use crate::state::read::State;
-use crate::voting::comparison::Digest;
+use crate::voting::comparison::{Digest, Slice};
 
-/// A slice of the index ends after this many rows, or this many bytes.
+/// A slice of the index ends after this many rows, or this many bytes, unless more are asked for.
 const SLICE_ROWS: usize = 4096;
 const SLICE_BYTES: u64 = 2 << 20;
+const MOST_BYTES: u64 = 16 << 20;
 
 impl State {
-    /// Hashes a slice of the rows, which begins at `from`, and all the metadata, which has the last
+    /// Hashes a slice of the rows, and all the metadata, which has the last
     /// position and the outcomes of recent writes. Also returns where the next slice begins.
-    pub fn digest(&self, from: &[u8]) -> Result<(Digest, Vec<u8>)> {
+    pub fn digest(&self, slice: &Slice) -> Result<(Digest, Vec<u8>)> {
+        let (from, least_bytes) = (&slice.from[..], slice.least_bytes);
         let mut hasher = blake3::Hasher::new();
         let mut next = Vec::new();
         for (count, row) in self.view.scan(from.min(rows::META), rows::META).enumerate() {
             let (key, row) = row?;
-            if count == SLICE_ROWS || hasher.count() >= SLICE_BYTES {
+            let bytes = hasher.count();
+            if bytes >= least_bytes.min(MOST_BYTES) && (count >= SLICE_ROWS || bytes >= SLICE_BYTES) {
                 next = key.into();
                 break;
             }

@@ -15,6 +15,26 @@ use crate::model::ids::ServerId;
 /// The result of [`State::digest`](crate::state::read::State::digest).
 pub type Digest = [u8; 32];
 
+/// Some consecutive rows of the index.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Slice {
+    /// The first key.
+    pub from: Vec<u8>,
+    /// Their least size.
+    pub least_bytes: u64,
+}
+
+/// What the leader asks each voter to hash.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Question {
+    /// The Raft index of the state.
+    pub index: u64,
+    /// The rows.
+    pub slice: Slice,
+    /// Whether the voters are tied. A leader that has yet to learn either says nothing.
+    pub is_tied: Option<bool>,
+}
+
 /// What the voters have answered about the same slice of their states.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Comparison {

@@ -76,6 +76,7 @@ async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     context.spawn_vital(divergence::publish(context.clone()));
     context.spawn_vital(dissent::publish(context.clone()));
     context.spawn_vital(dissent::remember(context.clone()));
+    context.spawn_vital(dissent::remember_ties(context.clone()));
     recall_notes(context).await?;
 
     let is_superseded = on_disk(context, directory::is_superseded).await?;

@@ -183,6 +183,7 @@ impl Applier {
             }
         }
         self.apply(&round, &mut puts)?;
+        self.shared.comparing.count(round.iter().map(|entry| entry.data.len() as u64).sum());
         let (state, changes) = self.machine.publish();
         self.shared.context.peers.learn_sizes(&state.meta.numbering);
         let mut ours = Vec::new();

@@ -27,7 +27,10 @@ impl Machine {
             return Ok(true);
         }
         match self.buffer.get::<Forgotten>(&rows::forgotten_writes(id.token))? {
-            Some(forgotten) => Ok(forgotten.may_include(id.sent)),
+            Some(forgotten) => {
+                let in_series = id.series.map(|it| Sent { sender: name_of(it), count: 0, ..id.sent });
+                Ok(in_series.into_iter().chain([id.sent]).any(|sent| forgotten.may_include(sent)))
+            }
             // A token that has expired or been revoked has lost that row, so its last writes are
             // judged by those of all tokens.
             None => Ok(!is_listed(id.token, &self.buffer)?),
@@ -111,7 +114,7 @@ impl Machine {
             if is_listed {
                 let row = rows::forgotten_writes(token);
                 let mut common: Forgotten = self.buffer.get(&row)?.unwrap_or_default();
-                common.add(latest);
+                common.add(Sent { sender, ..latest });
                 self.buffer.put(row, &common);
             }
         }

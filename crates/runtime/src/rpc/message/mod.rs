@@ -39,7 +39,7 @@ use shardwright_core::recovery::continuity::{Greeting, Origin};
 use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
-use shardwright_core::voting::comparison::{Comparison, Digest};
+use shardwright_core::voting::comparison::{Comparison, Digest, Question};
 use shardwright_core::voting::disk_budget::IndexRoom;
 use shardwright_core::voting::poll::Standing;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
@@ -364,8 +364,8 @@ pub enum Request {
     Inherit(Lineage),
     /// From the leader to an heir: answer once this entry is applied.
     IsHeirReady(u64),
-    /// Asks a voter for the digest of its state at a Raft index, with the slice of rows from this key on.
-    Digest { index: u64, from: Vec<u8> },
+    /// Asks a voter for the digest of its state.
+    Digest(Box<Question>),
     /// Reply with [`Reply::Echo`] once the receiver's configuration is current, and `with_set` its peers'.
     CatchUp { with_set: bool },
 }

@@ -43,6 +43,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
+use shardwright_core::voting::comparison::Slice;
 use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::model::lineage::Lineage;
@@ -144,6 +145,8 @@ pub struct Peers {
     undecided_at: Mutex<Option<Moment>>,
     /// What this server remembers of outvoted peers, and when one of them last spoke.
     pub(crate) dispute: Watch<(Dispute, Option<Moment>)>,
+    /// The slice over which the voters are tied.
+    pub tie: Watch<Option<Slice>>,
     is_shut_down: AtomicBool,
     generation: AtomicU32,
     /// A later generation that a peer has told this server of.
@@ -211,6 +214,7 @@ impl Peers {
             dissenters: Mutex::default(),
             undecided_at: Mutex::default(),
             dispute: Watch::new(Default::default()),
+            tie: Watch::new(None),
             is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),
             later_generation: Watch::new(None),
