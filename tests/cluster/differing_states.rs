@@ -86,7 +86,10 @@ async fn writes_stop_if_no_majority_agrees() {
     cluster.start(&[0, 1]);
     for id in [0, 1] {
         let status = cluster.until(id, "a leader", |status| status.leader.is_some()).await;
-        assert!(status.problem.is_some_and(|it| it.contains("absent voters")), "the tie is forgotten");
+        assert!(
+            status.problem.is_some_and(|it| it.contains("absent voters")),
+            "the tie is forgotten"
+        );
     }
     assert!(cluster.at(0).put(BUCKET, "key", Bytes::from("value")).await.is_err());
 

@@ -20,7 +20,8 @@ impl State {
         for (count, row) in self.view.scan(from.min(rows::META), rows::META).enumerate() {
             let (key, row) = row?;
             let bytes = hasher.count();
-            if bytes >= least_bytes.min(MOST_BYTES) && (count >= SLICE_ROWS || bytes >= SLICE_BYTES) {
+            if bytes >= least_bytes.min(MOST_BYTES) && (count >= SLICE_ROWS || bytes >= SLICE_BYTES)
+            {
                 next = key.into();
                 break;
             }

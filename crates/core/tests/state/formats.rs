@@ -5,7 +5,6 @@ use shardwright_api::{
     BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, Position,
     PrefixPattern, Time,
 };
-use shardwright_core::model::stored::Format;
 use shardwright_core::model::ids::{
     BatchId, Incarnation, Owner, PackId, Serial, ServerId, SessionId, SetId,
 };
@@ -16,6 +15,7 @@ use shardwright_core::model::schedule::ExpiryRule;
 use shardwright_core::model::seal::{BLOCK_BYTES, Label, Sealed, checksum};
 use shardwright_core::model::session::Release;
 use shardwright_core::model::stored;
+use shardwright_core::model::stored::Format;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::recovery::snapshot::is_valid_row;
 

@@ -28,7 +28,8 @@ impl Machine {
         }
         match self.buffer.get::<Forgotten>(&rows::forgotten_writes(id.token))? {
             Some(forgotten) => {
-                let in_series = id.series.map(|it| Sent { sender: name_of(it), count: 0, ..id.sent });
+                let in_series =
+                    id.series.map(|it| Sent { sender: name_of(it), count: 0, ..id.sent });
                 Ok(in_series.into_iter().chain([id.sent]).any(|sent| forgotten.may_include(sent)))
             }
             // A token that has expired or been revoked has lost that row, so its last writes are

@@ -74,7 +74,8 @@ impl Peers {
 
     /// Whether this voter knows of a tie, or that has lately been said. Nothing may be ordered then.
     pub fn is_undecided(&self) -> bool {
-        self.tie.peek(Option::is_some) || self.undecided_at.lock().is_some_and(|at| self.env.since(at) < HALT_REPORT_TIME)
+        self.tie.peek(Option::is_some)
+            || self.undecided_at.lock().is_some_and(|at| self.env.since(at) < HALT_REPORT_TIME)
     }
 
     fn tell(&self, servers: &[ServerId], body: impl Fn() -> Body) {

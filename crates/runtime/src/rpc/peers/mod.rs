@@ -43,7 +43,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use shardwright_core::voting::comparison::Slice;
 use shardwright_core::clocks::Clocks;
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::model::lineage::Lineage;
@@ -54,6 +53,7 @@ use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::{Run, Stage};
+use shardwright_core::voting::comparison::Slice;
 use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
 
 use self::calls::Calls;
