@@ -69,7 +69,14 @@ struct AccountXml {
 #[derive(Default, Deserialize)]
 #[serde(default, rename_all = "PascalCase")]
 struct BucketsXml {
-    bucket: Vec<NameXml>,
+    bucket: Vec<BucketXml>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "PascalCase")]
+struct BucketXml {
+    name: String,
+    creation_date: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -81,8 +88,13 @@ pub(crate) struct NameXml {
 impl<R: Route> Client<R> {
     /// The names of all buckets.
     pub async fn buckets(&self) -> Result<Vec<String>> {
+        Ok(self.dated_buckets().await?.into_iter().map(|(name, _)| name).collect())
+    }
+
+    /// Each bucket's name, and when it was created.
+    pub async fn dated_buckets(&self) -> Result<Vec<(String, Option<String>)>> {
         let xml: AccountXml = self.route.exchange(&Request::new(Method::GET, "/")).await?.xml()?;
-        Ok(xml.buckets.bucket.into_iter().map(|bucket| bucket.name).collect())
+        Ok(xml.buckets.bucket.into_iter().map(|it| (it.name, it.creation_date)).collect())
     }
 
     /// One page of a bucket's keys.

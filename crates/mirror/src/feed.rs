@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Error, LogLine, LogQuery, Position, Refusal};
+use shardwright_client::{Error, LogLine, LogOp, LogQuery, Position, Refusal};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -209,11 +209,21 @@ impl<'a> Feed<'a> {
                 if Some(line.position) <= self.crash_reach {
                     self.mirror.state.known.lock().remember_unanswered(&key);
                 }
-                keys.push((key, Approach::Replace));
+                let keeps_value = line.op == LogOp::ChangeVersion || line.was_latest == Some(false);
+                let amends = keeps_value && self.spares(bucket);
+                keys.push((key, if amends { Approach::Amend } else { Approach::Replace }));
             }
         }
         self.save_buckets().await?;
         Ok(keys)
+    }
+
+    /// Whether a bucket's copy may have objects that are newer than the source's, and must keep them.
+    fn spares(&self, bucket: &str) -> bool {
+        let Mirror { options, state, schedule, .. } = self.mirror;
+        let is_first = schedule.lock().done().complete.is_none();
+        let was_empty = state.known.lock().buckets.get(bucket).is_some_and(|it| it.was_empty);
+        is_first && !was_empty && !options.overwrite
     }
 
     /// Starts a listing, which stands in for all of the log's lines so far.
@@ -279,8 +289,7 @@ impl<'a> Feed<'a> {
         let source = Page::read(source, bucket, after).await.context("listing the source")?;
         let copy = destination.ask(|| Page::read(&destination.client, name, after));
         let comparison = listing::compare(&source, &copy.await.context("listing the copy")?);
-        let is_first = self.mirror.schedule.lock().done().complete.is_none();
-        let spares = is_first && !known.was_empty && !self.mirror.options.overwrite;
+        let spares = self.spares(bucket);
         let task = |pair: Pair| {
             let approach = pair.approach(known.keeps_extra || !destination.is_cluster, spares)?;
             Some((Key { bucket: bucket.clone(), key: pair.key }, approach))

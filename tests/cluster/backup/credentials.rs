@@ -320,3 +320,18 @@ async fn a_bucket_that_passes_on_before_the_credentials_are_read_is_not_mixed_wi
     confirm(&new).await;
     assert_eq!(statuses(&new, &later).await, [404; 2]);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_trim_before_the_credentials_are_read_does_not_begin_the_head_again() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "private").await;
+    let issued = issue(&source).await;
+    let run = Stalled::by_source((&source, &store), "run", r#"{"access""#).await;
+    source.client().delete(BUCKET, "key").await.unwrap();
+    source.client().trim(u64::MAX).await.unwrap();
+    run.finish().await;
+    ok(&new, &store, "restore").await;
+    confirm(&new).await;
+    assert_eq!(statuses(&new, &issued).await, [200; 2]);
+}

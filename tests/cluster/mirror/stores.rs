@@ -218,7 +218,12 @@ async fn a_first_listing_overwrites_nothing_that_differs_unless_it_is_told_to() 
     put(&source, "same differs missing", "yesterday").await;
     put(&copy, "same", "yesterday").await;
     put(&copy, "differs", "today").await;
-    for _ in 0..2 {
+    for round in 0..3 {
+        if round == 2 {
+            for key in ["same", "differs", "missing"] {
+                source.client().set_tags(BUCKET, key, "null", "new=tag").await.unwrap();
+            }
+        }
         let complaint = fails(&mut command(&source, &copy, "--once")).await;
         assert!(
             complaint.contains("\"differs\"") && complaint.contains("--overwrite"),

@@ -1,5 +1,7 @@
 //! Finding, by the cluster's log, where what a run has read is not of its snapshot.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, ensure};
 use shardwright_api::{Access, Key, Position, Snapshot, VersionId, Versioning};
 use shardwright_client::{Client, Error, LogLine, LogOp};
@@ -63,12 +65,20 @@ fn has_versions(snapshot: &Snapshot, bucket: &str) -> bool {
 }
 
 /// The cluster's credentials, of which none is for a later bucket that has the name of one in the snapshot.
-pub async fn credentials(client: &Client, snapshot: &Snapshot) -> Result<Access> {
+/// `earlier` has the buckets from before the snapshot. One that still has its date has not passed on, and
+/// only for the others is the log needed, which a consumer may trim at any time.
+pub async fn credentials(
+    client: &Client,
+    snapshot: &Snapshot,
+    earlier: &BTreeSet<(String, Option<String>)>,
+) -> Result<Access> {
     let access = access::read(client, false).await?;
+    let lasting = client.dated_buckets().await?.into_iter().filter(|it| earlier.contains(it));
+    let lasting = BTreeSet::from_iter(lasting.map(|(name, _)| name));
     let is_named = |bucket: &String| {
         let mut grants = (access.keys.iter().map(|it| &it.grant))
             .chain(access.tokens.iter().map(|(_, it)| &it.terms.grant));
-        snapshot.buckets.contains_key(bucket) && grants.any(|it| it.names(bucket))
+        snapshot.buckets.contains_key(bucket) && !lasting.contains(bucket) && grants.any(|it| it.names(bucket))
     };
     if snapshot.buckets.keys().any(is_named) {
         let now = snapshot::ancestry(client).await?.point.unwrap_or_default();

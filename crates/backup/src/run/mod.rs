@@ -107,6 +107,7 @@ impl Runner {
             }
             self.progress.begin("", Amount::default());
             if again(&made) == Some(Again::Afresh) {
+                warn!("{}; beginning again", Again::Afresh);
                 continue;
             }
             let made = made?;
@@ -184,6 +185,11 @@ impl Runner {
         let number = self.catalog.newest().map_or(1, |newest| newest.number + 1);
         let last_branch = self.catalog.heads().map(|name| name.branch).max();
         let branch = tip.map_or(last_branch.unwrap_or(0) + 1, |tip| tip.branch);
+        let mut stop = pin!(stop);
+        let earlier = tokio::select! {
+            buckets = self.source.dated_buckets() => buckets?.into_iter().collect(),
+            error = &mut stop => return Err(error),
+        };
         holding(&self.source.clone(), wanted, stop, async |held| {
             let snapshot = &held.snapshot;
             ensure!(snapshot.restoring.is_none(), "a restore into the cluster is unfinished");
@@ -199,7 +205,7 @@ impl Runner {
             }
             let last = own.filter(|_| since.is_some());
             ensure!(!last.is_some_and(|it| gaps::has_other_slots(it, snapshot)), Again::AsBase);
-            let issued = gaps::credentials(&self.source, snapshot).await?;
+            let issued = gaps::credentials(&self.source, snapshot, &earlier).await?;
             let mut listing = held.list(since, &self.progress).await?;
             let mut is_whole = true;
             let note = |line| {

@@ -134,6 +134,9 @@ impl Copier {
                 return Ok(Copied::Nothing);
             }
             ensure!(*approach != Approach::Spare, Differs);
+            if *approach == Approach::Amend {
+                ensure!(self.has_same_bytes(key, copy_bucket).await?, Differs);
+            }
         }
         if let Some(bytes) = self.copy(key, copy_bucket).await? {
             self.check_listed(copy_bucket, &key.key, bytes).await?;
