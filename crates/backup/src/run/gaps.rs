@@ -78,7 +78,9 @@ pub async fn credentials(
     let is_named = |bucket: &String| {
         let mut grants = (access.keys.iter().map(|it| &it.grant))
             .chain(access.tokens.iter().map(|(_, it)| &it.terms.grant));
-        snapshot.buckets.contains_key(bucket) && !lasting.contains(bucket) && grants.any(|it| it.names(bucket))
+        snapshot.buckets.contains_key(bucket)
+            && !lasting.contains(bucket)
+            && grants.any(|it| it.names(bucket))
     };
     if snapshot.buckets.keys().any(is_named) {
         let now = snapshot::ancestry(client).await?.point.unwrap_or_default();
