@@ -17,7 +17,7 @@ We had [put the 20 s first](overruled-voters.md), and so [lost a write](bug-old-
 | A record on another disk | A snapshot of the machine takes that back too. |
 | **F+2 answers, unless the memory vouches for the disk** | Chosen. Any F+2 voters include two of each majority, so one old disk hides nothing. |
 
-The bookmark is 16 bytes in `/dev/shm`: the incarnation, and the number of the log's commits. It is written after each sync, before anybody is told of it.
+The bookmark is a small file in `/dev/shm`: the incarnation, and the number of the log's commits. It is written after each sync, before anybody is told of it.
 
 - A log that does not match removes the bookmark. Otherwise an old log would grow to fit it, by entering terms, and be trusted at its second restart.
 - A log that is more than one commit ahead does not match either, since each copy of a disk counts its own commits.
@@ -30,6 +30,17 @@ The command does not go over the network, because without a leader no server kno
 
 Each commit of the log makes four more system calls, on a file in memory. A bare majority waits for an operator if one of its machines has booted, or one of its containers is new. `trust_disks_after_boot` keeps the old bound.
 Two old disks, or a machine that goes back with its memory, are beyond this rule.
+
+## The first start after an upgrade
+
+The last release keeps no bookmark, so a voter's first start with this one counts as a boot. With fewer than F others down it has a leader, and nobody notices. With F down, stopping it has stopped the cluster, which is why `may-stop` refuses, and it then needs `cluster go-on`.
+We looked for other evidence, and found none that is safe:
+
+| evidence | why not |
+|---|---|
+| The log was last written after the machine booted. | So was a snapshot that is put back without a boot. |
+| The running voters saw it until it stopped. | They may have been cut off instead, while it went on with the absent ones. Nor can the last release report that. |
+| The log was last written after its disk was mounted. | That would do, but Linux does not tell a confined process when a disk was mounted. |
 
 ## Tests
 

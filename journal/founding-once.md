@@ -1,6 +1,6 @@
 # Founding a cluster only once
 
-**What holds now.** `format` refuses a voter that has been formatted before, and, without `--late`, any voter a week after `cluster init`.
+**What holds now.** `format` refuses a voter that has been formatted before, and, without `--late`, any voter a week after `cluster init`. Formatted voters wait to hear from all the others.
 
 ## The problem
 
@@ -25,7 +25,7 @@ reopened the bug for machines that are installed afresh. A wrong clock can now o
 
 ## What is left
 
-All the voters that run can still be formatted again if each has lost both stubs, within a week of `cluster init` or of a rotation of the CA. A machine that is installed afresh in that week has the same bytes as it had at the founding.
+Voters can still be formatted again if each has lost its stubs, within a week of `cluster init` or of a rotation of the CA. They [found nothing](bug-reinstalled-voters-found-a-cluster.md) unless every other voter has lost its disk too.
 They halt when they meet another set, as before.
 
 ## Tests

@@ -49,7 +49,7 @@ pub use shardwright_runtime::identity::Identity;
 pub use shardwright_runtime::settings::Settings;
 pub use shardwright_runtime::stop::Stop;
 pub use shardwright_runtime::surroundings::{
-    Bookmark, Drives, IndexDir, LogMark, LsmDir, Surroundings,
+    Bookmark, Drives, IndexDir, LogMark, LsmDir, Resignation, Surroundings,
 };
 
 pub use crate::node::Node;

@@ -24,7 +24,7 @@ use crate::settings::Settings;
 use crate::space::RoomWaits;
 use crate::startup_status::StartupStatus;
 use crate::stop::Stop;
-use crate::surroundings::{Bookmark, Drives, IndexDir, Surroundings};
+use crate::surroundings::{Bookmark, Drives, IndexDir, Resignation, Surroundings};
 use crate::threads::Threads;
 use crate::watch::Watch;
 
@@ -50,6 +50,8 @@ pub struct Context {
     pub drives: Option<Arc<dyn Drives>>,
     /// What the machine remembers from one run of the server to the next.
     pub bookmark: Arc<dyn Bookmark>,
+    /// What it remembers of a move of the voters.
+    pub resignation: Arc<dyn Resignation>,
     /// The connections to other servers. Messages go through `peers`.
     pub network: Arc<dyn Network>,
     /// The `host:port` at which other servers reach this one.
@@ -95,6 +97,7 @@ impl Context {
             index,
             drives,
             bookmark,
+            resignation,
             network,
             address,
             endpoint,
@@ -126,6 +129,7 @@ impl Context {
             index_dir: index,
             drives,
             bookmark,
+            resignation,
             network,
             address,
             endpoint,

@@ -24,6 +24,8 @@ pub struct Surroundings {
     pub drives: Option<Arc<dyn Drives>>,
     /// What the machine remembers from one run of the server to the next.
     pub bookmark: Arc<dyn Bookmark>,
+    /// What it remembers of a move of the voters, whatever becomes of the data directory.
+    pub resignation: Arc<dyn Resignation>,
     /// The other servers.
     pub network: Arc<dyn Network>,
     /// The `host:port` at which they can reach this one.
@@ -59,6 +61,30 @@ pub trait Bookmark: Send + Sync {
     fn get(&self) -> Option<LogMark>;
     /// Replaces it. If that fails, the old mark is lost too. It waits for no disk.
     fn set(&self, mark: Option<LogMark>);
+    /// Whether the data directory has been neither mounted again nor replaced since the mark was set.
+    /// Later marks belong to the directory as it is now. It blocks on the disk.
+    fn renew_directory(&self) -> bool {
+        true
+    }
+}
+
+/// A lasting note outside the data directory, which says that the server's set has stopped voting for
+/// good. Both functions block on a disk.
+pub trait Resignation: Send + Sync {
+    /// The generation in which it has, if it has.
+    fn get(&self) -> Option<Generation>;
+    /// Replaces that, wherever it can be written.
+    fn set(&self, generation: Option<Generation>);
+}
+
+impl Resignation for parking_lot::Mutex<Option<Generation>> {
+    fn get(&self) -> Option<Generation> {
+        *self.lock()
+    }
+
+    fn set(&self, generation: Option<Generation>) {
+        *self.lock() = generation;
+    }
 }
 
 impl Bookmark for parking_lot::Mutex<Option<LogMark>> {

@@ -67,6 +67,7 @@ pub struct Server {
     bays: Bays,
     /// What its memory keeps until the power is cut.
     pub bookmark: Arc<Mutex<Option<LogMark>>>,
+    resignation: Arc<Mutex<Option<Generation>>>,
     pub timing: Arc<Mutex<Timing>>,
     pub process: Option<(Pid, Arc<Node>)>,
     /// How many machines have had this server id before. All have the same address.
@@ -178,6 +179,7 @@ impl Cluster {
             disk: MemoryDisk::new(rng.bits()),
             bays: Bays::default(),
             bookmark: Arc::default(),
+            resignation: Arc::default(),
             timing: Arc::default(),
             process: None,
             cert_version: 0,
@@ -345,6 +347,7 @@ impl Cluster {
             drives: has_drives.then(|| Arc::new(server.bays.clone()) as _),
             env: Env::new(ServerRuntime { world, pid, server: id, cluster, timing, started }),
             bookmark: server.bookmark.clone(),
+            resignation: server.resignation.clone(),
             disk: disk.shared(),
             index: Arc::new(self.index_on(id, &disk)),
             network: self.network.port(id, server.cert_version),

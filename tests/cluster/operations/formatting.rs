@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use shardwright_client::Status;
+
 use crate::harness::{
     BUCKET, Clocks, Cluster, KIB, Shim, Values, fails, files, shardwright, succeeds,
 };
@@ -88,4 +90,30 @@ async fn a_voter_is_not_formatted_on_btrfs() {
     assert!(fails(&mut format).await.contains("use ext4 or XFS"));
     assert!(!cluster.data_dir(0).exists());
     succeeds(format.arg("--allow-unsupported-file-system")).await;
+}
+
+#[tokio::test]
+async fn a_cluster_is_founded_without_an_absent_voter_at_an_operators_word() {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.wipe(&[2]);
+    cluster.tune(&cluster.all(), &[("silence_limit_ms", 1000)]);
+    cluster.start(&[0, 1]);
+    for id in [0, 1] {
+        let explains = |it: &Status| it.problem.as_ref().is_some_and(|it| it.contains("go-on"));
+        cluster.until(id, "an explanation", explains).await;
+    }
+    succeeds(shardwright("cluster go-on --yes --dir").arg(cluster.site.dir())).await;
+    cluster.client().create_bucket(BUCKET).await.unwrap();
+    cluster.start(&[2]);
+    cluster.rejoined(2, 2).await;
+}
+
+#[tokio::test]
+async fn a_cluster_is_founded_beside_a_voter_that_runs_on_an_empty_directory() {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.wipe(&[2]);
+    cluster.tune(&cluster.all(), &[("silence_limit_ms", 1000)]);
+    cluster.start(&cluster.all());
+    cluster.client().create_bucket(BUCKET).await.unwrap();
+    cluster.rejoined(2, 2).await;
 }

@@ -15,8 +15,8 @@ use tokio::time::sleep;
 use super::doubtful_writes::log_without_committing;
 use super::{SIZES, write_in_turn};
 use crate::harness::{
-    BUCKET, Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, expect_failure, fails,
-    files, shardwright, succeeds, within,
+    BUCKET, Cluster, KIB, SHARES, Shim, UNCACHED, Value, Values, eventually, fails, files,
+    shardwright, succeeds, within,
 };
 
 /// The voters give up on a silent peer after 1 s, and on one that they hear after 2 s.
@@ -28,7 +28,25 @@ const HOLDER: usize = 2;
 
 /// A cluster whose servers are all dead. The copy of [`OLD`] lacks the last writes.
 async fn crashed() -> (Cluster, Values) {
-    let mut cluster = Cluster::tuned(3, &[&IMPATIENT[..], &UNCACHED].concat()).await;
+    crash(Cluster::tuned(3, &[&IMPATIENT[..], &UNCACHED].concat()).await).await
+}
+
+/// A cluster that runs this release, and may still go back to the last.
+async fn at_the_earlier_level() -> Cluster {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.tune(&cluster.all(), &[&IMPATIENT[..], &UNCACHED].concat());
+    for id in cluster.all() {
+        let mut command = cluster.command("node", id);
+        cluster.start_with(id, command.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));
+    }
+    cluster.client().create_bucket(BUCKET).await.unwrap();
+    cluster.settled().await;
+    cluster.kill(&cluster.all());
+    cluster.start(&cluster.all());
+    cluster
+}
+
+async fn crash(mut cluster: Cluster) -> (Cluster, Values) {
     let mut values = Values::write(&cluster.client(), SIZES).await;
     cluster.settled().await;
     cluster.kill(&[AWAY]);
@@ -155,19 +173,17 @@ async fn an_old_snapshot_on_a_machine_that_stayed_up_waits_for_the_holder() {
 
 #[tokio::test]
 async fn a_bookmark_that_the_last_release_left_behind_vouches_for_no_snapshot() {
-    let (mut cluster, values) = crashed().await;
+    let (mut cluster, values) = crash(at_the_earlier_level().await).await;
     cluster.restore(OLD);
     fs::copy(cluster.site.path("old-bookmark"), cluster.site.bookmark(OLD).unwrap()).unwrap();
-    cluster.start(&[AWAY, OLD]);
-    let client = cluster.client_of(&[AWAY]);
-    let read_all = async {
-        for key in values.keys() {
-            anyhow::ensure!(!matches!(client.get(BUCKET, key).await, Ok(None)), "{key} is denied");
-        }
-        Ok(())
-    };
-    let verdict = tokio::time::timeout(2 * LATENESS, read_all).await.unwrap_or(Ok(()));
-    expect_failure("rollback-leaves-a-bookmark", "is denied", verdict);
+    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
+}
+
+#[tokio::test]
+async fn a_bare_majority_restarts_by_itself_at_the_earlier_level_too() {
+    let (mut cluster, values) = crash(at_the_earlier_level().await).await;
+    cluster.start(&[OLD, HOLDER]);
+    values.check(&cluster.client()).await;
 }
 
 #[tokio::test]

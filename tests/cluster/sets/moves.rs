@@ -4,7 +4,7 @@ use std::fs;
 use std::time::Duration;
 
 use anyhow::ensure;
-use shardwright_client::ClusterFile;
+use shardwright_client::{ClusterFile, Status};
 use tokio::time::sleep;
 
 use super::growth::command;
@@ -39,6 +39,10 @@ async fn replace_first_set(cluster: &mut Cluster) {
     for mut server in leaving {
         assert!(server.exit().await.success());
     }
+}
+
+fn says(text: &str) -> impl Fn(&Status) -> bool {
+    move |status| status.problem.as_ref().is_some_and(|it| it.contains(text))
 }
 
 /// Fails if a server says that a key which was written is not there.
@@ -113,6 +117,7 @@ async fn a_front_sends_nothing_to_the_addresses_of_a_removed_set() {
     // Like a clone, this has the cluster's id and keys.
     cluster.restore(0);
     fs::write(cluster.config(0), config).unwrap();
+    cluster.stubs().into_iter().for_each(files::remove);
     cluster.start(&[0]);
     let _stranger = cluster.release(&[0]);
     sleep(AMPLE).await;
@@ -139,6 +144,14 @@ async fn a_removed_voter_on_an_old_snapshot_neither_serves_nor_halts_the_cluster
     cluster.pause(&[1]);
     cluster.restore(0);
     fs::write(cluster.config(0), config).unwrap();
+    cluster.site.clear_bookmarks();
+    cluster.start(&[0]);
+    does_not_deny(&mut cluster, 0, "later").await.unwrap();
+    cluster.until(0, "an explanation", says("from before the voters moved")).await;
+
+    // The whole machine goes back.
+    cluster.kill(&[0]);
+    cluster.stubs().into_iter().for_each(files::remove);
     cluster.start(&[0]);
     let verdict = does_not_deny(&mut cluster, 0, "later").await;
     expect_failure("removed-voters-serve-again", "the key is denied", verdict);
@@ -196,8 +209,43 @@ async fn voters_that_are_installed_afresh_found_no_second_cluster() {
         cluster.command("format", id).output().unwrap();
     }
     cluster.start(&[0, 1]);
-    let verdict = does_not_deny(&mut cluster, 0, "key").await;
-    expect_failure("reinstalled-voters-found-a-cluster", "the key is denied", verdict);
+    does_not_deny(&mut cluster, 0, "key").await.unwrap();
+    cluster.until(0, "an explanation", says("waits for server 2; this server is newly")).await;
+
+    // Nor do they go on from the one disk that is left, which may lack acknowledged writes.
+    cluster.start(&[2]);
+    cluster.until(2, "the port to open", |_| true).await;
+    sleep(AMPLE).await;
+    cluster.until(0, "an explanation", says("cluster recover --from")).await;
+    cluster.kill(&cluster.all());
+    succeeds(&mut command(&cluster, "recover --from 2 --yes")).await;
+    cluster.start(&cluster.all());
+    cluster.client().put(BUCKET, "key", "again").await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_whole_cluster_goes_back_to_before_a_move_at_an_operators_word() {
+    let (mut cluster, values) = two_sets(1, 1).await;
+    cluster.pause(&[0]);
+    cluster.back_up(0);
+    cluster.resume(&[0]);
+    let config = fs::read(cluster.config(0)).unwrap();
+    replace_first_set(&mut cluster).await;
+    cluster.kill(&[1]);
+    cluster.restore(0);
+    fs::write(cluster.config(0), config).unwrap();
+    cluster.start(&[0]);
+    cluster.until(0, "an explanation", says("cluster go-on")).await;
+    succeeds(&mut cluster.command("cluster go-on --yes", 0)).await;
+    values.check(&cluster.client_of(&[0])).await;
+    eventually("the server to forget the move", async || {
+        ensure!(cluster.stubs().iter().all(|it| fs::read(it).is_ok_and(|it| it.is_empty())));
+        Ok(())
+    })
+    .await;
+    cluster.kill(&[0]);
+    cluster.start(&[0]);
+    values.check(&cluster.client_of(&[0])).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -5,30 +5,41 @@
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::PathBuf;
-use std::sync::{Arc, Once};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex, MutexGuard, Once};
 
 use anyhow::{Result, anyhow};
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{Mode, OFlags, major, minor};
 use shardwright_core::model::ids::Incarnation;
 use shardwright_env::Disk;
 use shardwright_node::{Bookmark, LogMark};
 
 use super::config::Config;
 
-pub(super) struct SharedMemory(PathBuf);
+const MARK_BYTES: usize = 16;
+
+/// The file has the mark, and then the description of the data directory that it was set for.
+pub(super) struct SharedMemory {
+    file: PathBuf,
+    data_dir: PathBuf,
+    description: Mutex<Vec<u8>>,
+}
 
 impl SharedMemory {
     /// The address tells a clone's server from the original's.
-    pub fn of(Config { cluster, id, peer_listen, .. }: &Config) -> SharedMemory {
+    pub fn of(Config { cluster, id, peer_listen, data_dir, .. }: &Config) -> SharedMemory {
         let address = peer_listen.replace('/', "_");
-        SharedMemory(format!("/dev/shm/shardwright-{cluster}-{id}-{address}").into())
+        SharedMemory {
+            file: format!("/dev/shm/shardwright-{cluster}-{id}-{address}").into(),
+            data_dir: data_dir.clone(),
+            description: Mutex::new(describe(data_dir)),
+        }
     }
 
     /// Any user may create files there, so only a file of this one's is believed, or written.
     fn open(&self, flags: OFlags) -> io::Result<File> {
         let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = File::from(rustix::fs::open(&self.0, flags, Mode::RUSR | Mode::WUSR)?);
+        let file = File::from(rustix::fs::open(&self.file, flags, Mode::RUSR | Mode::WUSR)?);
         let found = file.metadata()?;
         let is_own = found.uid() == rustix::process::geteuid().as_raw() && found.nlink() == 1;
         if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
@@ -36,13 +47,33 @@ impl SharedMemory {
 
     fn write(&self, LogMark { incarnation, progress }: LogMark) -> io::Result<()> {
         let number = u128::from(incarnation.0) << 64 | u128::from(progress);
-        self.open(OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&number.to_le_bytes(), 0)
+        let bytes = [&number.to_le_bytes()[..], &self.description()].concat();
+        self.open(OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&bytes, 0)
     }
+
+    fn description(&self) -> MutexGuard<'_, Vec<u8>> {
+        self.description.lock().expect("nothing panics with the lock")
+    }
+}
+
+/// Bytes that change when a data directory is copied, or its disk is mounted again.
+fn describe(data_dir: &Path) -> Vec<u8> {
+    let numbers = fs::metadata(data_dir.join("identity")).map(|it| {
+        [mounting_of(it.dev()).unwrap_or(0), it.ino(), it.ctime() as u64, it.ctime_nsec() as u64]
+    });
+    numbers.unwrap_or_default().map(u64::to_le_bytes).concat()
+}
+
+/// A file system has an entry in `/sys` while it is mounted, which gets a new number each time.
+fn mounting_of(device: u64) -> Option<u64> {
+    let link = fs::read_link(format!("/sys/dev/block/{}:{}", major(device), minor(device))).ok()?;
+    let entry = |kind| Path::new(kind).join(link.file_name()?).metadata().ok();
+    ["/sys/fs/ext4", "/sys/fs/xfs"].into_iter().find_map(entry).map(|it| it.ino())
 }
 
 impl Bookmark for SharedMemory {
     fn get(&self) -> Option<LogMark> {
-        let mut bytes = [0; 16];
+        let mut bytes = [0; MARK_BYTES];
         self.open(OFlags::RDONLY).ok()?.read_exact_at(&mut bytes, 0).ok()?;
         let number = u128::from_le_bytes(bytes);
         Some(LogMark { incarnation: Incarnation((number >> 64) as u32), progress: number as u64 })
@@ -53,12 +84,20 @@ impl Bookmark for SharedMemory {
         match mark.map(|mark| self.write(mark)) {
             Some(Ok(())) => return,
             Some(Err(error)) => WARNING.call_once(|| {
-                let path = self.0.display();
+                let path = self.file.display();
                 tracing::warn!(%error, "cannot write {path}, so a restart will count as a boot");
             }),
             None => {}
         }
-        _ = fs::remove_file(&self.0);
+        _ = fs::remove_file(&self.file);
+    }
+
+    fn renew_directory(&self) -> bool {
+        let now = describe(&self.data_dir);
+        self.description().clone_from(&now);
+        let mut then = vec![0; now.len()];
+        let read = |file: File| file.read_exact_at(&mut then, MARK_BYTES as u64);
+        self.open(OFlags::RDONLY).and_then(read).is_ok() && then == now
     }
 }
 
@@ -69,4 +108,19 @@ pub(super) fn vouch(config: &Config, disk: &Arc<dyn Disk>) -> Result<()> {
     }
     shardwright_node::vouch_for_log(config.identity()?.owner(), disk, &SharedMemory::of(config))
         .map_err(|stop| anyhow!("cannot read the new Raft log: {stop}"))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_unit_lets_a_bookmark_outlast_its_process() {
+        let unit = include_str!("../../../../deploy/shardwright.service");
+        // The second implies the first.
+        for setting in ["RemoveIPC", "DynamicUser"] {
+            assert!(
+                !unit.lines().any(|line| line.starts_with(setting)),
+                "{setting} clears /dev/shm"
+            );
+        }
+    }
 }

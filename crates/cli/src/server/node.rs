@@ -15,7 +15,7 @@ use shardwright_core::model::stored::Format;
 use shardwright_env::{Env, TokioRuntime};
 use shardwright_loops::{Loops, hosted};
 use shardwright_net::Mesh;
-use shardwright_node::{Node, Stop, Surroundings};
+use shardwright_node::{Node, Resignation, Stop, Surroundings};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
@@ -89,6 +89,8 @@ pub fn run(args: Args) -> Result<()> {
     match ending? {
         None => Ok(()),
         Some(stop @ Stop::Removed) => {
+            let stubs = ticket::Stubs::of(&args.config, &config);
+            stubs.set(stubs.get().max(Some(config.generation)));
             info!("{stop}");
             Ok(())
         }
@@ -157,6 +159,7 @@ async fn serve(
         index,
         drives: Some(Arc::new(ConfiguredDrives::new(config_path, config, disks)?)),
         bookmark: Arc::new(SharedMemory::of(config)),
+        resignation: Arc::new(ticket::Stubs::of(config_path, config)),
         network: mesh.clone(),
         address: config.address()?.into(),
         endpoint: config.endpoint()?,

@@ -3,23 +3,29 @@
 //! Voters that are formatted a second time are a new, empty cluster under the old one's name: they
 //! answer 404 and take writes. Their empty directories cannot show that, so two things outside do.
 //!
-//! - A ticket is good for one use, which leaves a *stub*: an empty file beside the configuration, and
+//! - A ticket is good for one use, which leaves a *stub*: a file beside the configuration, and
 //!   one beside its data directory. Either place may be read-only, or be lost with the data.
 //! - A ticket lapses a week after `cluster init`, which the cluster's authority dates. That covers a
 //!   machine that is installed afresh, and has no stub. It rests on two clocks, so an operator can
 //!   overrule it.
+//!
+//! A stub is also the server's [`Resignation`], since no snapshot of the data directory takes it back.
 
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail};
 use shardwright_core::model::ids::Generation;
 use shardwright_net::Expiry;
+use shardwright_node::Resignation;
 use time::{Duration, OffsetDateTime};
 
 use super::config::Config;
 use crate::files::{read_text, write_private};
 
 const LIFETIME: Duration = Duration::days(7);
+/// One more directory for a stub. The systemd unit names one that is not on the data's disk.
+const STUB_DIR: &str = "SHARDWRIGHT_MACHINE_DIR";
+const RESIGNED: &str = "The voters have moved to a later set, in generation ";
 const ADVICE: &str = "Mount this server's disk, or start it on the empty directory, and it rejoins. \
                       For a new, empty cluster, run `shardwright cluster init` again";
 
@@ -69,10 +75,36 @@ pub(super) fn would_leave_stub(file: &Path, config: &Config) -> Result<bool> {
     Ok(config.identity()?.is_founder() && tempfile::tempfile_in(directory).is_ok())
 }
 
+/// The places of one server's stubs.
+pub(super) struct Stubs(Vec<PathBuf>);
+
+impl Stubs {
+    pub fn of(file: &Path, config: &Config) -> Stubs {
+        Stubs(stubs(file, config).collect())
+    }
+}
+
+impl Resignation for Stubs {
+    fn get(&self) -> Option<Generation> {
+        self.0.iter().filter_map(|stub| resignation_in(stub)).max()
+    }
+
+    fn set(&self, generation: Option<Generation>) {
+        let text = generation.map(|it| format!("{RESIGNED}{it}\n")).unwrap_or_default();
+        let outdated = self.0.iter().filter(|stub| resignation_in(stub) != generation);
+        outdated.for_each(|stub| _ = write_private(stub, &text));
+    }
+}
+
+fn resignation_in(stub: &Path) -> Option<Generation> {
+    read_text(stub).ok()?.strip_prefix(RESIGNED)?.trim().parse().ok().map(Generation)
+}
+
 fn stubs<'a>(file: &'a Path, config: &'a Config) -> impl Iterator<Item = PathBuf> {
     let name = format!(".formatted-{}-{}", config.cluster, config.id);
     // The parent of a directory with any other name is probably not the cluster's to write to.
     let data_dir = Some(&*config.data_dir).filter(|it| it.ends_with(format!("node-{}", config.id)));
     let neighbours = [file].into_iter().chain(data_dir).flat_map(std::path::absolute);
-    neighbours.map(move |path| path.with_file_name(&name))
+    let own = std::env::var_os(STUB_DIR).map(|dir| Path::new(&dir).join(&name));
+    neighbours.map(move |path| path.with_file_name(&name)).chain(own)
 }

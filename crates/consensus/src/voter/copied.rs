@@ -4,7 +4,8 @@
 //! only through a leader, or with an answer from every voter that has a disk. The note that gives it
 //! away stays until it has caught up, or until an operator says to go on.
 //!
-//! That word also ends the wait of a log that is merely [not known to be current](super::currency).
+//! That word also ends the wait of a log that is merely [not known to be current](super::currency),
+//! or that has an unusual [`Origin`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use shardwright_core::recovery::Stage;
+use shardwright_core::recovery::restart::Origin;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{StoreError, births};
@@ -46,6 +48,25 @@ pub(super) fn explain_spare(context: &Context) -> String {
     )
 }
 
+/// The same for a disk with this origin.
+pub(super) fn explain_origin(origin: Origin) -> Option<String> {
+    let why = match origin {
+        Origin::Plain => return None,
+        Origin::Formatted => {
+            "this server is newly formatted, and cannot rule out that its cluster has run before, so \
+             it needs a leader, or to hear from every voter that there is no history: start the \
+             absent voters. If the cluster has run, put its disks back, or use `shardwright cluster \
+             recover --from ID`. If it has never run"
+        }
+        Origin::Resigned => {
+            "this server's disk is from before the voters moved to another set: switch it off, or \
+             start those voters. If the whole cluster is meant to go back, and lose all that was \
+             written since"
+        }
+    };
+    Some(format!("{why}, run `shardwright cluster go-on` on the host of each voter that waits"))
+}
+
 /// The same on a voter that has recovered, beside others that have not.
 pub(super) fn explain_peers(context: &Context) -> Option<String> {
     let waits = |&peer: &_| context.peers.stage_of(peer) == Some(Stage::Restarted);
@@ -66,8 +87,12 @@ pub(super) async fn run(shared: Arc<Shared>) -> Result<(), Stop> {
     if is_copy {
         tracing::warn!(event = "copied_log", "{}", explain());
     }
-    if is_copy || shared.needs_spare() {
+    let had_resigned = shared.origin() == Origin::Resigned;
+    if is_copy || shared.doubts_disk() {
         await_trust(&shared).await;
+    }
+    if had_resigned {
+        on_disk(context, |it| it.resignation.set(None)).await;
     }
     if is_copy {
         if record(&shared).await.is_err() {
@@ -106,10 +131,7 @@ async fn await_trust(shared: &Shared) {
     take_word(context).await;
     let patience = 2 * context.settings.silence_limit();
     let mut diskless_for = BTreeMap::new();
-    while shared.is_copy.load(Ordering::Relaxed)
-        || shared.needs_spare()
-        || context.peers.is_halted()
-    {
+    while shared.doubts_disk() || context.peers.is_halted() {
         context.env.sleep(POLL).await;
         for peer in context.identity.peers() {
             let time: &mut Duration = diskless_for.entry(peer).or_default();

@@ -328,6 +328,8 @@ impl Voter {
             copied::explain_peers(context)
         } else if self.shared.is_set_to_wait() {
             Some("`wait_for_all_voters` is set".into())
+        } else if let Some(why) = copied::explain_origin(self.shared.origin()) {
+            Some(why)
         } else if self.shared.is_copy.load(Ordering::Relaxed) {
             Some(copied::explain())
         } else {
@@ -342,7 +344,7 @@ impl Voter {
 
     /// Whether a restart could not rule out that the Raft log is a copy, and would so need more than a majority.
     pub fn would_start_as_copy(&self) -> bool {
-        self.shared.would_start_as_copy.load(Ordering::Relaxed) || self.shared.needs_spare()
+        self.shared.would_start_as_copy.load(Ordering::Relaxed) || self.shared.doubts_disk()
     }
 
     /// The latest Raft term that this voter knows of.

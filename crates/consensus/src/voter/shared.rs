@@ -10,6 +10,7 @@ use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::Index;
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::recovery::restart::Origin;
 use shardwright_core::state::read::State;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::crew::Crew;
@@ -65,6 +66,8 @@ pub(super) struct Shared {
     pub(super) awaits_only_the_diskless: AtomicBool,
     /// Whether the Raft log is known to be current. It is vouched for when `is_copy` is cleared.
     pub(super) currency: Currency,
+    /// Where the disk comes from. That too ceases to matter then.
+    origin: Mutex<Origin>,
     /// From the driver: this voter is known to have promised nothing before this run, and has yet to
     /// see its first leader.
     pub(super) is_novice: AtomicBool,
@@ -113,6 +116,7 @@ impl Shared {
         let shared = Shared {
             is_novice: AtomicBool::new(storage.is_unused && currency.is_known()),
             currency,
+            origin: Mutex::new(storage.origin),
             context: context.clone(),
             crew: Crew::new(context),
             estate,
@@ -169,8 +173,23 @@ impl Shared {
     /// Whether no deadline can end this voter's recovery from a restart.
     pub(super) fn needs_everyone(&self) -> bool {
         self.is_set_to_wait()
-            || self.is_copy.load(Ordering::Relaxed)
+            || (self.is_copy.load(Ordering::Relaxed) || self.origin() == Origin::Formatted)
                 && !self.awaits_only_the_diskless.load(Ordering::Relaxed)
+    }
+
+    pub(super) fn origin(&self) -> Origin {
+        // A log that an operator has emptied after a fork is there to vote.
+        let is_meant = self.has_pending_choice.load(Ordering::Relaxed)
+            || self.context.settings.trust_disks_after_boot;
+        match *self.origin.lock() {
+            Origin::Formatted if is_meant => Origin::Plain,
+            origin => origin,
+        }
+    }
+
+    /// Whether this voter would wait for more than a majority, until an operator says to go on.
+    pub(super) fn doubts_disk(&self) -> bool {
+        self.is_copy.load(Ordering::Relaxed) || self.needs_spare() || self.origin() != Origin::Plain
     }
 
     pub(super) fn is_set_to_wait(&self) -> bool {
@@ -185,6 +204,7 @@ impl Shared {
     /// Takes the Raft log for current from now on.
     pub(super) fn trust_log(&self) {
         self.currency.vouch();
+        *self.origin.lock() = Origin::Plain;
         self.is_copy.store(false, Ordering::Relaxed);
     }
 

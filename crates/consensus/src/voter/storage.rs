@@ -6,6 +6,7 @@ use std::sync::Arc;
 use shardwright_core::model::ids::{Generation, Incarnation, SetId};
 use shardwright_core::model::index::{self, Index};
 use shardwright_core::recovery::disaster::predates;
+use shardwright_core::recovery::restart::Origin;
 use shardwright_core::state::machine::Machine;
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::Limits;
@@ -14,6 +15,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered, births};
 
+use super::currency;
 use super::disk_budget::limits_for;
 use super::replaced::Replaced;
 
@@ -33,6 +35,7 @@ pub struct VoterStorage {
     pub(super) is_copy: bool,
     /// The log has never been in a term.
     pub(super) is_unused: bool,
+    pub(super) origin: Origin,
 }
 
 impl VoterStorage {
@@ -81,6 +84,9 @@ impl VoterStorage {
             (recovered.base, recovered.entries) = (applied, Vec::new());
         }
         let archived = archive::open(&*context.disk, context.identity.owner(), recovered.base)?;
+        let is_empty = applied.index == 0 && recovered.entries.is_empty();
+        let origin = origin_of(context, log.incarnation(), is_empty);
+        currency::drop_stale_bookmark(context);
         Ok(VoterStorage {
             log,
             recovered,
@@ -93,6 +99,7 @@ impl VoterStorage {
             limits,
             is_copy,
             is_unused,
+            origin,
         })
     }
 
@@ -114,6 +121,16 @@ impl VoterStorage {
         // one again.
         self.index.discard_copies();
         Ok(())
+    }
+}
+
+fn origin_of(context: &Context, incarnation: Incarnation, is_empty: bool) -> Origin {
+    if context.resignation.get() >= Some(context.peers.generation()) {
+        Origin::Resigned
+    } else if is_empty && incarnation == Incarnation::FIRST && context.identity.is_founder() {
+        Origin::Formatted
+    } else {
+        Origin::Plain
     }
 }
 

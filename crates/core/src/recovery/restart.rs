@@ -30,6 +30,8 @@
 //! has forgotten. So unless something outside its disk shows that the disk has not gone back, it also
 //! needs answers from F+2 voters. Every majority has two of those, and one old disk hides nothing.
 //!
+//! Some voters must even doubt that a majority of their set has the cluster's history: see [`Origin`].
+//!
 //! Either way, a restart delays no election once it is over.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -107,6 +109,20 @@ pub enum Cause {
     /// It has only been [out of contact](super::continuity). Nobody waits for the
     /// [absent](Silence::Absent) again, or every short freeze would be a long outage.
     Doubt,
+}
+
+/// What is known of where a voter's disk comes from.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Origin {
+    /// Nothing unusual.
+    #[default]
+    Plain,
+    /// From `format`, so its machine may have been installed afresh. While its log is empty, it recovers
+    /// only through a leader, or if no voter knows of a commit. A majority has whatever was committed,
+    /// and needs no vote of this one.
+    Formatted,
+    /// From before its set handed the role to another. It recovers only through a leader.
+    Resigned,
 }
 
 /// What a restarted voter must catch up to: a term, and the end of the most complete log that the
@@ -199,6 +215,7 @@ pub struct Recovery {
     needs_everyone: bool,
     /// Whether it takes an answer from one more voter than a majority.
     needs_spare: bool,
+    origin: Origin,
     /// What this voter has been told since its restart. It is `None` once that is enough to take
     /// part in Raft.
     told: Option<Told>,
@@ -247,6 +264,7 @@ impl Recovery {
             deadline,
             needs_everyone: false,
             needs_spare: false,
+            origin: Origin::Plain,
             told: (!Flaw::SkipRecovery.is_planted()).then(Told::default),
             tail: None,
             offers: VecDeque::new(),
@@ -266,6 +284,7 @@ impl Recovery {
         *self = Recovery {
             needs_everyone: self.needs_everyone,
             needs_spare: self.needs_spare,
+            origin: self.origin,
             ..afresh
         };
     }
@@ -281,6 +300,22 @@ impl Recovery {
     /// That is for a disk which nothing vouches for.
     pub fn set_needs_spare(&mut self, needs_spare: bool) {
         self.needs_spare = needs_spare;
+    }
+
+    /// Says where this voter's disk comes from.
+    pub fn set_origin(&mut self, origin: Origin) {
+        self.origin = origin;
+    }
+
+    /// Whether no answers can make up for the lack of a leader.
+    fn needs_leader(&self, raft: RaftState) -> bool {
+        match self.origin {
+            Origin::Plain => false,
+            Origin::Formatted => {
+                raft.end.index == 0 && self.tail(raft).is_some_and(|it| it.committed.index > 0)
+            }
+            Origin::Resigned => true,
+        }
     }
 
     /// Whether this voter lacks answers that no deadline makes up for.
@@ -569,7 +604,7 @@ impl Recovery {
         let (term, vote) = match told.by_leader {
             // It may have voted in the leader's term, so it must not vote for another in that term.
             Some((leader, findings)) if is_held(&findings) => (findings.term, Some(leader)),
-            _ if self.lacks_answers(raft) => return None,
+            _ if self.lacks_answers(raft) || self.needs_leader(raft) => return None,
             _ if usable().count() >= self.span.shape.threshold() || is_alone => {
                 (usable().map(|findings| findings.term).max()?, None)
             }

@@ -4,7 +4,9 @@
 //! has come back without the write.
 
 use shardwright_core::recovery::restart::Message::Tail;
+use shardwright_core::recovery::restart::Origin;
 
+use crate::disk::{Disk, first_id};
 use crate::scenario::Scenario;
 use crate::scenarios::{THREE, forget_a_write};
 use crate::search::{State, Step};
@@ -141,4 +143,47 @@ fn a_disk_that_nothing_vouches_for_loses_no_write_however_late_the_holder_is() {
         assert!(serves(&mut run, Holder::Heard));
         assert_eq!(run.world.violation, None);
     }
+}
+
+#[test]
+fn a_majority_that_is_formatted_again_begins_no_history_and_continues_none() {
+    for origin in [Origin::Plain, Origin::Formatted] {
+        let mut run = with_an_old_disk();
+        [OLD, 2].into_iter().for_each(|server| format(&mut run, server, origin));
+        for holder in [Holder::Silent, Holder::Slow, Holder::Heard] {
+            let has_served = serves(&mut run, holder) || run.world.violation.is_some();
+            assert_eq!(has_served, origin == Origin::Plain);
+            if has_served {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn one_voter_of_any_origin_recovers_through_the_leader_that_the_others_elect() {
+    for origin in [Origin::Formatted, Origin::Resigned] {
+        let mut run = with_an_old_disk();
+        format(&mut run, OLD, origin);
+        assert!(!serves(&mut run, Holder::Silent));
+        assert!(serves(&mut run, Holder::Heard));
+        assert_eq!(run.world.violation, None);
+    }
+}
+
+#[test]
+fn a_majority_that_has_resigned_elects_nobody() {
+    let mut run = plain_restart();
+    for server in [OLD, 2] {
+        run.world.machine_mut(server).server.recovery.set_origin(Origin::Resigned);
+    }
+    assert!(!serves(&mut run, Holder::Heard));
+}
+
+fn format(run: &mut TimedRun, server: usize, origin: Origin) {
+    run.world.machine_mut(server).server.disk = Disk::empty(first_id(server));
+    run.world.restart(server);
+    let recovery = &mut run.world.machine_mut(server).server.recovery;
+    recovery.set_origin(origin);
+    recovery.set_needs_everyone(origin == Origin::Formatted);
 }

@@ -90,6 +90,7 @@ pub(super) fn start(
             highest_level: Format::CURRENT,
             drives: None,
             bookmark,
+            resignation: Arc::new(parking_lot::Mutex::new(None)),
             env,
             disk,
             index,

@@ -49,7 +49,16 @@ pub(crate) fn votes(identity: Identity, disk: &dyn Disk) -> bool {
         && known_seat(disk, identity.owner()).is_none_or(|seat| seat.lets_vote(identity.set()))
 }
 
+/// Notes outside the directory that the role has passed this set, if it has.
+fn note_resignation(context: &Context) {
+    let seat = context.peers.seat();
+    if seat.in_charge() > context.identity.set() {
+        context.resignation.set(Some(seat.generation));
+    }
+}
+
 pub(super) fn save_signpost(context: &Context) -> Result<(), Stop> {
+    note_resignation(context);
     let saved = (Signpost::clone(&context.peers.signpost()), &context.address);
     Ok(note::save(&*context.disk, context.identity.owner(), SIGNPOST, &saved)?)
 }

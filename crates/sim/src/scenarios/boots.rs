@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_core::model::ids::Generation;
 use shardwright_core::recovery::timers::PROMISE;
-use shardwright_env::Disk;
+use shardwright_env::{Disk, DiskImage};
 use shardwright_node::{GO_ON, Settings};
 
 use super::lasting::play_all;
@@ -102,5 +103,33 @@ fn a_bare_majority_serves_at_an_operators_word_after_a_power_cut() {
         stays_without_leader(&cluster).await;
         running.iter().for_each(give_word);
         serves_in_time(&cluster, leader).await;
+    });
+}
+
+fn install_afresh(cluster: &Cluster, id: usize) {
+    let disk = cluster.disk(id);
+    cluster.note_rollback(id);
+    disk.restore(&DiskImage::default());
+    let index = cluster.index_on(id, &disk);
+    shardwright_node::format(cluster.identity(id), Generation(0), &disk.shared(), &index)
+        .expect("an empty disk");
+}
+
+#[test]
+fn a_majority_that_is_formatted_again_elects_nobody_before_or_after_the_rest_return() {
+    play_all(1, &SIZES, Settings::default(), |cluster: Arc<Cluster>| async move {
+        let (kept, ..) = begin(&cluster).await;
+        cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
+        cluster.oracle.lock().is_forked = true;
+        for id in cluster.ids().filter(|&id| id != kept) {
+            install_afresh(&cluster, id);
+            cluster.start(id);
+        }
+        stays_without_leader(&cluster).await;
+        cluster.start(kept);
+        stays_without_leader(&cluster).await;
+        cluster.ids().for_each(|id| cluster.stop(id, End::Kill));
+        cluster.ids().for_each(|id| cluster.start(id));
+        stays_without_leader(&cluster).await;
     });
 }

@@ -203,6 +203,28 @@ fn a_voter_that_was_down_until_its_set_was_removed_exits_though_it_knows_no_othe
 }
 
 #[test]
+fn former_voters_on_disks_from_before_the_move_answer_nothing() {
+    run(&[3, 3], |cluster| async move {
+        let images = [0, 1, 2].map(|id| (id, cluster.disk(id).image()));
+        move_to(&cluster, 1).await;
+        until(&cluster, || !(0..3).any(|id| has_index(&cluster, id))).await;
+        let links = both_ways(&[0, 1, 2], &[3, 4, 5]);
+        cluster.network.cut(&links);
+        for (id, image) in images {
+            cluster.stop(id, End::PowerCut);
+            cluster.note_rollback(id);
+            cluster.disk(id).restore(&image);
+            cluster.start(id);
+        }
+        check::writes_within(&cluster, &[3, 4, 5], check::MAJORITY_LIMIT).await;
+        cluster.sleep(Duration::from_secs(30)).await;
+        assert!(!(0..3).any(|id| cluster.leads(id)), "stale answer: the old set has a leader");
+        cluster.network.heal(&links);
+        conclude(&cluster).await;
+    });
+}
+
+#[test]
 fn a_move_waits_for_every_heir_and_leaves_nothing_behind_if_it_is_called_off() {
     run(&[1, 3], |cluster| async move {
         cluster.stop(3, End::Kill);

@@ -485,6 +485,7 @@ impl Driver {
         let was_recovered = self.recovery.is_recovered();
         self.recovery.set_needs_everyone(self.shared.needs_everyone());
         self.recovery.set_needs_spare(self.shared.needs_spare());
+        self.recovery.set_origin(self.shared.origin());
         let is_by_leader = matches!(message, restart::Message::FromLeader(..));
         let actions = self.recovery.receive(self.raft.recovery_state(), from, message);
         self.carry_out(actions);
