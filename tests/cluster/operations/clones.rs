@@ -101,3 +101,18 @@ async fn a_clone_is_never_given_the_directories_of_the_original() {
     let said = succeeds(&mut run("cluster clone --dir prod --to drill --hosts d,e,f")).await;
     assert!(said.contains("b:/srv/data/node-1  to  e:/srv/data/node-1"), "{said}");
 }
+
+#[tokio::test]
+async fn a_clone_gets_no_address_that_a_replaced_machine_had() {
+    let site = Site::new(0).await;
+    let run = |line: &str| {
+        let mut command = shardwright(&format!("cluster {line} --dir prod"));
+        command.current_dir(site.dir());
+        command
+    };
+    succeeds(&mut run("init --hosts a,b,c")).await;
+    succeeds(&mut run("replace 1 --host d --force")).await;
+    let said = fails(&mut run("clone --to drill --hosts x,y,b")).await;
+    assert!(said.contains("server 2 would have the address of a machine that was"), "{said}");
+    succeeds(&mut run("clone --to drill --hosts x,y,b --port 9100")).await;
+}

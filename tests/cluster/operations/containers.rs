@@ -1,13 +1,15 @@
 //! The commands in the files for Compose and Kubernetes, with directories in place of volumes.
 
 use std::fs;
+use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 use rustix::process::Signal;
 use shardwright_client::{Client, ClusterFile, Config, Retries, SingleClient};
 
 use crate::harness::{
-    BUCKET, KIB, PATIENCE, Process, Site, Up, Values, eventually, shardwright, succeeds,
+    BUCKET, KIB, PATIENCE, Process, Site, Up, Values, eventually, files, shardwright, succeeds,
 };
 
 const COMPOSE: &str = include_str!("../../../deploy/compose.yaml");
@@ -15,12 +17,22 @@ const STATEFUL_SET: &str = include_str!("../../../deploy/kubernetes/cluster.yaml
 
 #[tokio::test]
 async fn the_commands_of_the_compose_file_found_one_cluster_and_never_another() {
-    found_and_lose(COMPOSE).await;
+    found_and_lose(COMPOSE, |_| ()).await;
 }
 
 #[tokio::test]
 async fn so_do_those_of_the_stateful_set() {
-    found_and_lose(STATEFUL_SET).await;
+    found_and_lose(STATEFUL_SET, files::remove).await;
+}
+
+#[tokio::test]
+async fn a_permission_to_found_that_a_killed_script_has_left_lapses() {
+    found_and_lose(STATEFUL_SET, |file| permit_for(&file, 0)).await;
+}
+
+fn permit_for(file: &Path, seconds: u64) {
+    let now_s = UNIX_EPOCH.elapsed().unwrap().as_secs();
+    fs::write(file, format!("until {}", now_s + seconds)).unwrap();
 }
 
 #[tokio::test]
@@ -32,11 +44,11 @@ async fn a_hosts_file_may_have_any_line_ends_and_a_byte_order_mark() {
     assert_eq!(file.endpoints(), ["a:9000", "b:9000", "c:9000"]);
 }
 
-async fn found_and_lose(manifest: &str) {
+async fn found_and_lose(manifest: &str, end_founding: fn(PathBuf)) {
     let site = Site::new(3).await;
-    fs::write(site.path("now"), "").unwrap();
+    permit_for(&site.path("now"), 1800);
     let mut servers = start(&site, manifest).await;
-    fs::remove_file(site.path("now")).unwrap();
+    end_founding(site.path("now"));
     let file = ClusterFile::load(&site.path("config/cluster.json")).unwrap();
     let config = Config::from(&file).with_timeout(PATIENCE / 4);
     let retries = Retries { give_up_after: PATIENCE, repeat_overwrites: true };

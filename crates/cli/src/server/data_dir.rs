@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex, Weak};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shardwright_env::Disk;
@@ -41,7 +41,8 @@ pub struct Args {
     #[arg(long, conflicts_with_all = ["abandon_history", "late"])]
     once: bool,
     /// Do nothing unless this file exists, and the server has not been formatted. Like --once, for a
-    /// configuration that is read-only. Remove the file as soon as the cluster runs.
+    /// configuration that is read-only. Remove the file as soon as the cluster runs. If it says
+    /// `until SECONDS`, counted from 1970, it lapses then.
     #[arg(long, value_name = "FILE", conflicts_with_all = ["abandon_history", "late", "once"])]
     only_if: Option<PathBuf>,
     #[command(flatten)]
@@ -78,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
 fn is_wanted(args: &Args, config: &Config) -> Result<bool> {
     let is_new = || !DataDir::is_formatted(config) && !ticket::is_spent(&args.config, config);
     match &args.only_if {
-        Some(file) => Ok(file.exists() && is_new()),
+        Some(file) => Ok(is_new() && permits_founding(file)?),
         None if args.once && !is_new() => Ok(false),
         None => {
             ensure!(
@@ -88,6 +89,14 @@ fn is_wanted(args: &Args, config: &Config) -> Result<bool> {
             Ok(true)
         }
     }
+}
+
+/// Whether the file of `--only-if` exists, and has not lapsed.
+fn permits_founding(file: &Path) -> Result<bool> {
+    let text = std::fs::read_to_string(file).unwrap_or_default();
+    let Some(until_s) = text.strip_prefix("until ") else { return Ok(file.exists()) };
+    let until_s = until_s.trim().parse().with_context(|| format!("in {}", file.display()))?;
+    Ok(UNIX_EPOCH.elapsed()? < Duration::from_secs(until_s))
 }
 
 /// Makes a server a founding member of its cluster.

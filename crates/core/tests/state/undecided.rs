@@ -50,3 +50,23 @@ fn an_undecided_version_can_be_followed_by_another_and_be_deleted() {
         assert_eq!(story.state.meta.losses.replays, 0);
     }
 }
+
+#[test]
+fn an_undecided_null_version_can_be_replaced_and_be_deleted() {
+    let change = VersionChange::Delete { condition: Condition::Always, may_bypass: false };
+    let removal = Command::Version { key: key("k"), id: Some(VersionId::Null), change };
+    for (next, has_older) in [(put("k"), true), (delete("k"), true), (removal.clone(), true), (removal, false)] {
+        let mut story = with(BucketSetting::Versioning(Versioning::Suspended));
+        if has_older {
+            story.write([put("k")])[0].unwrap();
+        }
+        story.write_in_tail(put("k"));
+        story.recover();
+        let is_put = matches!(next, Command::Put { .. });
+        let result = story.write([next])[0];
+        assert_eq!(result.err(), (!has_older).then_some(Refusal::NoSuchVersion));
+        assert_eq!(story.state.meta.losses.replays, 0);
+        let current = story.state.value(&Name::Key(key("k"))).unwrap().map(|it| it.info.position);
+        assert_eq!(current, if is_put { result } else { Err(Refusal::NoSuchKey) });
+    }
+}

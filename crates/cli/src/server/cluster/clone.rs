@@ -142,8 +142,15 @@ fn ensure_apart(source: &Directory, originals: &[Config], clones: &[Config]) -> 
         Ok((config.location()?, ports))
     };
     let located = originals.iter().map(locate).collect::<Result<Vec<_>>>()?;
+    let roster = roster::Roster::read(source.path())?;
     for clone in clones {
         let (here, ports) = locate(clone)?;
+        ensure!(
+            !roster.has_left(&here.host, ports[0]),
+            "server {} would have the address of a machine that was replaced, where the original's \
+             clients may still write; choose other hosts, or another --port",
+            clone.id
+        );
         for (original, (there, taken)) in originals.iter().zip(&located) {
             let (id, other, is_same_host) = (clone.id, original.id, here.host == there.host);
             ensure!(

@@ -54,13 +54,13 @@ pub async fn run(args: Args) -> Result<()> {
         !dir.created_marker_path().exists(),
         "the cluster in {path} is on loopback, so it has no hosts"
     );
-    let _roster_lock = RosterLock::take(dir.path())?;
+    let roster = RosterLock::take(dir.path())?;
     let mut nodes = dir.read_cluster_file()?.nodes;
     let at = nodes.iter().position(|node| node.id == id.0);
     let at = at.with_context(|| format!("the cluster in {path} has no server {id}"))?;
     let configs = nodes.iter().map(|node| dir.read_config(ServerId(node.id)));
     let mut configs = configs.collect::<Result<Vec<_>>>()?;
-    let span = configs[at].span();
+    let (span, old_port) = (configs[at].span(), hosts::port_of(&configs[at].s3_listen)?);
 
     let mut others = configs.iter().map(Config::location).collect::<Result<Vec<_>>>()?;
     let old = others.remove(at);
@@ -105,6 +105,7 @@ pub async fn run(args: Args) -> Result<()> {
         spared.context("nothing was changed; `status --wait-up` waits until that is safe, and --force goes on regardless")?;
     }
 
+    roster.note_left(&old.host, old_port)?;
     dir.certify_successor(&configs[at])?;
     https::remove_certificate(&dir, &configs[at])?;
     dir.save_all(&configs)?;

@@ -3,22 +3,25 @@
 //!
 //! `sets/3.added` is made when set 3's files are complete, and `sets/3.removed` when the cluster
 //! has said that it is gone. A running `cluster up` polls these files, and the next one reads them
-//! when it resumes the cluster.
+//! when it resumes the cluster. `sets/left-HOST:PORT` is an S3 address that `cluster replace` has left.
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::num::NonZero;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 use shardwright_core::model::ids::SetId;
 
 pub const NAME: &str = "sets";
+const LEFT: &str = "left-";
 
 #[derive(Default, PartialEq)]
 pub struct Roster {
     pub added: BTreeSet<SetId>,
     pub removed: BTreeSet<SetId>,
+    left: BTreeSet<String>,
 }
 
 impl Roster {
@@ -31,6 +34,7 @@ impl Roster {
         };
         for entry in entries {
             let name = entry?.file_name();
+            roster.left.extend(name.to_str().and_then(|it| it.strip_prefix(LEFT)).map(Into::into));
             let (set, event) =
                 name.to_str().and_then(|name| name.split_once('.')).unwrap_or_default();
             match (set.parse(), event) {
@@ -40,6 +44,10 @@ impl Roster {
             };
         }
         Ok(roster)
+    }
+
+    pub fn has_left(&self, host: &str, port: NonZero<u16>) -> bool {
+        self.left.contains(&format!("{host}:{port}"))
     }
 }
 
@@ -64,15 +72,19 @@ impl RosterLock {
     }
 
     pub fn note_added(&self, set: SetId) -> Result<()> {
-        self.note(set, "added")
+        self.note(&format!("{}.added", set.0))
     }
 
     pub fn note_removed(&self, set: SetId) -> Result<()> {
-        self.note(set, "removed")
+        self.note(&format!("{}.removed", set.0))
     }
 
-    fn note(&self, set: SetId, event: &str) -> Result<()> {
-        let path = self.path.join(format!("{}.{event}", set.0));
+    pub fn note_left(&self, host: &str, port: NonZero<u16>) -> Result<()> {
+        self.note(&format!("{LEFT}{host}:{port}"))
+    }
+
+    fn note(&self, name: &str) -> Result<()> {
+        let path = self.path.join(name);
         let written = File::create(&path).and_then(|_| self.lock.sync_all());
         written.with_context(|| format!("cannot write {}", path.display()))
     }

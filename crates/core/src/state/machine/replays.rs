@@ -72,22 +72,51 @@ impl Machine {
             let has_versions = versioning.is_some_and(|it| it != Versioning::Off);
             let needs_versions = has_versions && command.condition().is_some()
                 || matches!(command.plain(), Command::Version { .. });
-            if self.depends_on_replay(command, needs_versions)? {
+            let nulls = if has_versions { self.null_versions_ended_by(command)? } else { None };
+            if self.depends_on_replay(command, needs_versions && nulls.is_none())? {
                 return Ok(Err(Refusal::InDoubt));
             }
-            superseded = self.superseded_by(command)?;
+            superseded = nulls.map_or_else(|| self.superseded_by(command), Ok)?;
         }
         let result = self.apply_action(action, incoming, ops)?;
-        for replay in superseded.iter().filter(|_| result.is_ok()) {
+        // The version that was to be deleted may have existed only as a replay.
+        let is_done = matches!(result, Ok(_) | Err(Refusal::NoSuchVersion));
+        for replay in superseded.iter().filter(|_| is_done) {
             self.decide(&replay.name(), replay.number, Fate::Superseded)?;
         }
         Ok(result)
+    }
+
+    /// The replays that concern a key's null version, if this write ends that version whatever it is, and
+    /// depends on no other replay.
+    fn null_versions_ended_by(&self, command: &Command) -> Result<Option<Vec<Replay>>> {
+        let replays = self.replays_beside(command)?.into_iter().filter(Replay::changes_object);
+        let is_change = |it: &Replay| matches!(it.command.plain(), Command::Version { .. });
+        let (nulls, others): (Vec<_>, Vec<_>) = replays.partition(|it| match it.command.plain() {
+            Command::Version { id, .. } => matches!(id, None | Some(VersionId::Null)),
+            _ => !it.versioning.is_enabled(),
+        });
+        let ends_it = match command.plain() {
+            Command::Put { key, condition: Condition::Always, .. }
+            | Command::Delete { key, condition: Condition::Always } => {
+                self.meta.catalog.versioning(&key.bucket) == Versioning::Suspended
+                    && !matches!(command, Command::Limited { by: Grantee::Restore(..), .. })
+                    && others.iter().all(is_change)
+            }
+            Command::Version { id: Some(VersionId::Null), change, .. } => {
+                matches!(change, VersionChange::Delete { condition: Condition::Always, .. })
+            }
+            _ => false,
+        };
+        Ok((ends_it && self.meta.format >= Format::V12).then_some(nulls))
     }
 
     /// Replays the undecided versions that an unconditional write is about to follow, or to delete. That
     /// frees nothing, and a version whose bytes prove to be gone is then a lost value like any other.
     pub(super) fn replay_versions_before(&mut self, command: &Command) -> Result<()> {
         let mut replays = self.replays_beside(command)?;
+        // A null version would take the place of one that may be sound.
+        replays.truncate(replays.iter().take_while(|it| it.versioning.is_enabled()).count());
         let is_wanted = match command.plain() {
             Command::Put { condition, .. } | Command::Delete { condition, .. } => {
                 *condition == Condition::Always
@@ -100,7 +129,6 @@ impl Machine {
         };
         if self.meta.format < Format::V12
             || !is_wanted
-            || !replays.iter().all(|it| it.versioning.is_enabled())
             || self.depends_on_replay(command, false)?
         {
             return Ok(());
