@@ -6,8 +6,9 @@
 
 **Fix.** A formatted voter with an empty log recovers only through a leader, or once every voter that has a disk has answered and none knows of a commit. So they do not go on from the remaining disks either, which may lack acknowledged writes:
 that is for `cluster recover`. `status` says so, and `cluster go-on` overrules it. A step from the operator's directory was the other option, but it changes every way to deploy, and a script that formats by mistake would run it too.
+Voters that run from that very directory need not wait: `cluster init` leaves a note there, of which no copy counts, and the first server to start removes it.
 
-**Cost.** A new cluster serves only once all its voters have started, or after `cluster go-on`. Founding without a voter cannot be told from this bug. A voter that starts on an empty directory delays the founding by 10 s.
+**Cost.** A new cluster on several machines serves only once all its voters have started, or after `cluster go-on`. Founding without a voter cannot be told from this bug. A voter that starts on an empty directory delays the founding by 10 s.
 
 **What no rule can do.** If every voter has lost its disk, and a majority has also lost its stubs and is formatted within that week, no server has anything that differs from a new cluster.
 

@@ -27,6 +27,14 @@ pub fn write_private(path: &Path, text: &str) -> Result<()> {
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
+pub const BIRTH: &str = "# This file was created at";
+
+/// A line that is true of a file, and of no copy of it. It is `None` where files have no such time.
+pub fn birth_line(path: &Path) -> Option<String> {
+    let born = path.metadata().ok()?.created().ok()?.duration_since(std::time::UNIX_EPOCH).ok()?;
+    Some(format!("{BIRTH} {}.", born.as_nanos()))
+}
+
 /// Replaces a file's text atomically and durably, and keeps its owner and its mode.
 pub fn rewrite(path: &Path, text: &str) -> io::Result<()> {
     let (path, old) = (path.canonicalize()?, path.metadata()?);

@@ -96,6 +96,7 @@ async fn a_voter_is_not_formatted_on_btrfs() {
 async fn a_cluster_is_founded_without_an_absent_voter_at_an_operators_word() {
     let mut cluster = Cluster::formatted(3).await;
     cluster.wipe(&[2]);
+    cluster.cut_power();
     cluster.tune(&cluster.all(), &[("silence_limit_ms", 1000)]);
     cluster.start(&[0, 1]);
     for id in [0, 1] {
@@ -112,8 +113,27 @@ async fn a_cluster_is_founded_without_an_absent_voter_at_an_operators_word() {
 async fn a_cluster_is_founded_beside_a_voter_that_runs_on_an_empty_directory() {
     let mut cluster = Cluster::formatted(3).await;
     cluster.wipe(&[2]);
+    cluster.cut_power();
     cluster.tune(&cluster.all(), &[("silence_limit_ms", 1000)]);
     cluster.start(&cluster.all());
     cluster.client().create_bucket(BUCKET).await.unwrap();
     cluster.rejoined(2, 2).await;
+}
+
+#[tokio::test]
+async fn a_copy_of_the_clusters_directory_does_not_show_that_it_has_never_run() {
+    let mut cluster = Cluster::formatted(3).await;
+    let note = cluster.site.path(".never-run");
+    let text = fs::read(&note).unwrap();
+    cluster.open().await;
+    cluster.cut_power();
+    cluster.wipe(&[0, 1]);
+    cluster.stubs().into_iter().for_each(files::remove);
+    fs::write(note, text).unwrap();
+    for id in [0, 1] {
+        succeeds(&mut cluster.command("format", id)).await;
+    }
+    cluster.start(&[0, 1]);
+    let explains = |it: &Status| it.problem.as_ref().is_some_and(|it| it.contains("newly form"));
+    cluster.until(0, "an explanation", explains).await;
 }

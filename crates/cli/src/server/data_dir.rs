@@ -121,7 +121,9 @@ pub(super) fn format(file: &Path, config: &Config, late: bool) -> Result<()> {
     config.drives.iter().try_for_each(|path| drives::label(config, path))?;
     shardwright_node::format(config.identity()?, config.generation, &dir.disk, &*dir.index)
         .map_err(|stop| refusal(config, stop))?;
-    bookmark::vouch(config, &dir.disk)?;
+    if ticket::has_never_run(file) {
+        bookmark::vouch(config, &dir.disk)?;
+    }
     // A server of a later set uses its ticket when it first starts, since until then it cannot rejoin.
     if config.identity()?.is_founder() && !ticket::spend(file, config) {
         eprintln!(

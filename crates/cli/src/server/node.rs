@@ -75,6 +75,7 @@ pub fn run(args: Args) -> Result<()> {
     if unborn.is_file() {
         files::remove(&unborn)?;
     }
+    ticket::note_start(&args.config);
     // An earlier release left no stubs, and nor does a rejoin on a new machine.
     if DataDir::is_formatted(&config) {
         ticket::spend(&args.config, &config);

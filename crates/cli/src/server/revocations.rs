@@ -10,7 +10,6 @@
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use shardwright_core::model::ids::ServerId;
@@ -19,12 +18,12 @@ use shardwright_node::vet_kept_history;
 
 use super::cluster::directory::Directory;
 use super::config::Config;
+use crate::files::{BIRTH, birth_line};
 
 const LISTS: &str = "revocations";
 /// The file that names the servers which have begun a list, so that a deleted list is missed.
 const BEGUN: &str = "lists-begun";
 const INCOMPLETE: &str = "# An earlier list of this server's was deleted.";
-const BIRTH: &str = "# This file was created at";
 
 /// The cluster's directory, if it holds this server's data.
 fn home(config: &Config) -> Option<Directory> {
@@ -40,12 +39,6 @@ fn list_path(dir: &Directory, id: ServerId) -> PathBuf {
 fn heading(config: &Config) -> Result<String> {
     let host = config.address()?.rsplit_once(':').map_or("", |(host, _)| host);
     Ok(format!("# Keys that this server on {host} was asked to revoke. Do not edit or delete."))
-}
-
-/// The line that a list has if it is the original. It is `None` where files have no such time.
-fn birth_line(path: &Path) -> Option<String> {
-    let born = fs::metadata(path).ok()?.created().ok()?.duration_since(UNIX_EPOCH).ok()?;
-    Some(format!("{BIRTH} {}.", born.as_nanos()))
 }
 
 fn has_line(list: &str, wanted: &str) -> bool {

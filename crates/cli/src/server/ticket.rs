@@ -9,6 +9,9 @@
 //!   machine that is installed afresh, and has no stub. It rests on two clocks, so an operator can
 //!   overrule it.
 //!
+//! A voter that is formatted all the same waits to hear from all the others. It need not if it runs from
+//! the very directory that `cluster init` wrote, and that shows that no server has started.
+//!
 //! A stub is also the server's [`Resignation`], since no snapshot of the data directory takes it back.
 
 use std::path::{Path, PathBuf};
@@ -20,8 +23,9 @@ use shardwright_node::Resignation;
 use time::{Duration, OffsetDateTime};
 
 use super::config::Config;
-use crate::files::{read_text, write_private};
+use crate::files::{birth_line, read_text, write_private};
 
+const NEVER_RUN: &str = ".never-run";
 const LIFETIME: Duration = Duration::days(7);
 /// One more directory for a stub. The systemd unit names one that is not on the data's disk.
 const STUB_DIR: &str = "SHARDWRIGHT_MACHINE_DIR";
@@ -71,8 +75,28 @@ pub(super) fn is_spent(file: &Path, config: &Config) -> bool {
 
 /// Whether formatting would leave a stub beside the configuration, where it outlives the data.
 pub(super) fn would_leave_stub(file: &Path, config: &Config) -> Result<bool> {
-    let directory = std::path::absolute(file)?.with_file_name("");
-    Ok(config.identity()?.is_founder() && tempfile::tempfile_in(directory).is_ok())
+    Ok(config.identity()?.is_founder() && may_write_beside(file))
+}
+
+/// Notes in a new cluster's directory that no server has started. No copy of the note counts.
+pub(super) fn note_new_cluster(dir: &Path) -> Result<()> {
+    let note = dir.join(NEVER_RUN);
+    write_private(&note, "")?;
+    Ok(std::fs::write(&note, birth_line(&note).unwrap_or_default())?)
+}
+
+pub(super) fn note_start(file: &Path) {
+    _ = std::fs::remove_file(file.with_file_name(NEVER_RUN));
+}
+
+/// A note that no server could have removed shows nothing.
+pub(super) fn has_never_run(file: &Path) -> bool {
+    let note = file.with_file_name(NEVER_RUN);
+    read_text(&note).is_ok_and(|text| Some(text) == birth_line(&note)) && may_write_beside(file)
+}
+
+fn may_write_beside(file: &Path) -> bool {
+    std::path::absolute(file).and_then(|it| tempfile::tempfile_in(it.with_file_name(""))).is_ok()
 }
 
 /// The places of one server's stubs.

@@ -179,8 +179,7 @@ impl Shared {
 
     pub(super) fn origin(&self) -> Origin {
         // A log that an operator has emptied after a fork is there to vote.
-        let is_meant = self.has_pending_choice.load(Ordering::Relaxed)
-            || self.context.settings.trust_disks_after_boot;
+        let is_meant = self.has_pending_choice.load(Ordering::Relaxed) || self.is_vouched_for();
         match *self.origin.lock() {
             Origin::Formatted if is_meant => Origin::Plain,
             origin => origin,
@@ -198,7 +197,12 @@ impl Shared {
 
     /// Whether that recovery takes answers from more than a bare majority.
     pub(super) fn needs_spare(&self) -> bool {
-        !self.context.settings.trust_disks_after_boot && !self.currency.is_known()
+        // A formatted voter needs all that have disks, however few those are.
+        !self.is_vouched_for() && self.origin() != Origin::Formatted
+    }
+
+    fn is_vouched_for(&self) -> bool {
+        self.context.settings.trust_disks_after_boot || self.currency.is_known()
     }
 
     /// Takes the Raft log for current from now on.

@@ -55,7 +55,9 @@ fn an_undecided_version_can_be_followed_by_another_and_be_deleted() {
 fn an_undecided_null_version_can_be_replaced_and_be_deleted() {
     let change = VersionChange::Delete { condition: Condition::Always, may_bypass: false };
     let removal = Command::Version { key: key("k"), id: Some(VersionId::Null), change };
-    for (next, has_older) in [(put("k"), true), (delete("k"), true), (removal.clone(), true), (removal, false)] {
+    for (next, has_older) in
+        [(put("k"), true), (delete("k"), true), (removal.clone(), true), (removal, false)]
+    {
         let mut story = with(BucketSetting::Versioning(Versioning::Suspended));
         if has_older {
             story.write([put("k")])[0].unwrap();

@@ -135,7 +135,7 @@ fn with_unused_set(
         let why = status.problem.as_deref().unwrap_or("it has no leader");
         bail!("cannot learn which sets the cluster has had: {why}");
     }
-    let Roster { added, removed } = Roster::read(dir.path())?;
+    let Roster { added, removed, .. } = Roster::read(dir.path())?;
     let here = dir.numbering(voter)?;
     let here = here.through(here.set_of(dir.last_server()?.unwrap_or_default()));
     let there = Numbering::try_from(status.set_sizes.clone()).map_err(anyhow::Error::msg)?;

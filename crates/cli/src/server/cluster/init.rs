@@ -13,6 +13,7 @@ use super::layout::Layout;
 use super::overrides::{CreationOptions, Overrides};
 use super::terminal::say;
 use crate::server::config::Config;
+use crate::server::ticket;
 
 /// Beyond this many servers, `cluster.json` is a better list than the terminal.
 const SERVERS_LISTED: usize = 25;
@@ -77,6 +78,7 @@ pub fn run(args: Args) -> Result<()> {
     let dir = Directory::lock(&args.dir)?;
     dir.ensure_unused()?;
     dir.populate(&dir.create_authority()?, &configs)?;
+    ticket::note_new_cluster(dir.path())?;
     dir.publish(&configs[0], describe(&dir, &configs, &placements))?;
 
     let sets = hosts.len() / shape.servers();

@@ -127,10 +127,7 @@ impl Machine {
             }
             _ => false,
         };
-        if self.meta.format < Format::V12
-            || !is_wanted
-            || self.depends_on_replay(command, false)?
-        {
+        if self.meta.format < Format::V12 || !is_wanted || self.depends_on_replay(command, false)? {
             return Ok(());
         }
         let steps = Vec::from_iter(replays.iter().filter_map(Replay::step));
