@@ -1,13 +1,16 @@
-# A redundant encoder that starts again from 0 is ignored
+# A redundant encoder that started again from 0 was ignored
 
 **Found by** a model that listed the manual's admitted limits.
 
-**How it showed.** Each new segment whose name is taken gets 200 with `x-shardwright-outcome: duplicate`, and is discarded. ffmpeg does not read that header.
+**How it showed.** Each new segment whose name was taken got 200 with `x-shardwright-outcome: duplicate`, and was discarded.
 
-**Cause.** The first whole segment of a name wins, and a write that loses succeeds. Both are promised.
+**Cause.** Any put that lost was taken for a copy of the stored segment.
 
-**Fix.** None yet. To store the new segment would destroy an acknowledged one that viewers and caches hold. To refuse it would stop an encoder that comes back within a segment, or that sends its init segment again. Neither was built.
+**Fix.** A key keeps 32 bits of the tag of each input's copy. Other bytes from the same input get 409, and count as `refused`. Storing them would destroy an acknowledged segment that viewers and caches hold.
+These still succeed, so that a proper restart stops no encoder: a retry, a put with `If-Match`, an init segment, and for a minute a second piece of a segment, if either piece is known to be short.
 
-**Cost.** The operator must number segments from the clock, or give each run a new directory.
+**Cost.** Four bytes for each input in a segment's row. It begins at level 12.
 
-**Test.** `a_channel_that_starts_again_from_0_is_stored`, which is expected to fail.
+An input that has not put the name, such as one with a new token, still gets `duplicate`. Its requests are just those of a spare that lags, and so are its timestamps.
+
+**Test.** `an_encoder_that_starts_again_from_0_is_refused_until_the_name_is_free` and `an_encoder_may_restart_within_a_segment_and_with_another_init_segment`.

@@ -7,7 +7,8 @@
 **Cause.** Any put could replace a segment that its own playlist called short.
 
 **Fix.** Each input's playlist measures its own copy, and only a longer copy replaces the stored one.
+At first a stub whose playlist had ended also gave way to any copy with more bytes. When both encoders stopped in one segment, that could be the shorter. The rule is gone: [sizes decide nothing](measured-contests.md#why-a-stub-needs-both-playlists).
 
 **Cost.** A playlist waits for a lookup, and for two writes to the log if its segments are encrypted.
 
-**Test.** `an_uncounted_stub_never_replaces_a_segment_that_is_only_a_little_short`.
+**Test.** `an_uncounted_stub_never_replaces_a_segment_that_is_only_a_little_short` and `of_two_stubs_the_longer_stays_although_the_other_has_more_bytes`.

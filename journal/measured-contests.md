@@ -19,14 +19,15 @@ It was written after the rules, and found four mistakes in them:
 - A full window was held back for a rival that was behind.
 - An outage of under 1.5 target durations counted towards three missed segments.
 
-**Sizes decide one case.** The manual promises that a stub gives way once its own playlist has come, and the other encoder's may never come. So if the winner's playlist ends the stream with a short segment, an unmeasured copy with more bytes replaces it.
-That is wrong only if both encoders stop in that segment, and the one that stops sooner spends more bytes.
-A first segment has no others to be short beside, so it needs both playlists. Comparing it with the target duration was tried, and let a stub replace a whole segment.
-
 **Three missed segments** count only if over two target durations have passed, as they have at a live pace. Without that, one of 6,000 generated relays ended early.
 
 **An ended input has gone at once.** So if both encoders stop and restart within one outage, the stream may end until a restart is heard.
 
-[An encoder that restarts from 0](bug-restart-from-0-is-discarded.md) is still ignored.
+## Why a stub needs both playlists
 
-With three inputs, the promotion of one spare frees the other, even if that has yet to be measured.
+The manual once promised that an encrypted stub gives way as soon as its own playlist has come (RE5 and RE23). That contradicts the promise that no encoder shortens the other's segment (W7).
+Let A put a stub of 1.5 s and a playlist that ends with it, and let B put some bytes under the same name. They may be 2 s of a still picture, or a stub of 0.4 s at a higher rate.
+They are encrypted, so until B's playlist comes the two cases are the same requests. The first promise demands a replacement, and in the second case that destroys 1.1 s for good.
+
+So the copy is kept durably, and replaces the stub when B's playlist comes, before that is published. No viewer who follows the playlist gets the stub.
+If B dies between its segment and its playlist, the stub stays, and the only playlist that lists it gives its true length.

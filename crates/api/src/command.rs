@@ -178,7 +178,8 @@ pub enum Command {
     /// Like `CreateBucket` or `CreateLockedBucket`, for a bucket that has tags from its start.
     CreateTaggedBucket { bucket: String, is_public: bool, has_locks: bool, tags: Tags },
     /// Notes how long a redundant encoder's playlist says that its copy of a segment is, whether that is
-    /// less than usual, and whether an end follows. It takes no position. Its answer is the upload that holds
+    /// less than usual, and whether an end follows, on which no rule depends.
+    /// It takes no position. Its answer is the upload that holds
     /// a longer copy than the key does, or else 0. It is refused if it tells nothing new.
     Measure { key: Key, duration_ms: u32, is_short: bool, ends_stream: bool },
 }

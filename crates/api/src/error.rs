@@ -177,4 +177,8 @@ pub enum Refusal {
         "the voters' clocks leave the time in doubt, so it is not known when the bucket's default retention would end"
     )]
     TimeInDoubt,
+    #[error(
+        "this encoder has put other bytes under this key, and a redundant encoder cannot use a name again: number segments from the clock, or use a new directory"
+    )]
+    NameReused { position: Position, etag: Etag },
 }

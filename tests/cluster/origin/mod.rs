@@ -1,5 +1,6 @@
 //! What a live origin does beyond S3: blocking reloads, gzip, redundant encoders, and their settings.
 
+mod copies;
 mod pipelines;
 mod playlists;
 mod redundant;
@@ -89,6 +90,11 @@ fn playlist(segments: Range<u64>, tail: &str) -> String {
     let head =
         format!("#EXTM3U\n#EXT-X-TARGETDURATION:600\n#EXT-X-MEDIA-SEQUENCE:{}\n", segments.start);
     head + &String::from_iter(segments.map(|number| format!("#EXTINF:2,\n{number}.ts\n"))) + tail
+}
+
+/// A playlist of whole segments, and then one of this length.
+fn up_to(number: u64, seconds: f64, tail: &str) -> String {
+    playlist(0..number, &format!("#EXTINF:{seconds},\n{number}.ts\n{tail}"))
 }
 
 const ENDLIST: &str = "#EXT-X-ENDLIST\n";

@@ -7,7 +7,7 @@ use futures::future::{join, join3};
 use shardwright_client::{LogOp, LogQuery};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use super::{Answer, ENDLIST, get, open, playlist, run, send, to};
+use super::{Answer, ENDLIST, get, open, playlist, run, send, to, up_to};
 use crate::harness::front::{Front, send_to};
 use crate::harness::monitoring::watch;
 use crate::harness::streams::segment;
@@ -37,7 +37,7 @@ impl Encoder {
         pair
     }
 
-    async fn write(&self, method: &str, name: &str, body: impl AsRef<[u8]>) -> Answer {
+    pub(super) async fn write(&self, method: &str, name: &str, body: impl AsRef<[u8]>) -> Answer {
         let answer = send(to(&self.address, method, name).header(&self.authorization), body).await;
         assert_eq!(answer.status, if method == "DELETE" { 204 } else { 200 }, "{answer:?}");
         answer
@@ -212,23 +212,27 @@ async fn a_stub_is_replaced_even_if_its_frames_cannot_be_counted() {
     let cluster = &Cluster::new(1).await;
     let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
     let scrambled = |frames| Vec::from_iter(segment(frames, 1).iter().map(|byte| byte ^ 0x5a));
-    let ended = |number| playlist(0..number, &format!("#EXTINF:0.2,\n{number}.ts\n{ENDLIST}"));
-    assert_eq!(b.put("a.m3u8", playlist(0..1, "")).await, "");
-    assert_eq!(a.put("1.ts", scrambled(5)).await, "");
-    assert_eq!(a.put("a.m3u8", ended(1)).await, "duplicate");
-    assert_eq!(get(&a.address, "1.ts").await.header("cache-control"), "no-cache");
-    assert_eq!(b.put("1.ts", scrambled(50)).await, "");
-    assert_eq!(get(&a.address, "1.ts").await.body, scrambled(50));
+    // In the last, the whole segment comes before the playlist that shows the stub to be one.
+    for number in 0..3 {
+        let (name, ended) = (&format!("{number}.ts"), up_to(number, 0.2, ENDLIST));
+        b.put("a.m3u8", playlist(0..number, "")).await;
+        assert_eq!(a.put(name, scrambled(5)).await, "");
+        if number < 2 {
+            assert_eq!(a.put("a.m3u8", &ended).await, "duplicate");
+        }
+        assert_eq!(b.put(name, scrambled(50)).await, "duplicate");
+        if number == 2 {
+            assert_eq!(a.put("a.m3u8", &ended).await, "duplicate");
+        }
+        assert_eq!(get(&a.address, name).await.header("cache-control"), "no-cache", "{name}");
+        assert_eq!(get(&a.address, "a.m3u8").await.text(), playlist(0..number, ""));
 
-    // The whole segment comes before the playlist that shows the stub to be one.
-    assert_eq!(a.put("2.ts", scrambled(5)).await, "");
-    assert_eq!(b.put("2.ts", scrambled(50)).await, "duplicate");
-    assert_eq!(a.put("a.m3u8", ended(2)).await, "duplicate");
-    eventually("the spare to be put", async || {
-        ensure!(get(&a.address, "2.ts").await.body == scrambled(50), "the stub stays");
-        Ok(())
-    })
-    .await;
+        let listing = b.write("PUT", "a.m3u8", playlist(0..number + 1, "")).await;
+        let stored = get(&a.address, name).await;
+        assert_eq!((listing.header(OUTCOME), &stored.body), ("", &scrambled(50)));
+        let positions = [stored, listing].map(|it| it.header(POSITION).parse::<u64>().unwrap());
+        assert!(positions.is_sorted(), "{name} was listed while it was a stub");
+    }
 }
 
 #[tokio::test]

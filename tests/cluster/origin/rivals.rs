@@ -4,51 +4,17 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::ensure;
-use futures::future::join_all;
 use tokio::io::AsyncReadExt;
 use tokio::time::sleep;
 
 use super::redundant::Encoder;
-use super::{ENDLIST, get, playlist, run, send, to};
+use super::{ENDLIST, get, playlist, run, send, to, up_to};
 use crate::harness::front::send_to;
 use crate::harness::streams::segment;
 use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
 
-/// A playlist of whole segments, and then one of this length.
-fn up_to(number: u64, seconds: f64, tail: &str) -> String {
-    playlist(0..number, &format!("#EXTINF:{seconds},\n{number}.ts\n{tail}"))
-}
-
 fn event(segments: Range<u64>, tail: &str) -> String {
     playlist(segments, tail).replace(":600", ":600\n#EXT-X-PLAYLIST-TYPE:EVENT")
-}
-
-#[tokio::test]
-async fn an_uncounted_stub_never_replaces_a_segment_that_is_only_a_little_short() {
-    let cluster = &Cluster::new(1).await;
-    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    a.put("1.ts", "whole").await;
-    a.put("a.m3u8", up_to(1, 1.8, "")).await;
-    assert_eq!(b.put("1.ts", "a stub with more bytes").await, "duplicate");
-    b.put("a.m3u8", up_to(1, 0.4, ENDLIST)).await;
-    let stored = get(&a.address, "1.ts").await;
-    assert_eq!((stored.text(), stored.header("cache-control")), ("whole", "max-age=3600"));
-}
-
-#[tokio::test]
-async fn a_spare_outlives_its_server_and_is_found_by_an_absolute_url() {
-    let mut cluster = Cluster::new(1).await;
-    let [a, b] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
-    let lone = |seconds| up_to(0, seconds, "").replace("0.ts", "https://cdn.example/x/hd/0.ts");
-    a.put("hd/0.ts", "stub").await;
-    assert_eq!(b.put("hd/0.ts", "whole").await, "duplicate");
-    assert_eq!(get(&a.address, "hd/0.ts").await.header("cache-control"), "max-age=1");
-    cluster.kill(&[0]);
-    cluster.start(&[0]);
-    cluster.recovered().await;
-    b.put("a.m3u8", lone(2.0)).await;
-    a.put("a.m3u8", lone(1.0)).await;
-    assert_eq!(get(&a.address, "hd/0.ts").await.text(), "whole");
 }
 
 #[tokio::test]
@@ -66,34 +32,6 @@ async fn an_event_keeps_its_beginning_when_a_late_encoder_restarts_and_ends_last
         encoder.put("a.m3u8", playlist(own, tail)).await;
         assert_eq!(get(&a.address, "a.m3u8").await.text(), stored);
     }
-}
-
-#[tokio::test]
-async fn an_encrypted_stub_is_replaced_in_whatever_order_the_segments_and_playlists_come() {
-    let cluster = &Cluster::new(1).await;
-    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    let encrypted = |text: String| text.replace("#EXTINF", "#EXT-X-KEY:METHOD=AES-128\n#EXTINF");
-    let puts = [
-        (&a, "0.ts", "a stub with more bytes".to_owned()),
-        (&a, "a.m3u8", encrypted(up_to(0, 0.4, ENDLIST))),
-        (&b, "0.ts", "whole".to_owned()),
-        (&b, "a.m3u8", encrypted(up_to(0, 2.0, ENDLIST))),
-    ];
-    let orders = (0..256).map(|it: usize| [it & 3, it >> 2 & 3, it >> 4 & 3, it >> 6]);
-    let orders = orders.filter(|order| (0..4).all(|it| order.contains(&it)));
-    join_all(orders.map(async |order| {
-        let directory = order.map(|it| it.to_string()).concat();
-        for (encoder, name, body) in order.map(|it| &puts[it]) {
-            encoder.put(&format!("{directory}/{name}"), body).await;
-        }
-        eventually("the whole segment", async || {
-            let stored = get(&a.address, &format!("{directory}/0.ts")).await;
-            ensure!(stored.text() == "whole", "the stub stays after {order:?}");
-            Ok(())
-        })
-        .await
-    }))
-    .await;
 }
 
 #[tokio::test]
@@ -134,54 +72,6 @@ async fn a_merged_playlist_keeps_its_date_ranges_and_ends_with_no_hint() {
     let stored = get(&a.address, "a.m3u8").await;
     let stored = stored.text();
     assert!(stored.contains(range) && stored.ends_with(&format!("5.ts\n{ENDLIST}")), "{stored}");
-}
-
-#[tokio::test]
-async fn an_encrypted_stub_is_replaced_although_many_segments_precede_the_others_playlist() {
-    let cluster = &Cluster::new(1).await;
-    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    a.put("0.ts", "a stub with more bytes").await;
-    a.put("a.m3u8", up_to(0, 0.4, ENDLIST)).await;
-    join_all((0..70).map(async |number| b.put(&format!("{number}.ts"), "whole").await)).await;
-    b.put("a.m3u8", playlist(0..70, ENDLIST)).await;
-    eventually("the whole segment", async || {
-        ensure!(get(&a.address, "0.ts").await.text() == "whole", "the stub stays");
-        Ok(())
-    })
-    .await;
-}
-
-#[tokio::test]
-async fn a_channel_that_starts_again_from_0_is_stored() {
-    let cluster = &Cluster::new(1).await;
-    let [a, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    a.put("0.ts", segment(50, 1)).await;
-    a.put("a.m3u8", playlist(0..1, ENDLIST)).await;
-    let outcome = a.put("0.ts", segment(50, 2)).await;
-    let verdict = async {
-        ensure!(get(&a.address, "0.ts").await.body == segment(50, 2), "it is a {outcome}");
-        Ok(())
-    };
-    expect_failure("restart-from-0-is-discarded", "it is a duplicate", verdict.await);
-}
-
-#[tokio::test]
-async fn a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_server_died() {
-    let mut cluster = Cluster::new(1).await;
-    let [a, b] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
-    a.put("0.ts", "first").await;
-    a.put("a.m3u8", up_to(1, 0.4, ENDLIST)).await;
-    cluster.kill(&[0]);
-    cluster.start(&[0]);
-    cluster.recovered().await;
-    a.put("1.ts", "stub").await;
-    b.put("1.ts", "whole").await;
-    b.put("a.m3u8", playlist(0..2, "")).await;
-    let verdict = async {
-        ensure!(get(&a.address, "1.ts").await.text() == "whole", "the stub stays");
-        Ok(())
-    };
-    expect_failure("overtaken-stub-outlives-a-server", "the stub stays", verdict.await);
 }
 
 #[tokio::test]

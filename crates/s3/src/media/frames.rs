@@ -33,6 +33,10 @@ pub struct Frames {
     is_audio_unknown: bool,
     /// Whether it has a unit that only segments have. Nearly any bytes pass for one unknown box.
     is_segment: bool,
+    /// Whether it describes its tracks.
+    has_header: bool,
+    /// An MP4 that is not fragmented has these too.
+    has_samples: bool,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -81,6 +85,10 @@ impl Frames {
         (is_segment && self.format != Format::Other).then_some(count)
     }
 
+    pub fn is_init_segment(&self) -> bool {
+        self.has_header && !self.is_segment && !self.has_samples
+    }
+
     fn wanted_bytes(&self) -> usize {
         match (self.format, &self.start[..]) {
             (Format::Transport, _) => PACKET_BYTES,
@@ -101,6 +109,8 @@ impl Frames {
         };
         self.to_skip = length.checked_sub(self.start.len() as u64)?;
         match &self.start[4..BOX_HEADER_BYTES] {
+            b"moov" => self.has_header = true,
+            b"mdat" => self.has_samples |= self.to_skip > 0,
             b"styp" => self.is_segment = true,
             b"moof" | b"traf" => (self.to_skip, self.is_segment) = (0, true),
             b"trun" => {
@@ -117,6 +127,7 @@ impl Frames {
         let marker = (id.len() <= 4 && length.len() <= 8).then(|| 1 << (7 * length.len()))?;
         self.to_skip = length.iter().fold(0, |sum, &byte| sum << 8 | u64::from(byte)) - marker;
         match id {
+            EBML => self.has_header = true,
             SEGMENT => self.to_skip = 0,
             CLUSTER => (self.to_skip, self.is_segment) = (0, true),
             SIMPLE_BLOCK | BLOCK_GROUP if self.is_segment => {

@@ -280,12 +280,6 @@ fn an_uncounted_segment_never_gets_shorter_and_ends_up_whole() {
                 contest.measure(input, ms, ms < whole_ms(number));
             } else {
                 assert_eq!(put(contest, Content::Unknown), Ruling::Loses, "seed {seed}");
-                // Bytes may mislead, since encoders spend different numbers of them.
-                if rng.random() && contest.outweigh(input, Content::Unknown) == Ruling::Wins {
-                    assert!(ms > *held_ms, "seed {seed}: {number} got shorter");
-                    *held_ms = ms;
-                    continue;
-                }
                 assert!(contest.needs_spare(input, Content::Unknown), "seed {seed}");
                 // Here a spare's id is its length.
                 contest.keep_spare(input, ms.into());

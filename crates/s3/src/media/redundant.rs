@@ -150,9 +150,21 @@ impl Contender {
                 Err(error) => answer = Err(error),
             }
         }
+        let count =
+            |outcome| inputs.count(self.input, &self.key.bucket, outcome, service.time().latest_ms);
         let (outcome, mut reply) = match answer.as_ref().err().and_then(refusal_in) {
             Some(Refusal::Duplicate { position, etag } | Refusal::GoesBack { position, etag }) => {
                 (lost, reply::at(position, tagged(status, etag)))
+            }
+            // Each start of an encoder sends an init segment, which may have its date.
+            Some(Refusal::NameReused { position, etag })
+                if payload.summary.as_ref().is_some_and(|it| it.is_init_segment()) =>
+            {
+                (lost, reply::at(position, tagged(status, etag)))
+            }
+            Some(Refusal::NameReused { .. }) => {
+                count(Outcome::Refused);
+                return answer;
             }
             _ => (won, answer?),
         };
@@ -163,7 +175,7 @@ impl Contender {
             let last = LastPlaylist { text: text.into(), headers: self.headers.clone() };
             endings.keep(&self.key, last).await;
         }
-        inputs.count(self.input, &self.key.bucket, outcome, service.time().latest_ms);
+        count(outcome);
         if !matches!(outcome, Outcome::Won | Outcome::Deleted) {
             reply.headers_mut().insert(OUTCOME, HeaderValue::from_static(outcome.name()));
         }

@@ -15,7 +15,7 @@ use futures::TryStreamExt;
 use parking_lot::Mutex;
 use shardwright_api::{
     Client, Command, Condition, Content, Download, Error, Grantee, Key, Name, Refusal, Result,
-    Service, TokenSerial, UploadId,
+    Service, TokenSerial, UploadId, Window,
 };
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -76,9 +76,10 @@ impl Spares {
         text: &str,
     ) -> Result<()> {
         let segments = hls::segments(text);
-        let usual_ms = hls::usual_ms(&segments);
+        let Window { has_ended, target_ms, .. } = hls::Outline::of(text).unwrap_or_default().window;
+        let is_lone = has_ended && segments.len() == 1;
+        let usual_ms = if is_lone { target_ms } else { hls::usual_ms(&segments) };
         let (mut absent, mut is_uncounted) = (Vec::new(), hls::is_encrypted(text));
-        let has_ended = hls::Outline::of(text).is_some_and(|it| it.window.has_ended);
         let named =
             segments.iter().rev().take_while(|it| (1..=MAX_URI_BYTES).contains(&it.0.len()));
         let named = &segments[segments.len() - named.count()..];

@@ -129,6 +129,10 @@ impl Summary {
         Ok(())
     }
 
+    pub fn is_init_segment(&self) -> bool {
+        matches!(&self.reading, Reading::Segment(frames) if frames.is_init_segment())
+    }
+
     /// The value, if it is a playlist.
     pub fn text(&self) -> Option<&[u8]> {
         let Reading::Playlist { text, .. } = &self.reading else { return None };

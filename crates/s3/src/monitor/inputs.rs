@@ -24,10 +24,12 @@ pub enum Outcome {
     Deleted,
     /// Its delete left the key to the other encoders.
     Kept,
+    /// It has used a name again.
+    Refused,
 }
 
-const OUTCOMES: [&str; Outcome::Kept as usize + 1] =
-    ["won", "duplicate", "merged", "deleted", "kept"];
+const OUTCOMES: [&str; Outcome::Refused as usize + 1] =
+    ["won", "duplicate", "merged", "deleted", "kept", "refused"];
 
 impl Outcome {
     pub fn name(self) -> &'static str {

@@ -70,6 +70,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::PartsChanged
         | Refusal::Overtaken
         | Refusal::Duplicate { .. }
+        | Refusal::NameReused { .. }
         | Refusal::GoesBack { .. } => standard(S3ErrorCode::OperationAborted),
         Refusal::NoSuchVersion => standard(S3ErrorCode::NoSuchVersion),
         Refusal::DeleteMarker { .. } => standard(S3ErrorCode::MethodNotAllowed),

@@ -2,10 +2,11 @@
 //!
 //! Frames show that at once. Where they cannot be counted, each input's next playlist *measures* its own
 //! copy. Until both are measured, the copy that has lost is stored as a *spare*.
-//! One measure is enough if it shows that the winner's encoder stopped in the segment, and a copy has more bytes.
+//!
+//! An input that follows a whole copy with other bytes has used a name again. That is no duplicate.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Content, Standing, TokenSerial, UploadId};
+use shardwright_api::{Content, Etag, Standing, TokenSerial, UploadId};
 
 use super::{Contest, Input, Report, Ruling};
 
@@ -19,21 +20,25 @@ const SETTLING_MS: u64 = 60_000;
 pub(super) struct Sent {
     /// How long it is by its playlist.
     ms: Option<u32>,
-    /// Whether that calls it short, and ends the stream with it.
-    is_stub: bool,
-    /// Whether it has more bytes than the value to which it lost.
-    is_larger: bool,
+    /// Whether that calls it short, or another copy has more frames.
+    is_short: bool,
+    /// See [`fingerprint`]. It is below 2 if it is not known.
+    fingerprint: u32,
     /// Where it is kept, if it has lost.
     spare: Option<UploadId>,
 }
 
 impl Sent {
     fn outlasts(self, winner: Sent) -> bool {
-        match (self.ms, winner.ms) {
-            (Some(ms), Some(winner_ms)) => ms > winner_ms.saturating_add(ROUNDING_MS),
-            _ => winner.is_stub && self.is_larger,
-        }
+        self.ms
+            .zip(winner.ms)
+            .is_some_and(|(ms, winner_ms)| ms > winner_ms.saturating_add(ROUNDING_MS))
     }
+}
+
+/// Two copies that differ in this have different bytes.
+fn fingerprint(etag: Etag) -> u32 {
+    (u128::from_be_bytes(etag.md5) as u32).max(2)
 }
 
 impl Contest {
@@ -72,18 +77,30 @@ impl Contest {
         self.copy_of(input)?.spare.replace(upload)
     }
 
-    /// Notes that a put which has just lost has more bytes than the value, and decides it again.
-    pub fn outweigh(&mut self, input: TokenSerial, content: Content) -> Ruling {
-        let winner = self.winning_copy().filter(|_| self.needs_spare(input, content));
-        let (Some(winner), Some(own)) = (winner, self.copy_of(input)) else { return Ruling::Loses };
-        own.is_larger = true;
-        if own.outlasts(winner) { self.put_segment(input, content, true) } else { Ruling::Loses }
+    /// Whether an input's put cannot be of the segment that it has put under this name before.
+    pub fn is_reuse(&self, input: TokenSerial, content: Content, etag: Etag, age_ms: u64) -> bool {
+        self.copies().any(|(token, it)| {
+            // An encoder that is restarted within a segment sends two pieces of it.
+            let is_piece =
+                age_ms <= SETTLING_MS && (it.is_short || content.is_stub_of(self.content));
+            token == input
+                && it.fingerprint >= 2
+                && it.fingerprint != fingerprint(etag)
+                && !is_piece
+        })
+    }
+
+    /// Notes the tag of the put that has just been decided.
+    pub fn note_copy(&mut self, input: TokenSerial, etag: Option<Etag>) {
+        if let Some((own, etag)) = self.copy_of(input).zip(etag) {
+            own.fingerprint = fingerprint(etag);
+        }
     }
 
     /// Notes how long an input's copy is. Returns the spares that are then known to be needless.
-    pub fn measure(&mut self, input: TokenSerial, ms: u32, is_stub: bool) -> Vec<UploadId> {
+    pub fn measure(&mut self, input: TokenSerial, ms: u32, is_short: bool) -> Vec<UploadId> {
         if let Some(own) = self.copy_of(input).filter(|it| it.ms.is_none()) {
-            (own.ms, own.is_stub) = (Some(ms), is_stub);
+            (own.ms, own.is_short) = (Some(ms), is_short);
         }
         let Some(winner) = self.winning_copy() else { return Vec::new() };
         let is_needless = |&(token, it): &(TokenSerial, Sent)| {
@@ -114,7 +131,7 @@ impl Contest {
         }
         let wins = amends || self.content.is_stub_of(content);
         // A report is of the copy that is stored, whatever its input sends later.
-        let report = match self.withdraw(input) {
+        let mut report = match self.withdraw(input) {
             Some(Report::Segment(it))
                 if !wins
                     && it.ms.is_some()
@@ -122,9 +139,15 @@ impl Contest {
             {
                 it
             }
-            Some(Report::Segment(Sent { spare, .. })) if !wins => Sent { spare, ..Sent::default() },
+            Some(Report::Segment(it)) if !wins => Sent { ms: None, ..it },
             _ => Sent::default(),
         };
+        report.is_short |= !wins && content.is_stub_of(self.content);
+        for it in &mut self.inputs {
+            if let Report::Segment(other) = &mut it.report {
+                other.is_short |= self.content.is_stub_of(content);
+            }
+        }
         self.enter(input, Report::Segment(report));
         if wins {
             (self.winner, self.content) = (Some(input), content);

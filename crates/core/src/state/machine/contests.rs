@@ -1,7 +1,7 @@
 //! Holding the [contest](crate::model::contest) for a key under a redundant prefix.
 
 use shardwright_api::{
-    Attributes, Command, Condition, Content, Grantee, Key, Name, Refusal, Step, UploadId,
+    Attributes, Command, Condition, Content, Etag, Grantee, Key, Name, Refusal, Step, UploadId,
 };
 
 use super::Machine;
@@ -45,7 +45,6 @@ impl Machine {
         key: &Key,
         duration_ms: u32,
         is_short: bool,
-        ends_stream: bool,
         incoming: &Incoming,
     ) -> Result<Verdict> {
         let row = rows::object(key);
@@ -53,7 +52,7 @@ impl Machine {
             && let Some(contest) = held.contest.as_mut().filter(|it| it.is_uncounted())
         {
             let before = contest.clone();
-            let needless = contest.measure(bid.input, duration_ms, is_short && ends_stream);
+            let needless = contest.measure(bid.input, duration_ms, is_short);
             let longer = contest.longer_spare().map(|(_, upload)| upload);
             if *contest != before || longer.is_some() {
                 if is_short {
@@ -99,6 +98,23 @@ impl Machine {
         Ok(Verdict::Refused(refusal))
     }
 
+    /// Takes the contest out of a row whose value a spare is about to replace, so that the other spares are
+    /// not freed with that. Returns the row as it was.
+    pub(super) fn detach_spares(
+        &mut self,
+        row: &[u8],
+        incoming: &Incoming,
+    ) -> Result<Option<Value>> {
+        let Some(Bid { content: Some(Content::Spare(_)), .. }) = incoming.bid else {
+            return Ok(None);
+        };
+        let held = self.buffer.get::<Value>(row)?;
+        if let Some(held) = &held {
+            self.buffer.put(row, &Value { contest: None, ..held.clone() });
+        }
+        Ok(held)
+    }
+
     /// Frees the spares of a value that is being deleted or replaced.
     pub(super) fn free_spares(&mut self, row: &[u8], value: &Value) -> Result<()> {
         if let Some(contest) = value.contest.as_ref().filter(|it| it.spares().next().is_some())
@@ -123,6 +139,7 @@ impl Machine {
         &mut self,
         (key, row): (&Key, &[u8]),
         condition: &Condition,
+        new: Option<Etag>,
         incoming: &Incoming,
     ) -> Answer<Option<Box<Contest>>> {
         let &Incoming { bid: Some(bid), time_ms, .. } = incoming else { return Ok(Ok(None)) };
@@ -130,20 +147,32 @@ impl Machine {
         let open = if is_old { Contest::opened_at_11 } else { Contest::opened_by };
         let decide = if is_old { Contest::decide_at_11 } else { Contest::decide };
         let Some(mut held) = self.buffer.get::<Value>(row)? else {
-            return Ok(Ok(bid.content.map(|it| open(bid.input, it, &key.key, time_ms).into())));
+            let mut contest = bid.content.map(|it| open(bid.input, it, &key.key, time_ms));
+            contest.iter_mut().for_each(|it| it.note_copy(bid.input, new));
+            return Ok(Ok(contest.map(Box::new)));
         };
         if let Some(refusal) = condition.refusal(Some(&held.info)) {
             return Ok(Err(refusal));
         }
         let contest = held.contest.get_or_insert_default();
         let (position, etag) = (held.info.position, held.info.attributes.etag);
+        // A spare may be promoted in another input's name.
+        let new = new.filter(|_| !matches!(bid.content, Some(Content::Spare(_))));
+        if let Some((content, new)) = bid.content.zip(new)
+            && new != etag
+            && !matches!(condition, Condition::Matches(_))
+            && contest.is_reuse(
+                bid.input,
+                content,
+                new,
+                time_ms.saturating_sub(held.info.modified_ms),
+            )
+        {
+            return Ok(Err(Refusal::NameReused { position, etag }));
+        }
         let mut forgotten = Vec::from_iter(contest.spares());
-        let ruling = match (decide(contest, bid, &key.key, condition, time_ms), bid.content) {
-            (Ruling::Loses, Some(content)) if !is_old && incoming.bytes() > held.info.size => {
-                contest.outweigh(bid.input, content)
-            }
-            (ruling, _) => ruling,
-        };
+        let ruling = decide(contest, bid, &key.key, condition, time_ms);
+        contest.note_copy(bid.input, new);
         forgotten.retain(|&spare| contest.spares().all(|it| it != spare));
         self.drop_spares(key, forgotten)?;
         let refusal = match ruling {

@@ -124,7 +124,7 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
         let row = rows::object(&key);
-        let contest = match self.hold_contest((&key, &row), condition, incoming)? {
+        let contest = match self.hold_contest((&key, &row), condition, Some(etag), incoming)? {
             Ok(contest) => contest,
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
         };

@@ -255,8 +255,8 @@ impl Machine {
                 }
             }
             Command::Place { position, attributes } => self.place(position, attributes, incoming),
-            Command::Measure { key, duration_ms, is_short, ends_stream } => {
-                self.measure(&key, duration_ms, is_short, ends_stream, incoming)
+            Command::Measure { key, duration_ms, is_short, .. } => {
+                self.measure(&key, duration_ms, is_short, incoming)
             }
             Command::Disown { key } => self.disown(&key, incoming),
             Command::Once { id, command } | Command::Sealed { id, command, .. } => {
@@ -284,7 +284,8 @@ impl Machine {
             return Ok(Verdict::Refused(Refusal::NoSuchBucket));
         }
         let row = rows::object(&key);
-        let contest = match self.hold_contest((&key, &row), condition, incoming)? {
+        let etag = new.as_ref().map(|it| it.etag);
+        let contest = match self.hold_contest((&key, &row), condition, etag, incoming)? {
             Ok(contest) => contest,
             Err(refusal) => return self.keep_spare(&key, refusal, new, incoming),
         };
@@ -293,9 +294,15 @@ impl Machine {
         {
             return Ok(Verdict::Refused(refusal));
         }
+        let with_spares = self.detach_spares(&row, incoming)?;
         let opening = match self.make_way((&key, &row), condition, new.as_mut(), incoming)? {
             Ok(opening) => opening,
-            Err(refusal) => return Ok(Verdict::Refused(refusal)),
+            Err(refusal) => {
+                if let Some(held) = with_spares {
+                    self.buffer.put(row, &held);
+                }
+                return Ok(Verdict::Refused(refusal));
+            }
         };
         Ok(Verdict::New(match new {
             Some(attributes) => {
