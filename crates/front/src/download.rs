@@ -1,6 +1,7 @@
 //! The body of an answer, as it comes from a server. If that server fails in the middle of a value,
 //! the rest of the same version is fetched from another.
 
+use std::hash::{DefaultHasher, Hasher};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ struct Download {
     source: Box<Source>,
     /// For a value, its position and the bytes that have yet to come.
     rest: Option<(HeaderValue, Range<u64>)>,
+    /// For a playlist that the server has compressed, the bytes that have come. Another may compress otherwise.
+    compressed: Option<DefaultHasher>,
     is_provisional: bool,
 }
 
@@ -45,14 +48,20 @@ pub fn whole(body: Bytes) -> Pieces {
 pub fn stream(reply: Reply<Body>, servers: Arc<Servers>, head: Parts) -> Reply<Pieces> {
     let rest = part_in(&reply).filter(|_| head.method == Method::GET);
     let is_provisional = reply.headers.contains_key(PROVISIONAL);
+    let is_compressed =
+        reply.headers.get(ETAG).is_some_and(|tag| tag.as_bytes().starts_with(b"W/"));
+    let compressed = is_compressed.then(DefaultHasher::new);
     reply.map(|body| match body {
         Body::Whole(bytes) => whole(bytes),
         Body::Arriving(source) => {
             let next = async |mut download: Download| {
                 Ok(download.next().await?.map(|piece| (piece, download)))
             };
-            stream::try_unfold(Download { servers, head, source, rest, is_provisional }, next)
-                .boxed()
+            stream::try_unfold(
+                Download { servers, head, source, rest, compressed, is_provisional },
+                next,
+            )
+            .boxed()
         }
     })
 }
@@ -60,10 +69,6 @@ pub fn stream(reply: Reply<Body>, servers: Arc<Servers>, head: Parts) -> Reply<P
 /// The position of the value that an answer has, and which of its bytes.
 fn part_in(reply: &Reply<Body>) -> Option<(HeaderValue, Range<u64>)> {
     let text = |name| reply.headers.get(name)?.to_str().ok();
-    // A playlist that the server has compressed has other bytes than the value.
-    if text(ETAG).is_some_and(|tag| tag.starts_with("W/")) {
-        return None;
-    }
     let start: u64 = match reply.status {
         StatusCode::OK => 0,
         _ => text(CONTENT_RANGE)?.strip_prefix("bytes ")?.split_once('-')?.0.parse().ok()?,
@@ -79,6 +84,9 @@ impl Download {
                 Ok(Ok(piece)) => {
                     if let Some((_, rest)) = &mut self.rest {
                         rest.start += piece.as_ref().map_or(0, Bytes::len) as u64;
+                    }
+                    if let Some((sent, piece)) = self.compressed.as_mut().zip(piece.as_ref()) {
+                        sent.write(piece);
                     }
                     return Ok(piece);
                 }
@@ -116,8 +124,12 @@ impl Download {
     /// failure this is not tried again.
     async fn resume(&mut self) -> Option<Bytes> {
         let (position, rest) = self.rest.take().filter(|(_, rest)| !rest.is_empty())?;
-        // A signature may cover the range. That is then asked for again, and what has been sent is skipped.
-        if !credentials::signs_header(&self.head, RANGE.as_str()) {
+        // Some requests cannot be given another range. They are repeated, and what has been sent is skipped.
+        let query = self.head.uri.query().unwrap_or_default();
+        if !credentials::signs_header(&self.head, RANGE.as_str())
+            && !query.split('&').any(|it| it.starts_with("partNumber="))
+            && self.compressed.is_none()
+        {
             let range = format!("bytes={}-{}", rest.start, rest.end - 1);
             self.head.headers.insert(RANGE, range.try_into().ok()?);
         }
@@ -128,13 +140,18 @@ impl Download {
             part_in(&reply).filter(|(found, part)| *found == position && part.end == rest.end)?;
         let Body::Arriving(mut source) = reply.body else { return None };
         let mut sent_bytes = rest.start.checked_sub(part.start)?;
+        let mut skipped = DefaultHasher::new();
         let piece = loop {
             let piece = timeout(SILENT_SERVER, source.answer.piece()).await.ok()?.ok()??;
+            skipped.write(&piece[..sent_bytes.min(piece.len() as u64) as usize]);
             match sent_bytes.checked_sub(piece.len() as u64) {
                 Some(more_bytes) => sent_bytes = more_bytes,
                 None => break piece.slice(sent_bytes as usize..),
             }
         };
+        if let Some(sent) = &mut self.compressed {
+            (sent.finish() == skipped.finish()).then(|| sent.write(&piece))?;
+        }
         self.rest = Some((position, rest.start + piece.len() as u64..rest.end));
         self.source = source;
         Some(piece)

@@ -4,6 +4,7 @@ mod copies;
 mod pipelines;
 mod playlists;
 mod redundant;
+mod resuming;
 mod rivals;
 mod settings;
 
