@@ -4,9 +4,11 @@ use std::fs;
 use std::process::Command;
 
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use crate::aws::require;
-use crate::harness::{Cluster, PATIENCE, Process, Request, eventually};
+use crate::harness::front::send_to;
+use crate::harness::{Cluster, PATIENCE, Process, Request, eventually, shardwright, succeeds};
 
 #[tokio::test]
 async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name() {
@@ -14,12 +16,14 @@ async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name(
     let cluster = Cluster::new(3).await;
     let (client, key, origin) = (cluster.client(), cluster.credentials(), cluster.endpoint(0));
     client.create_bucket("video").await.unwrap();
+    succeeds(shardwright("bucket stream video live/ --cluster").arg(cluster.site.dir())).await;
     cluster.at(0).open_bucket("video", &["live/".into()]).await.unwrap();
     client.put("video", "live/a/../b", "forged").await.unwrap();
-    client.put("video", "live/b", "genuine").await.unwrap();
-    let put = Request::new("PUT", &format!("http://{origin}/video/private"));
-    let put = put.header("cache-control: max-age=3600").signed(&key).chunked("secret");
-    assert_eq!(put.send().await.0, 200);
+    for (name, value) in [("live/b", "genuine"), ("private", "secret")] {
+        let put = Request::new("PUT", &format!("http://{origin}/video/{name}"));
+        let put = put.header("cache-control: max-age=3600").signed(&key).chunked(value);
+        assert_eq!(put.send().await.0, 200);
+    }
 
     let port = cluster.site.more_ports(6, 1).to_string();
     let config = include_str!("../../examples/browser/cache.conf").replace("CACHE_PORT", &port);
@@ -49,6 +53,18 @@ async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name(
         assert_eq!(get(&reload).await, (200, playlist(segments)));
         assert_eq!(get("live/a.m3u8?_HLS_msn=9").await.0, 400);
     }
+
+    // A part of a segment that is still being written is a range, which must reach the origin.
+    let put = Request::new("PUT", &format!("http://{origin}/video/live/growing")).signed(&key);
+    let _open = send_to(origin, (put.head(1 << 20) + "0123456789").as_bytes()).await;
+    for (name, range, part) in [("growing", "2-4", "234"), ("b", "0-2", "gen"), ("b", "3-", "uine")]
+    {
+        let get =
+            Request::get(&format!("http://{cache}/video/live/{name}")).header("Prefer: wait=20");
+        let answer = timeout(PATIENCE, get.header(&format!("Range: bytes={range}")).send()).await;
+        assert_eq!(answer.expect("the range has no end"), (206, part.into()));
+    }
+    assert_eq!(get("live/b").await, (200, "genuine".into()));
 
     let url = Request::get(&format!("http://{origin}/video/private")).presigned(&key, PATIENCE);
     Request::get(&url.replace(origin, &cache)).send().await;
