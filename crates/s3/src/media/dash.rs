@@ -27,6 +27,12 @@ impl Timeline {
         let ms = u128::from(ticks) * 1000 / u128::from(self.per_second.max(1));
         ms.try_into().unwrap_or(u64::MAX)
     }
+
+    /// The time that is so long after the start of its period.
+    fn ticks(&self, ms: u64) -> u64 {
+        let ticks = u128::from(ms) * u128::from(self.per_second.max(1)) / 1000;
+        self.offset.saturating_add(ticks.try_into().unwrap_or(u64::MAX))
+    }
 }
 
 /// It is `None` for anything but a whole manifest.
@@ -35,15 +41,30 @@ pub fn window(text: &str) -> Option<Window> {
     let (mut window, mut timeline) = (Window::default(), Timeline::default());
     let (mut start_ms, mut next_start_ms, mut end_ms) = (0u64, 0, u64::MAX);
     let (mut target_ms, mut pace_ms, mut first_period_ms) = (0, None::<u64>, None);
+    // Where a segment that is repeated without a count stops, and the values that enclosing elements give.
+    let (mut until_ms, mut inherited) = (0, Vec::new());
+    let is_level = |name: &str| matches!(name, "Period" | "AdaptationSet" | "Representation");
     loop {
-        match reader.read_event().ok()? {
+        let event = reader.read_event().ok()?;
+        if matches!(&event, Event::Start(tag) if is_level(tag.local_name().as_ref())) {
+            inherited.push((timeline.per_second, timeline.offset));
+        }
+        match event {
+            Event::End(tag) if is_level(tag.local_name().as_ref()) => {
+                (timeline.per_second, timeline.offset) = inherited.pop()?
+            }
             Event::Start(tag) | Event::Empty(tag) => match tag.local_name().as_ref() {
                 "MPD" => {
                     window.has_ended = get::<String>(&tag, "type").is_none_or(|it| it != "dynamic");
                     target_ms = duration_ms(&tag, "maxSegmentDuration").unwrap_or(0);
+                    let dates =
+                        date_ms(&tag, "publishTime").zip(date_ms(&tag, "availabilityStartTime"));
+                    let age_ms = dates.map_or(0, |(now, start)| now.saturating_sub(start));
                     // A dynamic one may end too, by stating its length and promising no update.
                     window.has_ended |= duration_ms(&tag, "mediaPresentationDuration").is_some()
                         && duration_ms(&tag, "minimumUpdatePeriod").is_none();
+                    let length_ms = duration_ms(&tag, "mediaPresentationDuration");
+                    until_ms = length_ms.filter(|_| window.has_ended).unwrap_or(age_ms);
                 }
                 "Period" => {
                     start_ms = duration_ms(&tag, "start").unwrap_or(next_start_ms);
@@ -51,8 +72,6 @@ pub fn window(text: &str) -> Option<Window> {
                         start_ms.saturating_add(duration_ms(&tag, "duration").unwrap_or(0));
                     end_ms = u64::MAX;
                 }
-                "AdaptationSet" => timeline.offset = 0,
-                // One in a representation inherits from its adaptation set's.
                 "SegmentTemplate" | "SegmentList" => {
                     timeline.per_second = get(&tag, "timescale").unwrap_or(timeline.per_second);
                     timeline.offset =
@@ -62,9 +81,16 @@ pub fn window(text: &str) -> Option<Window> {
                     (timeline.start, timeline.end, timeline.longest) = (None, 0, 0)
                 }
                 "S" => {
-                    let (ticks, repeats) = (get::<u64>(&tag, "d")?, get(&tag, "r").unwrap_or(0u64));
-                    let all = ticks.saturating_mul(repeats.saturating_add(1));
-                    let start = get(&tag, "t").unwrap_or(timeline.end);
+                    let (ticks, start) =
+                        (get::<u64>(&tag, "d")?, get(&tag, "t").unwrap_or(timeline.end));
+                    let count = match u64::try_from(get(&tag, "r").unwrap_or(0i64)) {
+                        Ok(repeats) => repeats + 1,
+                        Err(_) => {
+                            let until = timeline.ticks(until_ms.saturating_sub(start_ms));
+                            (until.saturating_sub(start) / ticks.max(1)).max(1)
+                        }
+                    };
+                    let all = ticks.saturating_mul(count);
                     timeline.start.get_or_insert(start);
                     timeline.end = start.saturating_add(all);
                     timeline.longest = timeline.longest.max(ticks);
@@ -212,6 +238,31 @@ mod tests {
         let over = ended(&text, 0).unwrap();
         assert_eq!(window(&over), Some(Window { has_ended: true, ..found }));
         assert!(over.contains("PT66.500S"), "{over}");
+    }
+
+    #[test]
+    fn a_timeline_inherits_from_its_period_and_not_from_its_neighbours() {
+        let set = |template: &str, entry: &str| {
+            format!(
+                "<AdaptationSet><Representation><SegmentTemplate {template}><SegmentTimeline>\
+                 <S {entry}/></SegmentTimeline></SegmentTemplate></Representation></AdaptationSet>"
+            )
+        };
+        let sets =
+            set("timescale='1' presentationTimeOffset='0'", "d='2'") + &set("", "t='500' d='20'");
+        let shared = "<SegmentTemplate timescale='10' presentationTimeOffset='500'/>";
+        let found = window(&format!("<MPD><Period>{shared}{sets}</Period></MPD>")).unwrap();
+        assert_eq!((found.first, found.edge), (0, Edge { segment: 2000, within: 2000 }));
+    }
+
+    #[test]
+    fn a_segment_with_no_count_repeats_until_the_manifest_was_published() {
+        let text = "<MPD type='dynamic' availabilityStartTime='2027-01-01T10:00:00Z' \
+                    publishTime='2027-01-01T10:00:21Z'>\
+                    <SegmentTimeline><S t='4' d='2' r='-1'/></SegmentTimeline></MPD>";
+        for text in [text, &ended(text, 0).unwrap()] {
+            assert_eq!(window(text).unwrap().edge.segment, 20_000, "{text}");
+        }
     }
 
     #[test]
