@@ -8,6 +8,6 @@
 
 **Fix.** A front sends a backlog oldest first, with its playlists in between. An event is joined across a gap, so a wrong guess that an input has gone does not cost its beginning.
 
-**Cost.** A player that does not know `#EXT-X-GAP` gets 404 for the missing segments. A playlist with no type, or a manifest with `$Number$`, is still replaced after a gap that no input fills.
+**Cost.** A player that does not know `#EXT-X-GAP` gets 404 for the missing segments. [Playlists with no type, and manifests with `$Number$`,](bug-gap-erases-an-untyped-event.md) were joined only later.
 
 **Test.** `a_playlist_stays_whole_while_its_encoders_restart_in_turns` and `an_event_keeps_its_beginning_across_a_gap_that_no_encoder_fills`.

@@ -6,6 +6,11 @@
 
 **Cause.** An HLS playlist with no type is taken for a live window, and a DASH timeline with `$Number$` cannot skip numbers.
 
-**Fix.** None yet. [Other events are joined across a gap.](bug-backlog-taken-for-silence.md)
+**Fix.** Every playlist is joined across a gap, and loses its beginning only when its encoder's window is seen to slide. A timeline with `$Number$` gets one entry for each missing number, so that later segments keep their names.
+A window that is known to slide is still replaced after a gap of over twice its length.
 
-**Test.** `a_playlist_with_no_type_keeps_its_beginning_across_a_gap`, which is expected to fail.
+At 100,000 seeds the generated test found a sibling: two crashes, each after one segment, looked like a sliding window of one. An input that has ever listed more has no such window.
+
+**Cost.** A DASH player gets 404 for the numbers that no encoder has put. `S@n` would skip them, but a player that does not know it would fetch the wrong segments.
+
+**Test.** `a_playlist_with_no_type_keeps_its_beginning_across_a_gap`, `segments_keep_their_names_across_a_gap`, `two_quick_restarts_are_no_sliding_window` and `a_playlist_stays_whole_while_its_encoders_restart_in_turns`.

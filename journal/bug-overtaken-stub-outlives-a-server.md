@@ -6,6 +6,8 @@
 
 **Cause.** What a playlist says of a segment that has yet to come is only in its server's memory.
 
-**Fix.** None yet. The playlist's row could keep the length of each input's last segment, for the other's playlist to use.
+**Fix.** A playlist that has overtaken its last segment tells the voters that one's length, if it is short, alone or followed by an end. The playlist's row keeps that, and the other encoder's playlist passes it on to the segment's.
 
-**Test.** `a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_server_died`, which is expected to fail.
+**Cost.** One more lookup for a playlist of encrypted segments. If both encoders' very last playlists overtake their segments, and their servers die, no later playlist passes anything on. The whole segment then stays a spare.
+
+**Test.** `a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_server_died`.

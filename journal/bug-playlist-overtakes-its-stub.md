@@ -8,6 +8,6 @@
 
 **Fix.** The server awaits such a segment for a minute, and measures it when it comes. Older segments are measured after the playlist's answer.
 
-**Cost.** A playlist that has overtaken an encrypted segment waits for up to 0.5 s. If its server dies before the stub comes, the stub stays, and the whole segment stays a spare.
+**Cost.** A playlist that has overtaken an encrypted segment waits for up to 0.5 s. [Its server may die meanwhile.](bug-overtaken-stub-outlives-a-server.md)
 
 **Test.** `an_encrypted_stub_is_replaced_in_whatever_order_the_segments_and_playlists_come` and `an_encrypted_stub_is_replaced_although_many_segments_precede_the_others_playlist`.

@@ -10,4 +10,4 @@
 
 **Cost.** If a server dies just after a promotion, that spare may take room until its key is deleted.
 
-**Test.** `a_third_encoders_spare_outlives_the_promotion_of_the_seconds`.
+**Test.** `a_spare_that_is_not_measured_outlives_the_promotion_of_another`.

@@ -19,9 +19,13 @@ It was written after the rules, and found four mistakes in them:
 - A full window was held back for a rival that was behind.
 - An outage of under 1.5 target durations counted towards three missed segments.
 
-**Three missed segments** count only if over two target durations have passed, as they have at a live pace. Without that, one of 6,000 generated relays ended early.
+## When an input has gone
 
-**An ended input has gone at once.** So if both encoders stop and restart within one outage, the stream may end until a restart is heard.
+The manual promises that an input has gone once it has ended, or has missed three segments (RE12). It also promises that no failure of a server harms a stream (W7). After an outage the two conflict.
+One front may send three segments and an end before the other's first retry. Or both send an end, each with a restart queued behind it. Either way the first promise ends a stream that always had a running encoder.
+
+So RE12 holds as it stands, except [while a backlog may be arriving](bug-two-restarts-end-a-stream.md). An end then waits for the usual silence, which is 5 s with segments of 2 s.
+An earlier rule let no three segments count as missed if they came within two target durations. That was wider than it had to be, and is gone.
 
 ## Why a stub needs both playlists
 

@@ -26,6 +26,9 @@ pub enum Content {
     Spare(crate::UploadId),
     /// From level 12, a media playlist whose type says that it never drops a segment.
     Event(Window),
+    /// From level 12, a `Playlist` or an `Event` that has overtaken its last segment, which may be a stub.
+    #[allow(missing_docs, reason = "the names say it")]
+    Early { window: Window, is_event: bool, last_ms: u32 },
 }
 
 impl Content {
@@ -33,6 +36,7 @@ impl Content {
     pub fn window(self) -> Option<Window> {
         match self {
             Content::Playlist(it) | Content::Manifest(it) | Content::Event(it) => Some(it),
+            Content::Early { window, .. } => Some(window),
             _ => None,
         }
     }
@@ -80,8 +84,22 @@ pub struct Window {
 pub struct Edge {
     /// HLS's number for the first segment that is not complete. In DASH, the millisecond at which the first timeline ends.
     pub segment: u64,
-    /// How many parts that segment has so far. In DASH, the millisecond at which the last timeline ends.
+    /// How many parts that segment has so far. An end comes after all of them. In DASH,
+    /// the millisecond at which the last timeline ends.
     pub within: u64,
+}
+
+/// What an input's playlist has said of a segment that it had yet to put.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Foretold {
+    /// Whose copy it is.
+    pub input: TokenSerial,
+    /// HLS's number for it.
+    pub number: u64,
+    /// How long it is.
+    pub duration_ms: u32,
+    /// Whether that is less than usual.
+    pub is_short: bool,
 }
 
 /// An input's end of a playlist, which was ignored because another input seemed to be publishing.

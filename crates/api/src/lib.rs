@@ -63,7 +63,7 @@ pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, NoncurrentRule, Policy,
     PrefixPattern,
 };
-pub use content::{Content, Edge, IgnoredEnd, Standing, Window, is_playlist};
+pub use content::{Content, Edge, Foretold, IgnoredEnd, Standing, Window, is_playlist};
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
 pub use history::{History, Mark};

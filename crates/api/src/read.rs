@@ -96,6 +96,8 @@ pub struct Download {
     pub inputs: Vec<crate::TokenSerial>,
     /// An end that this playlist may still be owed.
     pub ignored_end: Option<IgnoredEnd>,
+    /// The segments that versions of this playlist have overtaken.
+    pub foretold: Vec<crate::Foretold>,
 }
 
 /// A bucket.

@@ -9,6 +9,10 @@ use crate::harness::monitoring::watch;
 use crate::harness::streams::segment;
 use crate::harness::{Cluster, eventually};
 
+fn encrypted(playlist: String) -> String {
+    playlist.replace("#EXTINF", "#EXT-X-KEY:METHOD=AES-128\n#EXTINF")
+}
+
 #[tokio::test]
 async fn an_uncounted_stub_never_replaces_a_segment_that_is_only_a_little_short() {
     let cluster = &Cluster::new(1).await;
@@ -41,7 +45,6 @@ async fn a_spare_outlives_its_server_and_is_found_by_an_absolute_url() {
 async fn an_encrypted_stub_is_replaced_in_whatever_order_the_segments_and_playlists_come() {
     let cluster = &Cluster::new(1).await;
     let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    let encrypted = |text: String| text.replace("#EXTINF", "#EXT-X-KEY:METHOD=AES-128\n#EXTINF");
     let puts = [
         (&a, "0.ts", "a stub with more bytes".to_owned()),
         (&a, "a.m3u8", encrypted(up_to(0, 0.4, ENDLIST))),
@@ -99,21 +102,6 @@ async fn of_two_stubs_the_longer_stays_although_the_other_has_more_bytes() {
 }
 
 #[tokio::test]
-async fn a_third_encoders_spare_outlives_the_promotion_of_the_seconds() {
-    let cluster = &Cluster::new(1).await;
-    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    let [c, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
-    let copies = [(&a, "stub", 0.4), (&b, "longer", 1.0), (&c, "whole", 2.0)];
-    for (encoder, body, _) in copies {
-        encoder.put("1.ts", body).await;
-    }
-    for (encoder, body, seconds) in copies {
-        encoder.put("a.m3u8", up_to(1, seconds, "")).await;
-        assert_eq!(get(&a.address, "1.ts").await.text(), body);
-    }
-}
-
-#[tokio::test]
 async fn an_encoder_that_starts_again_from_0_is_refused_until_the_name_is_free() {
     let cluster = &Cluster::new(1).await;
     let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
@@ -165,4 +153,29 @@ async fn an_encoder_may_restart_within_a_segment_and_with_another_init_segment()
     a.put("4.ts", "its beginning").await;
     a.put("a.m3u8", up_to(4, 0.4, ENDLIST)).await;
     assert_eq!(a.put("4.ts", "its end").await, "duplicate");
+}
+
+#[tokio::test]
+async fn a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_server_died() {
+    let mut cluster = Cluster::new(1).await;
+    let [a, b] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
+    let cases =
+        [("ended", 1, ENDLIST), ("open", 1, ""), ("lone", 0, ""), ("restarted", 1, ENDLIST)];
+    for (directory, number, tail) in cases {
+        if number > 0 {
+            a.put(&format!("{directory}/0.ts"), "first").await;
+        }
+        a.put(&format!("{directory}/a.m3u8"), encrypted(up_to(number, 0.4, tail))).await;
+    }
+    a.put("restarted/a.m3u8", encrypted(playlist(2..3, ""))).await;
+    cluster.kill(&[0]);
+    cluster.start(&[0]);
+    cluster.recovered().await;
+    for (directory, number, _) in cases {
+        let name = &format!("{directory}/{number}.ts");
+        a.put(name, "a stub with more bytes").await;
+        b.put(name, "whole").await;
+        b.put(&format!("{directory}/a.m3u8"), encrypted(playlist(0..number + 1, ""))).await;
+        assert_eq!(get(&a.address, name).await.text(), "whole", "{name}");
+    }
 }

@@ -11,7 +11,7 @@ use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, run, send, to, up_to};
 use crate::harness::front::send_to;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
+use crate::harness::{BUCKET, Cluster, Request, eventually};
 
 fn event(segments: Range<u64>, tail: &str) -> String {
     playlist(segments, tail).replace(":600", ":600\n#EXT-X-PLAYLIST-TYPE:EVENT")
@@ -65,7 +65,8 @@ async fn a_merged_playlist_keeps_its_date_ranges_and_ends_with_no_hint() {
     let range = "#EXT-X-DATERANGE:ID=\"ad\",START-DATE=\"2027-01-01T10:00:00Z\",DURATION=120\n";
     let text = |own, tail| playlist(own, tail).replacen("#EXTINF", &format!("{range}#EXTINF"), 1);
     a.put("a.m3u8", text(2..5, "")).await;
-    let hint = "#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"6.0.ts\"\n";
+    let hint =
+        "#EXT-X-PART:DURATION=1,URI=\"6.0.ts\"\n#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"6.1.ts\"\n";
     assert_eq!(b.put("a.m3u8", text(0..6, hint)).await, "merged");
     b.put("a.m3u8", text(0..6, ENDLIST)).await;
     assert_eq!(a.put("a.m3u8", text(2..5, ENDLIST)).await, "merged");
@@ -83,11 +84,38 @@ async fn a_playlist_with_no_type_keeps_its_beginning_across_a_gap() {
     {
         encoder.put("a.m3u8", playlist(own, tail)).await;
     }
-    let verdict = async {
-        ensure!(get(&a.address, "a.m3u8").await.text().contains("0.ts"), "its beginning is gone");
+    let gap = "#EXT-X-GAP\n#EXTINF:2,\ngap.ts\n".repeat(2);
+    let marked = playlist(0..6, "").replace("#EXTINF:2,\n2.ts\n#EXTINF:2,\n3.ts\n", &gap);
+    assert_eq!(get(&a.address, "a.m3u8").await.text(), marked);
+    // It proves to be a sliding window.
+    assert_eq!(b.put("a.m3u8", playlist(5..7, "")).await, "");
+    // All that it lists would have left the window during this gap.
+    assert_eq!(b.put("a.m3u8", playlist(90..91, "")).await, "");
+}
+
+#[tokio::test]
+async fn a_stream_goes_on_although_both_encoders_have_restarted_during_one_outage() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let text = |own, tail| event(own, tail).replace(":600", ":4");
+    for (name, encoder) in ["a.m3u8", "b.m3u8"].into_iter().flat_map(|it| [(it, &a), (it, &b)]) {
+        encoder.put(name, text(0..2, "")).await;
+    }
+    sleep(Duration::from_secs(9)).await;
+    // The backlogs come in this order. In the second stream neither encoder comes back.
+    for name in ["b.m3u8", "a.m3u8"] {
+        a.put(name, text(0..3, ENDLIST)).await;
+        assert_eq!(b.put(name, text(0..4, ENDLIST)).await, "duplicate");
+    }
+    b.put("a.m3u8", text(4..5, "")).await;
+    a.put("a.m3u8", text(3..6, "")).await;
+    eventually("the end", async || {
+        ensure!(get(&a.address, "b.m3u8").await.text() == text(0..4, ENDLIST), "it has no end");
         Ok(())
-    };
-    expect_failure("gap-erases-an-untyped-event", "its beginning is gone", verdict.await);
+    })
+    .await;
+    let stored = get(&a.address, "a.m3u8").await;
+    assert!(stored.text().starts_with(&text(0..2, "")) && stored.text().ends_with("5.ts\n"));
 }
 
 #[tokio::test]

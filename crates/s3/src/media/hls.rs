@@ -68,6 +68,9 @@ impl Outline {
         let segments = segments(text);
         window.ends_short = window.edge.within == 0
             && segments.last().is_some_and(|&(_, ms)| is_short(ms, usual_ms(&segments)));
+        if window.has_ended {
+            window.edge.within = u64::MAX;
+        }
         is_media.then_some(outline)
     }
 
@@ -173,10 +176,13 @@ fn has_tag(text: &str, tag: &str) -> bool {
     lines(text).is_some_and(|mut lines| lines.any(|line| split(line).0 == tag))
 }
 
-/// The same playlist, as that of a stream which is over.
+/// The same playlist, as that of a stream which is over. A segment that was under way is left out.
 pub fn ended(text: &str) -> String {
-    let kept = text.trim_end().lines().filter(|line| split(line.trim()).0 != "#EXT-X-PRELOAD-HINT");
-    kept.chain([END]).flat_map(|line| [line, "\n"]).collect()
+    let all = Vec::from_iter(lines(text).into_iter().flatten());
+    let (whole, rest) =
+        all.split_at(all.iter().rposition(|it| !it.starts_with('#')).map_or(0, |at| at + 1));
+    let kept = whole.iter().chain(rest.iter().filter(|it| outlasts_its_segment(split(it).0)));
+    format!("#EXTM3U\n{}{END}\n", String::from_iter(kept.flat_map(|&line| [line, "\n"])))
 }
 
 /// An ended playlist as that of an event which goes on, without a last segment that may be a stub.
@@ -189,12 +195,12 @@ pub fn reopened(text: &str) -> Option<String> {
     Some(format!("#EXTM3U\n{}\n", all.join("\n")).replace("-TYPE:VOD\n", "-TYPE:EVENT\n"))
 }
 
-/// `held`, followed by the later segments of `own`. If there is a gap between them, it is `None` unless
-/// they are of one event, which must not lose its beginning for that. The gap is then marked.
+/// `held`, followed by the later segments of `own`. A gap between them is marked.
+/// It is `None` if that is very long or follows an end, since `own` is then of another event.
 pub fn continued(held: &str, own: &str) -> Option<String> {
     let (old, new) = (Outline::of(held)?.window, Outline::of(own)?.window);
     let missing = new.first.saturating_sub(old.edge.segment);
-    if missing > 0 && (missing > LONGEST_GAP || old.has_ended || !is_event(own)) {
+    if missing > 0 && (missing > LONGEST_GAP || old.has_ended) {
         return None;
     }
     let later = starting_at(own, old.edge.segment + missing)?;
@@ -217,7 +223,7 @@ pub fn continued(held: &str, own: &str) -> Option<String> {
             _ if is_inherited(tag) => in_force.insert(tag, value) == Some(value),
             RANGE => ranges.contains(line),
             END => false,
-            tag => [SEQUENCE, DISCONTINUITIES].contains(&tag) || outlasts_its_segment(tag),
+            tag => outlasts_its_segment(tag),
         };
         all.extend((!is_known).then_some(line));
     }
@@ -272,7 +278,8 @@ pub fn starting_at(text: &str, first: u64) -> Option<String> {
 
 fn outlasts_its_segment(tag: &str) -> bool {
     const NAMES: &str = "VERSION TARGETDURATION INDEPENDENT-SEGMENTS START DEFINE I-FRAMES-ONLY \
-                         PART-INF SERVER-CONTROL KEY MAP BITRATE DATERANGE ENDLIST";
+                         PART-INF SERVER-CONTROL KEY MAP BITRATE DATERANGE ENDLIST \
+                         MEDIA-SEQUENCE DISCONTINUITY-SEQUENCE PLAYLIST-TYPE";
     tag.strip_prefix("#EXT-X-").is_some_and(|name| NAMES.split(' ').any(|it| it == name))
 }
 
@@ -334,7 +341,9 @@ mod tests {
         let text = format!("#EXTM3U\n{range}{}", "#EXTINF:2,\na\n".repeat(2));
         assert!(starting_at(&text, 1).unwrap().contains(&range));
         let open = format!("{text}{PART}#EXT-X-PRELOAD-HINT:TYPE=PART,URI=\"q\"\n");
-        assert_eq!(ended(&open), format!("{text}{PART}{END}\n"));
+        assert_eq!(ended(&open), format!("{text}{END}\n"));
+        let [open, over] = [&open, &ended(&open)].map(|it| Outline::of(it).unwrap().window.edge);
+        assert!(over > open);
     }
 
     #[test]

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use shardwright_api::{Condition, Content, Position};
+use shardwright_api::{Condition, Content, IgnoredEnd, Position};
 use shardwright_core::model::contest::{Bid, Contest, Ruling};
 
 use super::MEASURING_LEVEL;
@@ -67,10 +67,13 @@ fn generate(rng: &mut SmallRng, window: u64) -> Vec<Step> {
 }
 
 /// Some run of one encoder or the other has each segment. A run may begin with a number that the one before it has used.
-/// One or both are `fitful`. If both had stopped in one outage, their ends would be the stream's.
-fn generate_relay(rng: &mut SmallRng, window: u64, outage_ms: u64, fitful: usize) -> Vec<Step> {
-    let start_ms = rng.random_range(10_000..40_000);
-    let outage = start_ms..start_ms + outage_ms;
+/// One or both are `fitful`.
+fn generate_relay(
+    rng: &mut SmallRng,
+    window: u64,
+    outage: &Range<u64>,
+    fitful: usize,
+) -> Vec<Step> {
     let (mut runs, mut firsts, mut stop) = ([Vec::new(), Vec::new()], [0, 0], 4);
     loop {
         let which = rng.random_range(0..fitful);
@@ -78,7 +81,7 @@ fn generate_relay(rng: &mut SmallRng, window: u64, outage_ms: u64, fitful: usize
         if stop + 16 > SEGMENTS {
             break;
         }
-        runs[which].push((firsts[which]..stop, rng.random() && (outage_ms == 0 || fitful == 1)));
+        runs[which].push((firsts[which]..stop, rng.random()));
         firsts[which] = stop - 1 + [0, 1, 1, rng.random_range(2..15)][rng.random_range(0..4)];
     }
     let mut steps = Vec::new();
@@ -142,11 +145,15 @@ fn text_of(Step { began, listed, has_ended, .. }: &Step, form: Form) -> Vec<u8> 
 struct Stored {
     contest: Option<Contest>,
     text: Vec<u8>,
+    last_end: Vec<u8>,
 }
 
 impl Stored {
     fn put(&mut self, step: &Step, form: Form) {
         let (own, &Step { input, at_ms, .. }) = (text_of(step, form), step);
+        if step.has_ended {
+            self.last_end = own.clone();
+        }
         let content = |text: &[u8]| content_of(text, MEASURING_LEVEL);
         let Some(contest) = &mut self.contest else {
             self.contest = Some(Contest::opened_by(input, content(&own), "a.mpd", at_ms));
@@ -163,6 +170,20 @@ impl Stored {
                 .filter(|text| decide(text, Condition::Unchanged(Position(1))) == Ruling::Wins),
         };
         if let Some(text) = winner {
+            self.text = text;
+        }
+    }
+
+    /// Offers an ignored end again, as its gateway would have by this time.
+    fn offer_end(&mut self, by_ms: u64, outage: &Range<u64>) {
+        let Some(contest) = &mut self.contest else { return };
+        let Some(IgnoredEnd { input, at_ms, patience_ms }) = contest.ignored_end() else { return };
+        let is_interrupted = at_ms < outage.end && at_ms + patience_ms > outage.start;
+        let due_ms = patience_ms + if is_interrupted { outage.end } else { at_ms };
+        let Some(text) = merged(&self.last_end, &self.text, at_ms) else { return };
+        let bid = Bid { input, content: Some(content_of(&text, MEASURING_LEVEL)) };
+        let condition = Condition::Unchanged(Position(1));
+        if due_ms <= by_ms && contest.decide(bid, "a.mpd", &condition, due_ms) == Ruling::Wins {
             self.text = text;
         }
     }
@@ -221,11 +242,14 @@ fn a_playlist_stays_whole_while_its_encoders_restart_in_turns() {
         let window = if form == Form::HlsEvent || rng.random() { SEGMENTS } else { 6 };
         let (mut stored, mut before, mut furthest) = (Stored::default(), 0..0, 0);
         let outage_ms = rng.random_range(0..2) * rng.random_range(0..30_000);
-        // If both restart in one backlog, no later playlist may list some segments.
-        let marks_gaps = form == Form::HlsEvent;
-        let fitful = if outage_ms == 0 || marks_gaps && rng.random() { 2 } else { 1 };
-        let steps = generate_relay(rng, window, outage_ms, fitful);
+        let fitful = if outage_ms == 0 || rng.random() { 2 } else { 1 };
+        let start_ms = rng.random_range(10_000..40_000);
+        let outage = start_ms..start_ms + outage_ms;
+        let steps = generate_relay(rng, window, &outage, fitful);
         for step in &steps {
+            stored.offer_end(step.at_ms, &outage);
+            let is_over = window_of(&stored.text).is_some_and(|it| it.has_ended);
+            assert!(!is_over || furthest == SEGMENTS, "seed {seed} was ended before {step:?}");
             stored.put(step, form);
             furthest = furthest.max(step.listed.end);
             let (now, has_ended) = view(&stored.text, form == Form::Dash);
@@ -235,8 +259,10 @@ fn a_playlist_stays_whole_while_its_encoders_restart_in_turns() {
             assert!(!has_ended || now.end == SEGMENTS, "it ended early, {case}");
             before = now;
         }
+        let (listed, is_over) = view(&stored.text, form == Form::Dash);
         let text = str::from_utf8(&stored.text).unwrap();
-        assert!(view(&stored.text, form == Form::Dash).1, "seed {seed} has no end: {text}");
+        assert!(is_over && listed.end == SEGMENTS, "seed {seed} has no end: {text}");
+        // If both restart in one backlog, no later playlist may list some segments.
         assert!(outage_ms > 0 && fitful == 2 || !text.contains("GAP"), "seed {seed}: {text}");
         let has_slid = steps.iter().any(|it| it.listed == (SEGMENTS - 9..SEGMENTS - 3));
         assert!(!has_slid || before.start + 2 * window >= SEGMENTS, "seed {seed} kept {before:?}");

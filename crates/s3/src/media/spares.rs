@@ -5,7 +5,8 @@
 //! viewers find the whole segment, and so that its repeat finishes the work of a server that has failed.
 //!
 //! Behind a balancer a playlist can overtake its segments, and a stopped encoder sends no later one.
-//! So a segment that its input has yet to put is awaited, and measured when it comes.
+//! So a segment that its input has yet to put is awaited, and measured when it comes. In case this server dies
+//! first, the playlist's row keeps the length of one that may be a stub, for a rival's playlist to pass on.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -14,8 +15,8 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use shardwright_api::{
-    Client, Command, Condition, Content, Download, Error, Grantee, Key, Name, Refusal, Result,
-    Service, TokenSerial, UploadId, Window,
+    Client, Command, Condition, Content, Download, Error, Foretold, Grantee, Key, Name, Refusal,
+    Result, Service, TokenSerial, UploadId, Window,
 };
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
@@ -46,6 +47,7 @@ pub struct Spares {
 struct Listing {
     input: TokenSerial,
     playlist: Arc<Key>,
+    number: u64,
     uri: String,
     duration_ms: u32,
     is_short: bool,
@@ -69,14 +71,16 @@ impl Spares {
     }
 
     /// Measures the segments of an input's playlist, from the last back to one that was settled before.
+    /// Returns the length of the last, if that has yet to come and may be a stub.
     pub async fn measure(
         self: &Arc<Self>,
         input: TokenSerial,
         playlist: &Key,
         text: &str,
-    ) -> Result<()> {
+    ) -> Result<Option<u32>> {
         let segments = hls::segments(text);
-        let Window { has_ended, target_ms, .. } = hls::Outline::of(text).unwrap_or_default().window;
+        let Window { edge, has_ended, target_ms, .. } =
+            hls::Outline::of(text).unwrap_or_default().window;
         let is_lone = has_ended && segments.len() == 1;
         let usual_ms = if is_lone { target_ms } else { hls::usual_ms(&segments) };
         let (mut absent, mut is_uncounted) = (Vec::new(), hls::is_encrypted(text));
@@ -91,6 +95,7 @@ impl Spares {
             Listing {
                 input,
                 playlist: playlist.clone(),
+                number: edge.segment.saturating_sub(1 + age as u64),
                 uri: uri.into(),
                 duration_ms,
                 is_short,
@@ -117,14 +122,17 @@ impl Spares {
                 _ => break,
             }
         }
-        let mut last = None;
+        let (mut last, mut last_ms) = (None, None);
         for (age, listing) in absent.into_iter().filter(|_| is_uncounted) {
+            if age == 0 && (listing.is_short || has_ended || segments.len() == 1) {
+                last_ms = Some(listing.duration_ms);
+            }
             last = last.or(self.expect(listing).filter(|_| age == 0));
         }
         if let Some(measured) = last {
             _ = timeout(LONGEST_PAUSE, measured).await;
         }
-        Ok(())
+        Ok(last_ms)
     }
 
     async fn measure_all(self: Arc<Self>, listings: Vec<Listing>) {
@@ -159,6 +167,10 @@ impl Listing {
             None => return Ok(Finding::Missing),
             Some((_, found)) if !found.is_uncounted => return Ok(Finding::Counted),
             Some((_, found)) if !found.inputs.contains(&input) => return Ok(Finding::Late),
+            Some((key, found)) if found.inputs.len() > 1 => {
+                self.measure_rivals(service, &key).await?;
+                key
+            }
             Some((key, _)) => key,
         };
         let measure = Command::Measure { key: key.clone(), duration_ms, is_short, ends_stream };
@@ -172,6 +184,25 @@ impl Listing {
             unless_refused(service.execute(measure).await)?;
         }
         Ok(Finding::Measured)
+    }
+
+    /// Passes on what other inputs' playlists said of this segment before they had put it.
+    async fn measure_rivals(&self, service: &dyn Service, key: &Key) -> Result<()> {
+        let playlist = look_up(service, Key::clone(&self.playlist)).await?;
+        for Foretold { input, number, duration_ms, is_short } in
+            playlist.map(|it| it.foretold).unwrap_or_default()
+        {
+            if number == self.number && input != self.input {
+                let measure = Command::Measure {
+                    key: key.clone(),
+                    duration_ms,
+                    is_short,
+                    ends_stream: false,
+                };
+                unless_refused(service.execute(measure.by(Some(Grantee::Token(input)))).await)?;
+            }
+        }
+        Ok(())
     }
 
     async fn measure_on_arrival(&self, service: &dyn Service) -> Finding {

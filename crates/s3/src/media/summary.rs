@@ -113,14 +113,19 @@ impl Summary {
             Reading::Playlist { service, spares, input, key, text, memory } => {
                 memory.await_server();
                 let level = service.level();
+                let mut content = content_of(text, level);
                 if level >= MEASURING_LEVEL {
                     let text = String::from_utf8_lossy(text);
-                    spares.measure(*input, key, &text).await.map_err(from_service)?;
+                    let last_ms = spares.measure(*input, key, &text).await.map_err(from_service)?;
+                    if let Some((window, last_ms)) = content.window().zip(last_ms) {
+                        content =
+                            Content::Early { window, is_event: hls::is_event(&text), last_ms };
+                    }
                     if let Some(stand_in) = self.stand_in.take() {
                         stand_in.put(&**service, &text).await.map_err(from_service)?;
                     }
                 }
-                content_of(text, level)
+                content
             }
         };
         if self.is_defective {

@@ -25,33 +25,44 @@ struct Timeline {
 }
 
 /// `own`, with the earlier segments of `held`, and with none before those. It is `None` if their
-/// timelines do not pair up, or leave a gap. But an event that goes on may have one, if times name its segments.
+/// timelines do not pair up, or leave a gap that is very long or follows an end.
 pub fn joined(own: &str, held: &str) -> Option<String> {
     let own = own.trim_start_matches('\u{feff}');
     let (news, olds) = (timelines(own)?, timelines(held)?);
-    let is_event = !window(held)?.has_ended && !held.contains("timeShiftBufferDepth");
+    let longest_gap = if window(held)?.has_ended { 0 } else { LONGEST_GAP };
     let (mut text, mut copied) = (String::new(), 0);
     for (new, old) in news.iter().zip(&olds) {
         let (&(last, length), &(first, _)) = (old.segments.last()?, new.segments.first()?);
         let is_timed = new.identity[1].as_ref().is_some_and(|media| media.contains("$Time"));
         let missing = first.saturating_sub(last + length / 2) / length.max(1);
-        if new.identity != old.identity
-            || missing > if is_event && is_timed { LONGEST_GAP } else { 0 }
-        {
+        if new.identity != old.identity || missing > longest_gap {
             return None;
         }
+        let gap = if is_timed || missing == 0 { Vec::new() } else { between(old, new)? };
         let (place, template) = &new.template;
         text += own.get(copied..place.start)?;
         text += &format!("{template} startNumber=\"{}\">", old.start_number);
         text += own.get(place.end..new.entries.start)?;
         let later = new.segments.iter().filter(|(start, _)| *start > last + length / 2);
-        let all = Vec::from_iter(old.segments.iter().chain(later));
+        let all = Vec::from_iter(old.segments.iter().chain(&gap).chain(later));
         for run in all.chunk_by(|a, b| a.1 == b.1 && a.0 + a.1 == b.0) {
             text += &format!("<S t=\"{}\" d=\"{}\" r=\"{}\"/>", run[0].0, run[0].1, run.len() - 1);
         }
         copied = new.entries.end;
     }
     (news.len() == olds.len()).then(|| text + &own[copied..])
+}
+
+/// Segments that fill the time between two timelines, one for each number that neither has.
+fn between(old: &Timeline, new: &Timeline) -> Option<Vec<(u64, u64)>> {
+    let count =
+        new.start_number.checked_sub(old.start_number)?.checked_sub(old.segments.len() as u64)?;
+    let (start, end) = (old.segments.last().map(|it| it.0 + it.1)?, new.segments.first()?.0);
+    let ticks = end.checked_sub(start)?;
+    let at = |number: u64| start + number * (ticks / count) + number.min(ticks % count);
+    (1..=LONGEST_GAP.min(ticks))
+        .contains(&count)
+        .then(|| (0..count).map(|it| (at(it), at(it + 1) - at(it))).collect())
 }
 
 fn timelines(text: &str) -> Option<Vec<Timeline>> {
@@ -100,20 +111,23 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_an_event_whose_segments_are_named_by_time_is_joined_across_a_gap() {
-        let join = |root: &str, name: &str| {
-            let [own, held] = [8, 0].map(|ticks| {
+    fn segments_keep_their_names_across_a_gap() {
+        let join = |root: &str, name: &str, number: u64| {
+            let [own, held] = [(8, number), (0, 1)].map(|(ticks, number)| {
                 format!(
-                    "<MPD type={root}><SegmentTemplate media='{name}'><SegmentTimeline>\
-                     <S t='{ticks}' d='2'/></SegmentTimeline></SegmentTemplate></MPD>"
+                    "<MPD type={root}><SegmentTemplate media='{name}' startNumber='{number}'>\
+                     <SegmentTimeline><S t='{ticks}' d='2'/></SegmentTimeline></SegmentTemplate></MPD>"
                 )
             });
             joined(&own, &held)
         };
         let both = r#"<S t="0" d="2" r="0"/><S t="8" d="2" r="0"/>"#;
-        assert!(join("'dynamic'", "$Time$").unwrap().contains(both));
-        assert_eq!(join("'dynamic'", "$Number$"), None);
-        assert_eq!(join("'static'", "$Time$"), None);
-        assert_eq!(join("'dynamic' timeShiftBufferDepth='PT2S'", "$Time$"), None);
+        let filled = [r#"startNumber="1""#, r#"<S t="0" d="2" r="4"/>"#];
+        for root in ["'dynamic'", "'dynamic' timeShiftBufferDepth='PT60S'"] {
+            assert!(join(root, "$Time$", 1).unwrap().contains(both));
+            assert!(filled.iter().all(|it| join(root, "$Number$", 5).unwrap().contains(it)));
+            assert_eq!([1, 2].map(|number| join(root, "$Number$", number)), [None, None]);
+        }
+        assert_eq!(join("'static'", "$Time$", 5), None);
     }
 }

@@ -144,6 +144,7 @@ pub fn without_bytes(info: Info) -> Download {
         range: 0..0,
         body: Box::pin(futures::stream::empty()),
         ignored_end: None,
+        foretold: Vec::new(),
         is_uncounted: false,
         inputs: Vec::new(),
         standing: Standing::Settled,

@@ -271,6 +271,7 @@ impl Service for Memory {
                 range,
                 body: body.flatten().boxed(),
                 ignored_end: None,
+                foretold: Vec::new(),
                 is_uncounted: false,
                 inputs: Vec::new(),
                 standing: Default::default(),

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use futures::future::{join, join3};
 use shardwright_api::{
-    BucketSetting, Change, Command, Condition, Content, Edge, Grantee, Key, Mode, Name, Op,
-    Refusal, Service, Window,
+    BucketSetting, Change, Command, Condition, Content, Edge, Etag, Grantee, Key, Mode, Name, Op,
+    Position, Refusal, Service, Window,
 };
 use shardwright_node::Settings;
 
@@ -47,15 +47,24 @@ async fn insist(cluster: &Arc<Cluster>, request: Request) -> Answer {
     }
 }
 
+/// Where a playlist starts.
+fn first_of(etag: Etag) -> u64 {
+    Value::of(etag).seed >> 2 & 63
+}
+
 struct Encoder(Arc<Cluster>, u64);
 
 impl Encoder {
     /// A value's seed has its `number` above six bits for a playlist's start, and two for its input.
-    /// There is no gateway here, so this merges a playlist if the voters ask for that.
+    /// There is no gateway here, so this merges a playlist. The voters may ask for that only when the
+    /// first segment is dropped, since the other window has yet to show that it slides.
     async fn put(&self, key: Key, number: u64, size: u64, content: Content) {
         let Encoder(cluster, input) = self;
         cluster.sleep(cluster.world.with_rng(|rng| rng.millis(0..=300))).await;
         let (own, mut content, mut condition) = (content, content, Condition::Always);
+        let op_at =
+            |position: Position| cluster.oracle.lock().order[position.0 as usize - 1].clone();
+        let put_of = |etag| Op::Put { key: key.clone(), size: Value::of(etag).size, etag };
         loop {
             let first = content.window().unwrap_or_default().first;
             let attributes = Value { seed: number << 8 | first << 2 | input, size }.attributes();
@@ -65,14 +74,14 @@ impl Encoder {
             (content, condition) = match (insist(cluster, Request::Write(put)).await, own) {
                 (Answer::Written(_), _) => return,
                 (Answer::Refused(Refusal::Duplicate { position, etag }), _) => {
-                    let winner = cluster.oracle.lock().order[position.0 as usize - 1].clone();
-                    return assert_eq!(winner, Op::Put { key, size: Value::of(etag).size, etag });
+                    return assert_eq!(op_at(position), put_of(etag));
                 }
                 (
                     Answer::Refused(Refusal::GoesBack { position, etag }),
                     Content::Playlist(window),
-                ) if !is_merged => {
-                    let first = Value::of(etag).seed >> 2 & 63;
+                ) if !is_merged && window.first == 1 => {
+                    let first = first_of(etag);
+                    assert_eq!((first, op_at(position)), (0, put_of(etag)));
                     (Content::Playlist(Window { first, ..window }), Condition::Unchanged(position))
                 }
                 (Answer::Refused(Refusal::ConditionFailed), _) if is_merged => {
@@ -121,7 +130,7 @@ async fn fail_a_server(cluster: &Arc<Cluster>) {
 
 /// Follows the order of all writes, which shows every state that a viewer could have seen.
 fn check_order(order: &[Op]) {
-    let (mut sizes, mut newest) = (BTreeMap::new(), 0);
+    let (mut sizes, mut oldest, mut newest) = (BTreeMap::new(), 0, 0);
     for op in order {
         match op {
             Op::Put { key, size, etag } if key.key == PLAYLIST => {
@@ -133,7 +142,10 @@ fn check_order(order: &[Op]) {
                     Some(&WHOLE_BYTES),
                     "harmed: a stub is listed"
                 );
-                newest = number;
+                let (first, own) = (first_of(*etag), number.saturating_sub(WINDOW));
+                let is_right = first == own || (first, own) == (0, 1);
+                assert!(is_right && first >= oldest, "harmed: playlist {number} starts at {first}");
+                (oldest, newest) = (first, number);
             }
             Op::Put { key, size, .. } if key.key.starts_with("live/") => {
                 let before = sizes.insert(key.clone(), *size);

@@ -61,8 +61,10 @@ struct Input {
 enum Report {
     Nothing,
     Heard(Heard),
-    Playlist(Listed),
+    /// This is only read.
+    Bare(Listed<()>),
     Segment(Sent),
+    Playlist(Listed),
 }
 
 /// What becomes of a [`Bid`].
@@ -82,7 +84,7 @@ impl Contest {
     pub fn opened_by(input: TokenSerial, content: Content, key: &str, now_ms: u64) -> Contest {
         let mut contest = Contest { winner: Some(input), content, ..Contest::default() };
         let report = match is_playlist(key) {
-            true => Report::Playlist(Listed::new(content, None, now_ms)),
+            true => Report::Playlist(Listed::new(input, content, None, now_ms)),
             false => Report::Segment(Sent::default()),
         };
         contest.enter(input, report);

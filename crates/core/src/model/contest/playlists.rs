@@ -4,20 +4,23 @@
 //! that have not had their time. The clock cannot show that, since it also runs while the cluster takes no
 //! writes. So a rival's silence counts only between other inputs' puts, and by one segment at most for each.
 //! The first time in which all inputs were silent may have been an outage, and does not count.
+//! For a while after a delay, puts may be a backlog, whose order and pace show nothing.
 //! An end has no later puts. It is noted, and a gateway that has watched the silence offers it again.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Content, Edge, IgnoredEnd, TokenSerial, Window};
+use shardwright_api::{Content, Edge, Foretold, IgnoredEnd, TokenSerial, Window};
 
 use super::{Contest, DEFAULT_TARGET_MS, GRACE_MS, MISSED_SEGMENTS, Report, Ruling};
 use crate::flaws::Flaw;
 
 /// No playlist makes anything wait as if its segments were longer than this.
 const LONGEST_TARGET_MS: u64 = 600_000;
+/// A backlog is taken to be sent within so many times the delay that caused it.
+const BACKLOG_FACTOR: u64 = 10;
 
 /// An input's latest playlist.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct Listed {
+pub(super) struct Listed<P = Past> {
     window: Window,
     /// Whether its input dropped an old segment when it last added one.
     slides: bool,
@@ -30,6 +33,27 @@ pub(super) struct Listed {
     is_excused: bool,
     /// Where the stream ended then, which may be ahead of this input.
     stream_end: u64,
+    past: P,
+}
+
+/// What is kept from an input's earlier playlists.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Past {
+    /// Until this time it may be sending a backlog.
+    backlog_until_ms: u64,
+    foretold: Option<Foretold>,
+    /// Whether its window has ever slid.
+    has_slid: bool,
+    /// Whether it has ever listed more than one segment.
+    has_grown: bool,
+}
+
+impl From<Listed<()>> for Listed {
+    fn from(bare: Listed<()>) -> Listed {
+        let Listed { window, slides, is_late, at_ms, silent_ms, is_excused, stream_end, .. } = bare;
+        let past = Past::default();
+        Listed { window, slides, is_late, at_ms, silent_ms, is_excused, stream_end, past }
+    }
 }
 
 impl Listed {
@@ -42,26 +66,58 @@ impl Listed {
         }
     }
 
-    pub(super) fn new(content: Content, before: Option<Listed>, at_ms: u64) -> Listed {
+    pub(super) fn new(
+        input: TokenSerial,
+        content: Content,
+        before: Option<Listed>,
+        at_ms: u64,
+    ) -> Listed {
         let (window, scale) = (content.window().unwrap_or_default(), Scale::of(content));
+        let mut past = before.map(|it| it.past).unwrap_or_default();
+        let has_one = |window| scale.length(window) <= scale.segment + scale.slack;
         let slides = before.is_some_and(|Listed { window: old, slides, .. }| {
             // A restart raises the start too, but its window begins with one segment, and grows.
-            let has_one = |window| scale.length(window) <= scale.segment + scale.slack;
             let follows = match has_one(window) {
-                true => has_one(old) && window.first.abs_diff(scale.end(old)) <= scale.slack,
+                true => {
+                    has_one(old)
+                        && !past.has_grown
+                        && window.first.abs_diff(scale.end(old)) <= scale.slack
+                }
                 false => window.first.saturating_add(scale.slack) < scale.end(old),
             };
             let grows = scale.end(window) > scale.end(old).saturating_add(scale.slack);
             if window.first > old.first { follows && !old.has_ended } else { slides && !grows }
         });
+        past.has_grown |= !has_one(window);
+        let target_ms = target_ms(window);
+        let is_event = matches!(content, Content::Event(_) | Content::Early { is_event: true, .. });
+        if let Some(old) = before.filter(|it| at_ms.saturating_sub(it.at_ms) > 2 * target_ms)
+            && let added = scale.end(window).saturating_sub(scale.end(old.window)) / scale.segment
+            // A VOD encoder is not late: it lists its segments only when it stops.
+            && !(is_event && window.has_ended && added >= MISSED_SEGMENTS)
+        {
+            let delay_ms = (at_ms - old.at_ms).saturating_sub(added.saturating_mul(target_ms));
+            let backlog_ms =
+                BACKLOG_FACTOR * delay_ms.min(LONGEST_TARGET_MS) + patience_ms(target_ms);
+            past.backlog_until_ms = past.backlog_until_ms.max(at_ms.saturating_add(backlog_ms));
+        }
+        if let Content::Early { last_ms: duration_ms, .. } = content
+            && (window.ends_short || window.has_ended || past.foretold.is_none())
+        {
+            let number = window.edge.segment.saturating_sub(1);
+            past.foretold =
+                Some(Foretold { input, number, duration_ms, is_short: window.ends_short });
+        }
+        past.has_slid = (past.has_slid || slides) && !is_event;
         Listed {
             window,
-            slides: slides && !matches!(content, Content::Event(_)),
+            slides: slides && !is_event,
             is_late: before.is_some_and(|it| it.is_late),
             at_ms,
             silent_ms: 0,
             is_excused: false,
             stream_end: scale.end(window),
+            past,
         }
     }
 }
@@ -106,15 +162,17 @@ impl Contest {
         if !is_merged || own.is_none() {
             let last_ms = self.lists().map(|(_, it)| it.at_ms).max().unwrap_or(now_ms);
             for it in &mut self.inputs {
-                if let Report::Playlist(listed) = &mut it.report {
+                if let Some(mut listed) = it.report.listed() {
                     listed.age(now_ms.saturating_sub(last_ms), target_ms);
+                    it.report = Report::Playlist(listed);
                 } else if let Report::Heard(_) = it.report {
-                    it.report = Report::Playlist(Listed::new(self.content, None, now_ms));
+                    it.report = Report::Playlist(Listed::new(it.token, self.content, None, now_ms));
                 }
             }
-            let mut listed = Listed::new(content, own, now_ms);
+            let mut listed = Listed::new(input, content, own, now_ms);
             let scale = Scale::of(self.content);
-            listed.stream_end = listed.stream_end.max(scale.end(held));
+            let ends = self.lists().map(|(_, it)| it.window).chain([held]).map(|it| scale.end(it));
+            listed.stream_end = ends.fold(listed.stream_end, u64::max);
             let start = own.map_or(held.first, |it| it.window.first);
             listed.is_late |=
                 !listed.slides && listed.window.first > start.saturating_add(scale.slack);
@@ -124,7 +182,7 @@ impl Contest {
         if ruling == Ruling::Wins {
             (self.winner, self.content) = (Some(input), content);
         }
-        let end = IgnoredEnd { input, at_ms: now_ms, patience_ms: target_ms * 3 / 2 + GRACE_MS };
+        let end = IgnoredEnd { input, at_ms: now_ms, patience_ms: patience_ms(target_ms) };
         self.note_end(end, content);
         ruling
     }
@@ -139,13 +197,18 @@ impl Contest {
         let is_owed = |end: IgnoredEnd| {
             end.input == input && now_ms.saturating_sub(end.at_ms) >= end.patience_ms
         };
+        let has_backlog = self.lists().any(|(_, it)| now_ms < it.past.backlog_until_ms);
         let has_gone = |it: Listed| {
             let missed = scale.end(held).saturating_sub(it.stream_end) / scale.segment;
-            // Segments that come in a burst were held up, and were not missed.
-            it.silent_ms > target_ms * 3 / 2 + GRACE_MS
-                || missed >= MISSED_SEGMENTS && it.silent_ms > 2 * target_ms && !it.is_excused
+            it.silent_ms > patience_ms(target_ms)
+                || missed >= MISSED_SEGMENTS && !has_backlog && !it.is_excused
         };
-        let is_alone = rivals().all(|(_, it)| has_gone(it))
+        // An encoder that had gone may have restarted, and its playlists may still be held up.
+        let ends_there = |(_, it): (TokenSerial, Listed)| {
+            it.window.has_ended && scale.end(it.window).abs_diff(scale.end(new)) <= scale.slack
+        };
+        let may_be_early = new.has_ended && has_backlog && !self.lists().all(ends_there);
+        let is_alone = rivals().all(|(_, it)| has_gone(it)) && !may_be_early
             || is_merged && new.has_ended && self.ignored_end.is_some_and(is_owed)
             || new.has_ended && Flaw::ObeyOneEncoder.is_planted();
 
@@ -182,6 +245,13 @@ impl Contest {
         };
         let cuts =
             new.first > held.first.saturating_add(scale.slack) && !self.lists().any(may_drop);
+        // After so long a gap, all that a sliding window lists has had its time.
+        let may_keep = |it: Listed| {
+            !it.past.has_slid && it.window.first < new.first && scale.end(it.window) > held.first
+        };
+        let is_stale = !self.lists().any(|(_, it)| may_keep(it))
+            && self.lists().any(|(_, it)| it.past.has_slid)
+            && new.first.saturating_sub(scale.end(held)) > scale.length(held).saturating_mul(2);
         let goes_back = new.first.saturating_add(scale.slack) < held.first || new.edge < held.edge;
         // A rival that is about to list the same segment spares the gateway a merge.
         let is_close =
@@ -209,7 +279,7 @@ impl Contest {
         let skips = cuts && new.first > scale.end(held).saturating_add(scale.slack);
         if !is_wanted || (is_hasty || skips && !is_needed) && !is_blind {
             Ruling::Loses
-        } else if !(cuts || goes_back || is_blind || understates) {
+        } else if !(cuts && !is_stale || goes_back || is_blind || understates) {
             Ruling::Wins
         } else if !is_merged {
             Ruling::NeedsMerging
@@ -220,11 +290,28 @@ impl Contest {
     }
 
     fn lists(&self) -> impl Iterator<Item = (TokenSerial, Listed)> {
-        self.inputs.iter().filter_map(|it| match it.report {
-            Report::Playlist(listed) => Some((it.token, listed)),
-            _ => None,
-        })
+        self.inputs.iter().filter_map(|it| Some((it.token, it.report.listed()?)))
     }
+
+    /// For each input, the latest segment that may be a stub, and that its playlist has overtaken.
+    pub fn foretold(&self) -> impl Iterator<Item = Foretold> {
+        self.lists().filter_map(|(_, it)| it.past.foretold)
+    }
+}
+
+impl Report {
+    fn listed(self) -> Option<Listed> {
+        match self {
+            Report::Bare(listed) => Some(listed.into()),
+            Report::Playlist(listed) => Some(listed),
+            _ => None,
+        }
+    }
+}
+
+/// An input that has been silent for longer than this has gone.
+fn patience_ms(target_ms: u64) -> u64 {
+    target_ms * 3 / 2 + GRACE_MS
 }
 
 fn target_ms(window: Window) -> u64 {
