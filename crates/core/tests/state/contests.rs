@@ -260,7 +260,7 @@ fn an_ignored_end_is_noted_until_an_input_outlives_it_or_the_stream_ends() {
 fn an_end_waits_for_a_while_after_an_outage_unless_all_inputs_agree_on_it() {
     let both = [(0, A, live(0..5), Wins), (0, B, live(0..5), Loses), (10, A, ended(0..6), Loses)];
     let then = |steps: &[_]| publish_at(Format::V12, &[&both[..], steps].concat());
-    then(&[(10, B, ended(0..6), Wins)]);
+    then(&[(10, B, ended(0..6), Wins), (11, B, ended(0..7), Wins)]);
     then(&[(10, B, ended(0..7), Loses)]);
     let steady = (6..60).map(|end| (2 * end - 2, B, live(0..end), Wins));
     then(&Vec::from_iter(steady.chain([(118, B, ended(0..60), Wins)])));

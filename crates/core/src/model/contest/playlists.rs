@@ -207,7 +207,8 @@ impl Contest {
         let ends_there = |(_, it): (TokenSerial, Listed)| {
             it.window.has_ended && scale.end(it.window).abs_diff(scale.end(new)) <= scale.slack
         };
-        let may_be_early = new.has_ended && has_backlog && !self.lists().all(ends_there);
+        let may_be_early =
+            new.has_ended && !held.has_ended && has_backlog && !self.lists().all(ends_there);
         let is_alone = rivals().all(|(_, it)| has_gone(it)) && !may_be_early
             || is_merged && new.has_ended && self.ignored_end.is_some_and(is_owed)
             || new.has_ended && Flaw::ObeyOneEncoder.is_planted();
