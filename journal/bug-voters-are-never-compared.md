@@ -17,7 +17,7 @@
 | a record in the log that says "hash now" | An idle or full cluster would write for ever. |
 | an appointment at a coming index, outside the log | Chosen. The applier only ends a round there, and another thread hashes that view. |
 
-**What it does not do.** It finds a difference afterwards: within about six seconds if an outcome or a position differs, and otherwise at 770 rows a second, by arithmetic. Shares that the majority frees in those seconds are gone.
+**What it does not do.** It finds a difference afterwards: within about six seconds if an outcome or a position differs, and otherwise at 770 rows a second, by arithmetic. [Refused writes' shares](bug-outvoted-write-is-freed.md) wait for that, but not those of values that the majority deletes.
 The outvoted voter's own writes are read by recovering a copy of the cluster from it. Filters, sieves and records in memory have no check of their own.
 
 **Cost.** One hash for each row that is written or read, one for each cached block that is used, and a scan of 4,096 rows on each voter every five seconds.

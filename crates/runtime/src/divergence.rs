@@ -68,7 +68,10 @@ pub fn compare_with_current(
 /// either history may be the one that is kept.
 pub fn is_known(context: &Context) -> bool {
     let peers = &context.peers;
-    peers.is_halted() || peers.halted_peer().is_some() || !peers.dissenters().is_empty()
+    peers.is_halted()
+        || peers.halted_peer().is_some()
+        || peers.is_undecided()
+        || !peers.dissenters().is_empty()
 }
 
 /// Whether a voter may start. If an operator has removed the evidence of a fork, `is_safe` decides

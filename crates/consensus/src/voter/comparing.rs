@@ -115,6 +115,7 @@ impl Voter {
                 context.counters.compared_indexes.inc_by(next.is_empty().into());
                 *self.shared.comparing.from.lock() = next;
                 context.peers.tie.set(None);
+                context.peers.show_agreement(&self.servers_of_all_sets(), comparison.index);
                 has_agreed = true;
             }
             // Once this voter has halted it can tell nobody, so it comes last.

@@ -4,6 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use shardwright_api::Condition;
 use shardwright_core::model::ids::{Incarnation, PackId, Serial, ServerId, SetId};
 use shardwright_core::model::record::{Batch, Record, Rejoin};
 use shardwright_core::model::rows::Pack;
@@ -12,7 +13,7 @@ use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::prune::planner::{LocalShares, PrunePlanner};
 use shardwright_erasure::Level;
 
-use crate::story::{Story, delete, put};
+use crate::story::{Story, delete, put, put_if};
 
 /// The level held of the one pack that these tests have.
 #[derive(Clone)]
@@ -165,4 +166,14 @@ fn a_state_that_cannot_follow_the_last_is_refused_and_frees_nothing() {
         holder.planner.step(Duration::ZERO, Duration::ZERO);
         assert_eq!(holder.held.0.get(), Some(1));
     }
+}
+
+#[test]
+fn a_refused_writes_share_stays_until_the_voters_are_found_to_agree_on_that() {
+    let mut holder = Holder::holding(Some(2));
+    holder.batch.writes = holder.story.batch(2, [put_if("k", 0, Condition::Present)]).writes;
+    holder.planner.agreed_index = holder.story.state.meta.applied;
+    assert_eq!([holder.commit(), holder.vouch(0)], [Some(2); 2]);
+    holder.planner.agreed_index += 1;
+    assert_eq!(holder.vouch(1), None);
 }

@@ -85,6 +85,7 @@ impl Holder {
         if std::mem::replace(written, latest) != latest {
             *self.last_write.lock() = self.env().now();
         }
+        planner.agreed_index = self.context.peers.agreed_index();
         planner.step(self.env().now(), GRACE)
     }
 }

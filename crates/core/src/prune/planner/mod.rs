@@ -113,8 +113,8 @@ enum Acknowledgements {
 /// A share whose pack is not in the table.
 #[derive(Clone, Copy)]
 struct Unclaimed {
-    /// When its batch was first seen to be decided, which starts its grace period.
-    decided_at: Option<Duration>,
+    /// When its batch was first seen to be decided, which starts its grace period, and at which Raft index.
+    decided_at: Option<(Duration, u64)>,
     /// Whether its pack was seen to die in a state that no recovery has left in doubt.
     is_surely_dead: bool,
 }
@@ -122,6 +122,9 @@ struct Unclaimed {
 /// Decides what one server prunes, drops, repairs and announces.
 pub struct PrunePlanner<S> {
     shares: S,
+    /// The Raft index at which the voters' states were last found equal. It is the greatest where
+    /// they are not compared.
+    pub agreed_index: u64,
     /// The most packs that one step of a long task visits.
     step_packs: usize,
     /// The last state for which it has had the whole pack table. Some rows may be from later
@@ -163,6 +166,7 @@ impl<S: LocalShares> PrunePlanner<S> {
         assert!(step_packs > 0, "a step makes progress");
         PrunePlanner {
             shares,
+            agreed_index: u64::MAX,
             step_packs,
             set_view: ClusterMeta::genesis(shape).voters_set_view(),
             floors: Arc::default(),
@@ -370,14 +374,17 @@ impl<S: LocalShares> PrunePlanner<S> {
             }
             let decided = share.decided_at;
             let is_fenced = self.set_view.is_decided(id.batch) || Flaw::DropUnfenced.is_planted();
-            let Some(since) = decided.or(is_fenced.then_some(now)) else { continue };
-            if now >= since + grace && !self.shares.is_being_read(id) {
+            let seen = is_fenced.then_some((now, self.set_view.applied));
+            let Some((since, index)) = decided.or(seen) else { continue };
+            // A voter whose state differs may have acknowledged the write that this one has refused.
+            let is_undisputed = share.is_surely_dead || index <= self.agreed_index;
+            if now >= since + grace && is_undisputed && !self.shares.is_being_read(id) {
                 assert!(!self.is_live(id), "the share of a live pack is never dropped");
                 self.shares.prune_to(id, None);
                 self.unclaimed.remove(id);
                 has_worked = true;
             } else if decided.is_none() {
-                self.unclaimed.insert(id, Unclaimed { decided_at: Some(since), ..share });
+                self.unclaimed.insert(id, Unclaimed { decided_at: Some((since, index)), ..share });
                 has_worked = true;
             }
         }

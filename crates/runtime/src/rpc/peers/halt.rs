@@ -7,6 +7,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::voting::comparison::Comparison;
@@ -76,6 +77,23 @@ impl Peers {
     pub fn is_undecided(&self) -> bool {
         self.tie.peek(Option::is_some)
             || self.undecided_at.lock().is_some_and(|at| self.env.since(at) < HALT_REPORT_TIME)
+    }
+
+    /// Tells these servers, and this one, that the voters' states were equal at this index.
+    pub fn show_agreement(&self, servers: &[ServerId], index: u64) {
+        self.heard_of_agreement(self.identity.me, index);
+        self.tell(servers, || Body::Agreed(index));
+    }
+
+    pub(super) fn heard_of_agreement(&self, from: ServerId, index: u64) {
+        if self.voters().contains(from) {
+            *self.agreed_index.lock() = index;
+        }
+    }
+
+    /// The last such index that this server has heard of. Below level 12 nothing waits for one.
+    pub fn agreed_index(&self) -> u64 {
+        if self.level() < Format::V12 { u64::MAX } else { *self.agreed_index.lock() }
     }
 
     fn tell(&self, servers: &[ServerId], body: impl Fn() -> Body) {

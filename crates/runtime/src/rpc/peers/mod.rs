@@ -145,6 +145,7 @@ pub struct Peers {
     undecided_at: Mutex<Option<Moment>>,
     /// What this server remembers of outvoted peers, and when one of them last spoke.
     pub(crate) dispute: Watch<(Dispute, Option<Moment>)>,
+    agreed_index: Mutex<u64>,
     /// The slice over which the voters are tied.
     pub tie: Watch<Option<Slice>>,
     is_shut_down: AtomicBool,
@@ -214,6 +215,7 @@ impl Peers {
             dissenters: Mutex::default(),
             undecided_at: Mutex::default(),
             dispute: Watch::new(Default::default()),
+            agreed_index: Mutex::default(),
             tie: Watch::new(None),
             is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),
@@ -271,6 +273,7 @@ impl Peers {
             Body::Halted(histories) => return self.heard_of_halt(from, histories),
             Body::Dissents(servers) => return self.heard_of_dissent(from, servers),
             Body::Disputed(voters) => return self.heard_of_dispute(from, voters),
+            Body::Agreed(index) => return self.heard_of_agreement(from, index),
             Body::Moves(moves) => return self.told_of_moves(from, moves),
             Body::Signpost(sum, signpost) => return self.shown_signpost(from, sum, *signpost),
             _ if self.redirects(from, lane, &body) => return,
@@ -292,6 +295,7 @@ impl Peers {
             Body::Halted(_)
             | Body::Dissents(_)
             | Body::Disputed(_)
+            | Body::Agreed(_)
             | Body::Recovered(_)
             | Body::Moves(_)
             | Body::Signpost(..) => {}
