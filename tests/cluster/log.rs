@@ -134,7 +134,11 @@ async fn another_value_with_the_same_md5_is_no_repeat() {
 async fn a_follower_of_a_prefix_learns_who_wrote_each_line_and_why() {
     let cluster = Cluster::new(1).await;
     let (client, admin) = (cluster.client(), cluster.credentials().access_key);
-    let scope = LogScope { bucket: Some(BUCKET.into()), prefix: Some("dvr/".into()) };
+    let scope = LogScope {
+        bucket: Some(BUCKET.into()),
+        prefix: Some("dvr/".into()),
+        ..LogScope::default()
+    };
     let mut tail = client.tail(1, false).within(scope);
     client.put(BUCKET, "elsewhere", "value").await.unwrap();
     client.put(BUCKET, "dvr/1", "value").await.unwrap();

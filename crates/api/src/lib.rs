@@ -26,6 +26,7 @@ mod position;
 mod quota;
 mod read;
 mod receipt;
+mod renumbering;
 mod stamp;
 mod status;
 mod streams;
@@ -86,6 +87,7 @@ pub use read::{
 pub use receipt::{
     CALL_OFF_HEADER, LEVEL_HEADER, ONCE_HEADER, Receipt, SETTLED_HEADER, SETTLING_LEVEL,
 };
+pub use renumbering::{Fork, Renumbering, STORED_POSITIONS_HEADER};
 pub use stamp::{Stamp, Writer};
 pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
@@ -244,6 +246,16 @@ pub trait Service: Send + Sync + 'static {
 
     /// One page of the log. It is short only if the log has no more lines.
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>>;
+
+    /// How the positions that readers of the log see differ from those of all other calls.
+    async fn renumbering(&self) -> Result<Renumbering> {
+        Ok(Renumbering::default())
+    }
+
+    /// Where the value is stored that a reader of the log asks for.
+    async fn stored_position(&self, shown: Position) -> Result<Position> {
+        Ok(self.renumbering().await?.stored(shown)?)
+    }
 
     /// How far a reader may skip from a position that has been trimmed, without missing a line. It
     /// may have to ask again from there.

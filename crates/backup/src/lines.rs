@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
 use shardwright_api::{Digest, Position};
-use shardwright_client::{Client, Error, LogLine, LogQuery, Refusal};
+use shardwright_client::{Client, Error, LogLine, LogQuery, LogScope, Refusal};
 
 use crate::format::{DATA, Manifest, Piece};
 use crate::store::{Store, json, sound};
@@ -32,7 +32,7 @@ pub async fn read(
 ) -> Result<bool> {
     let mut is_whole = true;
     while from <= end {
-        let lines = match client.read_log(LogQuery::from(from.0)).await {
+        let lines = match client.read_log_within(LogQuery::from(from.0), &LogScope::STORED).await {
             Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) if oldest > from.0 => {
                 is_whole = false;
                 from = Position(oldest);

@@ -118,13 +118,23 @@ pub struct LogScope {
     pub bucket: Option<String>,
     /// Of that bucket's lines, only those of the keys that start with this.
     pub prefix: Option<String>,
+    /// Whether the lines keep the positions that their values have, even after a recovery from a fork.
+    pub has_stored_positions: bool,
 }
 
 impl LogScope {
+    /// All of the log, with [stored positions](LogScope::has_stored_positions).
+    pub const STORED: LogScope =
+        LogScope { bucket: None, prefix: None, has_stored_positions: true };
+
     /// Heartbeats keep a long search from timing out, and show a quiet log from a frozen server.
     fn request(&self, query: LogQuery, follows: bool) -> Request {
         query
             .request()
+            .header_if(
+                shardwright_api::STORED_POSITIONS_HEADER,
+                self.has_stored_positions.then_some(true),
+            )
             .param_if("bucket", self.bucket.as_ref())
             .param_if("prefix", self.prefix.as_ref())
             .param_if("follow", follows.then_some(true))

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Error, LogLine, LogOp, LogQuery, Position, Refusal};
+use shardwright_client::{Error, LogLine, LogOp, LogQuery, LogScope, Position, Refusal};
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -154,7 +154,7 @@ impl<'a> Feed<'a> {
         let mut from = followed.max(1);
         let mut lines = loop {
             let query = LogQuery { from, limit: Some(PAGE_LINES), appends_only: false };
-            match self.copier.source.read_log(query).await {
+            match self.copier.source.read_log_within(query, &LogScope::STORED).await {
                 Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) if oldest > from => {
                     if oldest > followed + 1 {
                         info!(

@@ -5,7 +5,9 @@
 //! [guard](crate::guard), and covers everything that the mirror has acted on.
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Client, Error, History, LogLine, LogOp, LogQuery, Mark, Refusal};
+use shardwright_client::{
+    Client, Error, History, LogLine, LogOp, LogQuery, LogScope, Mark, Refusal,
+};
 
 use crate::destination::Destination;
 use crate::state::{Known, Progress};
@@ -105,7 +107,7 @@ fn answered(history: Result<History, Error>) -> Result<History> {
 /// Whether the source is known to have this line. It fails with a [`Doubt`] if it has another.
 pub async fn has_line(source: &Client, line: &LogLine) -> Result<bool> {
     let query = LogQuery { from: line.position, limit: Some(1), appends_only: false };
-    match source.read_log(query).await {
+    match source.read_log_within(query, &LogScope::STORED).await {
         Err(Error::Refused(Refusal { oldest: Some(_), .. })) => {}
         Ok(lines) if lines.first() != Some(line) => return Err(lacks_write(line.position).into()),
         lines => return lines.map(|_| true).context("reading the source's log"),

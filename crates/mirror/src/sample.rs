@@ -198,7 +198,11 @@ async fn check_page(mirror: &Mirror, copier: &Copier, cursor: &Cursor) -> Result
 /// Whether the log may name a key after a position. Its value's own position does not show that, since
 /// an old version becomes current again when a newer one is removed.
 async fn may_have_changed(copier: &Copier, key: &Key, mut after: Position) -> Result<bool> {
-    let scope = LogScope { bucket: Some(key.bucket.clone()), prefix: Some(key.key.clone()) };
+    let scope = LogScope {
+        bucket: Some(key.bucket.clone()),
+        prefix: Some(key.key.clone()),
+        ..LogScope::STORED
+    };
     loop {
         let query = LogQuery { limit: Some(PAGE_LINES), ..LogQuery::from(after + 1) };
         let lines = match copier.source.read_log_within(query, &scope).await {

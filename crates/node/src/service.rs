@@ -11,9 +11,9 @@ use shardwright_api::{
     Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, BucketUsage, Change, Client,
     ClusterIdentity, Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring,
     Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Mending, Meter, Name,
-    ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Receipt, Refusal, Result,
-    Secret, Select, Service, Status, Streams, Time, TokenRecord, TokenSerial, Upload,
-    UploadListing, UploadsRequest, VersionListing, VersionsRequest, WriteClass,
+    ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Receipt, Refusal,
+    Renumbering, Result, Secret, Select, Service, Status, Streams, Time, TokenRecord, TokenSerial,
+    Upload, UploadListing, UploadsRequest, VersionListing, VersionsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -264,6 +264,19 @@ impl Service for Node {
 
     async fn log(&self, request: LogRequest) -> Result<Vec<Line>> {
         self.serve(async |server| server.order.ask(request).await).await
+    }
+
+    async fn renumbering(&self) -> Result<Renumbering> {
+        self.serve(async |server| {
+            // Only a recovery changes it, so any state of this generation will do.
+            let mut catalog = server.order.set_view().catalog;
+            let generation = catalog.recoveries.last().map(|it| it.generation).unwrap_or_default();
+            if generation < server.context.peers.generation() {
+                catalog = server.order.current().await.catalog;
+            }
+            Ok(catalog.renumbering())
+        })
+        .await
     }
 
     async fn skip_trimmed(&self, from: Position, filter: LogFilter) -> Result<Position> {

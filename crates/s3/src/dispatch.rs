@@ -148,6 +148,10 @@ impl Dispatcher {
                 ))
                 .await
             }
+            Operation::Read(Name::Position(shown)) => {
+                let stored = service.stored_position(shown).await.map_err(from_service)?;
+                Box::pin(object::read(service, client, Name::Position(stored), head, query)).await
+            }
             Operation::Read(name) => object::read(service, client, name, head, query).await,
             Operation::Delete(key) => object::delete(service, key, request, &caller, payload).await,
             Operation::Attributes(key) => {

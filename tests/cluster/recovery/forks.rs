@@ -14,8 +14,7 @@ use super::{DiskRollback, SIZES, two_sets_with_values_in_the_second, write_in_tu
 use crate::faults::proxy::{Proxy, both_ways};
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, expect_failure, fails, files,
-    shardwright, succeeds,
+    BUCKET, Cluster, KIB, UNCACHED, Value, Values, eventually, fails, files, shardwright, succeeds,
 };
 use crate::lost_disks::assert_all_refuse;
 
@@ -460,9 +459,5 @@ async fn a_recovery_asks_which_of_two_histories_to_keep_and_tells_the_others_rea
     cluster.start(&cluster.all());
     let lines = cluster.client().read_log(shardwright_client::LogQuery::from(1)).await.unwrap();
     let lost_from = lines.iter().find_map(|line| line.lost_from).unwrap();
-    let verdict = match lost_from <= first_disputed {
-        true => Ok(()),
-        false => Err(anyhow::anyhow!("the log vouches for position {first_disputed}")),
-    };
-    expect_failure("recovery-hides-a-forks-lost-lines", "the log vouches", verdict);
+    assert_eq!(lost_from, first_disputed);
 }

@@ -12,6 +12,7 @@ pub mod doubtful_writes;
 mod faulty_minorities;
 mod fencing;
 #[cfg(target_os = "linux")]
+mod forked_readers;
 mod forks;
 mod found_disks;
 mod given_up;

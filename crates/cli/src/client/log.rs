@@ -187,7 +187,7 @@ async fn first_kept(client: &Client, from: Position, view: &View) -> Result<Posi
 
 impl View {
     fn scope(&self) -> LogScope {
-        LogScope { bucket: self.bucket.clone(), prefix: self.prefix.clone() }
+        LogScope { bucket: self.bucket.clone(), prefix: self.prefix.clone(), ..LogScope::default() }
     }
 
     async fn print(&self, client: &Client, line: &LogLine) -> Result<()> {

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Author, Bucket, BucketConfig, BucketSetting, Keyring, Modes, PageKey, PagedMap, Phase,
-    Position, Quota, Refusal, Tags, Versioning,
+    Author, Bucket, BucketConfig, BucketSetting, Fork, Keyring, Modes, PageKey, PagedMap, Phase,
+    Position, Quota, Refusal, Renumbering, Tags, Versioning,
 };
 
 use crate::model::damage::Damage;
@@ -75,6 +75,14 @@ pub struct Recovery {
     /// The position of the recovery's own line in the log. The positions from `lost_from` up to
     /// this one are never used.
     pub position: Position,
+}
+
+impl Recovery {
+    /// An entry that goes before a recovery's own, and says from where the history had diverged. It covers
+    /// no position, so a release that knows nothing of it passes it over.
+    pub(crate) fn fork(generation: Generation, disputed_from: Position) -> Recovery {
+        Recovery { generation, lost_from: disputed_from, position: Position(0) }
+    }
 }
 
 /// Where a server can be reached.
@@ -240,6 +248,16 @@ impl Catalog {
     /// The recovery in which this position was lost or skipped, if there is one.
     pub fn recovery_that_lost(&self, position: Position) -> Option<&Recovery> {
         self.recoveries.iter().find(|it| (it.lost_from..it.position).contains(&position))
+    }
+
+    /// What the recoveries from forks have done to the positions that readers see.
+    pub fn renumbering(&self) -> Renumbering {
+        let pairs = self.recoveries.windows(2).filter(|pair| pair[0].position == Position(0));
+        let forks = pairs.map(|pair| Fork {
+            disputed: pair[0].lost_from..pair[1].lost_from,
+            recovered_at: pair[1].position,
+        });
+        Renumbering(forks.collect())
     }
 
     /// The sets that are in a phase.

@@ -23,6 +23,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Credential, Keyring, Position, Right};
 
+use super::parting::Samples;
 use crate::model::ids::{Generation, Incarnation, Owner, ServerId, SetId};
 use crate::model::lineage::{Lineage, Relation};
 use crate::model::membership::{Membership, raft_id};
@@ -118,6 +119,9 @@ pub struct History {
     /// The part of it that is known to be committed.
     #[serde(default)]
     pub lineage: Lineage,
+    /// Some of its lines.
+    #[serde(default)]
+    pub samples: Samples,
 }
 
 impl History {
@@ -135,10 +139,30 @@ impl History {
             admins: Admins::of(&meta.catalog.keyring, meta.format),
             written_ms,
             lineage: meta.lineage.clone(),
+            samples: Samples::default(),
             membership: (*meta.membership).clone(),
             last_incarnation: incarnations.max().unwrap_or_default(),
             sizes: meta.sizes().into_iter().collect(),
         }
+    }
+
+    /// Whether the two are sides of a fork, of which this one has not been chosen already.
+    fn is_rival_of(&self, other: &History) -> bool {
+        let is_committed = |at| at <= self.committed.min(other.committed);
+        other.generation == self.generation
+            && (matches!(self.lineage.compare(&other.lineage), Relation::Diverged(_))
+                || self.samples.first_difference(&other.samples).is_some_and(is_committed))
+            && self.lineage.kept_over(&other.lineage).is_none()
+    }
+
+    /// The first position that the other side of a fork may have given out too.
+    fn disputed_from(&self, reports: &[DiskReport]) -> Option<Position> {
+        let others = reports.iter().filter_map(|it| it.history.as_ref());
+        let rivals = others.filter(|other| self.is_rival_of(other));
+        let shared = rivals.map(|rival| self.samples.shared_through(&rival.samples)).min();
+        let has_halted =
+            reports.iter().any(|it| it.has_diverged && it.generation == self.generation);
+        shared.map(|it| it + 1).or(has_halted.then_some(Position::FIRST))
     }
 
     /// As in an election, the log with the later term is the more complete, and then the longer
@@ -238,6 +262,9 @@ pub struct Plan {
     /// added some, and moved values there.
     #[serde(default)]
     pub sets: Vec<Numbering>,
+    /// If the history has diverged, the first position that both sides may have given out.
+    #[serde(default)]
+    pub disputed_from: Option<Position>,
 }
 
 /// Why there is no plan.
@@ -274,11 +301,7 @@ impl Plan {
         let votes = current.clone().filter_map(|it| Some((it.server, *it.vote.as_ref().ok()?)));
         if wanted.is_none() {
             // The two sides of a fork may never have met.
-            let is_rival = |(_, other): (_, &History)| {
-                other.generation == history.generation
-                    && matches!(history.lineage.compare(&other.lineage), Relation::Diverged(_))
-                    && history.lineage.kept_over(&other.lineage).is_none()
-            };
+            let is_rival = |(_, other)| history.is_rival_of(other);
             if current.clone().any(|report| report.has_diverged) || histories().any(is_rival) {
                 return Err(NoPlan::Diverged);
             }
@@ -304,6 +327,7 @@ impl Plan {
             source_index: history.index,
             access: access(&history.admins),
             sets: Vec::new(),
+            disputed_from: history.disputed_from(reports),
         })
     }
 }

@@ -32,6 +32,7 @@
 //! - [`choice`] holds an operator's choice between two histories, until that is committed.
 //! - [`loss`] tells which packs cannot be rebuilt.
 //! - [`disaster`] plans `cluster recover`, after most of the voters' disks are lost.
+//! - [`parting`] finds where the two sides of a fork parted, for that.
 
 pub mod attendance;
 pub mod canvass;
@@ -41,6 +42,7 @@ pub mod disaster;
 pub mod election;
 pub mod inquiry;
 pub mod loss;
+pub mod parting;
 pub mod restart;
 pub mod retention;
 pub mod snapshot;

@@ -3,6 +3,7 @@
 
 use std::sync::Arc;
 
+use shardwright_api::LogRequest;
 use shardwright_consensus::voter::{check_fit, record_bytes};
 use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::{Index, IndexError};
@@ -10,6 +11,7 @@ use shardwright_core::model::record::Record;
 use shardwright_core::model::seat::Seat;
 use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::disaster::{DiskReport, History, LAST_GENERATION, Plan};
+use shardwright_core::recovery::parting::Samples;
 use shardwright_core::state::machine::{Machine, Payload};
 use shardwright_env::Disk;
 use shardwright_runtime::context::Context;
@@ -45,8 +47,17 @@ pub fn inspect(
 ) -> Result<DiskReport, Stop> {
     let disk = &**disk;
     directory::check_format(identity, disk, Format::CURRENT)?;
-    let replayed = unless_damaged(replay(identity, disk, index).and_then(|replayed| {
+    let replayed = unless_damaged(replay(identity, disk, index).and_then(|mut replayed| {
         replayed.index.scrub(u64::MAX).map_err(IndexError::insisting)?;
+        let state = replayed.machine.publish().0;
+        let read = |from| {
+            Ok(state
+                .log(LogRequest { from, limit: 1, appends_only: false })?
+                .unwrap_or_default()
+                .pop())
+        };
+        replayed.history.samples =
+            Samples::of(state.meta.position, read).map_err(IndexError::insisting)?;
         Ok(replayed)
     }))?;
     let checkpoint = replayed.as_ref().map_or(0, |replayed| replayed.checkpoint);

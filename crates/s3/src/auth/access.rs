@@ -233,7 +233,8 @@ fn reads_buckets(grant: &Grant) -> bool {
     grant.right >= Right::Read && grant.prefix.is_none()
 }
 
-async fn may_read_at(service: &dyn Service, caller: &Caller, from: Position) -> S3Result<bool> {
+async fn may_read_at(service: &dyn Service, caller: &Caller, shown: Position) -> S3Result<bool> {
+    let from = service.stored_position(shown).await.map_err(from_service)?;
     match service.log(LogRequest { from, limit: 1, appends_only: false }).await.as_deref() {
         Ok([line]) if line.position == from => {
             let mut lines = vec![line.clone()];

@@ -14,7 +14,8 @@ use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
-    Command, Error, Grantee, Line, LogFilter, LogRequest, Position, Refusal, Service, seal,
+    Command, Error, Grantee, Line, LogFilter, LogRequest, Position, Refusal, Renumbering,
+    STORED_POSITIONS_HEADER, Service, seal,
 };
 use tokio::time::{Instant, timeout};
 
@@ -77,6 +78,7 @@ pub async fn trim(service: &dyn Service, admin: Admin, query: &Query<'_>) -> S3R
     let before = query.parsed("before")?;
     let before =
         before.ok_or_else(|| s3_error!(InvalidArgument, "a trim needs before=POSITION"))?;
+    let before = service.renumbering().await.map_err(from_service)?.stored_bound(before);
     let position = admin.administer(service, Command::Trim { before }).await;
     Ok(written(position.map_err(from_service)?))
 }
@@ -96,6 +98,9 @@ pub async fn read(
     is_closing: Arc<AtomicBool>,
 ) -> S3Result<Reply> {
     let mut reader = Reader::new(service, connection, pool, caller, request)?;
+    if !request.head.headers.contains_key(STORED_POSITIONS_HEADER) {
+        reader.renumbering = reader.service.renumbering().await.map_err(from_service)?;
+    }
     let first = reader.page().await?;
     let body = if reader.lines_left == 0 {
         first.into()
@@ -118,6 +123,7 @@ struct Reader {
     pool: Arc<Pool>,
     caller: Caller,
     url_expiry: UrlExpiry,
+    renumbering: Renumbering,
     from: Position,
     lines_left: u64,
     page_lines: u64,
@@ -161,6 +167,7 @@ impl Reader {
             pool,
             caller,
             url_expiry: UrlExpiry::of(request),
+            renumbering: Renumbering::default(),
             from,
             lines_left,
             page_lines: PAGE_LINES,
@@ -195,11 +202,27 @@ impl Reader {
         Ok(false)
     }
 
+    /// The next lines in the order in which they are shown, with their stored positions.
+    async fn arranged_lines(&self, limit: usize) -> shardwright_api::Result<Vec<Line>> {
+        let Reader { ref renumbering, from, appends_only, .. } = *self;
+        renumbering.check_cursor(from)?;
+        let ample = limit + renumbering.0.len();
+        let request =
+            LogRequest { from: renumbering.stored_bound(from), limit: ample, appends_only };
+        let mut lines = self.service.log(request).await;
+        if let Err(Error::Refused(Refusal::Trimmed { oldest })) = &mut lines {
+            *oldest = renumbering.shown_bound(*oldest);
+        }
+        let mut lines = lines?;
+        renumbering.arrange(from, &mut lines);
+        lines.truncate(limit);
+        Ok(lines)
+    }
+
     /// The next lines. It passes over trimmed ones if the reader would have been shown none of them.
     async fn lines(&mut self, limit: usize) -> shardwright_api::Result<Vec<Line>> {
         loop {
-            let request = LogRequest { from: self.from, limit, appends_only: self.appends_only };
-            let lines = self.service.log(request).await;
+            let (from, lines) = (self.from, self.arranged_lines(limit).await);
             let Err(Error::Refused(Refusal::Trimmed { oldest })) = lines else {
                 self.wants_oldest = false;
                 return lines;
@@ -218,7 +241,7 @@ impl Reader {
                 None => return lines,
             };
             self.from = self.service.skip_trimmed(self.from, filter).await?;
-            if self.from == request.from {
+            if self.from == from {
                 return lines;
             }
         }
@@ -250,7 +273,8 @@ impl Reader {
         let is_short = lines.len() < limit;
         let growth = if is_short { 2 } else { 8 };
         self.page_lines = (growth * lines.len() as u64).clamp(SHORTEST_PAGE_LINES, PAGE_LINES);
-        self.from = lines.last().map_or(self.from, |last| last.position + 1);
+        self.from =
+            lines.last().map_or(self.from, |last| self.renumbering.shown(last.position) + 1);
         lines.retain(|line| self.scope.iter().all(|scope| scope.shows(&line.op)));
         tenure::hide_lines(&*self.service, &self.caller, &mut lines).await?;
         lines.truncate(self.lines_left.min(PAGE_LINES) as usize);
@@ -261,6 +285,7 @@ impl Reader {
                 self.lines_left = 0;
             }
         }
+        lines.iter_mut().for_each(|line| self.renumbering.show(line));
         let mut text = Vec::new();
         lines.iter().for_each(|line| reply::push_json_line(&mut text, &JsonLine::of(line)));
         if text.is_empty() && self.owes_heartbeat() {

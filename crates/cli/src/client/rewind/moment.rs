@@ -1,7 +1,7 @@
 //! Finding the position that the log had reached at a time.
 
 use anyhow::{Result, bail, ensure};
-use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, Position, Refusal};
+use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, LogScope, Position, Refusal};
 use time::format_description::well_known::Rfc3339;
 use time::{Duration, OffsetDateTime};
 
@@ -95,8 +95,12 @@ async fn first_line(
 ) -> Result<Option<LogLine>, Error> {
     let mut limit = 2;
     while from <= last {
-        let lines =
-            client.read_log(LogQuery { limit: Some(limit), ..LogQuery::from(from) }).await?;
+        let lines = client
+            .read_log_within(
+                LogQuery { limit: Some(limit), ..LogQuery::from(from) },
+                &LogScope::STORED,
+            )
+            .await?;
         from = lines.last().map_or(last, |line| line.position) + 1;
         limit = (8 * limit).min(1000);
         let found = lines.into_iter().find(|line| line.position <= last && is_wanted(line));

@@ -61,7 +61,11 @@ impl Plan {
         position: Position,
         end: Position,
     ) -> Result<Plan> {
-        let scope = LogScope { bucket: Some(bucket.into()), prefix: Some(prefix.into()) };
+        let scope = LogScope {
+            bucket: Some(bucket.into()),
+            prefix: Some(prefix.into()),
+            ..LogScope::STORED
+        };
         let log = read_log(client, &scope, position, (position, end)).await?;
         let mut plan = Plan { is_checked: log.is_some(), ..Plan::default() };
         let mut log = log.unwrap_or_default();

@@ -79,6 +79,11 @@ What may be lost:
             "- The positions after {committed}, which may never have been committed. Their writes get new ones."
         );
     }
+    if let Some(from) = plan.disputed_from {
+        say!(
+            "- The other history's writes, from position {from} at the earliest. The log gives this one's new positions."
+        );
+    }
     if generation.0 + 1 < plan.generation.0 {
         say!("- Anything written since an earlier recovery, of which this history knows nothing.");
     }
