@@ -224,7 +224,8 @@ impl Dispatcher {
                 Box::pin(log::read(service, connection, pool, caller, request, is_closing)).await
             }
             Operation::Trim => {
-                Box::pin(log::trim(service, Admin::new(&caller, payload.writer())?, query)).await
+                Box::pin(log::trim(service, &caller, Admin::new(&caller, payload.writer())?, query))
+                    .await
             }
             Operation::History => {
                 let history = service.history(query.parsed("from")?).await;
@@ -258,9 +259,7 @@ impl Dispatcher {
                 }))
             }
             Operation::Status => Ok(reply::json(&service.cluster_status().await)),
-            Operation::ListLost => {
-                Ok(reply::json(&service.lost(query.get("after")).await.map_err(from_service)?))
-            }
+            Operation::ListLost => Box::pin(log::lost(service, query)).await,
             Operation::Change(change) => {
                 Admin::new(&caller, payload.writer())?
                     .change(service, change)

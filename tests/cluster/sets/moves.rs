@@ -264,3 +264,17 @@ async fn new_voters_on_disks_from_before_the_move_do_not_elect_each_other() {
     does_not_deny(&mut cluster, 3, values.keys().next().unwrap()).await.unwrap();
     assert_eq!(cluster.at(3).status().await.unwrap().leader, None);
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_former_voter_still_reports_the_writes_that_a_restart_dropped() {
+    let (mut cluster, _) = two_sets(1, 1).await;
+    move_voters(&mut cluster, 1).await;
+    let dir = cluster.data_dir(0).to_owned();
+    eventually("it to note the move", async || Ok(fs::metadata(dir.join("voters"))?)).await;
+    cluster.kill(&[0]);
+    fs::create_dir(dir.join("unapplied")).unwrap();
+    fs::write(dir.join("unapplied/1.txt"), "put test/key\n").unwrap();
+    cluster.start(&[0]);
+    let has_note = |status: &Status| status.nodes.iter().any(|node| node.unapplied_writes == 1);
+    cluster.until(0, "the note", has_note).await;
+}

@@ -86,6 +86,8 @@ pub(crate) async fn launch(
         server.gateway.clone(),
     ));
     context.spawn_vital(succession::run(server.clone(), tap));
+    // A former voter still has the writes that it saved.
+    context.env.spawn(crate::maintenance::overruled::count(server.clone()));
     context.spawn_vital(news::keep(server.clone()));
     context.env.spawn(news::ask_around(context.clone(), server.order.clone()));
     context.env.spawn(server.reader.clone().renew_leases());

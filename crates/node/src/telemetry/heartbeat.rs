@@ -43,6 +43,7 @@ pub(crate) async fn run(server: Arc<Server>) {
         if report.is_lagging {
             (report.status.state, report.settled_at) = (NodeState::Recovering, None);
         }
+        report.status.unapplied_writes = server.unapplied_writes.get();
         report.leader = server.order.leader();
         report.status.snapshot = server.heir.snapshot_progress();
         if let Some(voter) = server.order.voter() {
@@ -56,7 +57,6 @@ pub(crate) async fn run(server: Arc<Server>) {
                     || voter.state().meta.losses.overruled.contains_key(&context.identity.me)
             });
             report.status.index_full = report.index.room >= Room::Reserve;
-            report.status.unapplied_writes = server.unapplied_writes.get();
             report.status.snapshot = voter.snapshot_progress();
             report.is_settled_voter =
                 voter.is_settled_voter(raft_id(context.identity.me, server.incarnation));

@@ -15,7 +15,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
     Command, Error, Grantee, Line, LogFilter, LogRequest, Position, Refusal, Renumbering,
-    STORED_POSITIONS_HEADER, Service, seal,
+    STORED_POSITIONS_HEADER, Service, ValueName, seal,
 };
 use tokio::time::{Instant, timeout};
 
@@ -74,13 +74,34 @@ pub async fn append(
     Ok(reply)
 }
 
-pub async fn trim(service: &dyn Service, admin: Admin, query: &Query<'_>) -> S3Result<Reply> {
+pub async fn trim(
+    service: &dyn Service,
+    caller: &Caller,
+    admin: Admin,
+    query: &Query<'_>,
+) -> S3Result<Reply> {
     let before = query.parsed("before")?;
     let before =
         before.ok_or_else(|| s3_error!(InvalidArgument, "a trim needs before=POSITION"))?;
-    let before = service.renumbering().await.map_err(from_service)?.stored_bound(before);
+    // A backup has the stored positions.
+    let before = match caller.restorer() {
+        Some(_) => before,
+        None => service.renumbering().await.map_err(from_service)?.stored_bound(before),
+    };
     let position = admin.administer(service, Command::Trim { before }).await;
     Ok(written(position.map_err(from_service)?))
+}
+
+/// One page of the lost values. Appends have the positions by which they are read and trimmed.
+pub async fn lost(service: &dyn Service, query: &Query<'_>) -> S3Result<Reply> {
+    let mut page = service.lost(query.get("after")).await.map_err(from_service)?;
+    let renumbering = service.renumbering().await.map_err(from_service)?;
+    for value in &mut page.values {
+        if let ValueName::Append { position } = &mut value.name {
+            *position = renumbering.shown(Position(*position)).0;
+        }
+    }
+    Ok(reply::json(&page))
 }
 
 fn written(position: Position) -> Reply {

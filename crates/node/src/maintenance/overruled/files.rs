@@ -145,7 +145,7 @@ async fn write(
 }
 
 /// Keeps the number of saved writes up to date, since an operator removes them by hand.
-pub(super) async fn count(server: Arc<Server>) {
+pub(crate) async fn count(server: Arc<Server>) {
     loop {
         recount(&server).await;
         server.unapplied_writes.wait(|&count| (count > 0).then_some(())).await;

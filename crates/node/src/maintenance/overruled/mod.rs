@@ -23,6 +23,7 @@ use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::{Batch, Record};
 use shardwright_runtime::stop::Stop;
 
+pub(crate) use self::files::count;
 use crate::server::Server;
 
 /// The record that names this voter may follow the entry that has replaced its own by this long.
@@ -30,7 +31,6 @@ const RECORD_DELAY: Duration = Duration::from_secs(10);
 
 pub(crate) async fn run(server: Arc<Server>, voter: Arc<Voter>) -> Result<(), Stop> {
     let context = &server.context;
-    context.env.spawn(files::count(server.clone()));
     let me = context.identity.me;
     let overruled_at = move |meta: &ClusterMeta| meta.losses.overruled.get(&me).copied();
     let mut tail = Vec::new();
