@@ -4,12 +4,13 @@ use std::fs;
 use std::process::Command;
 
 use futures::{StreamExt, stream};
-use shardwright_client::{Client, Config};
+use md5::{Digest, Md5};
+use shardwright_client::{Client, Condition, Config, Payload};
 
 use crate::aws::installed;
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::mirror::{self, tags};
-use crate::harness::{BUCKET, Cluster, PATIENCE, Process, Site, eventually, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, PATIENCE, Process, Site, eventually, expect_failure, fails, succeeds};
 
 pub struct Other {
     pub client: Client,
@@ -207,6 +208,31 @@ async fn no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others() {
         ["c", "c.versions/1"],
     ];
     is_complete_only_if_a_fill_finds_all(&source, Other::seaweed(&source.site).await, &pairs).await;
+}
+
+#[tokio::test]
+async fn a_copy_in_seaweedfs_is_complete_only_if_it_has_the_same_headers() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::seaweed(&source.site).await);
+    let put = async |key, (name, text): (&str, &str)| {
+        let headers = serde_json::from_value(serde_json::json!({ name: [text] })).unwrap();
+        let value = (Payload::from(""), Md5::digest("").into());
+        client.put_with_metadata(BUCKET, key, value, &headers, Condition::Always).await.unwrap();
+    };
+    put("bare/", ("content-type", "application/x-directory")).await;
+    put("folder/", ("x-amz-meta-mode", "493")).await;
+    let said = fails(&mut other.mirror(&source, "--once")).await;
+    assert!(said.contains("cannot copy \"folder/\"") && !said.contains("bare/"), "{said}");
+
+    client.delete(BUCKET, "folder/").await.unwrap();
+    put("a.html", ("content-type", "application/octet-stream")).await;
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    let (_, copy) = other.client.head_with_metadata(BUCKET, "a.html").await.unwrap().unwrap();
+    let verdict = match copy.get("content-type") {
+        Some("application/octet-stream") => Ok(()),
+        found => Err(anyhow::anyhow!("the copy's type is {found:?}")),
+    };
+    expect_failure("seaweedfs-changes-headers", "text/html", verdict);
 }
 
 /// The same command, with the program of an earlier commit.

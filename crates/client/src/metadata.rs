@@ -41,6 +41,11 @@ impl Metadata {
         str::from_utf8(self.0.get(name)?.first()?).ok()
     }
 
+    /// Whether there is nothing but a type.
+    pub fn is_bare(&self) -> bool {
+        self.0.keys().all(|name| name == "content-type")
+    }
+
     /// The same headers, but for the tags.
     pub fn without_tags(&self) -> Metadata {
         let mut rest = self.clone();
