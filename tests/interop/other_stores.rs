@@ -10,7 +10,9 @@ use shardwright_client::{Client, Condition, Config, Payload};
 use crate::aws::installed;
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::mirror::{self, tags};
-use crate::harness::{BUCKET, Cluster, PATIENCE, Process, Site, eventually, expect_failure, fails, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, PATIENCE, Process, Site, eventually, expect_failure, fails, succeeds,
+};
 
 pub struct Other {
     pub client: Client,

@@ -20,7 +20,9 @@ pub enum Unfit {
     Form(Form),
     #[error("its name is one that the mirror uses itself. Rename it or delete it")]
     Reserved,
-    #[error("the store takes it for a directory, which can hold no bytes, tags or metadata. Rename it or delete it")]
+    #[error(
+        "the store takes it for a directory, which can hold no bytes, tags or metadata. Rename it or delete it"
+    )]
     Directory,
 }
 
@@ -61,7 +63,12 @@ impl Copier {
     }
 
     /// A store that takes `a/` for `a` puts its bytes under another name, or nowhere, and drops its metadata.
-    pub(super) async fn check_directory(&self, bucket: &str, key: &str, is_empty: bool) -> Result<()> {
+    pub(super) async fn check_directory(
+        &self,
+        bucket: &str,
+        key: &str,
+        is_empty: bool,
+    ) -> Result<()> {
         let is_plain = is_empty || !key.ends_with('/');
         ensure!(is_plain || self.keeps(bucket, Form::Twins).await?, Unfit::Directory);
         Ok(())

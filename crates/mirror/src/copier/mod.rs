@@ -184,7 +184,8 @@ impl Copier {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
             let (info, metadata) = (download.info.clone(), download.metadata());
-            self.check_directory(copy_bucket, &key.key, info.size == 0 && metadata.is_bare()).await?;
+            self.check_directory(copy_bucket, &key.key, info.size == 0 && metadata.is_bare())
+                .await?;
             // A version may have become current long after it was written.
             let position = info.position.filter(|_| info.version_id.is_none());
             let confirm = || self.confirm(copy_bucket, position);
