@@ -25,6 +25,11 @@ impl Digest {
     pub fn of(bytes: &[u8]) -> Digest {
         Digest(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32 bytes"))
     }
+
+    /// Names the write at a position, with all that can change of it afterwards.
+    pub fn of_state(position: Position, tags: &Tags, lock: Lock) -> Digest {
+        Digest::of(&postcard::to_extend(&(position, tags, lock), Vec::new()).expect("it is plain"))
+    }
 }
 
 impl fmt::Display for Digest {
@@ -82,8 +87,46 @@ pub fn series_of(id: SnapshotId) -> Series {
 /// The name of one run of `backup restore`: a random number, which it draws.
 pub type AttemptId = u64;
 
-/// The header in which a restore's requests name their attempt.
+/// The header in which a restore's requests give their [`Fence`].
 pub const RESTORE_HEADER: &str = "x-shardwright-restore";
+
+/// What must hold for a restore's write to take effect.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fence {
+    /// This attempt is open.
+    pub attempt: AttemptId,
+    /// The version that it replaces, removes or changes still has this [state](Digest::of_state).
+    pub seen: Option<Digest>,
+}
+
+impl fmt::Display for Fence {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.attempt)?;
+        self.seen.map_or(Ok(()), |seen| write!(f, ".{seen}"))
+    }
+}
+
+impl std::str::FromStr for Fence {
+    type Err = std::num::ParseIntError;
+
+    fn from_str(text: &str) -> Result<Fence, Self::Err> {
+        let (attempt, seen) = text.split_once('.').map_or((text, None), |it| (it.0, Some(it.1)));
+        Ok(Fence { attempt: attempt.parse()?, seen: seen.map(str::parse).transpose()? })
+    }
+}
+
+/// What a cluster knows of a bucket, beside its settings.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BucketOrigin {
+    /// The position at which it was created.
+    pub created_at: Position,
+    /// No other bucket of its name has this, in any history. A restored bucket has that of the head's.
+    pub identity: Digest,
+    /// Whether a restore has given it that.
+    pub is_restored: bool,
+    /// Whether a restore has begun to replace its settings, and nobody has changed any since.
+    pub is_half_configured: bool,
+}
 
 /// Consecutive positions, all of which a restore has taken.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -125,6 +168,8 @@ pub enum BackupChange {
     Within(AttemptId, Box<BackupChange>),
     /// Sets a bucket's versioning, and leaves its other settings.
     KeepVersions { bucket: String, versioning: Versioning },
+    /// Sets a bucket's [`BucketOrigin`]. Without an `identity`, it keeps the one that it has.
+    Mark { bucket: String, identity: Option<Digest>, is_half_configured: bool },
 }
 
 impl BackupChange {
@@ -132,7 +177,11 @@ impl BackupChange {
     pub fn needs_level_12(&self) -> bool {
         matches!(
             self,
-            Self::Open { .. } | Self::Close(_) | Self::Within(..) | Self::KeepVersions { .. }
+            Self::Open { .. }
+                | Self::Close(_)
+                | Self::Within(..)
+                | Self::KeepVersions { .. }
+                | Self::Mark { .. }
         ) || matches!(self, Self::Configure { config, .. } if config.acl == crate::Acl::Listable)
     }
 }
@@ -160,12 +209,14 @@ pub enum BackupQuery {
     /// One page of `Values`, or of `Writes`, with the tags that the values have in the snapshot. It needs
     /// level 12.
     Tagged { id: SnapshotId, from: Vec<u8>, only_writes: bool },
+    /// The [`BucketOrigin`] of each bucket that there is now. It needs level 12.
+    Origins,
 }
 
 impl BackupQuery {
     /// Whether a release before level 12 would not understand it.
     pub fn needs_level_12(&self) -> bool {
-        matches!(self, Self::Restores { .. } | Self::Tagged { .. })
+        matches!(self, Self::Restores { .. } | Self::Tagged { .. } | Self::Origins)
     }
 }
 
@@ -181,6 +232,7 @@ pub enum BackupAnswer {
     Access(Access, Option<Vec<u8>>),
     Restores(Option<AttemptId>, Vec<RestoredRun>),
     Tagged(Vec<Item>, Vec<(Position, Tags)>, Option<Vec<u8>>),
+    Origins(BTreeMap<String, BucketOrigin>),
 }
 
 /// Where a cluster's history is, and what it remembers of backups.

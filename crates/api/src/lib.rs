@@ -51,9 +51,9 @@ pub use access::{
 };
 pub use acl::Acl;
 pub use backup::{
-    Access, Ancestry, AttemptId, BackupAnswer, BackupChange, BackupQuery, Digest, Item,
-    KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Series, Snapshot, SnapshotId,
-    TokenKey, Version, series_of,
+    Access, Ancestry, AttemptId, BackupAnswer, BackupChange, BackupQuery, BucketOrigin, Digest,
+    Fence, Item, KeptVersion, KeyIdentity, Point, RESTORE_HEADER, RestoredRun, Series, Snapshot,
+    SnapshotId, TokenKey, Version, series_of,
 };
 pub use checksummed::{Checksummed, checksum};
 pub use command::{

@@ -47,6 +47,7 @@ impl Command {
             Grantee::Key(author) => Writer::Key(author.id()),
             Grantee::Unlimited(id) => Writer::Key(id),
             Grantee::Restore(id, _) => Writer::Key(id),
+            Grantee::RestoreOver(over) => Writer::Key(&over.0),
             Grantee::Token(serial) | Grantee::Encoder(serial, _) => Writer::Token(*serial),
         }
     }

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Author, Content, Credential, Keyring, Position, TokenSerial};
+use crate::{Author, Content, Credential, Fence, Keyring, Position, TokenSerial};
 
 /// The key or the token that sends a write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,27 @@ pub enum Grantee {
     Unlimited(String),
     /// The id of an admin key, and the attempt at a restore with which its right ends. It needs level 12.
     Restore(Box<str>, crate::AttemptId),
+    /// The same, and what its [`Fence`] has seen.
+    RestoreOver(Box<(Box<str>, crate::AttemptId, crate::Digest)>),
+}
+
+impl Grantee {
+    /// A restore that signs with this key.
+    pub fn restorer(key: &str, Fence { attempt, seen }: Fence) -> Grantee {
+        match seen {
+            Some(seen) => Grantee::RestoreOver(Box::new((key.into(), attempt, seen))),
+            None => Grantee::Restore(key.into(), attempt),
+        }
+    }
+
+    /// The reverse of [`Grantee::restorer`].
+    pub fn as_restorer(&self) -> Option<(&str, Fence)> {
+        match self {
+            Grantee::Restore(key, attempt) => Some((key, Fence { attempt: *attempt, seen: None })),
+            Grantee::RestoreOver(it) => Some((&it.0, Fence { attempt: it.1, seen: Some(it.2) })),
+            _ => None,
+        }
+    }
 }
 
 impl Keyring {
@@ -34,7 +55,7 @@ impl Keyring {
             Grantee::Token(serial) | Grantee::Encoder(serial, _) => {
                 !self.revoked_tokens.contains(*serial)
             }
-            Grantee::Unlimited(_) | Grantee::Restore(..) => true,
+            Grantee::Unlimited(_) | Grantee::Restore(..) | Grantee::RestoreOver(_) => true,
             Grantee::Key(author) => self.still_grants_key(author, bucket),
         }
     }

@@ -110,6 +110,9 @@ pub struct Manifest {
     pub(crate) lines: Vec<Piece>,
     pub(crate) trimmed_before: Position,
     pub(crate) buckets: BTreeMap<String, Arc<BucketConfig>>,
+    /// The buckets' [identities](shardwright_api::BucketOrigin::identity), as far as the cluster told them.
+    #[serde(default)]
+    pub(crate) identities: BTreeMap<String, Digest>,
     /// The buckets whose public access or lifecycle rules were suspended.
     pub(crate) suspended: BTreeSet<String>,
     /// The credentials and revocations, without any secret.

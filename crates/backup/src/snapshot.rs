@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use shardwright_api::{
-    Ancestry, BackupAnswer, BackupChange, BackupQuery, ClusterIdentity, Item, LostValue, Point,
-    Position, Series, Snapshot, SnapshotId, Tags, ValueName, Version,
+    Ancestry, BackupAnswer, BackupChange, BackupQuery, BucketOrigin, ClusterIdentity, Item,
+    LostValue, Point, Position, Series, Snapshot, SnapshotId, Tags, ValueName, Version,
 };
 use shardwright_client::{Client, Error};
 use tokio::time::{sleep, timeout};
@@ -100,6 +100,20 @@ impl Held<'_> {
         let point = describe(self.client, self.id).await?.point;
         ensure!(point == self.snapshot.point, "the cluster has gone back to before the snapshot");
         Ok(())
+    }
+
+    /// The origins of its buckets, other than those that have been deleted since. A cluster below level 12
+    /// does not tell.
+    pub async fn origins(&self) -> Result<BTreeMap<String, BucketOrigin>> {
+        match self.client.ask_for_backup(&BackupQuery::Origins).await {
+            Ok(BackupAnswer::Origins(mut origins)) => {
+                origins.retain(|_, it| it.created_at <= self.snapshot.point.position);
+                Ok(origins)
+            }
+            Ok(_) => bail!(UNEXPECTED),
+            Err(error) if is_below_level_12(&error) => Ok(BTreeMap::new()),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// All its values; or, if `since` is given, the last write to each slot after that position.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use hyper::Method;
 use shardwright_api::{
-    AttemptId, BackupAnswer, BackupChange, BackupQuery, Key, RESTORE_HEADER, Version,
+    BackupAnswer, BackupChange, BackupQuery, Fence, Key, RESTORE_HEADER, Version,
 };
 
 use crate::request::{Effect, Request, Route};
@@ -14,18 +14,18 @@ use crate::{Client, Metadata, Payload, Position, Result};
 const VALUE: &str = "/shardwright/backup/value";
 
 impl Client {
-    /// A client whose writes take effect only while this attempt at a restore is open.
-    pub fn within_restore(&self, attempt: AttemptId) -> Client {
+    /// A client whose writes take effect only while a restore's fence holds.
+    pub fn within_restore(&self, fence: Fence) -> Client {
         let mut client = self.clone();
-        client.route.restore = Some(attempt);
+        client.route.restore = Some(fence);
         client
     }
 }
 
 impl Request {
     /// This request as part of an attempt at a restore, if it is a write.
-    pub(crate) fn within(&self, attempt: AttemptId) -> Option<Request> {
-        (self.effect != Effect::Read).then(|| self.clone().header_if(RESTORE_HEADER, Some(attempt)))
+    pub(crate) fn within(&self, fence: Fence) -> Option<Request> {
+        (self.effect != Effect::Read).then(|| self.clone().header_if(RESTORE_HEADER, Some(fence)))
     }
 }
 

@@ -58,7 +58,7 @@ pub struct Failover {
     level: Arc<Mutex<Option<u8>>>,
     routes_by_key: bool,
     /// The attempt at a restore that its writes belong to.
-    pub(crate) restore: Option<shardwright_api::AttemptId>,
+    pub(crate) restore: Option<shardwright_api::Fence>,
     retries: Retries,
 }
 
@@ -298,7 +298,7 @@ impl Failover {
         request: &Request,
     ) -> Result<Answer> {
         let Server { endpoint, answered, .. } = &servers.all[index];
-        let fenced = self.restore.and_then(|attempt| request.within(attempt));
+        let fenced = self.restore.and_then(|fence| request.within(fence));
         let mut result = endpoint.exchange(fenced.as_ref().unwrap_or(request)).await;
         self.note_level(endpoint);
         match &result {

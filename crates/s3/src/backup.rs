@@ -77,7 +77,7 @@ pub async fn as_restorer(
     caller: Caller,
     request: &HeaderMap,
 ) -> S3Result<Caller> {
-    let Some(attempt) = header(request, RESTORE_HEADER)? else { return Ok(caller) };
+    let Some(fence) = header(request, RESTORE_HEADER)? else { return Ok(caller) };
     // Whoever holds a presigned URL could add the header.
     let is_admin = request.contains_key(AUTHORIZATION)
         && caller.author().is_ok()
@@ -85,12 +85,12 @@ pub async fn as_restorer(
     if !is_admin {
         return Err(s3_error!(AccessDenied, "only an admin of the whole cluster may restore"));
     }
-    let attempt =
-        attempt.parse().map_err(|_| s3_error!(InvalidArgument, "{RESTORE_HEADER} is no number"))?;
+    let fence =
+        fence.parse().map_err(|_| s3_error!(InvalidArgument, "{RESTORE_HEADER} is malformed"))?;
     // This fails below level 12, where some voters may not understand the write.
     let last = service.backup(BackupQuery::Restores { from: Position(u64::MAX) });
     last.await.map_err(from_service)?;
-    Ok(Caller::Restore(Box::new(caller), attempt))
+    Ok(Caller::Restore(Box::new(caller), fence))
 }
 
 async fn commit(

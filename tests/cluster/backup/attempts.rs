@@ -7,6 +7,7 @@ use anyhow::ensure;
 use shardwright_api::Versioning;
 use shardwright_client::Expiry;
 
+use super::harmless::lose_copies;
 use super::{command, objects, ok, refused, start};
 use crate::harness::backup::{PLACE, appends, empty_cluster};
 use crate::harness::{BUCKET, Cluster, Process, eventually};
@@ -29,9 +30,7 @@ async fn stalled_at(cluster: &Cluster, store: &Cluster, key: &str) -> (Process, 
 async fn add_damaged_head(source: &Cluster, store: &Cluster) {
     put(source, "damaged", "rotten").await;
     ok(source, store, "run").await;
-    let digest = shardwright_api::Digest::of(b"rotten").to_string();
-    let name = objects(store, "data/").await.into_iter().find(|it| it.ends_with(&digest));
-    store.client().delete(PLACE, &name.unwrap()).await.unwrap();
+    lose_copies(store, "rotten").await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

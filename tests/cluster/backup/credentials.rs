@@ -13,7 +13,7 @@ use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
 use crate::mirror::{go_back, keep_disk, put, recover};
 
 /// A key and a token that may read.
-async fn issue(cluster: &Cluster) -> [IssuedCredential; 2] {
+pub async fn issue(cluster: &Cluster) -> [IssuedCredential; 2] {
     let create = async |kind, prefix| {
         let grant = Grant { right: Right::Read, buckets: Some([BUCKET.into()].into()), prefix };
         cluster.client().create_credential(&NewCredential::new(kind, grant)).await.unwrap()
@@ -21,21 +21,21 @@ async fn issue(cluster: &Cluster) -> [IssuedCredential; 2] {
     [create(CredentialKind::Key, None).await, create(CredentialKind::Token, Some("k".into())).await]
 }
 
-async fn revoke(cluster: &Cluster, credentials: &[IssuedCredential]) {
+pub async fn revoke(cluster: &Cluster, credentials: &[IssuedCredential]) {
     for credential in credentials {
         cluster.client().revoke_credential(&credential.id).await.unwrap();
     }
 }
 
 /// The statuses of reads with a key and a token.
-async fn statuses(cluster: &Cluster, [key, token]: &[IssuedCredential; 2]) -> [u16; 2] {
+pub async fn statuses(cluster: &Cluster, [key, token]: &[IssuedCredential; 2]) -> [u16; 2] {
     let get = || Request::get(&format!("http://{}/{BUCKET}/key", cluster.endpoint(0)));
     let signed = get().signed(&Config::new(&key.id, &key.secret.0));
     let with_token = get().header(&format!("authorization: Bearer {}", token.secret.0));
     [signed.send().await.0, with_token.send().await.0]
 }
 
-async fn confirm(cluster: &Cluster) {
+pub async fn confirm(cluster: &Cluster) {
     cluster.client().confirm(&Confirmation { all: true, ..Default::default() }).await.unwrap();
 }
 

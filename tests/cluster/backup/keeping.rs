@@ -15,7 +15,7 @@ use crate::mirror::proxy::refusing;
 use crate::mirror::{assert_holds, go_back, keep_disk, put};
 
 /// Makes a head, then `lost` changes and another head, and takes the cluster back to the first.
-async fn lose(source: &mut Cluster, store: &Cluster, lost: impl AsyncFnOnce(&Cluster)) {
+pub async fn lose(source: &mut Cluster, store: &Cluster, lost: impl AsyncFnOnce(&Cluster)) {
     ok(source, store, "run").await;
     keep_disk(source).await;
     lost(source).await;
@@ -23,7 +23,7 @@ async fn lose(source: &mut Cluster, store: &Cluster, lost: impl AsyncFnOnce(&Clu
     go_back(source).await;
 }
 
-async fn anonymous(cluster: &Cluster, path: &str) -> u16 {
+pub async fn anonymous(cluster: &Cluster, path: &str) -> u16 {
     Request::get(&format!("http://{}/{path}", cluster.endpoint(0))).send().await.0
 }
 

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
-use shardwright_api::{Key, Position, Version, Versioning};
+use shardwright_api::{Key, Position, Snapshot, Version, Versioning};
 
 use super::history::Relation;
 use super::survey::{Reading, Readings};
@@ -24,6 +24,8 @@ pub struct Stack {
     pub counterparts: Vec<Option<Position>>,
     /// The head's versions that could not be read when it was made.
     pub lacking: BTreeSet<Position>,
+    /// Whether a damaged part of the index may list a version that is newer than these.
+    pub may_lack_latest: bool,
     /// Those of the cluster's that an interrupted attempt has written.
     restored: BTreeSet<Position>,
     /// Those of the cluster's that the head's history has removed.
@@ -56,17 +58,18 @@ pub enum Decision {
 /// Takes out the versions of every key that has some on either side, and leaves their current values.
 /// What an earlier attempt has done does not count as the cluster's own doing.
 pub fn extract(
-    head: &Manifest,
+    (head, hidden_until): (&Manifest, Option<Position>),
     (entries, values): (&mut BTreeMap<Slot, Entry>, &mut BTreeMap<Slot, Version>),
-    relation: &Relation,
+    (snapshot, relation): (&Snapshot, &Relation),
 ) -> Archive {
     let mut archive = Archive::new();
     let is_version = |slot: &Slot| match slot {
         Slot::Version(..) => true,
-        // The bucket is about to get the head's versioning.
-        Slot::Object(key) => {
-            head.buckets.get(&key.bucket).is_some_and(|it| it.versioning != Versioning::Off)
-        }
+        // The bucket keeps its versioning, or is about to get the head's.
+        Slot::Object(key) => [&head.buckets, &snapshot.buckets]
+            .iter()
+            .filter_map(|it| it.get(&key.bucket))
+            .any(|it| it.versioning != Versioning::Off),
         Slot::Append(_) => false,
     };
     let key_of = |version: &Version| version.key.clone().expect("a version has a key");
@@ -90,7 +93,10 @@ pub fn extract(
         let positions = stack.own.iter().map(|it| it.position);
         stack.restored = positions.filter(|&at| relation.is_unfinished(at)).collect();
         // An earlier version must not pass for a latest one that is lacking.
-        if stack.lacking.last() <= stack.head.last().map(|it| &it.version.position) {
+        let newest = stack.head.last().map(|it| it.version.position);
+        stack.may_lack_latest =
+            stack.head.iter().any(|it| it.version.kept.is_some()) && newest <= hidden_until;
+        if stack.lacking.last().copied() <= newest && !stack.may_lack_latest {
             let plain = |version: &Version| {
                 (!version.is_marker()).then(|| Version { kept: None, ..version.clone() })
             };

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use shardwright_api::{Position, TAGS_HEADER, Version};
 
+use super::buckets::Withheld;
 use super::notes::{Notes, Subject};
 use super::survey::{Cluster, Survey};
 use crate::format::{Manifest, Slot};
@@ -17,6 +18,7 @@ pub struct Told<'a> {
     pub missing: &'a Notes,
     /// The appends and the current values that the cluster had before.
     pub before: &'a BTreeMap<Slot, Version>,
+    pub withheld: &'a Withheld,
 }
 
 /// Where the cluster is not as the operator has been told.
@@ -89,7 +91,8 @@ pub fn differences(head: &Manifest, now: &Survey, told: &Told) -> Vec<(Subject, 
     let extra = snapshot.buckets.keys().filter(|it| !head.buckets.contains_key(*it));
     for bucket in head.buckets.keys().chain(extra) {
         let subject = Subject::Bucket(bucket.clone());
-        if head.buckets.get(bucket) != snapshot.buckets.get(bucket)
+        let wanted = told.withheld.get(bucket).or(head.buckets.get(bucket).map(|it| &**it));
+        if wanted != snapshot.buckets.get(bucket).map(|it| &**it)
             && !told.kept.names(subject.clone())
         {
             found.push((subject, "is not as in the head"));

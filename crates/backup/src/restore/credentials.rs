@@ -1,10 +1,13 @@
 //! Restoring keys and tokens. The revocations are those of the last head of every branch, whichever head
 //! is restored, so that going back in time brings back no revoked credential.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use shardwright_api::{Access, AttemptId, BackupChange, KeyIdentity, token_id};
+use shardwright_api::{
+    Access, AttemptId, BackupChange, Credential, Grant, KeyIdentity, RevokedTokens, token_id,
+};
 use shardwright_client::Client;
 
 use super::RestoreOptions;
@@ -26,6 +29,27 @@ pub struct Credentials {
     revocations: Vec<Access>,
     /// The objects with credentials that could not be read.
     pub damage: Vec<String>,
+}
+
+/// The buckets to which one side gives somebody a right that the other does not.
+#[derive(Default)]
+pub struct Holders {
+    /// By a credential that only the cluster has.
+    pub own: BTreeSet<String>,
+    /// By a key of the cluster that has lost the bucket in the head's history.
+    pub former: BTreeSet<String>,
+    /// By a credential that only the head has.
+    pub heads: BTreeSet<String>,
+}
+
+/// What keeps the head's credentials from working as they did.
+pub struct Limits {
+    /// Whether the cluster is new or recovered, so that any may have been revoked since. All are then suspended.
+    pub is_stale: bool,
+    /// None gets a right to these buckets.
+    pub foreign: BTreeSet<String>,
+    /// These hold objects that may be another owner's, so the credentials for them are suspended.
+    pub mixed: BTreeSet<String>,
 }
 
 impl Credentials {
@@ -73,15 +97,9 @@ impl Credentials {
         for access in [&mut found.listed, &mut found.secrets] {
             access.keys.retain(|key| !revoked.contains(&key.identity()));
         }
-        let Credentials { listed, revocations, .. } = &mut found;
-        let dropped = listed.token_keys.iter().filter(|key| revoked.contains(&key.identity()));
-        let ranges = revocations.iter().flat_map(|other| other.revoked_under(&listed.token_keys));
-        for serials in
-            ranges.chain(dropped.map(|key| key.serials.clone())).filter(|it| !it.is_empty())
-        {
-            listed.revoked_tokens.insert(serials);
-        }
-        listed.tokens.retain(|&(serial, _)| !listed.revoked_tokens.contains(serial));
+        let revoked = found.revoked_tokens(&found.listed);
+        found.listed.tokens.retain(|&(serial, _)| !revoked.contains(serial));
+        found.listed.revoked_tokens = revoked;
         Ok(found)
     }
 
@@ -94,22 +112,109 @@ impl Credentials {
         self.revocations.iter().flat_map(|access| &access.revoked_keys).cloned().collect()
     }
 
+    /// The tokens of `access` that it or any of the heads has revoked.
+    fn revoked_tokens(&self, access: &Access) -> RevokedTokens {
+        let (mut all, keys) = (access.revoked_tokens.clone(), self.revoked_keys());
+        let dropped = access.token_keys.iter().filter(|key| keys.contains(&key.identity()));
+        let ranges = self.revocations.iter().flat_map(|it| it.revoked_under(&access.token_keys));
+        let ranges = ranges.chain(dropped.map(|key| key.serials.clone()));
+        ranges.filter(|it| !it.is_empty()).for_each(|serials| all.insert(serials));
+        all
+    }
+
+    /// Compares them with the cluster's `own`.
+    pub fn holders(&self, own: &Access) -> Holders {
+        let mut holders = Holders::default();
+        let [heads, owns] = [&self.listed, own].map(keys_by_identity);
+        let revoked = self.revoked_keys();
+        for (identity, key) in owns.iter().filter(|it| !revoked.contains(it.0)) {
+            match heads.get(identity) {
+                Some(it) => holders
+                    .former
+                    .extend(named(&key.grant).filter(|bucket| !it.grant.names(bucket))),
+                None => holders.own.extend(named(&key.grant)),
+            }
+        }
+        let new =
+            heads.iter().filter(|(it, _)| !owns.contains_key(it) && !own.revoked_keys.contains(it));
+        holders.heads.extend(new.flat_map(|(_, key)| named(&key.grant)));
+        let mut own_revocations = RevokedTokens::default();
+        own.revoked_under(&self.listed.token_keys)
+            .into_iter()
+            .for_each(|it| own_revocations.insert(it));
+        for (one, other, revoked, buckets) in [
+            (own, &self.listed, self.revoked_tokens(own), &mut holders.own),
+            (&self.listed, own, own_revocations, &mut holders.heads),
+        ] {
+            let known = BTreeMap::from_iter(other.tokens.iter().map(|(serial, it)| (serial, it)));
+            let tokens = one.tokens.iter();
+            let new = tokens.filter(|(serial, it)| {
+                known.get(serial) != Some(&it) && !revoked.contains(*serial)
+            });
+            buckets.extend(new.flat_map(|(_, it)| named(&it.terms.grant)));
+        }
+        holders
+    }
+
+    /// Takes from the cluster's credentials what the head's history has taken, before they could read any of
+    /// its values. Keys keep the buckets that `stay` the cluster's own, and the restore keeps its key.
+    pub async fn withdraw(
+        &self,
+        client: &Client,
+        (attempt, own_id): (AttemptId, &str),
+        stay: impl Fn(&str) -> bool,
+    ) -> Result<()> {
+        self.revoke_others(client, own_id).await?;
+        let (own, heads) = (access::read(client, false).await?, keys_by_identity(&self.listed));
+        let narrowed = Vec::from_iter(own.keys.iter().filter_map(|key| {
+            let grant = &heads.get(&key.identity())?.grant;
+            Some(narrowed(key, |it| grant.names(it) || stay(it))).filter(|it| it != key)
+        }));
+        for keys in narrowed.chunks(PER_REQUEST) {
+            merge(client, Some(attempt), Access { keys: keys.into(), ..Access::default() }).await?;
+        }
+        Ok(())
+    }
+
     /// Gives the cluster the credentials. Returns the ids of those that it does not have afterwards, and
-    /// whether any is suspended. `is_new` says that the cluster is not the one that made the head. That one
-    /// may have revoked any of them since, so they wait to be confirmed.
+    /// whether any is suspended.
     pub async fn add(
         &self,
         client: &Client,
         attempt: AttemptId,
-        is_new: bool,
+        Limits { is_stale, foreign, mixed }: &Limits,
     ) -> Result<(Vec<String>, bool)> {
         let merge = async |access| merge(client, Some(attempt), access).await;
-        let Access { token_keys, mut suspended, last_token, revoked_tokens, .. } =
-            self.listed.clone();
-        if is_new {
-            suspended.keys.extend(self.listed.keys.iter().map(|key| key.id.clone()));
-            if !self.listed.tokens.is_empty() {
-                suspended.tokens.insert(0..last_token.saturating_add(1));
+        let Access {
+            token_keys, mut suspended, last_token, mut revoked_tokens, mut tokens, ..
+        } = self.listed.clone();
+        let names_any = |grant, buckets: &BTreeSet<_>| named(grant).any(|it| buckets.contains(&it));
+        let waiting = self.listed.keys.iter().filter(|it| *is_stale || names_any(&it.grant, mixed));
+        suspended.keys.extend(waiting.map(|key| key.id.clone()));
+        if *is_stale && !tokens.is_empty() {
+            suspended.tokens.insert(0..last_token.saturating_add(1));
+        }
+        let before = access::read(client, false).await?;
+        let mut left_out = BTreeSet::new();
+        for &(serial, ref token) in &self.listed.tokens {
+            if names_any(&token.terms.grant, foreign) {
+                left_out.insert(serial);
+                // Its signature alone would let it in. But the cluster may have given an earlier number to another.
+                if serial > before.last_token {
+                    revoked_tokens.insert(serial..serial + 1);
+                }
+            } else if names_any(&token.terms.grant, mixed) {
+                suspended.tokens.insert(serial..serial + 1);
+            }
+        }
+        tokens.retain(|(serial, _)| !left_out.contains(serial));
+        let (had, mut keys, mut cut) = (keys_by_identity(&before), Vec::new(), Vec::new());
+        for key in self.secrets.keys.iter().filter(|it| !had.contains_key(&it.identity())) {
+            let rest = narrowed(key, |it| !foreign.contains(it));
+            if rest == *key || named(&rest.grant).next().is_some() {
+                let lost = named(&key.grant).filter(|it| foreign.contains(it));
+                cut.extend(lost.map(|bucket| format!("{}, for the bucket {bucket}", key.id)));
+                keys.push(rest);
             }
         }
         let blank = || Access {
@@ -119,12 +224,10 @@ impl Credentials {
         };
         let with_secrets = [&self.secrets.token_keys[..], &token_keys].concat();
         merge(Access { token_keys: with_secrets, last_token, revoked_tokens, ..blank() }).await?;
-        for keys in
-            self.secrets.keys.chunks(PER_REQUEST).chain(self.listed.keys.chunks(PER_REQUEST))
-        {
+        for keys in keys.chunks(PER_REQUEST) {
             merge(Access { keys: keys.into(), ..blank() }).await?;
         }
-        for tokens in self.listed.tokens.chunks(PER_REQUEST) {
+        for tokens in tokens.chunks(PER_REQUEST) {
             merge(Access { tokens: tokens.into(), ..blank() }).await?;
         }
         let own = access::read(client, false).await?;
@@ -136,16 +239,26 @@ impl Credentials {
         let keys = self.listed.keys.iter().filter(|key| !own_keys.contains(&key.identity()));
         let tokens = self.listed.tokens.iter().filter(|(serial, _)| !own_tokens.contains(serial));
         let absent = keys.map(|key| key.id.clone()).chain(tokens.map(|it| token_id(it.0)));
-        Ok((absent.collect(), own.suspended != <_>::default()))
+        Ok((absent.chain(cut).collect(), own.suspended != <_>::default()))
     }
 
-    /// Makes the revocations. That of the key with which the restore signs comes last.
+    /// Makes the revocations, now also under the keys for tokens that have been added. That of the key with
+    /// which the restore signs comes last.
     pub async fn revoke(&self, client: &Client, own_id: &str) -> Result<()> {
+        let last = self.revoke_others(client, own_id).await?;
+        let hint = "a revoked admin key stays until another works: see `shardwright key confirm`, and restore again";
+        merge(client, None, last).await.context(hint)
+    }
+
+    /// Makes all revocations but that of one key, which it returns.
+    async fn revoke_others(&self, client: &Client, own_id: &str) -> Result<Access> {
         let mut last = Access::default();
         for access in &self.revocations {
-            let (revoked_keys, retired) = <_>::default();
-            merge(client, None, Access { revoked_keys, retired, ..access.clone() }).await?;
-            last.retired.extend(access.retired.iter().cloned());
+            let (own, retired): (BTreeSet<_>, _) =
+                access.retired.iter().cloned().partition(|it| it == own_id);
+            merge(client, None, Access { revoked_keys: Vec::new(), retired, ..access.clone() })
+                .await?;
+            last.retired.extend(own);
         }
         let others: Vec<_>;
         (last.revoked_keys, others) =
@@ -153,9 +266,23 @@ impl Credentials {
         for keys in others.chunks(PER_REQUEST) {
             merge(client, None, Access { revoked_keys: keys.into(), ..Access::default() }).await?;
         }
-        let hint = "a revoked admin key stays until another works: see `shardwright key confirm`, and restore again";
-        merge(client, None, last).await.context(hint)
+        Ok(last)
     }
+}
+
+fn keys_by_identity(access: &Access) -> BTreeMap<KeyIdentity, &Arc<Credential>> {
+    access.keys.iter().map(|key| (key.identity(), key)).collect()
+}
+
+/// The buckets to which a grant is limited.
+fn named(grant: &Grant) -> impl Iterator<Item = String> {
+    grant.buckets.iter().flatten().cloned()
+}
+
+fn narrowed(key: &Arc<Credential>, keeps: impl Fn(&str) -> bool) -> Arc<Credential> {
+    let mut key = Credential::clone(key);
+    key.grant.buckets.iter_mut().for_each(|buckets| buckets.retain(|it| keeps(it)));
+    Arc::new(key)
 }
 
 /// A revocation needs no `attempt`, since it is right however late it comes.

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shardwright_api::{Ancestry, Digest, Key, Point, Position, RestoredRun, Version};
+use shardwright_api::{Ancestry, Digest, Key, Point, Position, RestoredRun, Tags, Version};
 use shardwright_client::{Client, LogLine, LogOp};
 
 use super::attempt;
@@ -70,8 +70,8 @@ pub struct Relation {
     acts: BTreeMap<Act, Changed>,
     /// If not, the fingerprints of the values in the last head that both histories include.
     shared_values: BTreeSet<Digest>,
-    /// The positions of its values that have tags.
-    pub tagged: BTreeSet<Position>,
+    /// The tags of its values at these positions. The others have none.
+    pub tags: BTreeMap<Position, Tags>,
     /// The newest version of each key that this restore has removed, unless a client has removed one since.
     attempted_removals: BTreeMap<Key, Position>,
     /// The keys that this restore has put last.
@@ -244,7 +244,7 @@ impl Relation {
 
     /// Whether it has given one of its versions tags or a lock that would be lost with it.
     pub fn retagged(&self, key: &Key, version: &Version) -> Changed {
-        let is_bare = !self.tagged.contains(&version.position)
+        let is_bare = !self.tags.contains_key(&version.position)
             && version.kept.is_none_or(|it| it.lock == <_>::default());
         match self.changed(Act::retag(key, version)) {
             Changed::Unknown if is_bare || self.shared_values.contains(&version.fingerprint) => {
@@ -252,6 +252,12 @@ impl Relation {
             }
             changed => changed,
         }
+    }
+
+    /// Names one of its versions, with the tags and the lock that it has.
+    pub fn state(&self, Version { position, kept, .. }: &Version) -> Digest {
+        let lock = kept.unwrap_or_default().lock;
+        Digest::of_state(*position, self.tags.get(position).unwrap_or(&Tags::new()), lock)
     }
 
     /// Whether it has removed a version of this key, at a time when it could have had one of the head's

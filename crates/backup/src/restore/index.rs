@@ -3,13 +3,22 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use shardwright_api::Position;
 
 use crate::catalog::Catalog;
 use crate::format::{Entry, HeadName, Record, Slot};
 use crate::store::{Store, sound};
 
-/// A head's values, or else those that are sure to be its values, and the damage that hides the rest.
-///
+/// A head's values, or else those that are sure to be its values.
+#[derive(Clone)]
+pub struct Index {
+    pub entries: BTreeMap<Slot, Entry>,
+    /// The damage that hides the rest.
+    pub damage: Option<String>,
+    /// No write that it hides is after this position.
+    pub hidden_until: Option<Position>,
+}
+
 /// A damaged page may have replaced or deleted anything that was listed before it. So only what is
 /// listed after the last damage is sure.
 pub async fn read(
@@ -17,10 +26,10 @@ pub async fn read(
     catalog: &mut Catalog,
     name: HeadName,
     allows_missing: bool,
-) -> Result<(BTreeMap<Slot, Entry>, Option<String>)> {
+) -> Result<Index> {
     let trimmed_before = catalog.manifest(name).await?.trimmed_before;
     let damage = match sound(catalog.values(name).await)? {
-        Ok(values) => return Ok((values, None)),
+        Ok(entries) => return Ok(Index { entries, damage: None, hidden_until: None }),
         Err(damage) if !allows_missing => {
             let hint =
                 "with --allow-missing, what the index lists after its damaged part is restored";
@@ -48,5 +57,6 @@ pub async fn read(
         next = manifest.parent.filter(|_| !manifest.is_base);
     }
     let values = values.split_off(&Slot::Append(trimmed_before)).into_iter();
-    Ok((values.filter_map(|(slot, entry)| Some((slot, entry?))).collect(), Some(damage)))
+    let entries = values.filter_map(|(slot, entry)| Some((slot, entry?))).collect();
+    Ok(Index { entries, damage: Some(damage), hidden_until: next.map(|it| it.position) })
 }

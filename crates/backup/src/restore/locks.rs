@@ -11,7 +11,7 @@ use shardwright_client::Error;
 
 use super::history::{Act, Changed};
 use super::survey::Survey;
-use super::values::{Damaged, Writer, is_unacceptable};
+use super::values::{Damaged, Writer, is_unacceptable, unless_overtaken};
 use crate::format::Slot;
 
 /// A signed request is refused if its clock is further than this from the cluster's.
@@ -119,6 +119,6 @@ pub fn unless_locked(version: &Version, changed: Result<(), Error>) -> Result<Op
         Err(error) if error.has_code("AccessDenied") => {
             Ok(Some(format!("{slot} has another lock in the cluster")))
         }
-        Err(error) => Err(error).with_context(|| format!("cannot change {slot}")),
+        Err(error) => unless_overtaken(Err(error)).with_context(|| format!("cannot change {slot}")),
     }
 }

@@ -2,11 +2,13 @@
 //!
 //! It opens an [`attempt`], takes a snapshot of the cluster, finds where its [`history`] parts from the
 //! head's, and makes a [`plan`] from a [`survey`]. If the plan has conflicts, nothing is changed. Otherwise
-//! it writes the [`values`] and the [`credentials`], and ends with a [`check`] of the result. Whatever is
+//! it writes the [`values`], makes a [`check`] of the result, and only then opens the [`buckets`] and adds
+//! the [`credentials`]. Whatever is
 //! already as in the head needs nothing, so a restore that was interrupted is resumed by running it again.
 
 mod archive;
 mod attempt;
+mod buckets;
 mod check;
 mod credentials;
 mod history;
@@ -19,32 +21,32 @@ mod survey;
 mod values;
 mod versions;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{AttemptId, BackupChange, BucketConfig, Key, Position, Secret};
+use shardwright_api::{AttemptId, BackupChange, Fence, Key, Position, Secret};
 use shardwright_client::{Client, LogLine};
 use tokio::sync::Semaphore;
 
+use self::buckets::Withheld;
 use self::check::Told;
-use self::credentials::Credentials;
+use self::credentials::{Credentials, Limits};
 use self::history::Relation;
+use self::index::Index;
 use self::notes::{Notes, Subject};
 use self::plan::Plan;
 use self::survey::{Cluster, Survey};
 use self::values::Writer;
 use crate::catalog::Catalog;
-use crate::format::{Entry, HeadName, Manifest, Slot};
-use crate::lines;
+use crate::format::{HeadName, Manifest, Slot};
 use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Held, Wanted, holding};
 use crate::store::Store;
+use crate::{access, lines};
 
-const BUCKETS_AT_ONCE: usize = 32;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Which side wins where the cluster's own writes differ from the head.
@@ -107,7 +109,19 @@ struct Restore<'a> {
     writer: Arc<Writer>,
     options: &'a RestoreOptions,
     head: Arc<Manifest>,
+    /// Whether all of the head's index could be read.
+    is_whole: bool,
+    credentials: &'a Credentials,
     attempt: AttemptId,
+}
+
+/// What is left of a plan once the values are written.
+struct Remainder {
+    kept: Notes,
+    missing: Notes,
+    withheld: Withheld,
+    adopted: BTreeSet<String>,
+    foreign: BTreeSet<String>,
 }
 
 /// Restores a head into the cluster, unless `stop` gives an error first.
@@ -128,34 +142,48 @@ pub async fn restore(
         let read = async |catalog: &mut Catalog| {
             let name = catalog.choose(options.head.as_deref())?;
             catalog.warn_of_later_run().await?;
-            let values = index::read(store, catalog, name, options.allows_missing).await;
-            let values = values.with_context(|| format!("cannot restore head {}", name.number))?;
+            let index = index::read(store, catalog, name, options.allows_missing).await;
+            let index = index.with_context(|| format!("cannot restore head {}", name.number))?;
             let head = catalog.manifest(name).await?;
             let credentials = Credentials::read(store, catalog, &head, options).await?;
-            Ok((name, head, values, credentials))
+            Ok((name, head, index, credentials))
         };
-        Catalog::despite_prunes(store, read, |(.., (_, damage), credentials)| {
-            damage.is_none() && credentials.damage.is_empty()
+        Catalog::despite_prunes(store, read, |(.., index, credentials)| {
+            index.damage.is_none() && credentials.damage.is_empty()
         })
         .await
     };
-    let (mut catalog, (name, head, (values, damage), credentials)) = tokio::select! {
+    let (mut catalog, (name, head, index, credentials)) = tokio::select! {
         read = read => read?,
         error = &mut stop => return Err(error),
     };
     let restored = attempt::within(client, async |attempt| {
         let writer = Writer {
-            client: client.within_restore(attempt),
+            client: client.within_restore(Fence { attempt, seen: None }),
+            attempt,
             store: store.clone(),
             turns: Semaphore::new(options.parallel),
             progress: progress.clone(),
         };
-        let restore = Restore { writer: Arc::new(writer), options, head: head.clone(), attempt };
+        let restore = Restore {
+            writer: Arc::new(writer),
+            options,
+            head: head.clone(),
+            is_whole: index.damage.is_none(),
+            credentials: &credentials,
+            attempt,
+        };
         let work = async |held: &Held| {
             let relation = Relation::find((client, held), (store, &mut catalog), name).await?;
             let Survey { cluster, entries, archive, mended } =
-                restore.writer.survey((held, relation), (&head, values.clone()), None).await?;
-            let plan = plan::plan((&head, damage.is_none()), (entries, archive), &cluster, options);
+                restore.writer.survey((held, relation), (&head, index.clone()), None).await?;
+            let holders = credentials.holders(&access::read(client, false).await?);
+            let plan = plan::plan(
+                (&head, restore.is_whole),
+                (entries, archive),
+                (&cluster, &holders),
+                options,
+            );
             let doomed = plan.deletes.iter().map(|(key, _)| key);
             let changed = plan.archive.iter().filter(|(_, it)| !it.steps.is_empty());
             if doomed.chain(changed.map(|(key, _)| key)).any(|key| store.covers(key)) {
@@ -169,11 +197,11 @@ pub async fn restore(
                 let (conflicts, kept) = (plan.conflicts, plan.kept.lines);
                 return Ok(Restored { conflicts, kept, mended, ..<_>::default() });
             }
-            let (mut restored, notes) = restore.carry_out(held, plan).await?;
-            (restored.absent_credentials, restored.has_suspended) =
-                credentials.add(client, attempt, held.cluster.id != head.cluster.id).await?;
-            restored.missing.extend(damage.iter().chain(&credentials.damage).cloned());
-            restore.conclude(held, (cluster, values), notes, Restored { mended, ..restored }).await
+            let (mut restored, remainder) = restore.carry_out(&cluster, plan).await?;
+            restored.missing.extend(index.damage.iter().chain(&credentials.damage).cloned());
+            restore
+                .conclude(held, (cluster, index), remainder, Restored { mended, ..restored })
+                .await
         };
         holding(client, Wanted::default(), stop, work).await
     });
@@ -185,8 +213,9 @@ pub async fn restore(
 }
 
 impl Restore<'_> {
-    /// Also returns what it has kept, and what is missing.
-    async fn carry_out(&self, held: &Held<'_>, mut plan: Plan) -> Result<(Restored, [Notes; 2])> {
+    /// Takes away the access that the head does not give, and then writes and deletes the values.
+    async fn carry_out(&self, cluster: &Cluster, mut plan: Plan) -> Result<(Restored, Remainder)> {
+        let relation = &cluster.relation;
         let (Writer { client, progress, .. }, head) = (&*self.writer, self.head.point);
         let begin = async |skip_from| {
             let begun = self.change(BackupChange::Begin { head, skip_from }).await;
@@ -194,28 +223,21 @@ impl Restore<'_> {
         };
         // Nothing expires from here on, so the head's rules can do no harm before its locks and tags are set.
         begin(None).await?;
+        self.credentials
+            .withdraw(client, (self.attempt, &self.options.own_key), |bucket| {
+                let is_only_own = cluster.snapshot.buckets.contains_key(bucket)
+                    && !self.head.buckets.contains_key(bucket);
+                relation.includes_head || is_only_own || plan.foreign.contains(bucket)
+            })
+            .await?;
         // After a skip, a resumed restore may no longer know that these are only behind.
-        for_each(&plan.configured, async |bucket| self.configure(bucket).await).await?;
-        for (bucket, versioning) in plan.versioned {
-            let failure = format!("cannot give {bucket} its versioning");
-            self.change(BackupChange::KeepVersions { bucket, versioning })
-                .await
-                .context(failure)?;
-        }
+        let withheld = self.withheld(&plan, cluster);
+        self.configure_all(&plan, &withheld).await?;
         if plan.skip_from.is_some() {
             begin(plan.skip_from).await?;
         }
-        self.writer.retag(&plan.archive).await?;
-        progress.begin("creating buckets", plan.new_buckets.iter().map(|_| 0).sum());
-        let create = async |bucket: &str| {
-            client
-                .create_bucket(bucket)
-                .await
-                .with_context(|| format!("cannot create {bucket}"))?;
-            progress.advance(1, 0);
-            self.configure(bucket).await
-        };
-        for_each(&plan.new_buckets, create).await?;
+        self.writer.retag(&plan.archive, relation).await?;
+        self.create_all(&plan, &withheld).await?;
 
         let entries = plan.writes.iter().map(|(entry, _)| entry);
         let versions = plan.archive.values().flat_map(|stack| stack.additions());
@@ -223,7 +245,7 @@ impl Restore<'_> {
         progress.begin("restoring", sizes.sum());
         let mut damaged = self.writer.write_all(plan.writes).await?;
         let note = |old, new| {
-            if new < held.snapshot.trimmed_before {
+            if new < cluster.snapshot.trimmed_before {
                 plan.kept
                     .add(&Slot::Append(old), "was restored before, and trimmed in the cluster");
             }
@@ -231,7 +253,8 @@ impl Restore<'_> {
         damaged.extend(
             self.writer.append_all(&plan.appends, self.options.allows_missing, note).await?,
         );
-        plan.kept.lines.extend(self.writer.remove_versions(&mut plan.archive).await?);
+        damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
+        plan.kept.lines.extend(self.writer.remove_versions(&mut plan.archive, relation).await?);
         damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
         let restored = Restored {
             written: progress.report().done,
@@ -244,6 +267,9 @@ impl Restore<'_> {
         for slot in plan.lacking {
             missing.explain(slot, "the cluster could not read it when the head was made");
         }
+        for (key, _) in plan.archive.into_iter().filter(|(_, stack)| stack.may_lack_latest) {
+            missing.explain(Slot::Object(key), "its latest version may be in the damaged part");
+        }
 
         progress.begin("deleting", plan.deletes.iter().map(|_| 0).sum());
         self.writer.delete_all(&plan.deletes).await?;
@@ -255,23 +281,20 @@ impl Restore<'_> {
                 deleted => _ = deleted.with_context(|| format!("cannot delete {bucket}"))?,
             }
         }
-        // Otherwise a reader of appends would pass over the trimmed ones without a 410.
-        let has_skipped = !held.snapshot.skipped.is_empty();
-        let trimmed_before = self.head.trimmed_before;
-        if (has_skipped || plan.skip_from.is_some())
-            && trimmed_before > held.snapshot.trimmed_before
-        {
-            client.trim(trimmed_before.0).await.context("cannot trim the log")?;
+        if let Some(before) = plan.trim_before {
+            client.trim(before.0).await.context("cannot trim the log")?;
         }
-        Ok((restored, [plan.kept, missing]))
+        let Plan { kept, adopted, foreign, .. } = plan;
+        Ok((restored, Remainder { kept, missing, withheld, adopted, foreign }))
     }
 
-    /// Surveys the cluster again, locks its versions, and finishes the restore if the result is right.
+    /// Surveys the cluster again, locks its versions, lets the head's readers in, and finishes the restore if
+    /// the result is right.
     async fn conclude(
         &self,
         planned: &Held<'_>,
-        (before, entries): (Cluster, BTreeMap<Slot, Entry>),
-        [mut kept, mut missing]: [Notes; 2],
+        (before, index): (Cluster, Index),
+        Remainder { mut kept, mut missing, withheld, adopted, foreign }: Remainder,
         mut restored: Restored,
     ) -> Result<Restored> {
         let (client, Cluster { mut relation, values, readings, .. }) =
@@ -281,7 +304,7 @@ impl Restore<'_> {
             planned.confirm().await?;
             relation.conclude(client).await?;
             let earlier = Some((planned.snapshot.point.position, readings));
-            self.writer.survey((held, relation), (&self.head, entries), earlier).await
+            self.writer.survey((held, relation), (&self.head, index), earlier).await
         };
         let work = async |held: &Held| {
             let now = survey(held).await?;
@@ -290,7 +313,8 @@ impl Restore<'_> {
             restored.relocked = locks::lifted(&now).collect();
             kept.lines.extend(locked);
             refused.into_iter().for_each(|(slot, why)| missing.explain(slot, &why));
-            let told = Told { kept: &kept, missing: &missing, before: &values };
+            let told =
+                Told { kept: &kept, missing: &missing, before: &values, withheld: &withheld };
             let differences = check::differences(&self.head, &now, &told);
             let yielded = match differences.is_empty() {
                 true => BTreeSet::new(),
@@ -307,13 +331,23 @@ impl Restore<'_> {
                     .differences
                     .push(format!("{key} was written meanwhile, and that is no longer current"));
             }
-            held.confirm().await
+            held.confirm().await.map(|()| now)
         };
-        holding(client, Wanted::default(), std::future::pending(), work).await?;
-        restored.kept = kept.lines;
+        let now = holding(client, Wanted::default(), std::future::pending(), work).await?;
         restored.missing.extend(missing.lines);
-        let is_whole = restored.missing.is_empty() || self.options.allows_missing;
-        if is_whole && restored.differences.is_empty() {
+        let is_finished = (restored.missing.is_empty() || self.options.allows_missing)
+            && restored.differences.is_empty();
+
+        let mixed = now.buckets_with_others().filter(|it| adopted.contains(*it)).cloned().collect();
+        let limits = Limits { is_stale: planned.cluster != self.head.cluster, foreign, mixed };
+        (restored.absent_credentials, restored.has_suspended) =
+            self.credentials.add(client, self.attempt, &limits).await?;
+        self.adopt_all(&adopted, &now.cluster).await?;
+        let unfit = self.unfit_to_open(&withheld, (&planned.snapshot.buckets, &now), &kept);
+        let was_suspended = |bucket: &str| planned.snapshot.suspended.contains(bucket);
+        self.open_all((&withheld, unfit), was_suspended, is_finished, &mut kept).await?;
+        restored.kept = kept.lines;
+        if is_finished {
             self.change(BackupChange::Finish(self.head.point))
                 .await
                 .context("cannot finish the restore")?;
@@ -338,22 +372,8 @@ impl Restore<'_> {
         Ok(keys)
     }
 
-    async fn configure(&self, bucket: &str) -> Result<()> {
-        let config = BucketConfig::clone(&self.head.buckets[bucket]);
-        let is_suspended = self.head.suspended.contains(bucket);
-        let change = BackupChange::Configure { bucket: bucket.into(), config, is_suspended };
-        self.change(change).await.with_context(|| format!("cannot configure {bucket}"))
-    }
-
     async fn change(&self, change: BackupChange) -> Result<()> {
         let change = BackupChange::Within(self.attempt, Box::new(change));
         Ok(self.writer.client.change_for_backup(&change).await?)
     }
-}
-
-async fn for_each(
-    buckets: impl IntoIterator<Item = &String>,
-    change: impl AsyncFn(&str) -> Result<()>,
-) -> Result<()> {
-    stream::iter(buckets).map(|it| change(it)).buffer_unordered(BUCKETS_AT_ONCE).try_collect().await
 }

@@ -6,11 +6,12 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Digest, Position, Snapshot, Version};
+use shardwright_api::{BucketOrigin, Digest, Key, Position, Snapshot, Version};
 use shardwright_client::Metadata;
 
 use super::archive::{self, Archive};
 use super::history::Relation;
+use super::index::Index;
 use super::values::Writer;
 use crate::format::{Entry, Manifest, Slot};
 use crate::snapshot::{self, Held, Listing, UNEXPECTED};
@@ -20,6 +21,7 @@ use crate::tasks::spawned;
 /// What is known of the cluster.
 pub struct Cluster {
     pub snapshot: Snapshot,
+    pub origins: BTreeMap<String, BucketOrigin>,
     pub relation: Relation,
     /// Its appends, and its keys' current values.
     pub values: BTreeMap<Slot, Version>,
@@ -31,6 +33,12 @@ pub struct Cluster {
     pub uploading: BTreeSet<String>,
     /// What has been read of the values at these positions.
     pub readings: Readings,
+}
+
+impl Cluster {
+    pub fn is_half_configured(&self, bucket: &str) -> bool {
+        self.origins.get(bucket).is_some_and(|it| it.is_half_configured)
+    }
 }
 
 pub type Readings = BTreeMap<Position, Reading>;
@@ -70,20 +78,46 @@ pub struct Survey {
     pub mended: usize,
 }
 
+impl Survey {
+    /// The buckets that hold a value or an old version which is not the head's, each at least once.
+    pub fn buckets_with_others(&self) -> impl Iterator<Item = &String> {
+        let has_other = |stack: &archive::Stack| {
+            let paired = BTreeSet::from_iter(stack.counterparts.iter().flatten());
+            stack.own.iter().any(|it| !it.is_marker() && !paired.contains(&it.position))
+        };
+        let versioned = self.archive.iter().filter(move |it| has_other(it.1)).map(|it| it.0);
+        self.other_objects().chain(versioned).map(|key| &key.bucket)
+    }
+
+    /// The keys that have a current value which is not known to be the head's.
+    pub fn other_objects(&self) -> impl Iterator<Item = &Key> {
+        let Cluster { values, same, .. } = &self.cluster;
+        let latest =
+            self.archive.values().filter_map(|it| it.own.last()).filter(|it| !it.is_marker());
+        let keys = values.values().chain(latest).filter_map(|it| it.key.as_ref());
+        keys.filter(|&key| !same.contains(&Slot::Object(key.clone())))
+    }
+}
+
 impl Writer {
     /// Lists the cluster, and compares it. After an `earlier` survey, at some position, no bytes are read
     /// that were read then, or that this attempt has checked and sent since.
     pub async fn survey(
         self: &Arc<Self>,
         (held, mut relation): (&Held<'_>, Relation),
-        (head, mut entries): (&Manifest, BTreeMap<Slot, Entry>),
+        (head, Index { mut entries, hidden_until, .. }): (&Manifest, Index),
         earlier: Option<(Position, Readings)>,
     ) -> Result<Survey> {
         let Listing { versions, tags } = held.list(None, &self.progress).await?;
-        relation.tagged = tags.context(UNEXPECTED)?.into_keys().collect();
+        relation.tags = tags.context(UNEXPECTED)?;
+        let origins = held.origins().await?;
         let listed = versions.into_iter().filter_map(|(slot, it)| Some((slot, it?)));
         let mut values = BTreeMap::from_iter(listed);
-        let mut archive = archive::extract(head, (&mut entries, &mut values), &relation);
+        let mut archive = archive::extract(
+            (head, hidden_until),
+            (&mut entries, &mut values),
+            (&held.snapshot, &relation),
+        );
         let mut lost = snapshot::lost(&self.client).await?;
         let mended = match earlier {
             None => self.mend_all(alike(&archive, &entries, &values), &mut lost).await?,
@@ -134,7 +168,8 @@ impl Writer {
             let uploads = usage.with_context(|| format!("cannot look into {bucket}"))?.uploads;
             uploading.extend((uploads > 0).then(|| bucket.clone()));
         }
-        let cluster = Cluster { snapshot, relation, values, same, lost, uploading, readings };
+        let cluster =
+            Cluster { snapshot, origins, relation, values, same, lost, uploading, readings };
         Ok(Survey { cluster, entries, archive, mended })
     }
 

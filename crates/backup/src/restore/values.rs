@@ -8,11 +8,12 @@ use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
-use shardwright_api::{Digest, Key, Position, Span, TAGS_HEADER};
-use shardwright_client::{Client, Condition, Error, Metadata, Payload};
+use shardwright_api::{AttemptId, Digest, Fence, Key, Position, Span, TAGS_HEADER, Version};
+use shardwright_client::{Client, Condition, Error, Metadata, Part, Payload, Upload};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
+use super::history::Relation;
 use crate::format::{Entry, Piece, Slot};
 use crate::progress::Progress;
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
@@ -31,8 +32,29 @@ const OVERTAKEN: &str =
 /// The values that could not be restored, and why.
 pub type Damaged = Vec<(Slot, String)>;
 
+/// What a key must hold for a write to it.
+#[derive(Default)]
+pub struct Guard {
+    condition: Condition,
+    seen: Option<Digest>,
+}
+
+impl Guard {
+    /// Just this write, with the tags that it had. Another may have the same ETag.
+    pub fn unchanged(held: &Version, relation: &Relation) -> Guard {
+        Guard { condition: Condition::Matches(held.etag.clone()), seen: Some(relation.state(held)) }
+    }
+}
+
+impl From<Condition> for Guard {
+    fn from(condition: Condition) -> Guard {
+        Guard { condition, seen: None }
+    }
+}
+
 pub struct Writer {
     pub client: Client,
+    pub attempt: AttemptId,
     pub store: Store,
     pub turns: Semaphore,
     pub progress: Progress,
@@ -89,7 +111,7 @@ impl Source {
 
 impl Writer {
     /// Puts objects and places appends, in any order.
-    pub async fn write_all(self: &Arc<Self>, writes: Vec<(Entry, Condition)>) -> Result<Damaged> {
+    pub async fn write_all(self: &Arc<Self>, writes: Vec<(Entry, Guard)>) -> Result<Damaged> {
         let mut groups = BTreeMap::<_, Vec<_>>::new();
         for write in writes {
             groups
@@ -106,7 +128,7 @@ impl Writer {
     }
 
     /// Writes the values that begin in one of the backup's objects, which is read once.
-    async fn write_group(self: Arc<Self>, group: Vec<(Entry, Condition)>) -> Result<Damaged> {
+    async fn write_group(self: Arc<Self>, group: Vec<(Entry, Guard)>) -> Result<Damaged> {
         let firsts = Vec::from_iter(group.iter().filter_map(|(entry, _)| entry.pieces.first()));
         let start = firsts.iter().map(|piece| piece.offset).min().unwrap_or(0);
         let bytes = match firsts.iter().max_by_key(|piece| piece.end()) {
@@ -122,7 +144,7 @@ impl Writer {
 
     async fn write(
         &self,
-        (entry, condition): &(Entry, Condition),
+        (entry, guard): &(Entry, Guard),
         object: &Result<Bytes, Damage>,
         start: u64,
     ) -> Result<Option<(Slot, String)>> {
@@ -139,9 +161,9 @@ impl Writer {
                 return Ok(self.client.place(version.position.0, value, headers).await?);
             };
             let Some(tags) = headers.get(TAGS_HEADER).filter(|it| it.len() > MOST_TAG_BYTES) else {
-                return self.put(key, (entry, headers), source, condition).await;
+                return self.put(key, (entry, headers), source, guard).await;
             };
-            self.put(key, (entry, &headers.without_tags()), source, condition).await?;
+            self.put(key, (entry, &headers.without_tags()), source, guard).await?;
             let put = self.client.head(&key.bucket, &key.key).await?;
             let id = put.filter(|it| it.etag == version.etag).context(OVERTAKEN)?.version_id;
             let id = id.as_deref().unwrap_or("null");
@@ -150,21 +172,61 @@ impl Writer {
         self.conclude(entry, written.await)
     }
 
+    /// Puts an object in the parts that it had, so that it gets the same ETag.
     async fn put(
         &self,
-        key: &Key,
-        (entry, headers): (&Entry, &Metadata),
+        Key { bucket, key }: &Key,
+        (Entry { version, .. }, headers): (&Entry, &Metadata),
         mut source: Source,
-        condition: &Condition,
+        guard: &Guard,
     ) -> Result<()> {
-        let version = &entry.version;
-        if !version.parts.is_empty() {
-            return self.upload(key, (entry, headers), source, condition).await;
+        let (client, condition) = (self.having_seen(guard.seen), guard.condition.clone());
+        if version.parts.is_empty() {
+            let value = (source.take(version.size).await?, version.etag.parse::<Digest>()?.0);
+            return unless_overtaken(
+                client.put_with_metadata(bucket, key, value, headers, condition).await,
+            );
         }
-        let value = (source.take(version.size).await?, version.etag.parse::<Digest>()?.0);
-        let (client, Key { bucket, key: name }) = (&self.client, key);
-        let put = client.put_with_metadata(bucket, name, value, headers, condition.clone());
-        unless_overtaken(put.await)
+        let upload =
+            self.client.begin_upload_with_metadata(bucket, key, &headers.for_upload()).await?;
+        let completed = async {
+            let parts = self.put_parts(&upload, &version.parts, source).await?;
+            let written =
+                unless_overtaken(client.complete_upload(&upload, &parts, condition).await)?;
+            ensure!(written.etag == version.etag, "it has got another ETag than it had");
+            Ok(())
+        };
+        let completed = completed.await;
+        if completed.is_err() {
+            let _ = self.client.abort_upload(&upload).await;
+        }
+        completed
+    }
+
+    async fn put_parts(
+        &self,
+        upload: &Upload,
+        lens: &[u64],
+        mut source: Source,
+    ) -> Result<Vec<Part>> {
+        let (mut sending, mut parts) = (stream::FuturesOrdered::new(), Vec::new());
+        for (&len, number) in lens.iter().zip(1..) {
+            let (client, upload, part) =
+                (self.client.clone(), upload.clone(), source.take(len).await?);
+            sending.push_back(spawned(
+                async move { Ok(client.put_part(&upload, number, part).await?) },
+            ));
+            if sending.len() >= PIECES_IN_FLIGHT {
+                parts.extend(sending.try_next().await?);
+            }
+        }
+        parts.extend(sending.try_collect::<Vec<_>>().await?);
+        Ok(parts)
+    }
+
+    /// A client whose write takes effect only on a version in this [state](Relation::state).
+    pub fn having_seen(&self, seen: Option<Digest>) -> Client {
+        self.client.within_restore(Fence { attempt: self.attempt, seen })
     }
 
     /// A value that is damaged, or that the cluster will not take, stops no other.
@@ -181,40 +243,6 @@ impl Writer {
             }
             Err(error) => Err(error.context(format!("cannot restore {slot}"))),
         }
-    }
-
-    /// Uploads an object in the parts that it had, so that it gets the same ETag.
-    async fn upload(
-        &self,
-        key: &Key,
-        (entry, headers): (&Entry, &Metadata),
-        mut source: Source,
-        condition: &Condition,
-    ) -> Result<()> {
-        let (client, headers) = (&self.client, headers.for_upload());
-        let upload = client.begin_upload_with_metadata(&key.bucket, &key.key, &headers).await?;
-        let completed = async {
-            let (mut sending, mut parts) = (stream::FuturesOrdered::new(), Vec::new());
-            for (&len, number) in entry.version.parts.iter().zip(1..) {
-                let (client, upload, part) =
-                    (client.clone(), upload.clone(), source.take(len).await?);
-                sending.push_back(spawned(async move {
-                    Ok(client.put_part(&upload, number, part).await?)
-                }));
-                if sending.len() >= PIECES_IN_FLIGHT {
-                    parts.extend(sending.try_next().await?);
-                }
-            }
-            parts.extend(sending.try_collect::<Vec<_>>().await?);
-            let written = client.complete_upload(&upload, &parts, condition.clone()).await?;
-            ensure!(written.etag == entry.version.etag, "it has got another ETag than it had");
-            Ok(())
-        };
-        let completed = completed.await;
-        if completed.is_err() {
-            let _ = client.abort_upload(&upload).await;
-        }
-        completed
     }
 
     /// Appends values in order, each once however often the restore is run. Unless it `goes_on`, it
@@ -251,13 +279,16 @@ impl Writer {
         Ok(damaged)
     }
 
-    pub async fn delete_all(&self, deletes: &[(Key, Condition)]) -> Result<()> {
-        let delete = async |(key, condition): &(Key, Condition)| {
-            let deleted =
-                match self.client.delete_if(&key.bucket, &key.key, condition.clone()).await {
-                    Err(error) if error.status() == Some(404) => Ok(()),
-                    deleted => unless_overtaken(deleted.map(drop)),
-                };
+    pub async fn delete_all(&self, deletes: &[(Key, Guard)]) -> Result<()> {
+        let delete = async |(key, Guard { condition, seen }): &(Key, Guard)| {
+            let deleted = match self
+                .having_seen(*seen)
+                .delete_if(&key.bucket, &key.key, condition.clone())
+                .await
+            {
+                Err(error) if error.status() == Some(404) => Ok(()),
+                deleted => unless_overtaken(deleted.map(drop)),
+            };
             self.progress.advance(1, 0);
             deleted.with_context(|| format!("cannot delete {}", Slot::Object(key.clone())))
         };
@@ -267,7 +298,7 @@ impl Writer {
 }
 
 /// The client settles its own repeats, so a condition fails only for somebody else's write.
-pub fn unless_overtaken(written: Result<(), Error>) -> Result<()> {
+pub fn unless_overtaken<T>(written: Result<T, Error>) -> Result<T> {
     match written {
         Err(error) if matches!(error.status(), Some(404 | 412)) => bail!(OVERTAKEN),
         written => Ok(written?),

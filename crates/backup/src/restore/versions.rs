@@ -8,37 +8,45 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{Key, Version, VersionId};
 use shardwright_client::Condition;
 
-use super::archive::{Archive, Step};
+use super::archive::{Archive, Stack, Step};
+use super::history::Relation;
 use super::locks::unless_locked;
 use super::values::{Damaged, Writer, unless_overtaken};
 use crate::format::Slot;
 
 impl Writer {
-    /// Removes the versions that the head's history has removed. Returns those that a lock has kept.
-    pub async fn remove_versions(&self, archive: &mut Archive) -> Result<Vec<String>> {
-        let remove = async |(key, version): (&Key, &Version)| {
-            let id = version.kept.unwrap_or_default().id.to_string();
-            let removed = self.client.delete_version(&key.bucket, &key.key, &id, false).await;
-            let note = unless_locked(version, removed.map(drop))?;
-            Ok(note.map(|note| (key.clone(), version.position, note)))
+    /// Removes the versions that the head's history has removed, oldest first, so that none of them becomes
+    /// current on the way. Returns those that a lock has kept, and leaves the steps that cover them.
+    pub async fn remove_versions(
+        &self,
+        archive: &mut Archive,
+        relation: &Relation,
+    ) -> Result<Vec<String>> {
+        let remove = async |(Key { bucket, key }, stack): (&Key, &mut Stack)| {
+            let mut notes = Vec::new();
+            for version in std::mem::take(&mut stack.removed) {
+                let id = version.kept.unwrap_or_default().id.to_string();
+                let client = self.having_seen(Some(relation.state(&version)));
+                let removed = client.delete_version(bucket, key, &id, false).await;
+                if let Some(note) = unless_locked(&version, removed.map(drop))? {
+                    let cover = stack.cover.take_if(|(top, _)| version.position > *top);
+                    stack.steps.extend(cover.map(|(_, step)| step));
+                    stack.removed.push(version);
+                    notes.push(note);
+                }
+            }
+            Ok(Some(notes))
         };
-        let all =
-            archive.iter().flat_map(|(key, stack)| stack.removed.iter().map(move |it| (key, it)));
-        let mut notes = Vec::new();
-        for (key, position, note) in self.collect(all.map(remove)).await? {
-            let stack = archive.entry(key).or_default();
-            let cover = stack.cover.take_if(|(top, _)| position > *top);
-            stack.steps.extend(cover.map(|(_, step)| step));
-            notes.push(note);
-        }
-        Ok(notes)
+        let stacks = archive.iter_mut().filter(|(_, stack)| !stack.removed.is_empty());
+        Ok(self.collect(stacks.map(remove)).await?.concat())
     }
 
     /// Gives the head's tags to the versions that both sides have.
-    pub async fn retag(&self, archive: &Archive) -> Result<()> {
+    pub async fn retag(&self, archive: &Archive, relation: &Relation) -> Result<()> {
         let retag = async |(Key { bucket, key }, (version, tags)): (&Key, &(Version, String))| {
             let id = version.kept.unwrap_or_default().id.to_string();
-            let set = self.client.set_tags(bucket, key, &id, tags).await;
+            let client = self.having_seen(Some(relation.state(version)));
+            let set = unless_overtaken(client.set_tags(bucket, key, &id, tags).await);
             set.map(Some).with_context(|| format!("cannot tag {}", Slot::of(version)))
         };
         let all =
@@ -50,12 +58,7 @@ impl Writer {
     pub async fn add_versions(self: &Arc<Self>, archive: &mut Archive) -> Result<Damaged> {
         let (mut damaged, mut stacks) = (Damaged::new(), Vec::new());
         for (key, stack) in archive.iter_mut().filter(|(_, stack)| !stack.steps.is_empty()) {
-            let etag = match stack.removed.is_empty() {
-                true => stack.own.last().filter(|it| !it.is_marker()).map(|it| it.etag.clone()),
-                false => {
-                    self.client.head_with_metadata(&key.bucket, &key.key).await?.map(|it| it.0.etag)
-                }
-            };
+            let etag = current_etag(stack.own.last(), &stack.removed);
             stacks.push((key, stack, etag));
         }
         while !stacks.is_empty() {
@@ -65,8 +68,10 @@ impl Writer {
                 let unchanged = etag.clone().map(Condition::Matches);
                 etags.push(match stack.steps.pop_front() {
                     Some(Step::Add(at)) if !stack.head[at].version.is_marker() => {
-                        writes
-                            .push((stack.head[at].clone(), unchanged.unwrap_or(Condition::Absent)));
+                        writes.push((
+                            stack.head[at].clone(),
+                            unchanged.unwrap_or(Condition::Absent).into(),
+                        ));
                         Some(stack.head[at].version.etag.clone())
                     }
                     Some(Step::Copy(position)) => {
@@ -78,7 +83,7 @@ impl Writer {
                         None
                     }
                     _ => {
-                        deletes.push((Key::clone(key), unchanged.unwrap_or_default()));
+                        deletes.push((Key::clone(key), unchanged.unwrap_or_default().into()));
                         None
                     }
                 });
@@ -96,12 +101,14 @@ impl Writer {
             for ((key, stack, etag), written) in stacks.iter_mut().zip(etags) {
                 if !unwritten.contains(key) {
                     *etag = written;
-                } else if stack.steps.is_empty()
-                    && etag.is_some()
-                    && etag.as_ref() != stack.own.last().map(|it| &it.etag)
-                {
-                    // An older version that has just been added must not pass for the damaged one.
-                    stack.steps.push_back(Step::Delete);
+                } else if stack.steps.is_empty() {
+                    // No older version may pass for the damaged one: neither one that has just been added,
+                    // nor one that a removal would uncover.
+                    if etag.is_some() && *etag != current_etag(stack.latest(), &stack.removed) {
+                        stack.steps.push_back(Step::Delete);
+                    }
+                    let top = stack.latest().map(|it| it.position);
+                    stack.removed.pop_if(|it| Some(it.position) > top);
                 }
             }
             damaged.extend(failed);
@@ -125,4 +132,10 @@ impl Writer {
         let done = stream::iter(work).buffer_unordered(self.turns.available_permits());
         done.try_filter_map(async |note| Ok(note)).try_collect().await
     }
+}
+
+/// The ETag of a key's value, given the newest of its versions that stays, and those that are yet to be removed.
+fn current_etag(staying: Option<&Version>, removed: &[Version]) -> Option<String> {
+    let latest = staying.into_iter().chain(removed).max_by_key(|it| it.position);
+    latest.filter(|it| !it.is_marker()).map(|it| it.etag.clone())
 }

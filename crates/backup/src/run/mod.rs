@@ -206,6 +206,7 @@ impl Runner {
             let last = own.filter(|_| since.is_some());
             ensure!(!last.is_some_and(|it| gaps::has_other_slots(it, snapshot)), Again::AsBase);
             let issued = gaps::credentials(&self.source, snapshot, &earlier).await?;
+            let origins = held.origins().await?.into_iter();
             let mut listing = held.list(since, &self.progress).await?;
             let mut is_whole = true;
             let note = |line| {
@@ -246,6 +247,7 @@ impl Runner {
                 lines,
                 trimmed_before: snapshot.trimmed_before,
                 buckets: snapshot.buckets.clone(),
+                identities: origins.map(|(bucket, it)| (bucket, it.identity)).collect(),
                 suspended: snapshot.suspended.clone(),
                 access,
                 secrets,

@@ -5,6 +5,7 @@
 //! | `Ba` 0 | the last [`Attempt`] at a restore |
 //! | `Bf` a value's position | its [`Former`] tags and locks that snapshots have, oldest first |
 //! | `Bk` when it was made, id | nothing: an access key that has been revoked |
+//! | `Bo` 0, bucket | its [`BucketMark`] |
 //! | `Bp` serial number | a [`Point`] |
 //! | `Bq` number | the `Name` of a *kept* value, in the order of their deaths |
 //! | `Br` its first position | a [`RestoredRun`] |
@@ -17,7 +18,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    AttemptId, Key, KeyIdentity, Lock, Point, Position, RestoredRun, SnapshotId, Tags, UploadId,
+    AttemptId, Digest, Key, KeyIdentity, Lock, Point, Position, RestoredRun, SnapshotId, Tags,
+    UploadId,
 };
 
 use crate::model::ids::COUNTER_LIMIT;
@@ -101,6 +103,20 @@ impl Attempt {
     }
 }
 
+/// What restores have set of a bucket's [origin](shardwright_api::BucketOrigin).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "said there")]
+pub struct BucketMark {
+    pub identity: Option<Digest>,
+    pub is_half_configured: bool,
+}
+
+impl BucketMark {
+    pub(crate) fn row(bucket: &str) -> Vec<u8> {
+        [&Table::BucketMarks.key(0), bucket.as_bytes()].concat()
+    }
+}
+
 impl Landmark {
     pub(crate) fn points(&self) -> impl Iterator<Item = Point> + use<> {
         self.parent.into_iter().chain([self.point])
@@ -131,6 +147,7 @@ pub(crate) enum Table {
     Attempt = b'a',
     Former = b'f',
     RevokedKeys = b'k',
+    BucketMarks = b'o',
     Points = b'p',
     Queue = b'q',
     RestoredRuns = b'r',
@@ -163,6 +180,7 @@ pub(crate) fn revoked_key_in(row: &[u8]) -> Result<KeyIdentity> {
 }
 
 impl Stored for Attempt {}
+impl Stored for BucketMark {}
 impl Stored for RestoredRun {}
 impl Stored for (Key, UploadId) {}
 impl Stored for Vec<Former> {}

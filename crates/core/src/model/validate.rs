@@ -9,7 +9,7 @@ use shardwright_api::{
     TokenRecord, UploadId,
 };
 
-use crate::model::backups::{Attempt, Former};
+use crate::model::backups::{Attempt, BucketMark, Former};
 use crate::model::catalog::Catalog;
 use crate::model::catalog_pages::PageId;
 use crate::model::doubts::Doubts;
@@ -40,6 +40,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
             (b'a', 0) => exactly::<Attempt>(row),
             (b'f', 0) => exactly::<Vec<Former>>(row),
             (b'k', _) => exactly::<()>(row),
+            (b'o', 1..) => exactly::<BucketMark>(row),
             (b'p', 0) => exactly::<Point>(row),
             (b'q', 0) => exactly::<Name>(row),
             (b'r', 0) => exactly::<RestoredRun>(row),

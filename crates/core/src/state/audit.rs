@@ -93,6 +93,7 @@ fn describe_backup(change: &BackupChange) -> String {
         BackupChange::Open { .. } | BackupChange::Close(_) => "fence a restore".into(),
         BackupChange::Within(_, change) => describe_backup(change),
         BackupChange::KeepVersions { bucket, .. } => format!("restore the versioning of {bucket}"),
+        BackupChange::Mark { bucket, .. } => format!("note the origin of {bucket}"),
         BackupChange::ReadSecrets => "read the secrets of all keys and tokens".into(),
         BackupChange::Begin { head, .. } => format!("begin to restore position {}", head.position),
         BackupChange::Configure { bucket, .. } => format!("restore the configuration of {bucket}"),

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use shardwright_api::{
-    Access, Ancestry, BackupAnswer, BackupQuery, Digest, Item, KeptVersion, Key, Line, LogRequest,
-    Name, Op, Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE, Tags, Version,
-    VersionState, Versioning,
+    Access, Ancestry, BackupAnswer, BackupQuery, BucketOrigin, Digest, Item, KeptVersion, Key,
+    Line, LogRequest, Name, Op, Point, Position, Refusal, Snapshot, SnapshotId, TOKENS_PER_PAGE,
+    Tags, Version, VersionState, Versioning,
 };
 
-use crate::model::backups::{self, Attempt, Former, Hold, Landmark, Table};
+use crate::model::backups::{self, Attempt, BucketMark, Former, Hold, Landmark, Table};
 use crate::model::index::{Result, Row};
 use crate::model::rows::{self, Unlisted, Value};
 use crate::model::versions;
@@ -41,6 +41,7 @@ impl State {
             BackupQuery::Points(serials) => BackupAnswer::Points(self.points(serials)?),
             BackupQuery::Access { with_secrets, from } => self.access(*with_secrets, from)?,
             BackupQuery::Restores { from } => self.restores(*from)?,
+            BackupQuery::Origins => self.origins()?,
             BackupQuery::Snapshot(id)
             | BackupQuery::Values { id, .. }
             | BackupQuery::Writes { id, .. }
@@ -111,6 +112,23 @@ impl State {
         let runs = self.view.scan(&Table::RestoredRuns.key(from.0), &Table::RestoredRuns.end());
         let runs = runs.take(PAGE_ROWS).map(|row| rows::decode(&row?.1));
         Ok(BackupAnswer::Restores(last.map(|it| it.id), runs.collect::<Result<_>>()?))
+    }
+
+    fn origins(&self) -> Result<BackupAnswer> {
+        let origins = self.meta.catalog.buckets.unsorted().map(|(bucket, entry)| {
+            let mark = self.view.get(&BucketMark::row(bucket))?;
+            let BucketMark { identity, is_half_configured } =
+                mark.as_deref().map(rows::decode).transpose()?.unwrap_or_default();
+            let creation = [entry.created_at.0, entry.created_ms].map(u64::to_be_bytes);
+            let origin = BucketOrigin {
+                created_at: entry.created_at,
+                identity: identity.unwrap_or_else(|| Digest::of(creation.as_flattened())),
+                is_restored: identity.is_some(),
+                is_half_configured,
+            };
+            Ok((bucket.clone(), origin))
+        });
+        Ok(BackupAnswer::Origins(origins.collect::<Result<_>>()?))
     }
 
     fn points(&self, serials: &Range<u64>) -> Result<Vec<Point>> {

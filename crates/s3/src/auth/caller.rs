@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
-    AttemptId, Author, Credential, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service,
-    Time, WriteClass,
+    Author, Credential, Fence, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service, Time,
+    WriteClass,
 };
 
 use crate::auth::expiry;
@@ -30,7 +30,7 @@ pub enum Caller {
     /// The request presents a token.
     Token(Arc<Token>),
     /// The request is part of an attempt at a restore, by this admin.
-    Restore(Box<Caller>, AttemptId),
+    Restore(Box<Caller>, Fence),
 }
 
 impl Caller {
@@ -71,8 +71,8 @@ impl Caller {
 
     /// The caller, if it is a restore.
     pub fn restorer(&self) -> Option<Grantee> {
-        let Caller::Restore(admin, attempt) = self else { return None };
-        Some(Grantee::Restore(admin.id()?.into(), *attempt))
+        let Caller::Restore(admin, fence) = self else { return None };
+        Some(Grantee::restorer(admin.id()?, *fence))
     }
 
     /// The caller of a request that has been handed to `s3s`.

@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use shardwright_api::Version;
-use shardwright_client::Condition;
 
-use super::{Cluster, Planner, Standing, Subject};
+use super::{Cluster, Guard, Planner, Standing, Subject};
 use crate::format::{Entry, Slot};
 
 impl Planner<'_> {
@@ -36,20 +35,21 @@ impl Planner<'_> {
         for own in values.values().filter(|own| own.key.is_none() && is_renumbered(own.position)) {
             renumbered.entry(&*own.etag).or_default().push_back(own);
         }
+        let has_renumbered = !renumbered.is_empty();
         let (mut missing, mut trimmed) = (Vec::new(), Vec::new());
         for entry in appends {
             let Version { position, ref etag, .. } = entry.version;
             if same.contains(&Slot::Append(position)) && !is_renumbered(position) {
                 self.plan
                     .writes
-                    .extend(lost.contains(&position).then_some((entry, Condition::Always)));
+                    .extend(lost.contains(&position).then_some((entry, Guard::default())));
             } else if replayed.get(&position) != Some(&etag) {
                 let copies = renumbered.get_mut(&**etag).filter(|_| !relation.is_shared(position));
                 match copies.and_then(VecDeque::pop_front) {
                     Some(own) if lost.contains(&own.position) => self
                         .plan
                         .writes
-                        .push((Entry { version: own.clone(), ..entry }, Condition::Always)),
+                        .push((Entry { version: own.clone(), ..entry }, Guard::default())),
                     Some(_) => {}
                     _ if relation.is_shared(position) || was_trimmed(position) => {
                         trimmed.push(position)
@@ -65,13 +65,15 @@ impl Planner<'_> {
         }
         let unused = snapshot.point.position + 1..self.head.point.position + 1;
         let fit = |range: &std::ops::Range<_>| {
-            missing.iter().all(|it| range.contains(&it.version.position))
+            let is_free = |at| range.contains(&at) && !values.contains_key(&Slot::Append(at));
+            missing.iter().all(|it| !has_renumbered && is_free(it.version.position))
         };
         if !relation.has_written && open.is_empty() && !unused.is_empty() && fit(&unused) {
             self.plan.skip_from = Some(unused.start);
         }
+        self.plan_trim();
         if self.plan.skip_from.is_some() || fit(open) {
-            return self.plan.writes.extend(missing.into_iter().map(|it| (it, Condition::Always)));
+            return self.plan.writes.extend(missing.into_iter().map(|it| (it, Guard::default())));
         }
         if self.options.resolution.is_none() && self.own_change() == Standing::Unknown {
             let count = missing.len();
@@ -80,5 +82,18 @@ impl Planner<'_> {
                 .push(format!("{count} appends would get other positions than they had"));
         }
         self.plan.appends = missing;
+    }
+
+    /// Without a trim, a reader would pass over what the head's history has trimmed, and get no 410. But only
+    /// the skipped positions are that history's, and no append of the cluster's own may go.
+    fn plan_trim(&mut self) {
+        let Cluster { relation, values, snapshot, .. } = self.cluster;
+        let skipping = self.plan.skip_from.map(|from| from..self.head.point.position + 1);
+        let skipped = skipping.unwrap_or(snapshot.skipped.clone());
+        let appends = values.values().filter(|it| it.key.is_none()).map(|it| it.position);
+        let own = appends.filter(|&at| !relation.is_shared(at) && !skipped.contains(&at));
+        let end = own.chain([skipped.end, self.head.trimmed_before]).min();
+        self.plan.trim_before =
+            end.filter(|&it| !skipped.is_empty() && it > snapshot.trimmed_before);
     }
 }

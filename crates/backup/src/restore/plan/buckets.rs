@@ -7,16 +7,21 @@ use shardwright_api::{Acl, BucketConfig, Version, Versioning};
 use super::{Act, Archive, Changed, Cluster, Planner, Standing, Subject};
 use crate::format::Slot;
 
-pub const CLOSED: &str = "is left out, since the cluster's bucket is public and may be another";
+pub const CLOSED: &str =
+    "is left out, since the cluster's bucket may be another, and has other readers";
 
 impl Planner<'_> {
     pub(super) fn plan_buckets(&mut self, archive: &Archive) {
-        let Cluster { relation, values, snapshot, uploading, .. } = self.cluster;
+        let Cluster { relation, values, same, snapshot, uploading, .. } = self.cluster;
         let versions = archive.values().flat_map(|stack| &stack.own);
         let is_own =
             |it: &&Version| !relation.is_known(it.position) && !relation.is_attempted(it.position);
         let written = buckets_of(values.values().chain(versions.clone()).filter(is_own));
+        let alike = buckets_of(same.iter().map(|slot| &values[slot]));
         for (bucket, config) in &self.head.buckets {
+            if snapshot.buckets.contains_key(bucket) {
+                self.plan_owner(bucket, written.contains(bucket), alike.contains(bucket));
+            }
             match snapshot.buckets.get(bucket) {
                 Some(own) if own == config => {}
                 Some(own) => self.plan_config(bucket, own, written.contains(bucket)),
@@ -30,6 +35,8 @@ impl Planner<'_> {
                     if self.replaces(self.standing(deleted), Subject::Bucket(bucket.clone()), what)
                     {
                         self.plan.new_buckets.insert(bucket.clone());
+                    } else {
+                        self.plan.foreign.insert(bucket.clone());
                     }
                 }
             }
@@ -64,27 +71,41 @@ impl Planner<'_> {
             && relation.changed(Act::DeleteBucket(bucket.clone())) == Changed::No;
         let is_same = self.is_shared(bucket) && self.lasting.contains(bucket);
         let is_behind = is_blank && relation.restored_buckets.contains(bucket)
+            || self.cluster.is_half_configured(bucket)
             || self.has_configured_none()
                 && !relation.includes_head
                 && (is_prepared || is_same || self.is_shared(bucket) && !has_own_writes);
-        let standing = if is_behind { Standing::Behind } else { Standing::Unknown };
+        let standing = if is_behind && !self.plan.foreign.contains(bucket) {
+            Standing::Behind
+        } else {
+            Standing::Unknown
+        };
         let what = "is configured otherwise in the cluster";
         if self.replaces(standing, Subject::Bucket(bucket.clone()), what) {
             let wanted = self.head.buckets[bucket].versioning;
             if own.versioning.changed_to(wanted).unwrap_or(own.versioning) != wanted {
                 self.plan.kept.add(Subject::Bucket(bucket.clone()), "cannot lose its versioning");
             }
-            return self.plan.configured.push(bucket.clone());
+            self.plan.configured.insert(bucket.clone());
+            return;
         }
         let config = &self.head.buckets[bucket];
         let shows_more = own.acl != Acl::Private && own.acl != config.acl
             || own.policy.is_some() && own.policy != config.policy;
         if shows_more && !is_same && self.options.resolution.is_some() {
-            self.closed.insert(bucket.clone());
-            let is_in = |it: &Version| it.key.as_ref().is_some_and(|key| key.bucket == *bucket);
-            for (entry, _) in self.plan.writes.extract_if(.., |(it, _)| is_in(&it.version)) {
-                self.plan.kept.add(&Slot::of(&entry.version), CLOSED);
-            }
+            self.close(bucket);
+        }
+    }
+
+    /// Keeps the head's objects out of a bucket, but for those that it has, and has lost.
+    pub(super) fn close(&mut self, bucket: &String) {
+        self.closed.insert(bucket.clone());
+        let is_new = |it: &Version| {
+            it.key.as_ref().is_some_and(|key| key.bucket == *bucket)
+                && !self.cluster.same.contains(&Slot::of(it))
+        };
+        for (entry, _) in self.plan.writes.extract_if(.., |(it, _)| is_new(&it.version)) {
+            self.plan.kept.add(&Slot::of(&entry.version), CLOSED);
         }
     }
 
@@ -119,7 +140,7 @@ impl Planner<'_> {
     }
 
     /// Whether the cluster has had a bucket ever since the fork.
-    fn is_shared(&self, bucket: &str) -> bool {
+    pub(super) fn is_shared(&self, bucket: &str) -> bool {
         let relation = &self.cluster.relation;
         relation.fork.is_some_and(|it| it.serial > 0)
             && relation.changed(Act::CreateBucket(bucket.into())) == Changed::No

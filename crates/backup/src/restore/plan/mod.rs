@@ -7,6 +7,7 @@
 
 mod appends;
 mod buckets;
+mod owners;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -15,9 +16,11 @@ use shardwright_client::Condition;
 
 use self::buckets::{CLOSED, buckets_of};
 use super::archive::{Archive, Decision, Stack};
+use super::credentials::Holders;
 use super::history::{Act, Changed};
 use super::notes::{Notes, Subject};
 use super::survey::Cluster;
+use super::values::Guard;
 use super::{Resolution, RestoreOptions, locks};
 use crate::format::{Entry, Manifest, Slot};
 
@@ -25,14 +28,20 @@ use crate::format::{Entry, Manifest, Slot};
 pub struct Plan {
     /// If the cluster is to skip to the head's position: its next one.
     pub skip_from: Option<Position>,
+    /// If its log is to be trimmed, as the head's was.
+    pub trim_before: Option<Position>,
     pub new_buckets: BTreeSet<String>,
     /// The buckets that it has, and that get the head's configuration.
-    pub configured: Vec<String>,
+    pub configured: BTreeSet<String>,
+    /// Those that it has, and that stand for the head's from now on, although they are others.
+    pub adopted: BTreeSet<String>,
+    /// The head's buckets for which none of the cluster's will stand.
+    pub foreign: BTreeSet<String>,
     /// The objects to put if they are still as they were seen, and the appends to place.
-    pub writes: Vec<(Entry, Condition)>,
+    pub writes: Vec<(Entry, Guard)>,
     /// The appends that get new positions, in order.
     pub appends: Vec<Entry>,
-    pub deletes: Vec<(Key, Condition)>,
+    pub deletes: Vec<(Key, Guard)>,
     pub old_buckets: Vec<String>,
     /// What stays as the cluster has it, although the head differs.
     pub kept: Notes,
@@ -58,6 +67,7 @@ enum Standing {
 struct Planner<'a> {
     head: &'a Manifest,
     cluster: &'a Cluster,
+    holders: &'a Holders,
     /// Whether all that the head has is known. If not, nothing is deleted for not being in it.
     is_whole: bool,
     options: &'a RestoreOptions,
@@ -71,14 +81,22 @@ struct Planner<'a> {
 pub fn plan(
     (head, is_whole): (&Manifest, bool),
     (values, archive): (BTreeMap<Slot, Entry>, Archive),
-    cluster: &Cluster,
+    (cluster, holders): (&Cluster, &Holders),
     options: &RestoreOptions,
 ) -> Plan {
     let entries = values.values().chain(archive.values().flat_map(|it| &it.head));
     let shared = entries.map(|it| &it.version).filter(|it| cluster.relation.has_had(it.position));
     let (lasting, closed) = (buckets_of(shared).into_iter().cloned().collect(), BTreeSet::new());
-    let mut planner =
-        Planner { head, cluster, is_whole, options, lasting, closed, plan: Plan::default() };
+    let mut planner = Planner {
+        head,
+        cluster,
+        holders,
+        is_whole,
+        options,
+        lasting,
+        closed,
+        plan: Plan::default(),
+    };
     planner.plan_extra_objects(&values, &archive);
     let (appends, objects): (Vec<_>, _) =
         values.into_values().partition(|it| it.version.key.is_none());
@@ -228,7 +246,10 @@ impl Planner<'_> {
             if !snapshot.buckets.contains_key(&key.bucket) {
                 self.plan.new_buckets.insert(key.bucket.clone());
             }
-            self.plan.writes.push((entry, held.map_or(Condition::Absent, unchanged)));
+            self.plan.writes.push((
+                entry,
+                held.map_or(Condition::Absent.into(), |it| Guard::unchanged(it, relation)),
+            ));
         }
     }
 
@@ -245,7 +266,7 @@ impl Planner<'_> {
                 changed => changed,
             };
             if self.deletes(self.standing(changed) == Standing::Behind, slot) {
-                self.plan.deletes.push((key.clone(), unchanged(held)));
+                self.plan.deletes.push((key.clone(), Guard::unchanged(held, relation)));
             }
         }
         for (slot, version) in lacking {
@@ -294,6 +315,8 @@ impl Planner<'_> {
                 && relation.changed(Act::DeleteBucket(key.bucket.clone())) == Changed::No;
             let has_losses = stack.own.iter().any(|it| lost.contains(&it.position));
             let current = stack.latest().filter(|it| !it.is_marker()).cloned();
+            let is_stuck = matches!(decision, Decision::Leave)
+                && current.as_ref().is_some_and(|it| lost.contains(&it.position));
             let is_behind = self.standing(self.changed_value(key, Some(stack))) == Standing::Behind;
             stack.plan_removals((decision, is_behind), relation, |own| {
                 let (standing, what) = match relation.retagged(key, own) {
@@ -308,6 +331,12 @@ impl Planner<'_> {
             stack.plan((decision, current), readings, |version| {
                 let had_it = relation.has_had(version.position);
                 let (standing, what) = match () {
+                    () if is_stuck => {
+                        let what =
+                            "is left out, since it would hide the cluster's value, which is lost";
+                        self.plan.kept.add(&Slot::of(version), what);
+                        return false;
+                    }
                     () if had_it && lost.contains(&version.position) => {
                         return version.kept.is_some();
                     }
@@ -353,8 +382,4 @@ impl Planner<'_> {
         }
         stack.retagged = retagged;
     }
-}
-
-fn unchanged(held: &Version) -> Condition {
-    Condition::Matches(held.etag.clone())
 }

@@ -84,7 +84,10 @@ impl Machine {
         };
         let encoded = stored::unmarked(&change);
         let only_reads = matches!(&change, Change::Backup { change, .. } if **change == BackupChange::ReadSecrets);
-        let configures = matches!(change, Change::Configure { .. });
+        let configured = match &change {
+            Change::Configure { bucket, .. } => Some(bucket.clone()),
+            _ => None,
+        };
         match self.change(&author, change)? {
             Err(refusal) => return Ok(Verdict::Refused(refusal)),
             Ok(false) => {}
@@ -92,7 +95,8 @@ impl Machine {
                 if !only_reads {
                     self.absorb(&encoded);
                 }
-                if let Some(point) = self.meta.backups.point.filter(|_| configures) {
+                if let Some((point, bucket)) = self.meta.backups.point.zip(configured) {
+                    self.mark(&bucket, |it| it.is_half_configured = false)?;
                     self.meta.backups.configured_at = point.serial + 1;
                 }
                 self.audit_events.push(Event { index: self.meta.applied, author, description })

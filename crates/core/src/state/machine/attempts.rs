@@ -4,15 +4,26 @@
 //! attempt's take effect. So once a run has ended, or another has begun, nothing that it sent can land,
 //! however long that was on its way.
 
-use shardwright_api::{AttemptId, Command, Key, Refusal, RestoredRun, Step};
+use shardwright_api::{AttemptId, Command, Digest, Fence, Info, Key, Refusal, RestoredRun, Step};
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
-use crate::model::backups::{Attempt, Table};
+use crate::model::backups::{Attempt, BucketMark, Table};
 use crate::model::index::Result;
 use crate::model::rows;
 use crate::model::stored::Format;
 use crate::state::read::Answer;
+
+impl Incoming {
+    /// Whether this is the version that its sender has seen, if it names one.
+    pub(super) fn has_seen(&self, version: Option<&Info>) -> bool {
+        let state = |Info { position, attributes, .. }: &Info| {
+            let lock = attributes.lock.unwrap_or_default();
+            Digest::of_state(*position, &attributes.tags, lock)
+        };
+        self.seen.is_none() || self.seen == version.map(state)
+    }
+}
 
 impl Machine {
     /// A late copy of this record finds that the last attempt is no longer `after`, and opens nothing.
@@ -50,10 +61,27 @@ impl Machine {
         Ok(self.buffer.get::<Attempt>(&Attempt::row())?.filter(|it| it.id == id && it.is_open))
     }
 
+    /// Changes what restores have noted of a bucket.
+    pub(super) fn mark(
+        &mut self,
+        bucket: &str,
+        change: impl FnOnce(&mut BucketMark),
+    ) -> Result<()> {
+        let old = self.buffer.get::<BucketMark>(&BucketMark::row(bucket))?.unwrap_or_default();
+        let mut new = old;
+        change(&mut new);
+        match new {
+            _ if new == old => {}
+            _ if new == BucketMark::default() => self.buffer.remove(BucketMark::row(bucket)),
+            _ => self.buffer.put(BucketMark::row(bucket), &new),
+        }
+        Ok(())
+    }
+
     /// Applies a restore's write.
     pub(super) fn apply_within(
         &mut self,
-        id: AttemptId,
+        Fence { attempt: id, seen }: Fence,
         command: Command,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
@@ -65,6 +93,7 @@ impl Machine {
         let Some((mut attempt, head)) = self.attempt(id)?.zip(self.meta.backups.restoring) else {
             return Ok(Verdict::Refused(Refusal::ConditionFailed));
         };
+        incoming.seen = seen;
         let (begun, ended) = match command.step() {
             Some(Step::Begin { .. }) => (command.key().cloned(), None),
             Some(Step::Part { .. }) | None => (None, None),

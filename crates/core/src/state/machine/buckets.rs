@@ -85,6 +85,7 @@ impl Machine {
         if self.buffer.get::<Usage>(&rows::usage(&bucket))?.is_some() || !self.abort_all(&bucket)? {
             return Ok(Verdict::Refused(Refusal::BucketNotEmpty));
         }
+        self.mark(&bucket, |it| *it = <_>::default())?;
         // A key that could make the bucket again would be rid of its quota.
         let by = by.filter(|_| self.meta.catalog.quota(&bucket).is_none());
         self.catalog().buckets.remove(&bucket);

@@ -16,7 +16,10 @@ impl Machine {
     /// The bid that a write makes, if it has a token and its key is under a redundant prefix.
     pub(super) fn bid_of(&self, by: &Grantee, command: &Command) -> Option<Bid> {
         let (input, content) = match by {
-            Grantee::Key(_) | Grantee::Unlimited(_) | Grantee::Restore(..) => return None,
+            Grantee::Key(_)
+            | Grantee::Unlimited(_)
+            | Grantee::Restore(..)
+            | Grantee::RestoreOver(_) => return None,
             Grantee::Token(serial) => (*serial, Content::Unknown),
             Grantee::Encoder(serial, content) => (*serial, **content),
         };

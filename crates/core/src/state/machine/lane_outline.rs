@@ -86,7 +86,7 @@ fn step_of_command(command: &Command) -> Option<Step> {
         Command::Put { key, .. } | Command::Delete { key, .. } | Command::Version { key, .. } => {
             Some(Step::new(&rows::object(key), true))
         }
-        Command::Limited { by: shardwright_api::Grantee::Restore(..), .. } => None,
+        Command::Limited { by, .. } if by.as_restorer().is_some() => None,
         Command::Limited { command, .. } => step_of_command(command),
         Command::Disown { key } => Some(Step::new(&rows::object(key), false)),
         Command::Once { id, command } | Command::Sealed { id, command, .. } => Some(Step {

@@ -100,7 +100,7 @@ impl Machine {
             Command::Put { key, condition: Condition::Always, .. }
             | Command::Delete { key, condition: Condition::Always } => {
                 self.meta.catalog.versioning(&key.bucket) == Versioning::Suspended
-                    && !matches!(command, Command::Limited { by: Grantee::Restore(..), .. })
+                    && !matches!(command, Command::Limited { by, .. } if by.as_restorer().is_some())
                     && others.iter().all(is_change)
             }
             Command::Version { id: Some(VersionId::Null), change, .. } => {

@@ -15,7 +15,7 @@ use shardwright_api::{
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
-use crate::model::backups::revoked_key;
+use crate::model::backups::{BucketMark, revoked_key};
 use crate::model::ids::COUNTER_LIMIT;
 use crate::model::index::Result;
 use crate::model::rows::{self, ByPosition, Value};
@@ -50,6 +50,17 @@ impl Machine {
             },
             BackupChange::KeepVersions { bucket, versioning } => {
                 self.configure(bucket, BucketSetting::Versioning(versioning), None)
+            }
+            BackupChange::Mark { bucket, .. }
+                if !self.meta.catalog.buckets.contains_key(&bucket) =>
+            {
+                Err(Refusal::NoSuchBucket)
+            }
+            BackupChange::Mark { bucket, identity, is_half_configured } => {
+                self.mark(&bucket, |it| {
+                    *it = BucketMark { identity: identity.or(it.identity), is_half_configured }
+                })?;
+                Ok(false)
             }
             BackupChange::Begin { head, skip_from } => self.begin_restore(head, skip_from),
             BackupChange::Configure { bucket, config, is_suspended } => {

@@ -36,6 +36,9 @@ impl Machine {
         new: Option<&mut Attributes>,
         incoming: &mut Incoming,
     ) -> Answer<Opening> {
+        if incoming.seen.is_some() && !incoming.has_seen(self.buffer.get::<Info>(row)?.as_ref()) {
+            return Ok(Err(Refusal::ConditionFailed));
+        }
         let (versioning, is_delete) = (self.versioning(key, incoming), new.is_none());
         match (versioning, new) {
             (Versioning::Locked(Some(default)), Some(new)) => {
@@ -176,6 +179,9 @@ impl Machine {
         let Some(mut version) = versions::find(&self.buffer, &key, id)? else {
             return refused(if id.is_some() { Refusal::NoSuchVersion } else { Refusal::NoSuchKey });
         };
+        if !incoming.has_seen(Some(&version.info)) {
+            return refused(Refusal::ConditionFailed);
+        }
         let (state, written_at) = (version.info.state(), version.info.position);
         // A recovery sets the time back, to before the writes that it replays.
         let is_replay = incoming.replayed_under.is_some();

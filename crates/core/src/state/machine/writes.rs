@@ -2,7 +2,7 @@
 //! pack's live bytes.
 
 use shardwright_api::{
-    Attributes, Command, Condition, Etag, Grantee, Info, Key, LEASE_KEY, Name, Op, Pending,
+    Attributes, Command, Condition, Digest, Etag, Grantee, Info, Key, LEASE_KEY, Name, Op, Pending,
     Position, Receipt, Refusal, Right, VersionId, VersionState, Versioning,
 };
 
@@ -49,6 +49,8 @@ pub(super) struct Incoming {
     pub(super) may_only_add: bool,
     /// Whether a restore has sent it.
     pub(super) is_restored: bool,
+    /// What that has [seen](shardwright_api::Fence::seen).
+    pub(super) seen: Option<Digest>,
     /// If a recovery is replaying it: its bucket's versioning when it was first made.
     pub(super) replayed_under: Option<Versioning>,
     /// The id of its sender, if that is a key for all buckets.
@@ -83,6 +85,7 @@ impl Incoming {
             is_limited: false,
             may_only_add: false,
             is_restored: false,
+            seen: None,
             replayed_under: None,
             appender: None,
             has_token: false,
@@ -236,9 +239,9 @@ impl Machine {
                 incoming.appender = Some(id.into());
                 self.apply_command(*command, incoming)
             }
-            Command::Limited { by: Grantee::Restore(key, attempt), command } => {
+            Command::Limited { ref by, command } if let Some((key, fence)) = by.as_restorer() => {
                 let command = command.by(Some(Grantee::Unlimited(key.into())));
-                self.apply_within(attempt, command, incoming)
+                self.apply_within(fence, command, incoming)
             }
             Command::Limited { by, command } => {
                 incoming.is_limited = true;

@@ -1,0 +1,58 @@
+//! Deciding whether a bucket of the cluster may stand for the head's of the same name.
+//!
+//! A name passes from one owner to the next, and rights go by names. So two buckets become one only if that
+//! lets nobody at the other's objects, or if the operator says so.
+
+use super::{Act, Changed, Cluster, Planner, Resolution, Standing, Subject};
+
+impl Planner<'_> {
+    /// `has_heads_value` says that the cluster's bucket holds something of the head's.
+    pub(super) fn plan_owner(
+        &mut self,
+        bucket: &String,
+        has_own_writes: bool,
+        has_heads_value: bool,
+    ) {
+        let Cluster { relation, origins, .. } = self.cluster;
+        let (origin, deleted) =
+            (origins.get(bucket), relation.changed(Act::DeleteBucket(bucket.clone())));
+        // A recovery gives what it replays another position, and so a bucket another identity.
+        let known =
+            origin.filter(|it| it.is_restored || !relation.replays.contains_key(&it.created_at));
+        let is_same = match known.zip(self.head.identities.get(bucket)) {
+            Some((own, identity)) => own.identity == *identity,
+            None if self.is_shared(bucket) => {
+                relation.includes_head || self.lasting.contains(bucket)
+            }
+            None => has_heads_value && deleted.at().is_none(),
+        };
+        if is_same {
+            return;
+        }
+        let is_restored = origin.is_some_and(|it| it.is_restored);
+        let is_made_for_it = !is_restored
+            && (relation.is_stranger
+                && deleted.at().is_none_or(|at| !relation.has_restored_before(at))
+                || origin
+                    .is_some_and(|it| relation.restorer(it.created_at) == Some(self.head.point)));
+        let may_have_passed_on = is_restored || relation.includes_head || deleted != Changed::No;
+        let is_behind = self.is_shared(bucket) && !has_own_writes;
+        let is_contested = self.holders.own.contains(bucket)
+            || self.holders.former.contains(bucket) && !is_behind
+            || self.holders.heads.contains(bucket) && may_have_passed_on && !is_behind;
+        let what = "may be another than the head's, and they have different keys or tokens";
+        if is_contested
+            && !is_made_for_it
+            && !self.replaces(Standing::Unknown, Subject::Bucket(bucket.clone()), what)
+        {
+            self.plan.foreign.insert(bucket.clone());
+            self.close(bucket);
+        } else if is_made_for_it
+            || is_behind
+            || !may_have_passed_on
+            || self.options.resolution == Some(Resolution::Overwrite)
+        {
+            self.plan.adopted.insert(bucket.clone());
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Who may read what, during a restore and after it, when a bucket's name or its access has changed hands.
+
+use shardwright_api::Versioning;
+use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, SingleClient};
+
+use super::credentials::{confirm, issue, revoke, statuses};
+use super::keeping::{anonymous, lose};
+use super::stalled::Stalled;
+use super::whole::source_and_store;
+use super::{ok, refused};
+use crate::harness::backup::empty_cluster;
+use crate::harness::{BUCKET, Cluster};
+use crate::mirror::{assert_holds, put, recover};
+
+async fn pass_on(cluster: &Cluster) {
+    let client = cluster.client();
+    client.delete(BUCKET, "key").await.unwrap();
+    client.delete_bucket(BUCKET).await.unwrap();
+    client.create_bucket(BUCKET).await.unwrap();
+}
+
+async fn open(cluster: &Cluster) {
+    cluster.client().open_bucket(BUCKET, &["s".into()]).await.unwrap();
+}
+
+async fn public(cluster: &Cluster, key: &str) -> u16 {
+    anonymous(cluster, &format!("{BUCKET}/{key}")).await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_restore_revokes_first_and_opens_last_even_if_it_is_resumed() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "secret", "value").await;
+    let leaked = issue(&source).await;
+    lose(&mut source, &store, async |it| {
+        revoke(it, &leaked).await;
+        it.client().delete(BUCKET, "secret").await.unwrap();
+        open(it).await;
+        put(it, "key shown", "value").await;
+    })
+    .await;
+    drop(Stalled::by_source((&source, &store), "restore", &format!("DELETE /{BUCKET}")).await);
+    assert_holds(&source, "secret=value key=value").await;
+    assert_eq!(public(&source, "secret").await, 403);
+    assert_eq!(statuses(&source, &leaked).await, [403; 2]);
+    ok(&source, &store, "restore").await;
+    assert_eq!([public(&source, "secret").await, public(&source, "shown").await], [404, 200]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn no_old_version_is_public_on_the_way_and_a_setting_made_meanwhile_is_a_conflict() {
+    let ((source, store), new) =
+        (source_and_store(Versioning::Enabled).await, empty_cluster().await);
+    put(&source, "secret shown", "value").await;
+    source.client().delete(BUCKET, "secret").await.unwrap();
+    open(&source).await;
+    ok(&source, &store, "run").await;
+    drop(Stalled::by_source((&new, &store), "restore", &format!("DELETE /{BUCKET}")).await);
+    assert_eq!(public(&new, "secret").await, 403);
+    new.client().set_wait(BUCKET, 1).await.unwrap();
+    assert!(refused(&new, &store, "restore").await.contains("is configured otherwise"));
+    ok(&new, &store, "restore --overwrite").await;
+    assert_eq!([public(&new, "secret").await, public(&new, "shown").await], [404, 200]);
+}
+
+#[tokio::test]
+async fn a_bucket_is_not_opened_over_the_clusters_own_private_object() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "shown", "value").await;
+    lose(&mut source, &store, open).await;
+    put(&source, "secret", "value").await;
+    assert!(ok(&source, &store, "restore --keep").await.contains("is not opened"));
+    assert_eq!(public(&source, "secret").await, 403);
+    ok(&source, &store, "restore --overwrite").await;
+    assert_eq!(public(&source, "shown").await, 200);
+}
+
+#[tokio::test]
+async fn the_heads_credentials_get_no_bucket_that_has_passed_on_in_the_cluster() {
+    for is_trimmed in [false, true] {
+        let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+        let mut first = None;
+        lose(&mut source, &store, async |it| first = Some(issue(it).await)).await;
+        let first = first.unwrap();
+        pass_on(&source).await;
+        put(&source, "key", "second").await;
+        if is_trimmed {
+            source.client().trim(u64::MAX).await.unwrap();
+        }
+        assert!(ok(&source, &store, "restore --keep").await.contains("may be another"));
+        confirm(&source).await;
+        assert_eq!(statuses(&source, &first).await, [403; 2]);
+        assert!(ok(&source, &store, "restore --overwrite").await.contains("key confirm"));
+        assert_eq!(statuses(&source, &first).await, [403; 2]);
+        confirm(&source).await;
+        assert_eq!(statuses(&source, &first).await[0], 200);
+    }
+}
+
+#[tokio::test]
+async fn an_earlier_owners_objects_stay_out_of_a_restored_bucket_but_its_own_come_in() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key", "first").await;
+    ok(&source, &store, "run").await;
+    pass_on(&source).await;
+    let second = issue(&source).await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore").await;
+    confirm(&new).await;
+    let report = ok(&new, &store, "restore --keep --head 1").await;
+    assert_eq!(statuses(&new, &second).await, [404; 2]);
+    assert!(report.contains(&format!("{BUCKET}/key is left out")), "{report}");
+
+    issue(&new).await;
+    put(&source, "key", "second").await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore --keep").await;
+    assert_eq!(statuses(&new, &second).await, [200; 2]);
+}
+
+#[tokio::test]
+async fn a_key_keeps_the_bucket_that_it_has_made_again_since_the_head() {
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let grant = Grant { right: Right::Admin, buckets: Some([BUCKET.into()].into()), prefix: None };
+    let wanted = NewCredential::new(CredentialKind::Key, grant);
+    let key = source.client().create_credential(&wanted).await.unwrap();
+    let owner =
+        SingleClient::single(source.endpoint(0), &Config::new(key.id, key.secret.0)).unwrap();
+    owner.delete_bucket(BUCKET).await.unwrap();
+    ok(&source, &store, "run").await;
+    owner.create_bucket(BUCKET).await.unwrap();
+    ok(&source, &store, "restore --keep").await;
+    owner.put(BUCKET, "key", "value").await.unwrap();
+}
+
+#[tokio::test]
+async fn a_key_that_comes_back_to_a_recovered_cluster_waits_although_all_others_are_confirmed() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    let mut lost = None;
+    lose(&mut source, &store, async |it| lost = Some(issue(it).await)).await;
+    let lost = lost.unwrap();
+    recover(&mut source).await;
+    confirm(&source).await;
+    ok(&source, &store, "restore").await;
+    assert_eq!(statuses(&source, &lost).await, [403; 2]);
+    confirm(&source).await;
+    assert_eq!(statuses(&source, &lost).await[0], 200);
+}
