@@ -58,7 +58,7 @@ pub(crate) struct Audit {
 /// Bytes that some choice of shares gives, and that match an extent.
 pub(super) struct Candidate {
     pub(super) bytes: Bytes,
-    /// Whether the shares' vote gave them, with no search.
+    /// Whether one choice of shares gave them, such as a vote's, with no search.
     pub(super) is_voted: bool,
     /// The plain rows whose fragments differ from them.
     contradicted: Vec<CodeRow>,
@@ -157,7 +157,7 @@ impl Reader {
         let (identity, lane) = (self.context.identity, Lane::Background);
         let extent = pack.extent(identity.set(), id);
         let _memory = self.rebuilds.reserve(pack.len.into()).await.ok()?;
-        let bytes = self.read_in_background(&extent).await?;
+        let bytes = Box::pin(self.read_to_audit(&extent)).await?;
         let whole = Checksummed { bytes, checksum: pack.checksum };
         let encode = async |server: ServerId, level| {
             let (context, whole) = (self.context.clone(), whole.clone());
@@ -186,6 +186,22 @@ impl Reader {
             own_layers: encode(identity.me, pack.level).await?,
             is_conclusive: has_found || seen == identity.shape.servers(),
         })
+    }
+
+    /// Shares will be overwritten from these bytes, so the pack's checksum is not enough: its values'
+    /// hashes must not contradict them.
+    async fn read_to_audit(&self, pack: &Extent) -> Option<Bytes> {
+        let bytes = self.read_in_background(pack).await?;
+        let read = Candidate { bytes, is_voted: true, contradicted: Vec::new() };
+        if self.judge(pack, &read).await != Some(false) {
+            return Some(read.bytes);
+        }
+        match self.find_right_bytes(pack, Lane::Background).await {
+            Ok(found) => Some(found.bytes),
+            // A value was altered before it was coded, so these bytes are all that there is.
+            Err(NotFound::Undecodable { has_seen_all: true }) => Some(read.bytes),
+            Err(_) => None,
+        }
     }
 
     fn blame(&self, extent: &Extent, row: CodeRow) {
