@@ -272,9 +272,11 @@ async fn a_restore_brings_back_a_write_that_the_recovery_has_given_up() {
     source.wipe(&source.set(1));
     source.start(&source.set(1));
     recover_from(&mut source, survivor).await;
+    // After a recovery, empty disks may merely be late. No pack counts as lost until the set is reopened.
     source
         .until(0, "the set to have lost its shares", |it| {
-            it.nodes.iter().filter(|node| node.set == 1 && node.has_lost_shares).count() == 3
+            let emptied = it.nodes.iter().filter(|node| node.set == 1 && node.has_lost_shares);
+            emptied.count() == 3 && it.unreachable_packs > 0 && it.lost_packs == 0
         })
         .await;
     source.reopen(1).await;

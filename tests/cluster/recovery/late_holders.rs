@@ -247,8 +247,12 @@ async fn a_write_that_only_an_overruled_voter_has_logged_is_saved_and_reported()
     let saved = cluster.data_dir(late).join("unapplied");
     let contents = Vec::from_iter(files::contents(&saved).into_iter().map(|(_, bytes)| bytes));
     let [text, bytes] = &contents[..] else { panic!("{:?}", files::under(&saved)) };
-    assert!(text.starts_with(b"put test/the key\n") && *bytes == value);
-    assert!(String::from_utf8_lossy(text).contains("\norder: batch "));
+    let text = String::from_utf8_lossy(text);
+    let time_ms = text
+        .strip_prefix("put test/the key\norder: batch 0, write 0, at ")
+        .and_then(|rest| rest.strip_suffix(" ms since 1970\n"));
+    assert!(time_ms.is_some_and(|it| it.parse::<u64>().is_ok()), "it says {text:?}");
+    assert!(*bytes == value);
     assert!(cluster.log(late).contains("put test/the key"));
     let status = succeeds(shardwright("status --dir").arg(cluster.site.dir())).await;
     assert!(status.contains("WRITES MAY BE LOST: 1 in"), "{status}");
