@@ -56,7 +56,6 @@ pub enum Trust {
     /// Those whose disks have forgotten nothing, as if an operator who knows that said to go on.
     Sound,
     /// None, as by default.
-    #[cfg(test)]
     Nobody,
 }
 
@@ -363,7 +362,6 @@ impl Cluster {
         let trust_disks_after_boot = match *self.trust.lock() {
             Trust::All => true,
             Trust::Sound => server.forgotten.is_none(),
-            #[cfg(test)]
             Trust::Nobody => false,
         };
         let settings = Settings { capacity_bytes, trust_disks_after_boot, ..self.settings.clone() };

@@ -41,7 +41,7 @@ use parking_lot::Mutex;
 pub use shardwright_core::flaws::Flaw;
 use shardwright_erasure::Shape;
 
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Trust};
 pub use crate::faults::Schedule;
 use crate::plan::RunPlan;
 use crate::rng::SimRng;
@@ -106,8 +106,9 @@ pub fn run(seed: u64, options: Options) -> Report {
     simulate(seed, options, |mut plan, cluster| {
         plan.has_streams = seed % 5 == 2;
         // An old disk that waits for a spare answer would hide flaws in the other rules.
-        if seed % 2 == 1 && options.flaw.is_none() {
-            *cluster.trust.lock() = cluster::Trust::Sound;
+        if options.flaw.is_none() {
+            let trust = [Trust::All, Trust::Sound, Trust::Nobody];
+            *cluster.trust.lock() = trust[(seed / 4 % 3) as usize];
         }
         if options.drives || seed % 4 == 3 {
             cluster.install_drives();

@@ -162,7 +162,7 @@ impl SimNetwork {
 
     /// Disconnects a server whose process has ended. Its peers are told after a kill, but not after
     /// a power cut.
-    pub fn hang_up(&self, server: usize, loudly: bool) {
+    pub fn hang_up(self: &Arc<Self>, server: usize, loudly: bool) {
         let mut state = self.state.lock();
         let listener = state.listeners[server].take();
         state.located[server].clear();
@@ -171,6 +171,7 @@ impl SimNetwork {
             for lane in LANES {
                 self.hint(&mut state, Link { from: peer, to: server, lane });
             }
+            self.redial(Link { from: peer, to: server, lane: Lane::Order });
         }
         drop(state);
         drop(listener);
@@ -250,6 +251,16 @@ impl SimNetwork {
         if let Some((pid, inbox)) = state.listeners[link.from].clone() {
             let peer = ServerId(link.to as u16);
             self.world.after(pid, state.delay(), move || inbox.broken(peer, link.lane));
+        }
+    }
+
+    /// Within a set, the real network dials again when a connection breaks, without waiting for a frame.
+    fn redial(self: &Arc<Self>, link: Link) {
+        let set = |id| self.sizes.set_of(ServerId(id as u16));
+        if set(link.from) == set(link.to) {
+            let network = self.clone();
+            let dial = move || network.refuse(&mut network.state.lock(), link);
+            self.world.after(Pid::HARNESS, Duration::from_millis(50), dial);
         }
     }
 

@@ -14,10 +14,10 @@ use shardwright_node::Settings;
 use crate::Options;
 use crate::check::{self, Auditor, Waiters};
 use crate::client::{Client, PERMANENT_BUCKET, Workload};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, Trust};
 use crate::faults::{
     Disabled, FaultMix, Schedule, fill_voters, fork, lose_too_many_disks, lose_voters_and_recover,
-    outlast_gray_minorities,
+    outlast_gray_minorities, tell_bare_majorities_to_go_on,
 };
 use crate::history::Request;
 use crate::operator::Operator;
@@ -109,6 +109,10 @@ impl RunPlan {
         count(&format!("run: sets of {:2}", self.shape.servers()));
         count(&format!("run: {} sets", self.sets));
         (1..self.sets - self.operator.additions).for_each(|_| _ = cluster.add_set());
+        let _operator = (*cluster.trust.lock() == Trust::Nobody).then(|| {
+            count("run: no disk is trusted after a boot");
+            cluster.world.launch(tell_bare_majorities_to_go_on(cluster.clone()))
+        });
         let mut founded =
             Box::pin(maybe_done(cluster.world.launch(create_cluster(cluster.clone()))));
         if self.schedule.is_some() || cluster.world.with_rng(|rng| rng.chance(0.9)) {
@@ -169,7 +173,7 @@ impl RunPlan {
         }
         check::linearizable(&cluster);
         if self.ending == Ending::Forked && !cluster.ids().any(|id| cluster.is_harmed(id)) {
-            *cluster.trust.lock() = crate::cluster::Trust::All;
+            *cluster.trust.lock() = Trust::All;
             fork(&cluster).await;
         }
         if self.ending == Ending::Recovered && !cluster.ids().any(|id| cluster.is_harmed(id)) {

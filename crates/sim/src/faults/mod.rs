@@ -15,6 +15,7 @@ mod few_holders;
 mod files;
 mod fork;
 mod full_voters;
+mod go_on;
 mod going_back;
 mod gray;
 mod index;
@@ -42,6 +43,7 @@ pub use self::drives::{live_packs, readable_packs, rot_drive};
 pub use self::files::put_files_back;
 pub use self::fork::fork;
 pub use self::full_voters::fill_voters;
+pub use self::go_on::tell_bare_majorities_to_go_on;
 pub use self::gray::ActiveGrayFaults;
 #[cfg(test)]
 pub use self::gray::{GrayFault, Symptom};

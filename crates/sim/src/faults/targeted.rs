@@ -89,6 +89,7 @@ impl Schedule {
             (Some(Schedule::MiscodedRange), 1),
             (Some(Schedule::UnheardOfSession), 1),
             (Some(Schedule::BackupSnapshot), 2),
+            (Some(Schedule::DeposedLeader), 1),
             (Some(Schedule::StaleSubscribers), if sets > 1 { 3 } else { 0 }),
         ])
     }

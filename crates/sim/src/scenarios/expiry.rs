@@ -11,12 +11,13 @@ use shardwright_node::Settings;
 use super::full_voters::{fill_into_the_reserve, index_bytes, long_key, short_log};
 use super::lasting::run_on_sets;
 use super::{run, until};
+use super::seeds::{each_seed, passes};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request, Value};
 use crate::rng::SimRng;
 use crate::trace::counted;
-use crate::{Options, check, simulate};
+use crate::{Options, check};
 
 /// About a third of the keys that the workloads use.
 const PREFIX: &str = "k1";
@@ -70,14 +71,13 @@ fn put(cluster: &Cluster, name: &str) -> Request {
 #[test]
 fn ordinary_runs_keep_every_promise_while_objects_expire() {
     let mut expiries = 0;
-    for seed in 0..100 {
-        let report = simulate(seed, Options::default(), async |plan, cluster| {
+    each_seed(100, |seed| {
+        let counts = passes(seed, Options::default(), async |plan, cluster| {
             let _rule = cluster.world.launch(make_rule(cluster.clone()));
             plan.play(cluster).await;
         });
-        assert_eq!(report.failure, None, "seed {seed}");
-        expiries += report.counts.get("check: deletes that may be expiries").copied().unwrap_or(0);
-    }
+        expiries += counts.get("check: deletes that may be expiries").copied().unwrap_or(0);
+    });
     assert!(expiries > 100, "only {expiries} objects expired");
 }
 
@@ -106,15 +106,14 @@ fn misadjust_clocks(cluster: &Arc<Cluster>) -> impl Future<Output = ()> + use<> 
 #[test]
 fn nothing_expires_early_in_ordinary_runs_while_f_clocks_are_wrong() {
     let mut judged = 0;
-    for seed in 0..40 {
-        let report = simulate(seed, Options::default(), async |plan, cluster| {
+    each_seed(40, |seed| {
+        let counts = passes(seed, Options::default(), async |plan, cluster| {
             let _clocks = cluster.world.launch(misadjust_clocks(&cluster));
             let _rule = cluster.world.launch(make_rule(cluster.clone()));
             plan.play(cluster).await;
         });
-        assert_eq!(report.failure, None, "seed {seed}");
-        judged += report.counts.get("check: deletes judged by the true time").copied().unwrap_or(0);
-    }
+        judged += counts.get("check: deletes judged by the true time").copied().unwrap_or(0);
+    });
     assert!(judged > 40, "only {judged} deletes were judged");
 }
 
@@ -145,7 +144,7 @@ fn dating_or_expiring_by_one_clock_is_caught() {
         let shape = shardwright_erasure::Shape::new(3).ok();
         let options = Options { shape, sets: Some(1), flaw: Some(flaw), ..Options::default() };
         let is_caught = |seed| {
-            let report = simulate(seed, options, async |_, cluster| {
+            let report = crate::simulate(seed, options, async |_, cluster| {
                 crate::plan::create_cluster(cluster.clone()).await;
                 write_beside_a_wrong_clock(cluster.clone()).await;
                 check::linearizable(&cluster);

@@ -9,6 +9,7 @@ use shardwright_node::{Settings, abandon_history};
 use super::lasting::run_on_sizes;
 use super::old_disks::{last_answer, write};
 use super::until;
+use super::seeds::also_on;
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -201,7 +202,8 @@ async fn settle_without_one(cluster: &Arc<Cluster>) -> Vec<usize> {
     let (helper, kept) = (others[0], &others[1..]);
     let cut = both_ways(&[away], &others);
     cluster.network.cut(&cut);
-    cluster.sleep(Duration::from_millis(100)).await;
+    // Its first entry must reach its disk, which may stall for half a second.
+    cluster.sleep(Duration::from_secs(1)).await;
     cluster.stop(away, End::Kill);
     cluster.network.heal(&cut);
     write(cluster, helper, "given up").await;
@@ -228,6 +230,7 @@ async fn settle_without_one(cluster: &Arc<Cluster>) -> Vec<usize> {
 
 #[test]
 fn a_voter_with_only_uncommitted_entries_of_a_history_that_was_given_up_halts_alone() {
+    also_on(&[1015, 1038]);
     run_on_sizes(&[(5, 4)], Settings::default(), |cluster| async move {
         let others = settle_without_one(&cluster).await;
         assert!(!others.iter().any(|&id| has_halted(&cluster, id)), "another has halted again");

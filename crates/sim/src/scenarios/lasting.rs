@@ -1,7 +1,6 @@
 //! The functions that run a scenario with fixed settings, and scenarios whose faults last longer or
 //! are more extreme than those of random runs.
 
-use std::panic::{self, AssertUnwindSafe};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use shardwright_node::Settings;
 
 use super::restarts::links_between;
 use super::{until, wipe};
+use super::seeds::{assert_none, failures};
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -21,7 +21,6 @@ use crate::history::{Answer, Request, Value};
 use crate::network::Conditions;
 use crate::plan::create_cluster;
 use crate::rng::SimRng;
-use crate::trace;
 use crate::world::World;
 
 /// Plays a scenario on new clusters of this size, each of which has a leader and a bucket.
@@ -35,9 +34,7 @@ where
 /// Sizes of a set, each with a number of seeds. A large set takes far longer to simulate.
 pub(super) const EVERY_SIZE: [(usize, u64); 3] = [(3, 20), (5, 20), (25, 2)];
 
-/// Plays a scenario on sets of several sizes. It tries every seed, and says how each failed. With
-/// `SCENARIO=5:7` in the environment it plays only seed 7 on 5 servers, and prints all that happens.
-/// With `SCENARIO_SEEDS=200` it plays that many seeds of each size.
+/// Plays a scenario on sets of several sizes. It tries every seed, and says how each failed.
 pub(super) fn run_on_sizes<F>(
     sizes: &[(usize, u64)],
     settings: Settings,
@@ -56,27 +53,11 @@ pub(super) fn play_all<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
-    let chosen = std::env::var("SCENARIO").ok();
-    let mut failures = Vec::new();
-    let count = std::env::var("SCENARIO_SEEDS").ok().map(|it| it.parse().expect("a number"));
-    let runs = |&(servers, seeds)| (0..count.unwrap_or(seeds)).map(move |seed| (servers, seed));
-    for (servers, seed) in sizes.iter().flat_map(runs) {
-        let name = format!("{servers}:{seed}");
-        if chosen.as_ref().is_none_or(|chosen| *chosen == name) {
-            let play = || play(seed, sets, servers, settings.clone(), scenario);
-            let failure = failure_of(chosen.is_some(), play);
-            failures.extend(failure.map(|why| format!("SCENARIO={name} {why}")));
-        }
-    }
-    assert!(failures.is_empty(), "{} runs fail:\n{}", failures.len(), failures.join("\n"));
-}
-
-/// Plays one run, and says why it failed.
-pub(super) fn failure_of(is_verbose: bool, play: impl FnOnce()) -> Option<String> {
-    trace::begin(is_verbose);
-    let outcome = panic::catch_unwind(AssertUnwindSafe(play));
-    trace::finish();
-    outcome.err().map(|_| trace::last_panic())
+    let failures = sizes.iter().flat_map(|&(servers, seeds)| {
+        let play = |seed| play_on_sizes(seed, &vec![servers as u8; sets], settings.clone(), scenario);
+        failures(&format!("{servers}:"), seeds, play)
+    });
+    assert_none(&Vec::from_iter(failures));
 }
 
 pub(super) fn run_on_sets<F>(
@@ -88,18 +69,6 @@ pub(super) fn run_on_sets<F>(
     F: Future<Output = ()> + Send + 'static,
 {
     play_all(sets, &[(servers, 10)], settings, scenario);
-}
-
-fn play<F>(
-    seed: u64,
-    sets: usize,
-    servers: usize,
-    settings: Settings,
-    scenario: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
-) where
-    F: Future<Output = ()> + Send + 'static,
-{
-    play_on_sizes(seed, &vec![servers as u8; sets], settings, scenario);
 }
 
 pub(super) fn play_on_sizes<F>(

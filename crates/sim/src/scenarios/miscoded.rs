@@ -13,6 +13,7 @@ use shardwright_node::Settings;
 use super::admission::put;
 use super::lasting::run_on_sizes;
 use super::{until, wipe};
+use super::seeds::also_on;
 use crate::check::{self, open_shares};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -182,11 +183,28 @@ fn twelve_shares_that_are_wrong_in_one_bit_are_read_around_and_replaced() {
     })
 }
 
+/// Errors that leave a checksum as it was.
+fn unseen_errors() -> Vec<u8> {
+    [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat()
+}
+
+#[test]
+fn a_miscoded_share_that_keeps_the_checksum_does_not_have_the_right_ones_replaced() {
+    let settings = Settings { scrub_bytes_per_s: 32 << 20, ..settings() };
+    run_on_sizes(&[(3, 2), (5, 2), (9, 1)], settings, |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        miscode_by(&cluster, holders[0], pack, 0, 0, &unseen_errors());
+        are_replaced(&cluster, pack, &right).await;
+        check::recovers(&cluster).await;
+    });
+}
+
 /// The first row is wrong. The first parity row is too, in just such a way that the other plain rows
 /// and it decode to wrong bytes that have the value's checksum.
 fn forge_a_match(cluster: &Cluster, pack: PackId, holders: &[usize]) {
     let threshold = cluster.shape.threshold();
-    let mut unseen = [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat();
+    let mut unseen = unseen_errors();
     unseen.resize(5 * threshold, 0);
     let errors = Code::new(cluster.shape).encode_row(&unseen.into(), CodeRow(threshold), 0);
     miscode(cluster, holders[0], pack, 0, 0);
@@ -195,6 +213,7 @@ fn forge_a_match(cluster: &Cluster, pack: PackId, holders: &[usize]) {
 
 #[test]
 fn a_choice_of_shares_that_matches_the_checksum_by_chance_is_not_served_or_written() {
+    also_on(&[1021]);
     run_on_sizes(&[(9, 1), (25, 1)], settings(), |cluster| async move {
         let (pack, holders) = write(&cluster).await;
         let (right, threshold) = (fragments(&cluster, pack), cluster.shape.threshold());

@@ -47,6 +47,7 @@ mod repair;
 mod restarts;
 mod resumed;
 mod room;
+mod seeds;
 mod set_sizes;
 mod sets;
 mod shedding;
@@ -73,6 +74,7 @@ use shardwright_api::{Command, Name, Service};
 use shardwright_env::{DiskImage, Lane};
 use shardwright_erasure::Shape;
 
+use self::seeds::{each_seed, passes};
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::faults::{fill_voters, lose_voters_and_recover, replace_disk};
@@ -80,21 +82,23 @@ use crate::history::{Answer, Request};
 use crate::network::{LANES, Link};
 use crate::plan::create_cluster;
 use crate::trace::counted;
-use crate::{Options, check, simulate};
+use crate::{Options, check};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Runs a scenario on three servers, under many random settings and task orders.
 fn run<F: Future<Output = ()> + Send + 'static>(
     scenario: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,
 ) {
     let options = Options { shape: Shape::new(3).ok(), sets: Some(1), ..Options::default() };
-    for seed in 0..40 {
-        let report = simulate(seed, options, async move |_, cluster| {
+    each_seed(40, |seed| {
+        passes(seed, options, async move |_, cluster| {
             create_cluster(cluster.clone()).await;
             scenario(cluster.clone()).await;
             check::linearizable(&cluster);
         });
-        assert_eq!(report.failure, None, "seed {seed}");
-    }
+    });
 }
 
 /// Checks that a scenario can fail: with this flaw planted it must, and with this message.
@@ -146,17 +150,16 @@ fn voters_that_fill_serve_reads_and_deletes_and_recover() {
 
 #[test]
 fn a_cluster_is_recovered_from_one_voter_whatever_crashes_interrupt_that() {
-    for seed in 0..60 {
+    each_seed(60, |seed| {
         let shape = Shape::new(3 + seed as usize % 2 * 2).ok();
         let options = Options { shape, sets: Some(2), ..Options::default() };
-        let report = simulate(seed, options, async |_, cluster| {
+        passes(seed, options, async |_, cluster| {
             cluster.add_set();
             create_cluster(cluster.clone()).await;
             check::recovers(&cluster).await;
             lose_voters_and_recover(&cluster).await;
         });
-        assert_eq!(report.failure, None, "seed {seed}");
-    }
+    });
 }
 
 #[test]
@@ -182,8 +185,8 @@ fn a_server_stands_for_election_with_nothing_after_its_snapshot() {
 #[test]
 fn a_lone_server_outlives_a_disk_that_hangs() {
     let options = Options { shape: Shape::new(1).ok(), sets: Some(1), ..Options::default() };
-    for seed in 0..10 {
-        let report = simulate(seed, options, async |_, cluster| {
+    each_seed(10, |seed| {
+        passes(seed, options, async |_, cluster| {
             create_cluster(cluster.clone()).await;
             cluster.server(0).timing.lock().disk_delay = Duration::from_secs(20);
             let (_, node) = cluster.process(0).expect("it runs");
@@ -193,8 +196,7 @@ fn a_lone_server_outlives_a_disk_that_hangs() {
             cluster.server(0).timing.lock().disk_delay = Duration::ZERO;
             check::serves(&cluster, &[0]).await;
         });
-        assert_eq!(report.failure, None, "seed {seed}");
-    }
+    });
 }
 
 #[test]

@@ -13,6 +13,7 @@ use super::lasting::play_all;
 use super::old_disks::write;
 use super::until;
 use crate::check::{self, open_shares};
+use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End};
 use crate::history::Value;
 use crate::trace::counted;
@@ -79,11 +80,18 @@ async fn saves_the_write_despite(cluster: Arc<Cluster>, crash: Option<End>) {
         cluster.meta().is_some_and(|meta| meta.sets.values().all(|set| set.interrupted.is_empty()))
     };
     until(&cluster, is_forgotten).await;
+    let headers = match &value.attributes().headers[..] {
+        [] => String::new(),
+        headers => format!("headers: {}\n", headers.escape_ascii()),
+    };
+    let description = format!("put {PERMANENT_BUCKET}/last\n{headers}order: batch 0, write 0, at ");
     for disk in late.into_iter().map(|id| cluster.disk(id)) {
         let saved = |end: &str| {
             disk.contents(&disk.files().into_iter().find(|(path, _)| path.ends_with(end))?.0)
         };
-        assert!(saved(".txt").is_some_and(|text| text.windows(6).any(|it| it == b"/last\n")));
+        let text = String::from_utf8(saved(".txt").expect("a description").to_vec()).expect("text");
+        let time_ms = text.strip_prefix(&description).and_then(|it| it.strip_suffix(" ms since 1970\n"));
+        assert!(time_ms.is_some_and(|it| it.parse::<u64>().is_ok()), "it says {text:?}");
         assert!(saved(".value").is_some_and(|it| it == value.bytes()), "the value is lost");
     }
 }

@@ -9,6 +9,7 @@ use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, run_on_sizes};
 use super::snapshots::put;
+use super::seeds::also_on;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -17,6 +18,7 @@ use crate::network::{Conditions, one_way};
 /// The leader's last entries reach some followers never, or only after they have seen its connection break.
 #[test]
 fn a_killed_leader_holds_no_write_for_long_whoever_lacks_its_last_entries() {
+    also_on(&[1033]);
     run_on_sizes(&[(9, 24)], Settings::default(), async |cluster: Arc<Cluster>| {
         end_disk_stalls(&cluster);
         check::recovers(&cluster).await;

@@ -16,6 +16,7 @@ use shardwright_api::{
 use shardwright_erasure::Shape;
 
 use super::until;
+use super::seeds::{each_seed, passes};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::faults::{history_on, recover};
@@ -24,7 +25,7 @@ use crate::operator::author;
 use crate::plan::create_cluster;
 use crate::rng::SimRng;
 use crate::trace::count;
-use crate::{Counts, Options, check, simulate};
+use crate::{Counts, Options, check};
 
 const KEYS: usize = 6;
 const WRITERS: usize = 8;
@@ -34,22 +35,21 @@ const PATIENCE: Duration = Duration::from_secs(10);
 fn a_recovery_gives_no_position_twice_loses_nothing_that_it_has_and_revives_no_access() {
     let expected =
         ["check: renumbered appends", "check: reads in doubt", "check: replays in a tail"];
-    let mut counts = Counts::new();
-    for seed in 0..1000 {
+    let run = |seed: u64| {
         let shape = Shape::new(3 + seed as usize % 2 * 2).ok();
         #[cfg(feature = "flaws")]
         let flaw = crate::Flaw::ALL.into_iter().find(|flaw| flaw.is_planted());
         #[cfg(not(feature = "flaws"))]
         let flaw = None;
         let options = Options { shape, sets: Some(2), flaw, ..Options::default() };
-        let report = simulate(seed, options, async |_, cluster| play(&cluster).await);
-        assert_eq!(report.failure, None, "seed {seed}");
-        counts.extend(report.counts);
-        if seed >= 24 && expected.iter().all(|&what| counts.contains_key(what)) {
-            return;
-        }
+        passes(seed, options, async |_, cluster| play(&cluster).await)
+    };
+    let mut counts = Counts::new();
+    each_seed(25, |seed| counts.extend(run(seed)));
+    let mut further = 25..1000;
+    while let Some(what) = expected.iter().find(|&&what| !counts.contains_key(what)) {
+        counts.extend(run(further.next().unwrap_or_else(|| panic!("no run reached `{what}`"))));
     }
-    panic!("not all of {expected:?} were reached");
 }
 
 #[cfg(feature = "flaws")]

@@ -10,11 +10,11 @@ use shardwright_store::note;
 
 use super::lasting::{end_disk_stalls, follower, run};
 use super::{until, wipe};
-use crate::check;
+use crate::{Flaw, check};
 use crate::client::Client;
 use crate::cluster::{End, owner};
 use crate::faults::replace_disk;
-use crate::history::Request;
+use crate::history::{Answer, Request};
 use crate::network::{LANES, Link};
 
 /// Every lane between two groups of servers, in both directions.
@@ -73,13 +73,19 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         until(&cluster, || follows(loyal) && follows(late)).await;
         cluster.start(forgetful);
         until(&cluster, || follows(forgetful)).await;
+        // The term of that naming is the candidate's own, so no later term protects the write.
+        let namings = u64::from(!Flaw::CountForgottenVote.is_planted());
+        assert_eq!(term(leader), old_term + namings, "the scenario does not go as scripted");
 
         // It helps to commit a write that the late one misses.
         let from_leader = links_between(&[leader, loyal], &[late]);
         cluster.network.cut(&from_leader);
         let put = check::put(&cluster);
         let Request::Write(Command::Put { key, .. }) = put.clone() else { unreachable!() };
-        Client::prompt(&cluster).retry(leader, || put.clone()).await;
+        // The named majority has lost a member, so another must be named, which takes the silence limit.
+        let patience = Duration::from_secs(3) + cluster.settings.silence_limit() * namings as u32;
+        let answer = Client::prompt(&cluster).ask(leader, put, patience).await;
+        assert!(matches!(answer, Answer::Written(_)), "the write got {answer:?}");
         until(&cluster, || process(late).1.status().leader.is_none()).await;
 
         // The request arrives, and the candidate has three votes from logs that lack the write.
@@ -88,6 +94,7 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
         until(&cluster, || term(late) > old_term).await;
         cluster.world.resume(process(candidate).0);
         cluster.sleep(Duration::from_millis(100)).await;
+        assert_eq!(term(late), old_term + 1, "the scenario does not go as scripted");
         assert_ne!(process(candidate).1.status().leader, Some(candidate as u16), "it was elected");
 
         cluster.network.heal(&[from_holders, from_candidate, from_late, from_leader].concat());
@@ -101,7 +108,7 @@ fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
 #[test]
 fn counting_a_forgotten_vote_is_caught() {
     let scenario = a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader;
-    super::fails_with(crate::Flaw::CountForgottenVote, "it was elected", scenario);
+    super::fails_with(Flaw::CountForgottenVote, "it was elected", scenario);
 }
 
 /// After a power cut, the only two voters that remember a write get their volumes two seconds late.

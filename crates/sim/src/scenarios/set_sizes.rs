@@ -9,13 +9,14 @@ use shardwright_node::Settings;
 
 use super::lasting::play_on_sizes;
 use super::{until, wipe};
+use super::seeds::each_seed;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Request, Value};
 use crate::{check, operator};
 
 fn run<F: Future<Output = ()> + Send + 'static>(sizes: &[u8], scenario: fn(Arc<Cluster>) -> F) {
-    (0..4).for_each(|seed| play_on_sizes(seed, sizes, Settings::default(), scenario));
+    each_seed(4, |seed| play_on_sizes(seed, sizes, Settings::default(), scenario));
 }
 
 fn put(seed: usize) -> Request {

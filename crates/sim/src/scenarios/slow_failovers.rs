@@ -24,7 +24,7 @@ const DOUBTS: &str = "server: this voter has been out of contact, and recovers a
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    run_on_sizes(&[(9, 12)], Settings::default(), fail_over_with_megabytes);
+    run_on_sizes(&[(9, 100), (25, 8)], Settings::default(), fail_over_with_megabytes);
 }
 
 /// Three followers lack 1 MB each, all of it committed.
@@ -101,7 +101,7 @@ async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {
     check::recovers(&cluster).await;
     end_disk_stalls(&cluster);
     let leader = cluster.leader().expect("a leader");
-    let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
+    let behind = Vec::from_iter((2..cluster.size()).map(|step| (leader + step) % cluster.size()));
     let deletes = delete_long_keys(&cluster, leader, 4000);
     let cut = async {
         cluster.sleep(Duration::from_millis(1)).await;

@@ -9,8 +9,9 @@ use shardwright_api::{Change, Key, Name, Service};
 use shardwright_erasure::Shape;
 use shardwright_node::Settings;
 
-use super::lasting::{end_disk_stalls, failure_of, play_on_sizes};
+use super::lasting::{end_disk_stalls, play_on_sizes};
 use super::{until, wipe};
+use super::seeds::{each_seed, passes};
 use crate::client::{Client, PERMANENT_BUCKET, Workload};
 use crate::cluster::{Cluster, End};
 use crate::faults::{Backup, lose_voters_and_recover};
@@ -19,18 +20,18 @@ use crate::network::{Conditions, both_ways};
 use crate::plan::{create_cluster, keep_auditing};
 use crate::rng::SimRng;
 use crate::trace::counted;
-use crate::{Options, check, operator, simulate};
+use crate::{Options, check, operator};
 
 const HANDED_OVER: &str = "server: this voter has handed over";
 
 fn run<F: Future<Output = ()> + Send + 'static>(sizes: &[u8], scenario: fn(Arc<Cluster>) -> F) {
-    for seed in 0..3 {
+    each_seed(3, |seed| {
         play_on_sizes(seed, sizes, Settings::default(), move |cluster| async move {
             end_disk_stalls(&cluster);
             check::recovers(&cluster).await;
             scenario(cluster).await;
         });
-    }
+    });
 }
 
 /// Repeats a request at one server after another, until it is known to have been carried out.
@@ -110,7 +111,7 @@ fn new_voters_that_are_set_to_wait_for_all_do_not_wait_for_one_that_dies_in_the_
         cluster.stop(7, End::PowerCut);
         check::writes_within(&cluster, &[3, 4, 5, 6], check::MAJORITY_LIMIT).await;
     };
-    assert_eq!(failure_of(false, || play_on_sizes(0, &[3, 5], settings, scenario)), None);
+    each_seed(1, |seed| play_on_sizes(seed, &[3, 5], settings.clone(), scenario));
 }
 
 fn last_key() -> Name {
@@ -172,7 +173,7 @@ async fn miss_the_removal(cluster: &Arc<Cluster>, meanwhile: impl Future<Output 
 fn a_voter_that_was_down_until_its_set_was_removed_exits_though_the_others_have_forgotten_it() {
     // A voter that replays its log would come across that server again.
     let settings = Settings { checkpoint_bytes: 1, ..Settings::default() };
-    for seed in 0..3 {
+    each_seed(3, |seed| {
         play_on_sizes(seed, &[3, 3], settings.clone(), |cluster| async move {
             end_disk_stalls(&cluster);
             check::recovers(&cluster).await;
@@ -183,14 +184,14 @@ fn a_voter_that_was_down_until_its_set_was_removed_exits_though_the_others_have_
             };
             miss_the_removal(&cluster, restart).await;
         });
-    }
+    });
 }
 
 #[test]
 fn a_voter_that_was_down_until_its_set_was_removed_exits_though_it_knows_no_other_set() {
-    for seed in 0..3 {
+    each_seed(3, |seed| {
         let options = Options { shape: Shape::new(3).ok(), sets: Some(2), ..Options::default() };
-        let report = simulate(seed, options, async move |_, cluster| {
+        passes(seed, options, async move |_, cluster| {
             create_cluster(cluster.clone()).await;
             end_disk_stalls(&cluster);
             check::recovers(&cluster).await;
@@ -198,8 +199,7 @@ fn a_voter_that_was_down_until_its_set_was_removed_exits_though_it_knows_no_othe
             cluster.members(cluster.add_set()).for_each(|id| cluster.start(id));
             miss_the_removal(&cluster, cluster.sleep(Duration::from_secs(60))).await;
         });
-        assert_eq!(report.failure, None, "seed {seed}");
-    }
+    });
 }
 
 #[test]
@@ -250,28 +250,23 @@ fn the_new_voters_are_recovered_from_one_of_their_disks() {
 }
 
 /// Moves the voters twice under a random workload, and has `strike` act within a moment of each
-/// request for a move, and of each hand-over. `SCENARIO_SEEDS` and `SCENARIO` choose other seeds.
+/// request for a move, and of each hand-over.
 fn move_under<F>(strike: fn(Arc<Cluster>, Arc<Minorities>) -> F)
 where
     F: Future<Output = ()> + Send + 'static,
 {
-    let number = |name| std::env::var(name).ok().map(|it| it.parse::<u64>().expect("a number"));
-    let chosen = number("SCENARIO");
-    let seeds = chosen.map_or(0..number("SCENARIO_SEEDS").unwrap_or(12), |seed| seed..seed + 1);
-    let failures = Vec::from_iter(seeds.filter_map(|seed| {
+    each_seed(12, |seed| {
         let shape = Shape::new(if seed % 4 == 3 { 5 } else { 3 }).ok();
         let options =
-            Options { shape, sets: Some(3), verbose: chosen.is_some(), ..Options::default() };
-        let report = simulate(seed, options, async move |plan, cluster| {
+            Options { shape, sets: Some(3), ..Options::default() };
+        passes(seed, options, async move |plan, cluster| {
             (1..3).for_each(|_| _ = cluster.add_set());
             create_cluster(cluster.clone()).await;
             check::recovers(&cluster).await;
             let moves = move_twice(&cluster, plan.workload, strike);
             select(Box::pin(moves), Box::pin(keep_auditing(&cluster))).await;
         });
-        report.failure.map(|failure| format!("SCENARIO={seed} {failure}"))
-    }));
-    assert!(failures.is_empty(), "{} runs fail:\n{}", failures.len(), failures.join("\n"));
+    });
 }
 
 async fn move_twice<F: Future<Output = ()>>(

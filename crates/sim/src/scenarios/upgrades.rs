@@ -12,6 +12,7 @@ use shardwright_node::Settings;
 
 use super::lasting::play_from_level;
 use super::{until, wipe};
+use super::seeds::each_seed;
 use crate::client::{Client, Workload};
 use crate::cluster::{Cluster, End};
 use crate::trace::counted;
@@ -84,7 +85,7 @@ async fn upgrade(cluster: &Arc<Cluster>) {
 
 #[test]
 fn servers_go_to_a_new_release_and_back_until_the_level_is_raised() {
-    for seed in 0..6 {
+    each_seed(6, |seed| {
         play_from_level(OLD, seed, &[3, 3], Settings::default(), |cluster| async move {
             check::recovers(&cluster).await;
             let workload = cluster.world.with_rng(|rng| Workload::random(rng, 4096));
@@ -110,7 +111,7 @@ fn servers_go_to_a_new_release_and_back_until_the_level_is_raised() {
             }
             check::linearizable(&cluster);
         });
-    }
+    });
 }
 
 #[test]

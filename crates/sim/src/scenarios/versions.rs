@@ -4,8 +4,9 @@
 use shardwright_api::{LifecycleRule, Lifetime, NoncurrentRule};
 
 use super::expiry::insist_on_rule;
+use super::seeds::{each_seed, passes};
 use crate::check::ARCHIVE;
-use crate::{Options, simulate};
+use crate::{Options};
 
 #[test]
 fn no_version_is_lost_and_no_lock_is_broken_whatever_fails() {
@@ -14,17 +15,16 @@ fn no_version_is_lost_and_no_lock_is_broken_whatever_fails() {
 
 fn play(options: Options) {
     let mut removed = 0;
-    for seed in 0..60 {
-        let report = simulate(seed, options, async move |plan, cluster| {
+    each_seed(60, |seed| {
+        let counts = passes(seed, options, async move |plan, cluster| {
             cluster.oracle.lock().has_archive = true;
             let noncurrent = Some(NoncurrentRule { lifetime: Lifetime::Seconds(2), newer: 0 });
             let rule = LifecycleRule { is_enabled: seed % 2 == 0, noncurrent, ..<_>::default() };
             let _rule = cluster.world.launch(insist_on_rule(cluster.clone(), ARCHIVE, rule));
             plan.play(cluster).await;
         });
-        assert_eq!(report.failure, None, "seed {seed}");
-        removed += report.counts.get("check: noncurrent versions removed").copied().unwrap_or(0);
-    }
+        removed += counts.get("check: noncurrent versions removed").copied().unwrap_or(0);
+    });
     assert!(removed > 100, "only {removed} versions were removed");
 }
 

@@ -6,9 +6,10 @@ use std::time::Duration;
 use shardwright_api::{Key, Position, Service};
 use shardwright_node::Settings;
 
-use super::lasting::run_on_sets;
+use super::lasting::{end_disk_stalls, run_on_sets};
 use super::snapshots::put;
 use super::until;
+use super::seeds::also_on;
 use crate::check::{self, Waiters};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -58,7 +59,10 @@ fn every_server_of_a_quiet_cluster_wakes_its_waiter_as_soon_as_a_read_could() {
 
 #[test]
 fn waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys() {
+    also_on(&[1003]);
     run_on_sets(2, SERVERS, Settings::default(), |cluster| async move {
+        // A subscriber leaves a relay whose disk stalls, and must then send the next one its keys.
+        end_disk_stalls(&cluster);
         let (mut waiters, leader) = wait_everywhere(&cluster).await;
         let bytes_for_puts = async || {
             cluster.sleep(QUIET).await;
