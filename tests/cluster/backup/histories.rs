@@ -276,7 +276,9 @@ async fn a_restore_brings_back_a_write_that_the_recovery_has_given_up() {
     source
         .until(0, "the set to have lost its shares", |it| {
             let emptied = it.nodes.iter().filter(|node| node.set == 1 && node.has_lost_shares);
-            emptied.count() == 3 && it.unreachable_packs > 0 && it.lost_packs == 0
+            emptied.count() == 3
+                && it.sets.iter().any(|set| set.unreachable_packs > 0)
+                && it.lost_packs == 0
         })
         .await;
     source.reopen(1).await;

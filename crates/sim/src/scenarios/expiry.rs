@@ -10,8 +10,8 @@ use shardwright_node::Settings;
 
 use super::full_voters::{fill_into_the_reserve, index_bytes, long_key, short_log};
 use super::lasting::run_on_sets;
-use super::{run, until};
 use super::seeds::{each_seed, passes};
+use super::{run, until};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request, Value};

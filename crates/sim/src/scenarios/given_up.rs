@@ -8,8 +8,8 @@ use shardwright_node::{Settings, abandon_history};
 
 use super::lasting::run_on_sizes;
 use super::old_disks::{last_answer, write};
-use super::until;
 use super::seeds::also_on;
+use super::until;
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};

@@ -12,8 +12,8 @@ use shardwright_core::model::stored::Format;
 use shardwright_node::Settings;
 
 use super::restarts::links_between;
-use super::{until, wipe};
 use super::seeds::{assert_none, failures};
+use super::{until, wipe};
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -54,7 +54,8 @@ pub(super) fn play_all<F>(
     F: Future<Output = ()> + Send + 'static,
 {
     let failures = sizes.iter().flat_map(|&(servers, seeds)| {
-        let play = |seed| play_on_sizes(seed, &vec![servers as u8; sets], settings.clone(), scenario);
+        let play =
+            |seed| play_on_sizes(seed, &vec![servers as u8; sets], settings.clone(), scenario);
         failures(&format!("{servers}:"), seeds, play)
     });
     assert_none(&Vec::from_iter(failures));

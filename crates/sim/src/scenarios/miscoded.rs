@@ -12,8 +12,8 @@ use shardwright_node::Settings;
 
 use super::admission::put;
 use super::lasting::run_on_sizes;
-use super::{until, wipe};
 use super::seeds::also_on;
+use super::{until, wipe};
 use crate::check::{self, open_shares};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};

@@ -90,7 +90,8 @@ async fn saves_the_write_despite(cluster: Arc<Cluster>, crash: Option<End>) {
             disk.contents(&disk.files().into_iter().find(|(path, _)| path.ends_with(end))?.0)
         };
         let text = String::from_utf8(saved(".txt").expect("a description").to_vec()).expect("text");
-        let time_ms = text.strip_prefix(&description).and_then(|it| it.strip_suffix(" ms since 1970\n"));
+        let time_ms =
+            text.strip_prefix(&description).and_then(|it| it.strip_suffix(" ms since 1970\n"));
         assert!(time_ms.is_some_and(|it| it.parse::<u64>().is_ok()), "it says {text:?}");
         assert!(saved(".value").is_some_and(|it| it == value.bytes()), "the value is lost");
     }

@@ -8,8 +8,8 @@ use shardwright_api::Name;
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, run_on_sizes};
-use super::snapshots::put;
 use super::seeds::also_on;
+use super::snapshots::put;
 use crate::check;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};

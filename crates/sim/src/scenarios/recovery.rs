@@ -15,8 +15,8 @@ use shardwright_api::{
 };
 use shardwright_erasure::Shape;
 
-use super::until;
 use super::seeds::{each_seed, passes};
+use super::until;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::faults::{history_on, recover};

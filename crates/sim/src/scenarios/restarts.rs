@@ -10,12 +10,12 @@ use shardwright_store::note;
 
 use super::lasting::{end_disk_stalls, follower, run};
 use super::{until, wipe};
-use crate::{Flaw, check};
 use crate::client::Client;
 use crate::cluster::{End, owner};
 use crate::faults::replace_disk;
 use crate::history::{Answer, Request};
 use crate::network::{LANES, Link};
+use crate::{Flaw, check};
 
 /// Every lane between two groups of servers, in both directions.
 pub(super) fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {

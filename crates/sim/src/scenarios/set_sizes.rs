@@ -8,8 +8,8 @@ use shardwright_core::model::ids::SetId;
 use shardwright_node::Settings;
 
 use super::lasting::play_on_sizes;
-use super::{until, wipe};
 use super::seeds::each_seed;
+use super::{until, wipe};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
 use crate::history::{Request, Value};

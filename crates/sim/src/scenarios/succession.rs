@@ -10,8 +10,8 @@ use shardwright_erasure::Shape;
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, play_on_sizes};
-use super::{until, wipe};
 use super::seeds::{each_seed, passes};
+use super::{until, wipe};
 use crate::client::{Client, PERMANENT_BUCKET, Workload};
 use crate::cluster::{Cluster, End};
 use crate::faults::{Backup, lose_voters_and_recover};
@@ -257,8 +257,7 @@ where
 {
     each_seed(12, |seed| {
         let shape = Shape::new(if seed % 4 == 3 { 5 } else { 3 }).ok();
-        let options =
-            Options { shape, sets: Some(3), ..Options::default() };
+        let options = Options { shape, sets: Some(3), ..Options::default() };
         passes(seed, options, async move |plan, cluster| {
             (1..3).for_each(|_| _ = cluster.add_set());
             create_cluster(cluster.clone()).await;

@@ -11,8 +11,8 @@ use shardwright_core::model::stored::Format;
 use shardwright_node::Settings;
 
 use super::lasting::play_from_level;
-use super::{until, wipe};
 use super::seeds::each_seed;
+use super::{until, wipe};
 use crate::client::{Client, Workload};
 use crate::cluster::{Cluster, End};
 use crate::trace::counted;

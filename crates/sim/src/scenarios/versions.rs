@@ -5,8 +5,8 @@ use shardwright_api::{LifecycleRule, Lifetime, NoncurrentRule};
 
 use super::expiry::insist_on_rule;
 use super::seeds::{each_seed, passes};
+use crate::Options;
 use crate::check::ARCHIVE;
-use crate::{Options};
 
 #[test]
 fn no_version_is_lost_and_no_lock_is_broken_whatever_fails() {

@@ -7,9 +7,9 @@ use shardwright_api::{Key, Position, Service};
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, run_on_sets};
+use super::seeds::also_on;
 use super::snapshots::put;
 use super::until;
-use super::seeds::also_on;
 use crate::check::{self, Waiters};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
