@@ -1,6 +1,6 @@
 # A balancer drops an encoder's pipelined writes when it hangs up
 
-This is mended for ffmpeg through both, and for any client of HAProxy with `--front`. Other clients that pipeline need [a front](front.md).
+This is mended for ffmpeg through both, and for any client of HAProxy. Other clients that pipeline through nginx need [a front](front.md).
 
 **How it shows.** An encoder sends several writes on one connection to HAProxy or nginx and closes it, as ffmpeg does with `-http_persistent` at the end of a stream. Only the first one or two reach a server. None of the others was acknowledged, but an encoder does not look.
 
@@ -37,8 +37,11 @@ nginx cannot choose between TCP and HTTP on one port. It does what point 3 rejec
 
 HAProxy with no `--front` first passed ffmpeg's connection to itself, and kept the answers in a buffer. That failed: the first pass hands the hang-up on, and the second closes once it has read that together with requests.
 A file lost 4 objects of 13, and 9 live streams of 24 lost their ends. A third pass made no difference. So the file now starts a front of its own, as a `program`, for a persistent ffmpeg alone.
-A reload starts another on the same address, and the old one keeps its connections until they end. Other clients stay with HAProxy, since that front has no key and nobody watches it.
+A reload starts another on the same address, and the old one keeps its connections until they end.
 
-**Cost.** One more process, as HAProxy's user, with a spool of up to 512 MiB. HAProxy always runs with a master. Its version 3.3 has no programs, and needs `--front`. Through nginx, that ffmpeg hears of no refusal.
+A first request does not show whether its client will pipeline. So that front now gets every token's connection that could: all but those that say `Connection: close` or `Expect`, or come from a proxy.
+It chooses servers by HAProxy's hash, so that a GET still finds the value in memory. For nginx the four points stand.
 
-**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up`, and the expected failure `a_balancer_by_itself_passes_on_any_clients_pipelined_writes`.
+**Cost.** One more process, as HAProxy's user, with a spool of up to 512 MiB. HAProxy always runs with a master. Its version 3.3 has no programs, and needs `--front`. Such a client waits through an outage, where it got 503, and its connection keeps a stopping HAProxy running. Through nginx, that ffmpeg hears of no refusal.
+
+**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up`, `haproxy_and_its_front_agree_on_a_keys_server`, `haproxy_repeats_no_signed_write_on_a_connection_that_it_has_passed_on`, and the expected failure `nginx_passes_on_any_clients_pipelined_writes`.

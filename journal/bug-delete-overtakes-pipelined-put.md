@@ -10,6 +10,6 @@
 A delete waits for its token's earlier connections that have one. A put does so only if it is not pipelined itself, and only for those that write to its directory: otherwise two conversions with one token would hold each other up.
 A playlist no longer waits for deletes, since that would be a cycle.
 
-**Cost.** Such a write can wait for the whole backlog. As before, it goes ahead after 15 s. A front reads every request as it arrives, and has neither limit.
+**Cost.** Such a write can wait for the whole backlog. At first it [went ahead after 15 s](bug-timer-reorders-pipelined-writes.md).
 
 **Test.** `no_write_overtakes_a_put_that_is_pipelined_on_another_connection`.

@@ -10,8 +10,8 @@
 
 **Fix.** A process that is stopping sends its writes straight to the servers, and a handover that gets no answer is repeated. The guide runs HAProxy with `-W`. All 20 writes were then stored, and all 9,272 that were sent during 126 reloads.
 
-Under such load the old process still sometimes ends with a segmentation fault, as it did before. We did not find out why, and saw no write lost by it.
+Under such load the old process still sometimes ends with a segmentation fault, as it did before. Its core dumps show that it is then in `deinit`, after its last connection has ended.
 
-**Cost.** One more buffer for each write of an encoder. The configuration must be printed again. A stopping process may [make no second attempt](bug-stopping-haproxy-skips-retry.md) if a server fails just then.
+**Cost.** One more buffer for each write of an encoder. The configuration must be printed again. A stopping process could at first [make no second attempt](bug-stopping-haproxy-skips-retry.md) if a server failed just then.
 
 **Test.** `a_write_that_is_arriving_outlasts_a_graceful_stop`. The second cause depends on timing, and has no test.

@@ -6,8 +6,18 @@
 
 **Cause.** The spool is in memory.
 
-**Fix.** It is open, and no spool on disk was tried. That would not save the stream, since ffmpeg stops when it cannot connect. A second encoder with its own front does.
+**Fix.** A front now stores its spool before any end that it can catch:
 
-**Cost.** None yet.
+| end | the spool |
+|---|---|
+| SIGTERM or SIGINT | is stored, as it was before. |
+| SIGHUP, as when its terminal closes | was lost, and is now stored. Under `nohup` the front runs on. |
+| a panic | was lost. Now only that task ends, and the front stores the other writes and exits with 1. |
+| a second SIGTERM or SIGINT | is given up, as the operator has asked. |
+| SIGKILL, no memory, or a failed machine | is lost. This is open. |
 
-**Test.** `a_spooled_segment_outlives_its_front`, an expected failure.
+Only a spool on disk could outlast those, and none was tried. It would not save the stream, since ffmpeg stops when it cannot connect. A second encoder with its own front does.
+
+**Cost.** After a panic, the front works for a while beside a broken invariant.
+
+**Tests.** `a_front_whose_terminal_closes_stores_its_spool_first`, `a_process_that_outlives_a_panic_is_told_of_it`, and the expected failure `a_spooled_segment_outlives_its_front`. We know no request that makes a real front panic.

@@ -7,6 +7,7 @@
 **Cause.** A worker that stops closes its idle connections.
 
 **Fix.** It is open. nginx 1.22 has no setting for that, and cannot pass some connections of a port on as TCP. HAProxy and a front keep the connection.
+With `keepalive_min_timeout 60s`, nginx 1.31.1 kept ffmpeg 5.1's connections and lost nothing; without it, 9 objects. Version 1.22 does not start with that line, and a file cannot depend on the version, so ours has it as a comment.
 
 **Cost.** None yet.
 

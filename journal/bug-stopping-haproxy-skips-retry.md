@@ -1,6 +1,4 @@
-# HAProxy may make no second attempt while it is being stopped or reloaded
-
-HAProxy still does this, unless its file is printed with `--front`. It then passes encoders' connections to [a front](front.md).
+# HAProxy made no second attempt while it was being stopped or reloaded
 
 **How it shows.** An encoder's write is arriving when HAProxy is reloaded or stopped gracefully. The encoder hangs up after its last byte, as ffmpeg does, and the server that gets the write fails before it has stored it.
 HAProxy may then not send it to another. It was never acknowledged, but an encoder does not look.
@@ -10,8 +8,9 @@ HAProxy may then not send it to another. It was never acknowledged, but an encod
 **What was tried.** To hand the write over all the same [lost it even with no server failing](bug-haproxy-reload-drops-writes.md). With an abstract socket in place of the port, HAProxy 2.6.12 crashed in a reload.
 A delay before forwarding made little difference.
 
-**Fix.** `shardwright front` needs no reload when the servers change, and at a stop it goes on repeating writes until its spool is empty.
+**Fix.** A process that is stopping hands the write to HAProxy's own front. That keeps its port until another front listens there, or HAProxy has ended.
+A front that a reload has replaced also takes the new file's servers, from its successor's command line. Before, a connection that outlasted the reload kept to the old ones.
 
-**Cost.** One more process beside each encoder.
+**Cost.** That front reads `/proc`. HAProxy 3.3 cannot start one, and needs `--front`.
 
-**Tests.** `the_front_repeats_a_write_whose_server_fails_during_a_graceful_stop`, and `haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop`, which is an expected failure without a front.
+**Tests.** `haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop`, and `a_connection_that_outlasts_a_reload_of_haproxy_gets_the_new_files_servers`.

@@ -3,18 +3,30 @@
 //! A stop is graceful only towards clients and peers. Whatever was acknowledged is already durable,
 //! so to the disk every stop is a crash, and recovery is exercised at every start.
 
-use std::{io, panic, process};
+use std::{fs, future, io, panic, process};
 
 use rustix::fs::Mode;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit, umask};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::watch;
 
 /// Names the `cluster up` process that a server must not outlive.
 pub const PARENT_VARIABLE: &str = "SHARDWRIGHT_PARENT_PID";
 
 /// Readies this process to be a server. Call it on the main thread.
 pub fn prepare() {
-    abort_on_panic();
+    prepare_with(|| process::abort());
+}
+
+/// The same, for a process whose memory holds what no other has. It is told of a panic, and must then stop.
+pub fn prepare_to_outlive_panics() -> watch::Receiver<bool> {
+    let (sender, has_panicked) = watch::channel(false);
+    prepare_with(move || _ = sender.send(true));
+    has_panicked
+}
+
+fn prepare_with(stop: impl Fn() + Send + Sync + 'static) {
+    stop_on_panic(stop);
     raise_open_file_limit();
     #[cfg(target_os = "linux")]
     die_with_parent();
@@ -28,12 +40,12 @@ pub fn keep_files_private() {
 
 /// A panic is a broken invariant. Tokio would end one task and let the rest carry on without it,
 /// which is right only for one that concerns nothing but an HTTP connection.
-fn abort_on_panic() {
+fn stop_on_panic(stop: impl Fn() + Send + Sync + 'static) {
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |info| {
         report(info);
         if !info.location().is_some_and(shardwright_s3::is_panic_confined) {
-            process::abort();
+            stop();
         }
     }));
 }
@@ -65,13 +77,27 @@ fn die_with_parent() {
     }
 }
 
-/// SIGINT and SIGTERM.
-pub struct StopSignals([Signal; 2]);
+/// Catches SIGHUP, which comes when a terminal closes, and returns a wait for it. Under `nohup` it stays ignored.
+pub fn catch_hang_up() -> io::Result<impl Future<Output = ()>> {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let ignored = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    let is_fatal = ignored.is_some_and(|signals| signals & 1 == 0);
+    let caught = is_fatal.then(|| signal(SignalKind::hangup())).transpose()?;
+    Ok(async move {
+        match caught {
+            Some(mut hang_up) => _ = hang_up.recv().await,
+            None => future::pending().await,
+        }
+    })
+}
+
+/// SIGINT and SIGTERM, and how many have come.
+pub struct StopSignals([Signal; 2], usize);
 
 impl StopSignals {
     /// Catches both signals, so that they no longer end the process.
     pub fn catch() -> io::Result<StopSignals> {
-        Ok(StopSignals([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?]))
+        Ok(StopSignals([signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?], 0))
     }
 
     /// Waits for either.
@@ -81,6 +107,12 @@ impl StopSignals {
             _ = interrupt.recv() => {}
             _ = terminate.recv() => {}
         }
+        self.1 += 1;
+    }
+
+    /// How many [`StopSignals::next`] has seen.
+    pub fn count(&self) -> usize {
+        self.1
     }
 }
 
@@ -104,6 +136,19 @@ mod tests {
             "blocking task" => drop(runtime.block_on(runtime.spawn_blocking(fail))),
             _ => drop(std::thread::spawn(fail).join()),
         }
+    }
+
+    #[test]
+    fn a_process_that_outlives_a_panic_is_told_of_it() {
+        if std::env::var(PLACE_VARIABLE).is_ok() {
+            let has_panicked = prepare_to_outlive_panics();
+            assert!(!*has_panicked.borrow());
+            drop(std::thread::spawn(|| panic!("an invariant is broken")).join());
+            return assert!(*has_panicked.borrow());
+        }
+        let mut child = process::Command::new(std::env::current_exe().unwrap());
+        child.arg("a_process_that_outlives_a_panic").env(PLACE_VARIABLE, "thread");
+        assert!(String::from_utf8_lossy(&child.output().unwrap().stdout).contains("ok. 1 passed"));
     }
 
     #[test]

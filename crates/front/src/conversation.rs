@@ -12,7 +12,7 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
-    Arrivals, CloseSignal, Host, Latest, Link, ObjectWrite, Silence, may_drop_body,
+    Arrivals, CloseSignal, Host, Latest, Link, Silence, may_drop_body,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
@@ -204,7 +204,7 @@ impl Conversation<'_> {
         predecessors: &mut Predecessors,
     ) -> (Recorder, Owed, oneshot::Receiver<()>) {
         let Conversation { gateway, link, silence, unanswered } = self;
-        let write = ObjectWrite::of(&parts, &gateway.domains);
+        let write = gateway.write_in(&parts);
         let is_spooled = write.is_some();
         let turn = link.note_request(write.as_ref());
         let is_pipelined = unanswered.fetch_add(1, Ordering::Relaxed) > 0;

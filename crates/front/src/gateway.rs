@@ -38,7 +38,7 @@ pub type Awaited = BoxFuture<'static, Reply<Pieces>>;
 
 /// What all connections share.
 pub struct Gateway {
-    pub domains: Vec<String>,
+    domains: Vec<String>,
     pub order: Arc<Order>,
     /// See [`crate::Options::is_balancers`].
     pub is_balancers: bool,
@@ -81,6 +81,13 @@ impl Gateway {
             failed_writes: AtomicU64::new(0),
             warnings: Mutex::new((Instant::now(), 0)),
         }
+    }
+
+    /// The write that a request is, if it is to be spooled. A balancer's front repeats only what that would.
+    pub fn write_in(&self, head: &Parts) -> Option<ObjectWrite> {
+        let is_part = head.uri.query().is_some_and(|query| query.contains("uploadId"));
+        let may_repeat = !self.is_balancers || credentials::has_token(head) && !is_part;
+        ObjectWrite::of(head, &self.domains).filter(|_| may_repeat)
     }
 
     /// The answer to a request that no server is asked about.
@@ -148,7 +155,8 @@ impl Gateway {
             gateway.count(&place, &reply);
             reply.map(download::whole)
         });
-        (recorder, stored.map(|reply| reply.expect("a panic ends the process")).boxed())
+        let panicked = |_| Reply::unavailable("the front has failed").map(download::whole);
+        (recorder, stored.map(move |reply| reply.unwrap_or_else(panicked)).boxed())
     }
 
     /// Waits for as long as a client may be silent. An encoder that is held back on one connection falls

@@ -22,6 +22,7 @@ mod http1;
 mod ids;
 mod order;
 mod reply;
+mod ring;
 mod servers;
 mod spool;
 mod tape;
@@ -53,6 +54,7 @@ pub struct Options {
     /// What tells this front from those on other machines. It is one word, and outlasts a restart.
     pub name: String,
     /// The servers' addresses, as the operator lists them. It is asked again every second.
+    /// Each may end with `#` and the server's `id` in HAProxy's file.
     pub listing: Addresses,
     /// How to reach the servers. Its key is used only to ask for their status, and may be empty.
     pub config: Config,

@@ -14,6 +14,8 @@ use shardwright_client::membership::{self, Reported};
 use shardwright_client::{Config, Endpoint, Error, KeyRouter, Routed};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::ring::{self, Points};
+
 /// A server that has not answered a health check for this long is silent.
 const SILENCE: Duration = Duration::from_millis(500);
 /// The check goes on for this long, since a distant server may need it.
@@ -59,11 +61,14 @@ struct Members {
     servers: Vec<(String, Arc<Server>)>,
     preferred: usize,
     router: KeyRouter,
+    /// The indexes of those that have ids in HAProxy's file.
+    ring: Vec<(usize, Points)>,
 }
 
 impl Servers {
     pub fn new(config: Config) -> Servers {
-        let members = Members { servers: Vec::new(), preferred: 0, router: KeyRouter::new([]) };
+        let router = KeyRouter::new([]);
+        let members = Members { servers: Vec::new(), preferred: 0, router, ring: Vec::new() };
         // Health checks find a server that has failed. A request itself may take any time.
         let config = config.with_timeout(Duration::MAX);
         Servers { config, vain_copies: Mutex::default(), members: RwLock::new(members) }
@@ -75,16 +80,18 @@ impl Servers {
             return Err(Error::Invalid("no server is listed".into()));
         }
         let known: BTreeMap<_, _> = self.members.read().servers.iter().cloned().collect();
-        let mut servers = Vec::new();
-        for address in preferred.iter().chain(spares) {
+        let (mut servers, mut ring) = (Vec::new(), Vec::new());
+        for listed in preferred.iter().chain(spares) {
+            let (address, id) = listed.split_once('#').unwrap_or((listed, ""));
+            ring.extend(id.parse().map(|id| (servers.len(), Points::of(id))));
             let server = match known.get(address) {
                 Some(server) => server.clone(),
                 None => Server::new(Endpoint::new(address, &self.config)?),
             };
-            servers.push((address.clone(), server));
+            servers.push((address.to_owned(), server));
         }
         let router = KeyRouter::new(servers.iter().map(|(_, server)| server.endpoint.address()));
-        *self.members.write() = Members { servers, preferred: preferred.len(), router };
+        *self.members.write() = Members { servers, preferred: preferred.len(), router, ring };
         Ok(())
     }
 
@@ -96,7 +103,7 @@ impl Servers {
         worst: Health,
         is_allowed: impl Fn(&Arc<Server>) -> bool,
     ) -> Option<(Arc<Server>, Routed)> {
-        let Members { servers, preferred, router } = &*self.members.read();
+        let Members { servers, preferred, router, ring } = &*self.members.read();
         let all = servers.len();
         let tiers = [
             (Health::Good, *preferred),
@@ -104,11 +111,17 @@ impl Servers {
             (Health::Unready, all),
             (Health::Silent, all),
         ];
+        let point = ring::point_of(path);
         let route = |(health, among)| {
-            router.route(path, |index| {
+            let is_usable = |index: usize| {
                 let (_, server) = &servers[index];
                 index < among && server.health() == health && is_allowed(server)
-            })
+            };
+            let usable = ring.iter().filter(|&&(index, _)| is_usable(index));
+            match usable.min_by_key(|(_, points)| points.distance_to(point)) {
+                Some(&(nearest, _)) => router.route(path, |index| index == nearest),
+                None => router.route(path, is_usable),
+            }
         };
         let routed = tiers.into_iter().filter(|&(health, _)| health <= worst).find_map(route)?;
         Some((servers[routed.server].1.clone(), routed))

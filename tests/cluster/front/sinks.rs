@@ -1,10 +1,11 @@
 //! Clients like GStreamer's `souphttpclientsink`, which sends a stream in many puts.
 
+use anyhow::Context;
 use tokio::io::AsyncReadExt;
 
 use super::Origin;
 use crate::harness::front::send_to;
-use crate::harness::{BUCKET, Clocks, Cluster, shardwright, succeeds};
+use crate::harness::{BUCKET, Clocks, Cluster, expect_failure, shardwright, succeeds};
 
 /// A piece of the stream `abc` or `ABC`, with or without its one byte.
 fn request(name: &str, credential: &str, piece: char, has_body: bool) -> String {
@@ -63,6 +64,18 @@ async fn two_sinks_with_one_token_do_not_mix_their_streams_after_a_silence() {
     clocks.set(0, 120);
     assert_eq!([put('A').await, put('b').await], [200, 412]);
     assert_eq!(cluster.client().get(BUCKET, "live/key").await.unwrap().unwrap().bytes, "A");
+}
+
+/// These are the very requests of two sinks that run together, the first of which sends `aB`.
+#[tokio::test]
+async fn a_sink_that_is_run_again_with_its_token_stores_a_longer_stream() {
+    let origin = Origin::new("").await;
+    let token = bearer(&origin.token);
+    let put = async |piece| send(&origin.front.address, &request("key", &token, piece, true)).await;
+    assert_eq!([put('a').await, put('A').await], [200, 200]);
+    let status = put('B').await;
+    let verdict = (origin.stored("key").await.unwrap() == "AB").then_some(());
+    expect_failure("rerun-sink-is-refused", "it got 412", verdict.context(format!("it got {status}")));
 }
 
 #[tokio::test]

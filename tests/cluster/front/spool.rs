@@ -1,5 +1,8 @@
 //! Writes whose encoders have hung up.
 
+use std::fs;
+use std::process::Command;
+
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_api::Refusal;
@@ -243,4 +246,27 @@ async fn a_spooled_segment_outlives_its_front() {
     origin.cluster.recovered().await;
     let verdict = origin.stored("1.ts").await.map(drop).context("the segment is missing");
     expect_failure("killed-front-loses-its-spool", "the segment is missing", verdict);
+}
+
+#[tokio::test]
+async fn a_front_whose_terminal_closes_stores_its_spool_first() {
+    let mut origin = Origin::new("").await;
+    // The tests themselves may run under `nohup`.
+    let mut command = Command::new("env");
+    command.arg("--default-signal=HUP").arg(shardwright("").get_program());
+    command.args(["front", "--cluster"]).arg(origin.cluster.site.dir());
+    origin.front.process.stop(Signal::TERM).await;
+    fs::remove_file(origin.cluster.site.path("front.log")).unwrap();
+    origin.front = Front::run(&origin.cluster.site, &mut command).await;
+
+    let all = origin.cluster.all();
+    origin.cluster.kill(&all);
+    drop(origin.send(&origin.put("1.ts", b"frames")).await);
+    origin.front.until("spooled_writes", 1).await;
+    // systemd ends a login's processes with both.
+    origin.front.process.signal(Signal::HUP);
+    origin.front.process.signal(Signal::TERM);
+    origin.cluster.start(&all);
+    assert!(origin.front.process.exit().await.success());
+    assert_eq!(origin.stored("1.ts").await.unwrap(), "frames");
 }

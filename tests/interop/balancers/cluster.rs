@@ -11,7 +11,7 @@ use shardwright_client::Client;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{Balancer, Program, with_each_program};
+use super::{Balancer, LAST, Program, with_each_program};
 use crate::aws::require;
 use crate::harness::{
     BUCKET, Clocks, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds, tls,
@@ -130,7 +130,7 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program
                 &balancer.url(&format!("/{BUCKET}/live/{number}")),
             );
             let (status, answer) =
-                request.header(&token).chunked(["first", ""][number % 2]).send().await;
+                request.header(&token).header(LAST).chunked(["first", ""][number % 2]).send().await;
             assert_eq!(status / 100, 2, "{answer}");
             client.put(BUCKET, &format!("live/{number}"), "second").await.unwrap();
         };
@@ -202,7 +202,7 @@ async fn playlists_are_taken_after_the_balancers_clock_is_set_back(program: Prog
     succeed(&put).await.unwrap();
 
     clocks.set(0, -7200);
-    let other = put.replace("index", "other").replace("connection: close\r\n", "");
+    let other = put.replace("index", "other").replace("connection: close", "via: 1.1 proxy");
     succeed(&(other + &put)).await.unwrap();
 }
 
@@ -228,7 +228,7 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     let url = format!("https://{}/{BUCKET}/live//a/./b%20c%252F", balancer.address);
     let put = Request::new("PUT", &url).header(&format!("Authorization: Bearer {token}"));
-    let (status, body) = put.chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
+    let (status, body) = put.header(LAST).chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
     assert_eq!(status, 200, "{body}");
     assert!(
         client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap().bytes == vec![7; 9 * MIB]

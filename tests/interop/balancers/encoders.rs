@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
-use super::{Balancer, Program, with_each_program};
+use super::{Balancer, LAST, Program, with_each_program};
 use crate::encoders::{Studio, ffmpeg};
 use crate::harness::front::{Front, send_to};
 use crate::harness::streams::{Broadcast, Viewer};
@@ -77,7 +77,7 @@ async fn haproxy_passes_ffmpegs_connections_to_its_front() {
 }
 
 /// A cluster, and a token for `live/`, which is streamed and open.
-async fn small_cluster_of(servers: usize) -> (Cluster, String) {
+pub async fn small_cluster_of(servers: usize) -> (Cluster, String) {
     let cluster = Cluster::new(servers).await;
     let run = async |words: String| {
         succeeds(shardwright(&words).arg("--cluster").arg(cluster.site.dir())).await
@@ -108,7 +108,7 @@ async fn odd_requests_do_what_they_say_and_harm_no_other_write(program: Program)
     };
     let encoders = join_all((0..4).map(async |number| {
         for _ in 0..5 {
-            let put = Request::new("PUT", &url(number)).header(&bearer);
+            let put = Request::new("PUT", &url(number)).header(&bearer).header(LAST);
             assert_eq!(put.chunked(vec![7; 2 * MIB]).send().await.0, 200);
         }
     }));
@@ -161,7 +161,7 @@ async fn a_read_of_any_object_leaves_a_frozen_server() {
 async fn haproxy_takes_an_upload_that_lasts_over_a_minute() {
     let (cluster, token) = small_cluster_of(1).await;
     let balancer = Balancer::start(Program::Haproxy, &cluster.site, 1, "").await;
-    let mut upload = Broadcast::begin(&balancer.address, &token, "live/show.ts", "").await;
+    let mut upload = Broadcast::begin(&balancer.address, &token, "live/show.ts", &format!("{LAST}\r\n")).await;
     for _ in 0..63 {
         upload.send(b"x").await;
         sleep(Duration::from_secs(1)).await;

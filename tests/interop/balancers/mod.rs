@@ -3,6 +3,7 @@
 
 mod cluster;
 mod encoders;
+mod order;
 mod repeats;
 mod scripted;
 mod streams;
@@ -21,6 +22,9 @@ use self::scripted::TOKEN;
 use crate::aws::require;
 use crate::harness::front::Front;
 use crate::harness::{Clocks, Process, Site, eventually, shardwright, succeeds};
+
+/// ffmpeg says this by default. HAProxy carries such a write itself, and leaves any other to its front.
+const LAST: &str = "Connection: close";
 
 #[derive(Clone, Copy, PartialEq)]
 enum Program {
@@ -130,6 +134,17 @@ impl Balancer {
         let probe = format!("{put}\r\nhost: h\r\n\r\n{get}\r\nhost: h\r\n\r\n");
         eventually("HAProxy's front", async || {
             ensure!(answer_to(&self.address, &probe).await.contains("spool_bytes"));
+            Ok(())
+        })
+        .await;
+    }
+
+    /// Having started its worker, HAProxy's master blocks its signals, runs itself anew, and drops those that came.
+    async fn until_master_takes_signals(&self) {
+        let read = |name| fs::read(format!("/proc/{}/{name}", self.process.pid()));
+        eventually("HAProxy's master", async || {
+            ensure!(String::from_utf8_lossy(&read("environ")?).contains("HAPROXY_MWORKER_WAIT_ONLY"));
+            ensure!(String::from_utf8(read("status")?)?.contains("SigBlk:\t0000000000000000"));
             Ok(())
         })
         .await;

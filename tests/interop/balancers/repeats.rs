@@ -1,16 +1,19 @@
 //! Writes that need a second attempt, or whose encoder has gone, before [stand-in servers](super::scripted).
 
+use std::fs;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use super::scripted::{Stage, TOKEN, begin_write, stop_gracefully};
+use super::encoders::answer_to;
+use super::scripted::{SIGNATURE, Stage, TOKEN, begin_write, stop_gracefully};
 use super::{Program, with_each_program};
 use crate::harness::front::send_to;
-use crate::harness::{PATIENCE, expect_failure, within};
+use crate::harness::{PATIENCE, Request, eventually, expect_failure, within};
 
 const WRITES: usize = 20;
 /// What ffmpeg says with `-http_persistent`.
@@ -82,23 +85,73 @@ async fn a_persistent_ffmpeg_outlasts_a_graceful_stop_of_haproxy_whose_front_the
 }
 
 #[tokio::test]
+async fn a_connection_that_outlasts_a_reload_of_haproxy_gets_the_new_files_servers() {
+    let stage = Stage::new(Program::Haproxy, &[]).await;
+    stage.balancer.until_own_front_is_used().await;
+    let mut encoder = pipeline(&stage, "/b/key", PERSISTENT).await;
+    have_arrived(&stage, "/b/key", WRITES, PATIENCE).await.unwrap();
+
+    let removed = stage.servers_of("/b/key")[0];
+    let address = |id: usize| format!("127.0.0.1:{}", stage.site.port() + id as u16);
+    let path = stage.site.path("balancer.conf");
+    let file = fs::read_to_string(&path).unwrap();
+    fs::write(&path, file.replace(&address(removed), &address(usize::from(removed == 0)))).unwrap();
+    stage.balancer.until_master_takes_signals().await;
+    stage.balancer.process.signal(Signal::USR2);
+    eventually("the server to be left out", async || {
+        let before = stage.servers_of("/b/key").len();
+        encoder.write_all(&puts("/b/key", PERSISTENT)).await.unwrap();
+        have_arrived(&stage, "/b/key", before + WRITES, PATIENCE).await.unwrap();
+        ensure!(!stage.servers_of("/b/key")[before..].contains(&removed));
+        Ok(())
+    })
+    .await;
+    drop(encoder);
+    stage.balancer.until_logged("front: stopped").await;
+}
+
+#[tokio::test]
+async fn haproxy_and_its_front_agree_on_a_keys_server() {
+    let stage = Stage::new(Program::Haproxy, &[]).await;
+    stage.balancer.until_own_front_is_used().await;
+    let mut agreed = 0;
+    for path in (0..100).map(|number| format!("/b/{number}.ts")) {
+        let by_front = Request::new("PUT", &stage.balancer.url(&path)).header(TOKEN).send().await;
+        agreed += usize::from(by_front == stage.request("PUT", &path).header(TOKEN).send().await);
+    }
+    // Either may leave out a server that is slow. By chance alone they would agree on 20.
+    assert!(agreed >= 80, "{agreed}");
+}
+
+#[tokio::test]
+async fn haproxy_repeats_no_signed_write_on_a_connection_that_it_has_passed_on() {
+    let stage = Stage::new(Program::Haproxy, &[]).await;
+    stage.balancer.until_own_front_is_used().await;
+    let first = format!("DELETE /b/first HTTP/1.1\r\nhost: h\r\n{TOKEN}");
+    let second = format!("DELETE /b/fatal/signed HTTP/1.1\r\nhost: h\r\n{SIGNATURE}");
+    let rest = "x-amz-date: 20270101T000000Z\r\nconnection: close";
+    let both = format!("{first}\r\n\r\n{second}\r\n{rest}\r\n\r\n");
+    assert!(answer_to(&stage.balancer.address, &both).await.contains("HTTP/1.1 503"));
+    assert_eq!(stage.servers_of("/b/fatal/signed").len(), 1);
+}
+
+#[tokio::test]
 async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up() {
-    for stage in [Stage::new(Program::Front, &[]).await, Stage::with_front(Program::Haproxy).await]
-    {
+    let bare = Stage::new(Program::Haproxy, &[]).await;
+    bare.balancer.until_own_front_is_used().await;
+    for stage in [bare, Stage::new(Program::Front, &[]).await, Stage::with_front(Program::Haproxy).await] {
         pipeline(&stage, "/b/pipelined", "").await;
         have_arrived(&stage, "/b/pipelined", WRITES, PATIENCE).await.unwrap();
     }
 }
 
 #[tokio::test]
-async fn a_balancer_by_itself_passes_on_any_clients_pipelined_writes() {
-    for program in [Program::Haproxy, Program::Nginx] {
-        let stage = Stage::new(program, &[]).await;
-        pipeline(&stage, "/b/pipelined", "").await;
-        have_arrived(&stage, "/b/pipelined", 1, PATIENCE).await.unwrap();
-        let verdict = have_arrived(&stage, "/b/pipelined", WRITES, MOMENT).await;
-        expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
-    }
+async fn nginx_passes_on_any_clients_pipelined_writes() {
+    let stage = Stage::new(Program::Nginx, &[]).await;
+    pipeline(&stage, "/b/pipelined", "").await;
+    have_arrived(&stage, "/b/pipelined", 1, PATIENCE).await.unwrap();
+    let verdict = have_arrived(&stage, "/b/pipelined", WRITES, MOMENT).await;
+    expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
 }
 
 async fn pipeline(stage: &Stage, path: &str, headers: &str) -> TcpStream {
@@ -131,18 +184,22 @@ async fn haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop() {
     repeats_while_stopping(&stage, Program::Haproxy, PATIENCE).await.unwrap();
 
     let stage = Stage::new(Program::Haproxy, &[]).await;
-    let verdict = repeats_while_stopping(&stage, Program::Haproxy, MOMENT).await;
-    expect_failure("stopping-haproxy-skips-retry", "writes were sent", verdict);
+    stage.balancer.until_own_front_is_used().await;
+    repeats_while_stopping(&stage, Program::Haproxy, PATIENCE).await.unwrap();
 }
 
 async fn repeats_while_stopping(stage: &Stage, program: Program, time: Duration) -> Result<()> {
-    let paths = Vec::from_iter((0..40).map(|number| format!("/b/fatal/{number}")));
+    let paths = Vec::from_iter((0..60).map(|number| format!("/b/fatal/{number}")));
     let mut encoders = Vec::new();
     for path in &paths {
         encoders.push(begin_write(stage, path).await);
     }
     stop_gracefully(stage, program).await;
-    for mut encoder in encoders {
+    for (number, mut encoder) in encoders.into_iter().enumerate() {
+        if number == 40 {
+            // A front that was told to stop has closed its port by then.
+            sleep(MOMENT).await;
+        }
         // Like ffmpeg, each goes at once.
         _ = encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await;
     }

@@ -13,12 +13,12 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{Balancer, Program, with_each_program};
+use super::{Balancer, LAST, Program, with_each_program};
 use crate::harness::{KIB, MIB, Request, Site, eventually};
 
 const SERVERS: usize = 5;
 pub const TOKEN: &str = "Authorization: Bearer token";
-const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key/20270101/r/s3/aws4_request, \
+pub const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key/20270101/r/s3/aws4_request, \
     SignedHeaders=host, Signature=0";
 
 with_each_program!(
@@ -111,7 +111,7 @@ pub struct Stage {
     pub balancer: Balancer,
     _front: Option<Balancer>,
     record: Arc<Mutex<Record>>,
-    site: Site,
+    pub site: Site,
 }
 
 impl Stage {
@@ -151,7 +151,9 @@ impl Stage {
     }
 
     pub fn request(&self, method: &str, path: &str) -> Request {
-        Request::new(method, &self.balancer.url(path)).header("x-amz-date: 20270101T000000Z")
+        let request = Request::new(method, &self.balancer.url(path));
+        let request = request.header("x-amz-date: 20270101T000000Z");
+        if method == "GET" { request } else { request.header(LAST) }
     }
 
     pub fn servers_of(&self, path: &str) -> Vec<usize> {
@@ -352,7 +354,7 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Pro
     // The larger does not fit in HAProxy's buffer, so it is passed on before it has ended.
     for bytes in [KIB, 3000 * KIB].repeat(10) {
         let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
-        let start = format!("{head}\r\n\r\n{bytes:x}\r\n{}\r\n", "x".repeat(bytes));
+        let start = format!("{head}\r\n{LAST}\r\n\r\n{bytes:x}\r\n{}\r\n", "x".repeat(bytes));
         encoder.write_all(start.as_bytes()).await.unwrap();
         sleep(Duration::from_millis(50)).await;
         encoder.shutdown().await.unwrap();
@@ -377,16 +379,15 @@ pub async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
 
 /// A reload stops the old process in this way.
 pub async fn stop_gracefully(stage: &Stage, program: Program) {
+    if program == Program::Haproxy {
+        stage.balancer.until_master_takes_signals().await;
+    }
     stage.balancer.process.signal(match program {
         Program::Haproxy => Signal::USR1,
         Program::Nginx => Signal::QUIT,
         Program::Front => Signal::TERM,
     });
     eventually("the port to close", async || {
-        // HAProxy's master misses a signal that comes just after its worker has started.
-        if program == Program::Haproxy {
-            stage.balancer.process.signal(Signal::USR1);
-        }
         ensure!(TcpStream::connect(&stage.balancer.address).await.is_err());
         Ok(())
     })

@@ -4,17 +4,16 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
 use shardwright_bench::parse_bytes;
+use shardwright_client::membership::Addresses;
 use shardwright_front::{MIN_SPOOL_BYTES, Options};
 use shardwright_s3::{Https, Limits};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tracing::info;
 
+use super::beside::Beside;
 use super::config::default_domains;
 use super::logging::{self, LogFormat, LogLevel};
 use super::port::ReservedPort;
@@ -23,7 +22,6 @@ use crate::process;
 
 /// A client's connection takes one file, and each attempt at its request another.
 const FILES_PER_CLIENT: usize = 4;
-const LOOK_PERIOD: Duration = Duration::from_millis(200);
 
 /// The options of `front`.
 #[derive(clap::Args)]
@@ -47,10 +45,9 @@ pub struct Args {
     /// Log one JSON object a line.
     #[arg(long)]
     log_json: bool,
-    /// For HAProxy's file: share the port with the front that a reload starts, and stop when one of these
-    /// processes has ended.
-    #[arg(long, hide = true, value_name = "PID,…", value_delimiter = ',', value_parser = clap::value_parser!(i32).range(1..))]
-    beside: Vec<i32>,
+    /// For HAProxy's file: the shell that runs this front, and HAProxy's master.
+    #[arg(long, hide = true, value_name = "PID,PID", value_delimiter = ',')]
+    beside: Vec<u32>,
     #[command(flatten)]
     connect: Connect,
 }
@@ -60,12 +57,21 @@ pub fn run(args: Args) -> Result<()> {
     let Args { listen, spool: spool_bytes, cert, key, domains, log_json, beside, connect } = args;
     ensure!(spool_bytes >= MIN_SPOOL_BYTES, "--spool must be at least {MIN_SPOOL_BYTES} bytes");
     let https = cert.map(|cert| Https::load(&cert, key.as_ref().unwrap_or(&cert))).transpose()?;
-    let (_, config) = connect.resolve_keyless()?;
+    let (endpoints, config) = connect.resolve_keyless()?;
     logging::start(if log_json { LogFormat::Json } else { LogFormat::Text }, LogLevel::Info);
-    process::prepare();
+    let has_panicked = process::prepare_to_outlive_panics();
+    let beside = match beside[..] {
+        [] => None,
+        [shell, master] => Some(Beside { shell, master, listen: listen.clone() }),
+        _ => bail!("--beside takes two processes"),
+    };
+    let listing: Addresses = match beside.clone() {
+        Some(beside) => beside.listing(endpoints),
+        None => Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0)),
+    };
     let options = Options {
         name: machine_name(),
-        listing: Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0)),
+        listing,
         config,
         domains,
         spool_bytes,
@@ -73,19 +79,20 @@ pub fn run(args: Args) -> Result<()> {
             .connections
             .min(process::open_file_limit() / FILES_PER_CLIENT),
         https,
-        is_balancers: !beside.is_empty(),
+        is_balancers: beside.is_some(),
     };
-    ManuallyDrop::new(tokio::runtime::Runtime::new()?).block_on(serve(&listen, &beside, options))
+    let serving = serve(&listen, beside, options, has_panicked);
+    ManuallyDrop::new(tokio::runtime::Runtime::new()?).block_on(serving)
 }
 
-async fn until_one_ends(processes: &[i32]) {
-    let has_ended = |pid| test_kill_process(pid) == Err(Errno::SRCH);
-    while !processes.iter().filter_map(|&pid| Pid::from_raw(pid)).any(has_ended) {
-        tokio::time::sleep(LOOK_PERIOD).await;
-    }
-}
-
-async fn serve(listen: &str, beside: &[i32], options: Options) -> Result<()> {
+/// Whatever ends a front, if that can be caught, it first stores what it holds.
+async fn serve(
+    listen: &str,
+    beside: Option<Beside>,
+    options: Options,
+    mut has_panicked: watch::Receiver<bool>,
+) -> Result<()> {
+    let hang_up = process::catch_hang_up()?;
     let mut signals = process::StopSignals::catch()?;
     let listener =
         ReservedPort::bind(listen, options.is_balancers).await.and_then(ReservedPort::open);
@@ -93,18 +100,33 @@ async fn serve(listen: &str, beside: &[i32], options: Options) -> Result<()> {
     info!(address = %listener.local_addr()?, spool_bytes = options.spool_bytes, "listening");
     let (stop, stopped) = oneshot::channel::<()>();
     let second_signal = async {
-        tokio::select! {
-            () = signals.next() => {}
-            () = until_one_ends(beside), if !beside.is_empty() => {}
-        }
+        let dismissal = async {
+            beside.as_ref()?.until_dismissed().await;
+            beside.as_ref()
+        };
+        let dismissed_by = tokio::select! {
+            () = signals.next() => None,
+            () = hang_up => None,
+            _ = has_panicked.changed() => None,
+            Some(haproxy) = dismissal => Some(haproxy),
+        };
         info!("stopping once the spool is empty; a second signal abandons it");
+        if let Some(haproxy) = dismissed_by {
+            tokio::select! {
+                () = signals.next() => {}
+                () = haproxy.until_relieved() => {}
+            }
+        }
         drop(stop);
-        signals.next().await;
+        while signals.count() < 2 {
+            signals.next().await;
+        }
     };
     tokio::select! {
         served = shardwright_front::serve(listener, options, async { _ = stopped.await }) => served?,
         () = second_signal => bail!("stopped at once, so the writes in the spool may be lost"),
     }
+    ensure!(!*has_panicked.borrow(), "stopped after a panic, having stored the other writes in the spool");
     info!("stopped");
     Ok(())
 }

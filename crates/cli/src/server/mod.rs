@@ -1,5 +1,6 @@
 //! The commands that set up and run servers.
 
+mod beside;
 mod bookmark;
 mod certificates;
 pub mod cluster;

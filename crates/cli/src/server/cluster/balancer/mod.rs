@@ -181,16 +181,19 @@ fn repeat_for_servers(template: &str, servers: &[ClusterNode]) -> String {
             text += line;
             continue;
         }
-        for ClusterNode { id, endpoint, .. } in servers {
-            // HAProxy numbers its servers from 1.
-            let number = u32::from(*id) + 1;
+        for server @ ClusterNode { id, endpoint, .. } in servers {
             text += &line
                 .replace("{id}", &id.to_string())
-                .replace("{number}", &number.to_string())
+                .replace("{number}", &number_of(server).to_string())
                 .replace("{endpoint}", endpoint);
         }
     }
     text
+}
+
+/// HAProxy numbers its servers from 1.
+fn number_of(server: &ClusterNode) -> u32 {
+    u32::from(server.id) + 1
 }
 
 /// A cluster that only this machine can reach must not be opened to others by default.

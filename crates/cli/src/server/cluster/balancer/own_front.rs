@@ -5,7 +5,7 @@ use std::env;
 use anyhow::Result;
 use shardwright_client::ClusterFile;
 
-use super::quoted;
+use super::{number_of, quoted};
 use crate::server::config::{Config, default_domains};
 
 /// Fills in the template's values for that front. It needs no key, so the file holds none.
@@ -19,7 +19,7 @@ pub(super) fn fill(template: &str, cluster: &ClusterFile, server_name: &str) -> 
     let authority = cluster.ca.as_deref().filter(|_| cluster.https).map(quoted);
     // A front verifies certificates by the servers' addresses, which HAProxy does not need them to have.
     let (scheme, check) = if cluster.https { ("https://", "health") } else { ("", "front") };
-    let endpoints = Vec::from_iter(cluster.endpoints().iter().map(|it| format!("{scheme}{it}")));
+    let endpoints = Vec::from_iter(cluster.nodes.iter().map(|it| format!("{scheme}{}#{}", it.endpoint, number_of(it))));
     Ok(template
         .replace("{binary}", binary.as_deref().unwrap_or("shardwright"))
         .replace(
