@@ -52,6 +52,10 @@ impl Host for Conversations {
         self.0.is_balancers && peer.is_loopback()
     }
 
+    fn is_holding_back(&self) -> bool {
+        self.0.spool.holds_back_proven()
+    }
+
     fn begin_closing(&self) {
         if !self.0.is_balancers {
             self.0.stopped_at.get_or_init(tokio::time::Instant::now);

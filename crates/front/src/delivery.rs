@@ -221,8 +221,15 @@ impl<'a> Delivery<'a> {
 
     /// Goes on with only one attempt, if the spool cannot keep the body and a sound server is taking it.
     fn make_room(&mut self) {
+        // One that began before its server recovered may be about to fail, so it is begun anew.
+        let may_be_doomed = |it: &Attempt| !it.server.had_recovered_by(it.began);
+        if self.tape.lacks_room() {
+            self.attempts.retain(|it| !(it.server.is_sound() && may_be_doomed(it)));
+            self.has_lost_track |= self.tape.can_end();
+        }
         let is_taking = |attempt: &Attempt| {
             attempt.server.is_sound()
+                && !may_be_doomed(attempt)
                 && (self.tape.is_proven() || !credentials::can_be_proven(self.head))
         };
         if let Some(at) = self.attempts.iter().position(is_taking)

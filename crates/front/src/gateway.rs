@@ -46,7 +46,7 @@ pub struct Gateway {
     pub is_leaving: AtomicBool,
     pub stopped_at: OnceLock<Instant>,
     servers: Arc<Servers>,
-    spool: Arc<Spool>,
+    pub spool: Arc<Spool>,
     writer: Writer,
     stops: StreamStops,
     stored_writes: AtomicU64,

@@ -196,6 +196,11 @@ impl Server {
         is_within(&self.passed_at, TRUSTED_FOR) && !is_within(&self.failed_at, RECOVERY)
     }
 
+    /// Whether it had recovered from its last failed health check by then.
+    pub fn had_recovered_by(&self, time: Instant) -> bool {
+        self.failed_at.lock().is_none_or(|at| at + RECOVERY <= time)
+    }
+
     pub fn note_answer(&self) {
         *self.heard_at.lock() = Some(Instant::now());
     }

@@ -134,9 +134,19 @@ impl Spool {
         let ledger = self.ledger.lock();
         ledger.held_back > 0 && ledger.is_moving(period)
     }
+
+    /// Whether any proven write is waiting for room.
+    pub fn holds_back_proven(&self) -> bool {
+        let ledger = self.ledger.lock();
+        ledger.held_back > ledger.unproven_held_back
+    }
 }
 
 impl Ledger {
+    fn is_jammed(&self) -> bool {
+        self.held_back > self.unproven_held_back && !self.is_moving(JAM)
+    }
+
     fn is_moving(&self, period: Duration) -> bool {
         self.moved_at.elapsed() < period
             || self.rooms.values().any(|room| room.is_leaving && room.has_room_for_segments())
@@ -227,12 +237,16 @@ impl Room {
             return false;
         }
         let ledger = self.spool.ledger.lock();
-        if ledger.held_back == ledger.unproven_held_back || ledger.is_moving(JAM) {
+        if !ledger.is_jammed() {
             return false;
         }
         let offered = ledger.rooms.iter().filter(|(_, room)| is_recent(room.offered_at));
         let largest = offered.map(|(&number, room)| (room.bytes, number)).max();
         largest.is_some_and(|(_, number)| number == self.number)
+    }
+
+    pub fn is_spool_jammed(&self) -> bool {
+        self.spool.ledger.lock().is_jammed()
     }
 
     pub fn release(&self) {

@@ -300,6 +300,13 @@ impl Tape {
         state.is_proven && !state.is_held_back
     }
 
+    /// Whether it is unfinished, and may have to be left to one attempt.
+    pub fn lacks_room(&self) -> bool {
+        let state = self.0.borrow();
+        let is_short = |room: &Arc<Room>| state.is_held_back || room.is_spool_jammed();
+        state.end.is_none() && state.room.as_ref().is_some_and(is_short)
+    }
+
     pub fn has_room(&self) -> bool {
         self.0.borrow().room.is_some()
     }

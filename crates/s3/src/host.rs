@@ -26,6 +26,11 @@ pub trait Host: Send + Sync + 'static {
         Box::new(())
     }
 
+    /// Whether it is leaving writes unread that it will store. None of its connections then makes way for a new one.
+    fn is_holding_back(&self) -> bool {
+        false
+    }
+
     /// Notes that the port is about to close.
     fn begin_closing(&self);
 

@@ -1,15 +1,19 @@
 //! Uploads that last for a whole show, and that the spool cannot keep.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Origin;
+use crate::harness::front::Front;
 use crate::harness::streams::{Broadcast, Viewer};
 use crate::harness::{
-    BUCKET, KIB, MIB, PATIENCE, Request, Value, eventually, shardwright, succeeds,
+    BUCKET, KIB, MIB, PATIENCE, Request, Site, Value, eventually, shardwright, succeeds,
 };
 
 impl Origin {
@@ -86,6 +90,51 @@ async fn an_outage_with_a_full_spool_cuts_no_silent_upload_and_reorders_no_write
     assert_eq!(origin.stored("audio.m4s").await.unwrap(), "onetwo");
     let versions = origin.logged().await.into_iter().filter(|(name, _)| name == "now.jpg");
     assert!(versions.map(|(_, size)| size - MIB).eq(0..VERSIONS));
+}
+
+/// A server that reads each request whole, and answers as it would have when that began.
+async fn answer_late(stream: TcpStream, is_serving: Arc<AtomicBool>) -> Option<()> {
+    let mut stream = BufReader::new(stream);
+    loop {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            stream.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
+        }
+        let status = if is_serving.load(Ordering::Relaxed) { 200 } else { 503 };
+        if let Some(length) = head.lines().find_map(|line| line.strip_prefix("content-length: ")) {
+            stream.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await.ok()?;
+            stream.read_exact(&mut vec![0; length.parse().unwrap()]).await.ok()?;
+        }
+        let answer = format!("HTTP/1.1 {status} -\r\ncontent-length: 0\r\n\r\n");
+        stream.write_all(answer.as_bytes()).await.ok()?;
+    }
+}
+
+#[tokio::test]
+async fn an_upload_is_not_left_to_an_attempt_that_began_in_an_outage() {
+    let (site, is_serving) = (Site::new(1).await, Arc::new(AtomicBool::new(false)));
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let command = format!("front --spool 1M --endpoints {}", server.local_addr().unwrap());
+    let front = Front::run(&site, &mut shardwright(&command)).await;
+    let state = is_serving.clone();
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = server.accept().await {
+            tokio::spawn(answer_late(stream, state.clone()));
+        }
+    });
+    let put = Request::new("PUT", &front.url("/b/show.ts")).header("Authorization: Bearer token");
+    let put = put.header(&format!("Content-Length: {}", 2 * MIB)).chunked(vec![7; 2 * MIB]);
+    let end_outage = async {
+        eventually("a failed health check", async || {
+            ensure!(front.log().contains("avoiding a server"));
+            Ok(())
+        })
+        .await;
+        // By then a check that was only slow has failed too.
+        sleep(Duration::from_secs(3)).await;
+        is_serving.store(true, Ordering::Relaxed);
+    };
+    assert_eq!(tokio::join!(put.send(), end_outage).0.0, 200);
 }
 
 #[tokio::test]

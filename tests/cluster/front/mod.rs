@@ -7,6 +7,10 @@ mod sinks;
 mod spool;
 mod strangers;
 
+use std::fs;
+use std::process::Command;
+
+use rustix::process::Signal;
 use shardwright_client::LogQuery;
 use tokio::net::TcpStream;
 
@@ -26,6 +30,16 @@ impl Origin {
         let mut create = shardwright(&format!("token create --bucket {BUCKET} --prefix live/"));
         let token = succeeds(create.arg("--cluster").arg(cluster.site.dir())).await.trim().into();
         Origin { front: Front::start(&cluster.site, options).await, cluster, token }
+    }
+
+    /// Replaces the front with one that another program runs.
+    async fn run_front_under(&mut self, program: &mut Command, options: &str) {
+        let site = &self.cluster.site;
+        self.front.process.stop(Signal::TERM).await;
+        fs::remove_file(site.path("front.log")).unwrap();
+        let front = shardwright(&format!("front {options} --cluster"));
+        program.arg(front.get_program()).args(front.get_args()).arg(site.dir());
+        self.front = Front::run(site, program).await;
     }
 
     fn put(&self, name: &str, value: &[u8]) -> Vec<u8> {

@@ -1,14 +1,14 @@
 //! Writes whose encoders have hung up.
 
-use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_api::Refusal;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Origin;
 use crate::harness::front::Front;
@@ -252,12 +252,7 @@ async fn a_spooled_segment_outlives_its_front() {
 async fn a_front_whose_terminal_closes_stores_its_spool_first() {
     let mut origin = Origin::new("").await;
     // The tests themselves may run under `nohup`.
-    let mut command = Command::new("env");
-    command.arg("--default-signal=HUP").arg(shardwright("").get_program());
-    command.args(["front", "--cluster"]).arg(origin.cluster.site.dir());
-    origin.front.process.stop(Signal::TERM).await;
-    fs::remove_file(origin.cluster.site.path("front.log")).unwrap();
-    origin.front = Front::run(&origin.cluster.site, &mut command).await;
+    origin.run_front_under(Command::new("env").arg("--default-signal=HUP"), "").await;
 
     let all = origin.cluster.all();
     origin.cluster.kill(&all);
@@ -269,4 +264,23 @@ async fn a_front_whose_terminal_closes_stores_its_spool_first() {
     origin.cluster.start(&all);
     assert!(origin.front.process.exit().await.success());
     assert_eq!(origin.stored("1.ts").await.unwrap(), "frames");
+}
+
+/// ffmpeg leaves each segment of a conversion to its kernel, and goes on to the next.
+#[tokio::test]
+async fn a_full_spool_loses_no_segment_though_more_wait_than_the_front_has_connections() {
+    const SEGMENTS: usize = 200;
+    let mut origin = Origin::new("").await;
+    origin.run_front_under(Command::new("prlimit").arg("--nofile=400"), "--spool 1M").await;
+    drop(origin.send(&origin.put("first", b"x")).await);
+    origin.front.until("stored_writes", 1).await;
+    let all = origin.cluster.all();
+    origin.cluster.kill(&all);
+    for number in 0..SEGMENTS {
+        drop(origin.send(&origin.put(&format!("{number}.ts"), &[7; 48 * KIB])).await);
+    }
+    // A connection that had to make way would be gone by then.
+    sleep(Duration::from_secs(3)).await;
+    origin.cluster.start(&all);
+    origin.front.until("stored_writes", SEGMENTS + 1).await;
 }
