@@ -3,8 +3,8 @@
 //! `hyper` reads its socket only when it has parsed all that it holds. So nothing lies behind a request once
 //! a read has found no bytes.
 
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hyper::HeaderMap;
 use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
@@ -16,7 +16,9 @@ const SHORT_BODY_BYTES: u64 = 32 << 10;
 
 #[derive(Default)]
 pub struct Backlog {
+    read_bytes: AtomicU64,
     has_bytes: AtomicBool,
+    wants_body: AtomicBool,
     is_in_long_body: AtomicBool,
     is_waiting: AtomicBool,
     is_last: AtomicBool,
@@ -24,9 +26,14 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// Notes whether a read of the socket has found bytes.
-    pub fn note_read(&self, has_bytes: bool) {
-        self.has_bytes.store(has_bytes, Relaxed);
+    /// Notes how many bytes a read of the socket has found.
+    pub fn note_read(&self, bytes: usize) {
+        self.read_bytes.fetch_add(bytes as u64, Relaxed);
+        self.has_bytes.store(bytes > 0, Relaxed);
+    }
+
+    pub fn read_bytes(&self) -> u64 {
+        self.read_bytes.load(Relaxed)
     }
 
     pub fn note_request(&self, headers: &HeaderMap, is_pipelined: bool) {
@@ -36,12 +43,24 @@ impl Backlog {
         let length = headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
         let is_long = length > Some(SHORT_BODY_BYTES) || headers.contains_key(EXPECT);
         self.is_in_long_body.store(is_long, Relaxed);
+        self.wants_body.store(false, Relaxed);
         self.is_last.store(says(b"close"), Relaxed);
         let is_persistent_ffmpeg = says(b"keep-alive") && is_agent(headers, FFMPEG);
         self.pipelines.store(is_pipelined || is_persistent_ffmpeg, Relaxed);
     }
 
+    /// Notes that the request waits for more of its body, until [`Backlog::note_body`].
+    pub fn note_body_wanted(&self) {
+        self.wants_body.store(true, Relaxed);
+    }
+
+    /// Whether the request waits for bytes that have not reached this server.
+    pub fn awaits_client(&self) -> bool {
+        self.wants_body.load(Relaxed) && !self.has_bytes.load(Relaxed)
+    }
+
     pub fn note_body(&self, received_bytes: u64, has_ended: bool) {
+        self.wants_body.store(false, Relaxed);
         if has_ended || received_bytes > SHORT_BODY_BYTES {
             self.is_in_long_body.store(!has_ended, Relaxed);
         }

@@ -12,9 +12,11 @@
 //! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
 //!   there only waiting reads help. It does not wait for a segment that can be read while it grows.
+//!
+//! Time alone ends none of those waits. A write [goes ahead](Patience) only of bytes that had not come before it.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -27,7 +29,7 @@ use hyper::{HeaderMap, Method, Request, Uri};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
@@ -48,8 +50,10 @@ const PLAYLIST_CACHING: &str = "max-age=1";
 const SEGMENT_CACHING: &str = "max-age=3600";
 /// Shaka Packager gives this type to everything that it sends.
 const DEFAULT_MEDIA_TYPE: &str = "application/octet-stream";
-/// The longest that a write waits for earlier ones. It outlasts an election.
-const MAX_QUEUE_WAIT: Duration = Duration::from_secs(15);
+/// How long a write waits for an earlier one that its client has not sent whole.
+const UNSENT_WAIT: Duration = Duration::from_secs(15);
+/// More than the kernels at both ends of a connection hold. What comes after so many bytes was sent later.
+const IN_FLIGHT_BYTES: u64 = 64 << 20;
 /// How often a write that waits looks whether an earlier one has begun to be streamed.
 const RECHECK: Duration = Duration::from_millis(50);
 /// The most earlier writes that a write looks at, and waits for. Its token has not been verified
@@ -125,6 +129,8 @@ struct Write {
     is_delete: bool,
     /// It is `None` if that is a front's, which does not pipeline.
     connection: Option<Arc<Connection>>,
+    /// The numbers of the writes that it waits for.
+    awaited: Mutex<Vec<u64>>,
 }
 
 impl Write {
@@ -159,6 +165,44 @@ impl Write {
             || may_name && !is_growing(&other.path)
             || may_be_behind && other.connection.as_ref().is_some_and(|it| it.backlog.may_exist())
     }
+}
+
+/// Decides which writes are no longer waited for, since they may never end.
+struct Patience {
+    began: Instant,
+    /// How much had been read of each awaited write's connection at first, by the write's number.
+    read_bytes: HashMap<u64, u64>,
+    has_passed_any: bool,
+}
+
+impl Patience {
+    fn passes(&mut self, other: &Write) -> bool {
+        let is_sent_later = other.connection.as_ref().is_none_or(|connection| {
+            let read_bytes = connection.backlog.read_bytes();
+            let at_first = *self.read_bytes.entry(other.turn.number).or_insert(read_bytes);
+            connection.backlog.awaits_client() || read_bytes > at_first + IN_FLIGHT_BYTES
+        });
+        let passes = is_sent_later && self.began.elapsed() >= UNSENT_WAIT;
+        self.has_passed_any |= passes;
+        passes
+    }
+}
+
+/// Whether one write may be waiting for another, through any others.
+fn may_await(writes: &BTreeMap<Ticket, Queued>, (token, from): Ticket, to: u64) -> bool {
+    let mut found = vec![from];
+    for at in 0..MAX_AWAITED {
+        let Some(&number) = found.get(at) else { return false };
+        let Some((write, _)) = writes.get(&(token, number)) else { continue };
+        for &awaited in write.awaited.lock().iter() {
+            if awaited == to || found.len() > MAX_AWAITED {
+                return true;
+            } else if !found.contains(&awaited) {
+                found.push(awaited);
+            }
+        }
+    }
+    true
 }
 
 struct QueueEntry<'a>(&'a Encoders, &'a Arrival, Ticket);
@@ -197,17 +241,18 @@ impl Encoders {
             runner
         });
         let connection = (!is_ordered).then(|| connection.clone());
-        let write = Arc::new(Write { token, turn, path, is_delete, connection });
+        let awaited = Mutex::default();
+        let write = Arc::new(Write { token, turn, path, is_delete, connection, awaited });
         self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, (token, turn.number));
         arrival.note_entered();
         let mut overtaker = None;
-        if !is_ordered && self.earlier(&write, is_growing).is_none_or(|earlier| !earlier.is_empty())
-        {
+        let follows = |other: &Write| write.follows(other, is_growing);
+        if !is_ordered && self.earlier(&write, follows).is_none_or(|earlier| !earlier.is_empty()) {
             let _counted = count_wait(request.headers());
             backlog.note_waiting(true);
-            let waited = timeout(MAX_QUEUE_WAIT, self.await_earlier(&write, is_growing)).await;
-            overtaker = runner.as_ref().filter(|_| waited.is_err());
+            let has_passed_any = self.await_earlier(&write, is_growing).await;
+            overtaker = runner.as_ref().filter(|_| has_passed_any);
             backlog.note_waiting(false);
         }
         if let Some(delete) = overtaker.filter(|_| is_delete) {
@@ -231,12 +276,16 @@ impl Encoders {
     }
 
     /// A write that ends may have had another behind it on its connection, so this looks again.
-    async fn await_earlier(&self, write: &Write, is_growing: IsGrowing<'_>) {
+    /// Says whether it may be going ahead of any.
+    async fn await_earlier(&self, write: &Write, is_growing: IsGrowing<'_>) -> bool {
+        let mut patience =
+            Patience { began: Instant::now(), read_bytes: HashMap::new(), has_passed_any: false };
         loop {
             self.arrivals.read_before(write.turn.before).await;
-            let Some(earlier) = self.earlier(write, is_growing) else { continue };
+            let follows = |other: &Write| write.follows(other, is_growing) && !patience.passes(other);
+            let Some(earlier) = self.earlier(write, follows) else { continue };
             if earlier.is_empty() {
-                return;
+                return patience.has_passed_any;
             }
             let ended = async {
                 for mut write in earlier {
@@ -251,17 +300,23 @@ impl Encoders {
     fn earlier(
         &self,
         write @ &Write { token, turn, .. }: &Write,
-        is_growing: IsGrowing<'_>,
+        mut follows: impl FnMut(&Write) -> bool,
     ) -> Option<Vec<watch::Receiver<()>>> {
         let writes = self.writes.lock();
         if !self.arrivals.is_read_before(turn.before) {
             return None;
         }
-        let own = writes.range((token, 0)..(token, turn.before)).rev().take(MAX_SEARCHED);
-        let earlier = own.filter(|((_, number), (other, _))| {
-            *number != turn.number && write.follows(other, is_growing)
-        });
-        Some(earlier.take(MAX_AWAITED).map(|(_, (_, ended))| ended.subscribe()).collect())
+        let lower = writes.range((token, 0)..(token, turn.number)).rev();
+        let higher = writes.range((token, turn.number)..(token, turn.before)).skip(1);
+        let (numbers, ends) = (lower.chain(higher).take(MAX_SEARCHED))
+            .filter(|(_, (other, _))| follows(other))
+            .take(MAX_AWAITED)
+            // Every cycle has a wait for a higher number, which is one where the order is not known.
+            .filter(|&(&other, _)| other.1 < turn.number || !may_await(&writes, other, turn.number))
+            .map(|((_, number), (_, ended))| (*number, ended.subscribe()))
+            .unzip();
+        *write.awaited.lock() = numbers;
+        Some(ends)
     }
 }
 

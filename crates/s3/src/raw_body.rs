@@ -151,6 +151,7 @@ impl RawBody {
             return Ok(None);
         }
         self.awaits_continue = false;
+        self.connection.backlog.note_body_wanted();
         let frame = poll_fn(|cx| {
             let polled = Pin::new(&mut self.body).poll_frame(cx);
             if polled.is_pending() && self.place.is_none() {

@@ -151,7 +151,7 @@ impl AsyncRead for Socket<'_> {
         {
             // A task that has used up its time has not looked.
             if tokio::task::coop::has_budget_remaining() {
-                self.connection.backlog.note_read(false);
+                self.connection.backlog.note_read(0);
             }
             if !self.held.is_empty() {
                 ready!(self.quiet.get_or_insert_with(|| Box::pin(sleep(QUIET))).as_mut().poll(cx));
@@ -160,7 +160,7 @@ impl AsyncRead for Socket<'_> {
             }
             return Poll::Pending;
         }
-        self.connection.backlog.note_read(buffer.filled().len() > filled);
+        self.connection.backlog.note_read(buffer.filled().len() - filled);
         if buffer.filled().len() > filled {
             arrival.note_bytes();
         }

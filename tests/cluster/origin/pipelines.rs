@@ -1,29 +1,110 @@
 //! An encoder's writes that lie behind one another on a connection keep their place among its others.
 
+use std::time::Duration;
+
 use anyhow::ensure;
 use shardwright_client::LogQuery;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::time::{sleep, timeout};
 
 use super::run;
 use crate::harness::front::{ffmpegs_put, send_to};
-use crate::harness::{BUCKET, Cluster, eventually};
+use crate::harness::{BUCKET, Cluster, PATIENCE, Shim, eventually};
 
 const SEGMENTS: usize = 60;
+
+fn delete(token: &str, name: &str) -> Vec<u8> {
+    let rest = format!("Host: h\r\nAuthorization: Bearer {token}");
+    format!("DELETE /{BUCKET}/live/{name} HTTP/1.1\r\n{rest}\r\n\r\n").into()
+}
+
+/// Pipelines puts, and then deletes one and replaces one on other connections. Returns those two keys.
+async fn send_backlog_and_later_writes(address: &str, token: &str) -> [String; 2] {
+    let put = |number, value: &[u8]| ffmpegs_put(token, &format!("{number}.ts"), value);
+    let pipelined = Vec::from_iter((1..=SEGMENTS).flat_map(|number| put(number, &[7; 400])));
+    for bytes in [pipelined, delete(token, &format!("{}.ts", SEGMENTS - 1)), put(SEGMENTS, b"later")] {
+        send_to(address, &bytes).await;
+    }
+    [SEGMENTS - 1, SEGMENTS].map(|number| format!("live/{number}.ts"))
+}
+
+async fn until_written(cluster: &Cluster, key: &str, times: usize) {
+    eventually(key, async || {
+        let lines = cluster.client().read_log(LogQuery::from(1)).await?;
+        let count = lines.iter().filter(|line| line.key.as_deref() == Some(key)).count();
+        ensure!(count == times, "the log has {count}");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn pipelined_writes_keep_their_places_behind_a_slow_disk() {
+    let (cluster, shim) = Shim::cluster(1, &[]).await;
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    send_to(cluster.endpoint(0), &ffmpegs_put(&token, "first", b"x")).await;
+    until_written(&cluster, "live/first", 1).await;
+    let mut stall = shim.stall(&[0], "");
+    let [deleted, replaced] = send_backlog_and_later_writes(cluster.endpoint(0), &token).await;
+    send_to(cluster.endpoint(0), &ffmpegs_put(&token, "a.m3u8", b"#EXTM3U\n")).await;
+    let client = cluster.client();
+    // No one write takes long enough to fail.
+    for number in 1..=9 {
+        sleep(Duration::from_secs(2)).await;
+        drop(stall);
+        let key = format!("live/{number}.ts");
+        let stored = async { while !matches!(client.head(BUCKET, &key).await, Ok(Some(_))) {} };
+        timeout(PATIENCE, stored).await.unwrap();
+        stall = shim.stall(&[0], "");
+    }
+    drop(stall);
+
+    for (key, times) in [(&*deleted, 2), (&replaced, 2), ("live/a.m3u8", 1)] {
+        until_written(&cluster, key, times).await;
+    }
+    assert!(client.head(BUCKET, &deleted).await.unwrap().is_none());
+    assert_eq!(client.get(BUCKET, &replaced).await.unwrap().unwrap().bytes, "later");
+    let lines = client.read_log(LogQuery::from(1)).await.unwrap();
+    assert_eq!(lines.iter().rev().find_map(|line| line.key.as_deref()), Some("live/a.m3u8"));
+}
+
+/// The delete may have come after all the other connection's puts, which may have come after the delete.
+#[tokio::test]
+async fn two_backlogs_that_write_one_key_do_not_wait_for_each_other() {
+    let mut cluster = Cluster::new(1).await;
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    let put = |name| ffmpegs_put(&token, name, b"x");
+    cluster.pause(&[0]);
+    for _ in 0..2 {
+        let writes = [put("a.ts"), delete(&token, "a.ts")].concat().repeat(SEGMENTS);
+        send_to(cluster.endpoint(0), &[writes, put("last")].concat()).await;
+    }
+    cluster.resume(&[0]);
+    until_written(&cluster, "live/last", 2).await;
+}
+
+#[tokio::test]
+async fn a_backlog_that_never_ends_does_not_hold_a_delete_up_for_ever() {
+    let cluster = Cluster::new(1).await;
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    let mut busy = send_to(cluster.endpoint(0), &ffmpegs_put(&token, "old.ts", b"x")).await;
+    let puts = ffmpegs_put(&token, "busy.ts", &[7; 256 << 10]).repeat(16);
+    busy.write_all(&puts).await.unwrap();
+    let mut deleter = send_to(cluster.endpoint(0), &delete(&token, "old.ts")).await;
+    let mut status = [0; 12];
+    tokio::select! {
+        () = async { loop { busy.write_all(&puts).await.unwrap() } } => {}
+        read = timeout(PATIENCE, deleter.read_exact(&mut status)) => assert!(read.unwrap().is_ok()),
+    }
+    assert_eq!(&status, b"HTTP/1.1 204");
+}
 
 #[tokio::test]
 async fn no_write_overtakes_a_put_that_is_pipelined_on_another_connection() {
     let mut cluster = Cluster::new(1).await;
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
-    let put = |number, value: &[u8]| ffmpegs_put(&token, &format!("{number}.ts"), value);
-    let pipelined = Vec::from_iter((1..=SEGMENTS).flat_map(|number| put(number, &[7; 400])));
-    let (deleted, replaced) = (format!("live/{}.ts", SEGMENTS - 1), format!("live/{SEGMENTS}.ts"));
-    let delete = format!(
-        "DELETE /{BUCKET}/{deleted} HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {token}\r\n\r\n"
-    );
     cluster.pause(&[0]);
-    for bytes in [pipelined, delete.into(), put(SEGMENTS, b"later")] {
-        send_to(cluster.endpoint(0), &bytes).await;
-    }
+    let [deleted, replaced] = send_backlog_and_later_writes(cluster.endpoint(0), &token).await;
     cluster.resume(&[0]);
 
     let client = cluster.client();
