@@ -80,7 +80,9 @@ fn die_with_parent() {
 /// Catches SIGHUP, which comes when a terminal closes, and returns a wait for it. Under `nohup` it stays ignored.
 pub fn catch_hang_up() -> io::Result<impl Future<Output = ()>> {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    let ignored = status.lines().find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
+    let ignored = status
+        .lines()
+        .find_map(|line| u128::from_str_radix(line.strip_prefix("SigIgn:")?.trim(), 16).ok());
     let is_fatal = ignored.is_some_and(|signals| signals & 1 == 0);
     let caught = is_fatal.then(|| signal(SignalKind::hangup())).transpose()?;
     Ok(async move {

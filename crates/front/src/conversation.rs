@@ -11,9 +11,7 @@ use std::time::Duration;
 
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
-use shardwright_s3::proxying::{
-    Arrivals, CloseSignal, Host, Latest, Link, Silence, may_drop_body,
-};
+use shardwright_s3::proxying::{Arrivals, CloseSignal, Host, Latest, Link, Silence, may_drop_body};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::unconstrained;

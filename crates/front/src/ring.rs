@@ -21,7 +21,9 @@ impl Points {
 
 /// The hash is SDBM.
 pub fn point_of(path: &str) -> u32 {
-    scatter(path.bytes().fold(0, |hash: u32, byte| hash.wrapping_mul(65_599).wrapping_add(byte.into())))
+    scatter(
+        path.bytes().fold(0, |hash: u32, byte| hash.wrapping_mul(65_599).wrapping_add(byte.into())),
+    )
 }
 
 /// Bob Jenkins's hash of an integer, times a large prime.

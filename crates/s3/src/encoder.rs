@@ -282,7 +282,8 @@ impl Encoders {
             Patience { began: Instant::now(), read_bytes: HashMap::new(), has_passed_any: false };
         loop {
             self.arrivals.read_before(write.turn.before).await;
-            let follows = |other: &Write| write.follows(other, is_growing) && !patience.passes(other);
+            let follows =
+                |other: &Write| write.follows(other, is_growing) && !patience.passes(other);
             let Some(earlier) = self.earlier(write, follows) else { continue };
             if earlier.is_empty() {
                 return patience.has_passed_any;

@@ -75,7 +75,11 @@ async fn a_sink_that_is_run_again_with_its_token_stores_a_longer_stream() {
     assert_eq!([put('a').await, put('A').await], [200, 200]);
     let status = put('B').await;
     let verdict = (origin.stored("key").await.unwrap() == "AB").then_some(());
-    expect_failure("rerun-sink-is-refused", "it got 412", verdict.context(format!("it got {status}")));
+    expect_failure(
+        "rerun-sink-is-refused",
+        "it got 412",
+        verdict.context(format!("it got {status}")),
+    );
 }
 
 #[tokio::test]

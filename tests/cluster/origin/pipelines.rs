@@ -22,7 +22,9 @@ fn delete(token: &str, name: &str) -> Vec<u8> {
 async fn send_backlog_and_later_writes(address: &str, token: &str) -> [String; 2] {
     let put = |number, value: &[u8]| ffmpegs_put(token, &format!("{number}.ts"), value);
     let pipelined = Vec::from_iter((1..=SEGMENTS).flat_map(|number| put(number, &[7; 400])));
-    for bytes in [pipelined, delete(token, &format!("{}.ts", SEGMENTS - 1)), put(SEGMENTS, b"later")] {
+    for bytes in
+        [pipelined, delete(token, &format!("{}.ts", SEGMENTS - 1)), put(SEGMENTS, b"later")]
+    {
         send_to(address, &bytes).await;
     }
     [SEGMENTS - 1, SEGMENTS].map(|number| format!("live/{number}.ts"))

@@ -228,7 +228,8 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     let url = format!("https://{}/{BUCKET}/live//a/./b%20c%252F", balancer.address);
     let put = Request::new("PUT", &url).header(&format!("Authorization: Bearer {token}"));
-    let (status, body) = put.header(LAST).chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
+    let (status, body) =
+        put.header(LAST).chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
     assert_eq!(status, 200, "{body}");
     assert!(
         client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap().bytes == vec![7; 9 * MIB]

@@ -161,7 +161,8 @@ async fn a_read_of_any_object_leaves_a_frozen_server() {
 async fn haproxy_takes_an_upload_that_lasts_over_a_minute() {
     let (cluster, token) = small_cluster_of(1).await;
     let balancer = Balancer::start(Program::Haproxy, &cluster.site, 1, "").await;
-    let mut upload = Broadcast::begin(&balancer.address, &token, "live/show.ts", &format!("{LAST}\r\n")).await;
+    let mut upload =
+        Broadcast::begin(&balancer.address, &token, "live/show.ts", &format!("{LAST}\r\n")).await;
     for _ in 0..63 {
         upload.send(b"x").await;
         sleep(Duration::from_secs(1)).await;

@@ -143,7 +143,9 @@ impl Balancer {
     async fn until_master_takes_signals(&self) {
         let read = |name| fs::read(format!("/proc/{}/{name}", self.process.pid()));
         eventually("HAProxy's master", async || {
-            ensure!(String::from_utf8_lossy(&read("environ")?).contains("HAPROXY_MWORKER_WAIT_ONLY"));
+            ensure!(
+                String::from_utf8_lossy(&read("environ")?).contains("HAPROXY_MWORKER_WAIT_ONLY")
+            );
             ensure!(String::from_utf8(read("status")?)?.contains("SigBlk:\t0000000000000000"));
             Ok(())
         })

@@ -14,7 +14,10 @@ use crate::harness::{BUCKET, Cluster, eventually, expect_failure};
 const KEYS: usize = 20;
 const VERSIONS: usize = 5;
 
-with_each_program!(the_versions_of_a_picture_keep_their_order_past_a_frozen_server, a_delete_follows_its_pipelined_put);
+with_each_program!(
+    the_versions_of_a_picture_keep_their_order_past_a_frozen_server,
+    a_delete_follows_its_pipelined_put
+);
 
 async fn start(program: Program) -> (Cluster, String, Balancer) {
     let (cluster, token) = small_cluster_of(3).await;
@@ -71,7 +74,8 @@ async fn the_versions_of_a_picture_keep_their_order_past_a_frozen_server(program
 
 async fn a_delete_follows_its_pipelined_put(program: Program) {
     let (mut cluster, token, balancer) = start(program).await;
-    let puts = String::from_iter((1..=KEYS).map(|key| write("PUT", &format!("{key}.ts"), &token, "x")));
+    let puts =
+        String::from_iter((1..=KEYS).map(|key| write("PUT", &format!("{key}.ts"), &token, "x")));
     let delete = write("DELETE", &format!("{KEYS}.ts"), &token, "");
     cluster.pause(&cluster.all());
     send_to(&balancer.address, puts.as_bytes()).await;

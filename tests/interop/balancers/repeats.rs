@@ -139,7 +139,9 @@ async fn haproxy_repeats_no_signed_write_on_a_connection_that_it_has_passed_on()
 async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up() {
     let bare = Stage::new(Program::Haproxy, &[]).await;
     bare.balancer.until_own_front_is_used().await;
-    for stage in [bare, Stage::new(Program::Front, &[]).await, Stage::with_front(Program::Haproxy).await] {
+    for stage in
+        [bare, Stage::new(Program::Front, &[]).await, Stage::with_front(Program::Haproxy).await]
+    {
         pipeline(&stage, "/b/pipelined", "").await;
         have_arrived(&stage, "/b/pipelined", WRITES, PATIENCE).await.unwrap();
     }

@@ -93,7 +93,9 @@ async fn a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one() {
             let balancer = Balancer::start(program, &cluster.site, place, options).await;
             for is_killed in [false, true] {
                 let key = format!("live/{}-{}-{is_killed}.m4s", program as u8, options.len());
-                let mut put = Broadcast::begin(&balancer.address, token.trim(), &key, &format!("{LAST}\r\n")).await;
+                let mut put =
+                    Broadcast::begin(&balancer.address, token.trim(), &key, &format!("{LAST}\r\n"))
+                        .await;
                 put.send(b"one").await;
                 if is_killed {
                     cluster.kill(&[0]);

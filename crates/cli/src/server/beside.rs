@@ -39,8 +39,10 @@ impl Beside {
 
     fn count_listeners(&self) -> Option<usize> {
         let address: SocketAddrV4 = self.listen.parse().ok()?;
-        let name = format!(" {:08X}:{:04X} ", u32::from_ne_bytes(address.ip().octets()), address.port());
-        let sockets = BufReader::new(File::open("/proc/net/tcp").ok()?).lines().map_while(Result::ok).skip(1);
+        let name =
+            format!(" {:08X}:{:04X} ", u32::from_ne_bytes(address.ip().octets()), address.port());
+        let sockets =
+            BufReader::new(File::open("/proc/net/tcp").ok()?).lines().map_while(Result::ok).skip(1);
         // Linux lists the sockets that listen before all others.
         let listeners = sockets.take_while(|line| line.split_whitespace().nth(3) == Some("0A"));
         Some(listeners.filter(|line| line.contains(&name)).count())
@@ -63,7 +65,8 @@ impl Beside {
         let endpoints_of = |pid: u32| {
             let command = fs::read_to_string(format!("/proc/{pid}/cmdline")).ok()?;
             let option = |name| command.split('\0').skip_while(|&word| word != name).nth(1);
-            let endpoints = option("--endpoints").filter(|_| option("--listen") == Some(&self.listen))?;
+            let endpoints =
+                option("--endpoints").filter(|_| option("--listen") == Some(&self.listen))?;
             Some(endpoints.split(',').map(Into::into).collect())
         };
         (fs::read_dir("/proc").ok()?)

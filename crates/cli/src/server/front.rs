@@ -126,7 +126,10 @@ async fn serve(
         served = shardwright_front::serve(listener, options, async { _ = stopped.await }) => served?,
         () = second_signal => bail!("stopped at once, so the writes in the spool may be lost"),
     }
-    ensure!(!*has_panicked.borrow(), "stopped after a panic, having stored the other writes in the spool");
+    ensure!(
+        !*has_panicked.borrow(),
+        "stopped after a panic, having stored the other writes in the spool"
+    );
     info!("stopped");
     Ok(())
 }

@@ -19,7 +19,9 @@ pub(super) fn fill(template: &str, cluster: &ClusterFile, server_name: &str) -> 
     let authority = cluster.ca.as_deref().filter(|_| cluster.https).map(quoted);
     // A front verifies certificates by the servers' addresses, which HAProxy does not need them to have.
     let (scheme, check) = if cluster.https { ("https://", "health") } else { ("", "front") };
-    let endpoints = Vec::from_iter(cluster.nodes.iter().map(|it| format!("{scheme}{}#{}", it.endpoint, number_of(it))));
+    let endpoints = Vec::from_iter(
+        cluster.nodes.iter().map(|it| format!("{scheme}{}#{}", it.endpoint, number_of(it))),
+    );
     Ok(template
         .replace("{binary}", binary.as_deref().unwrap_or("shardwright"))
         .replace(
