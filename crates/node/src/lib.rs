@@ -26,6 +26,7 @@ mod coding;
 mod fuzz;
 mod holder;
 mod keyring;
+mod lessees;
 mod links;
 mod maintenance;
 mod node;

@@ -124,5 +124,8 @@ impl Inbox for Node {
 
     fn refused(&self, peer: ServerId) {
         self.context.peers.refused(peer);
+        if let Some(server) = self.server.get() {
+            server.lessees.forget(peer);
+        }
     }
 }

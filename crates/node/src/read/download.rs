@@ -76,6 +76,9 @@ impl DownloadStream {
         bytes: u64,
         rank: Rank,
     ) -> Result<Option<DownloadStream>> {
+        if bytes > reader.context.settings.pack_bytes {
+            reader.ask_at_once(&remaining.lease);
+        }
         let first = remaining.next_within(usize::MAX);
         let mut download = DownloadStream {
             reader: reader.clone(),

@@ -3,7 +3,8 @@
 //! Holders keep a dead pack for a second. So a download that lasts for more than a fraction of that
 //! *leases* the packs that it has yet to send, from every server of their set. This server renews
 //! the leases of all its downloads together, for as long as their clients read. A lease is only a
-//! request: each holder has its own bounds (`holder/leases.rs`).
+//! request: each holder has its own bounds (`holder/leases.rs`). While this server is paused or cut
+//! off, those that it has asked [renew its leases for it](crate::lessees).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
@@ -20,12 +21,15 @@ use super::Reader;
 
 const INTERVAL: Duration = Duration::from_millis(200);
 /// Holders grant three times this.
-const RENEWAL: Duration = Duration::from_secs(2);
+pub(crate) const RENEWAL: Duration = Duration::from_secs(2);
 /// A download that has not moved for this long renews nothing. Its connection's buffers hide a slow
 /// client's progress, so it also gets the time to read what they may hold, at a crawl.
 const STALLED: Duration = Duration::from_secs(60);
 const BUFFERED_BYTES: u64 = 16 << 20;
 const CRAWL_BYTES_PER_S: u64 = 1 << 10;
+
+/// Packs, with their lengths.
+type PacksBySet = BTreeMap<SetId, BTreeMap<PackId, u32>>;
 
 /// The leases of a server's downloads.
 #[derive(Default)]
@@ -43,6 +47,15 @@ struct Wanted {
     patience: Duration,
     /// Whether all of `packs` have been asked for.
     is_sent: bool,
+}
+
+impl Leases {
+    /// No download could move while this server stood still.
+    fn excuse_pause(&self, pause: Duration) {
+        for wanted in self.0.lock().iter().filter_map(Weak::upgrade) {
+            wanted.lock().patience += pause;
+        }
+    }
 }
 
 impl Lease {
@@ -100,24 +113,38 @@ impl Reader {
         Lease(Some(wanted))
     }
 
+    /// Asks for a lease without delay, for a download that will have bytes left to fetch once its answer
+    /// has begun. This server may be paused at any time after that.
+    pub(super) fn ask_at_once(&self, lease: &Lease) {
+        self.ask_for_all(packs_of(lease.0.iter().cloned()));
+    }
+
     /// The task that asks for new leases, and renews the others.
     pub(crate) async fn renew_leases(self: Arc<Self>) {
         let env = &self.context.env;
         let mut renewed = env.now();
         loop {
+            let slept_at = env.now();
             env.tick(INTERVAL).await;
+            if env.since(slept_at) > RENEWAL {
+                self.leases.excuse_pause(env.since(slept_at));
+            }
             let is_renewal = env.since(renewed) >= RENEWAL;
             if is_renewal {
                 renewed = env.now();
             }
-            for (set, packs) in self.due_leases(is_renewal) {
-                self.ask_for_leases(set, packs.into_iter().collect());
-            }
+            self.ask_for_all(self.due_leases(is_renewal));
+        }
+    }
+
+    fn ask_for_all(&self, packs: PacksBySet) {
+        for (set, packs) in packs {
+            self.ask_for_leases(set, packs.into_iter().collect());
         }
     }
 
     /// If there are too many, the downloads that have moved last come first.
-    fn due_leases(&self, is_renewal: bool) -> BTreeMap<SetId, BTreeMap<PackId, u32>> {
+    fn due_leases(&self, is_renewal: bool) -> PacksBySet {
         let env = &self.context.env;
         let mut all = self.leases.0.lock();
         all.retain(|wanted| wanted.strong_count() > 0);
@@ -130,15 +157,7 @@ impl Reader {
                 && env.since(wanted.moved) < wanted.patience
         });
         downloads.sort_by_cached_key(|wanted| env.since(wanted.lock().moved));
-        let (mut due, mut count) = (BTreeMap::<_, BTreeMap<_, _>>::new(), 0);
-        for wanted in downloads {
-            let mut wanted = wanted.lock();
-            wanted.is_sent = true;
-            for &(set, pack, len) in wanted.packs.iter().take(MAX_LEASED_PACKS - count) {
-                count += usize::from(due.entry(set).or_default().insert(pack, len).is_none());
-            }
-        }
-        due
+        packs_of(downloads)
     }
 
     /// Asks every server of a set, through one of them if it is another set.
@@ -156,4 +175,17 @@ impl Reader {
             context.env.timeout(RENEWAL, asked).await;
         });
     }
+}
+
+/// As many of these downloads' packs as one request can name. They count as asked for.
+fn packs_of(downloads: impl IntoIterator<Item = Arc<Mutex<Wanted>>>) -> PacksBySet {
+        let (mut due, mut count) = (BTreeMap::<_, BTreeMap<_, _>>::new(), 0);
+        for wanted in downloads {
+            let mut wanted = wanted.lock();
+            wanted.is_sent = true;
+            for &(set, pack, len) in wanted.packs.iter().take(MAX_LEASED_PACKS - count) {
+                count += usize::from(due.entry(set).or_default().insert(pack, len).is_none());
+            }
+        }
+        due
 }

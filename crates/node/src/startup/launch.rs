@@ -18,6 +18,7 @@ use super::directory::{Contents, retry_while_full};
 use super::{level, newcomer};
 use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
+use crate::lessees::Lessees;
 use crate::maintenance::addresses::{self, Moves};
 use crate::maintenance::{compactor, cross_check, miscoded, tasks};
 use crate::read::{Reader, Waiting};
@@ -58,6 +59,7 @@ pub(crate) async fn launch(
         estate: Watch::new(None),
         heir,
         saving_signpost: Default::default(),
+        lessees: Lessees::new(context, &order, &holder, &reader),
         repairer: Repairer::start(context, &order, &holder, &reader),
         holder,
         gateway: Gateway::start(context, &order, &reader),

@@ -15,7 +15,7 @@ use shardwright_api::{
 use shardwright_env::Lane;
 use shardwright_node::{Node, Settings};
 
-use super::lasting::{end_disk_stalls, follower, run, run_on_sizes};
+use super::lasting::{end_disk_stalls, follower, play_all, run, run_on_sizes};
 use super::quorums::set_frozen;
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -334,5 +334,47 @@ fn a_download_outlives_its_value_while_the_other_servers_restart_and_pause_in_tu
             }
         };
         outlive_the_value(&cluster, disturb).await;
+    });
+}
+
+/// Opens a download at the last server, and lets `silence` strike that before the value is deleted.
+async fn delete_behind_a_download(cluster: &Arc<Cluster>, film: Value, silence: impl Fn(usize)) -> Body {
+    check::recovers(cluster).await;
+    put(cluster, film).await;
+    let last = cluster.ids().last().expect("there are servers");
+    let body = open(&cluster.process(last).expect("it runs").1).await;
+    silence(last);
+    let delete = Request::Write(Command::Delete { key: key(), condition: Condition::Always });
+    Client::new(cluster).retry(0, || delete.clone()).await;
+    body
+}
+
+#[test]
+fn a_download_outlives_its_value_while_its_own_server_is_paused() {
+    const FILM: Value = Value { seed: 3, size: 32 * PACK_BYTES };
+    for sets in [1, 2] {
+        play_all(sets, &[(3, 8)], uncached(), |cluster| async move {
+            let pause = |id| set_frozen(&cluster, &[id], true);
+            let body = delete_behind_a_download(&cluster, FILM, pause).await;
+            cluster.sleep(Duration::from_secs(90)).await;
+            set_frozen(&cluster, &Vec::from_iter(cluster.ids().last()), false);
+            cluster.sleep(Duration::from_secs(20)).await;
+            let received: Vec<_> = body.try_collect().await.expect("the download goes on");
+            assert_eq!(received.concat(), FILM.bytes());
+        });
+    }
+}
+
+#[test]
+fn a_server_that_stays_silent_keeps_no_deleted_value_for_good() {
+    const FILM: Value = Value { seed: 3, size: 4 << 20 };
+    run_on_sizes(&[(3, 2)], Settings { pack_bytes: 1 << 20, ..uncached() }, |cluster| async move {
+        let pause = |id| set_frozen(&cluster, &[id], true);
+        let _body = delete_behind_a_download(&cluster, FILM, pause).await;
+        let kept_bytes = || check::open_shares(cluster.disk(0).durable_copy(), 0).usage().held_bytes;
+        cluster.sleep(Duration::from_secs(60)).await;
+        assert!(kept_bytes() >= FILM.size / 2);
+        cluster.sleep(Duration::from_secs(75)).await;
+        assert!(kept_bytes() < PACK_BYTES, "{} bytes are kept", kept_bytes());
     });
 }
