@@ -16,3 +16,18 @@ An old value is judged through the index, so that takes a leader and a readable 
 
 **Tests.** `twelve_shares_that_are_garbled_in_one_column_are_read_around`, which was an expected failure; `wrong_bytes_that_match_the_checksum_are_refused_even_if_nothing_else_does`;
 `six_shares_that_are_wrong_in_one_column_are_read_around_with_six_servers_down` and `an_extent_is_found_while_its_level_leaves_enough_right_shares`.
+
+## Larger sets, and upper layers
+
+**Found by** a model that gathered what this journal leaves open. In a set of 37, 17 garbled shares kept a value at 503, since one choice in 900 million is right.
+
+**Fix, in part.** Shares that were spoiled separately are wrong in different ways in different columns. The columns' syndromes then span one vector for each wrong share, and no right share's, as long as one spare share is left over (`erasure/src/dispute/misfits.rs`).
+That takes no search. Each layer is sifted in that way and then put to the vote, from the top down, so the stand-ins count as witnesses. So any set, at any level, reads around F−1 garbled shares, or F/2 that are wrong in any way. Servers that are down count against those.
+
+**Cost.** Up to F+1 more decodings, on the thread for searches, and only once a vote has failed.
+
+**Why the rest is open.** With F wrong shares, or with more than F/2 that are wrong only in the same few columns, the code itself cannot tell: wrong choices agree as well as the right one. Only the value's checksum can, and we know no way to use it but to try choices. A set of 101 has 10^29.
+Checksums of each share in the pack's record would end the search. They would take 4 bytes for each server and layer, in a record of about 100, and would not help where the gateway was at fault. That was not built.
+
+**Tests.** `all_but_one_of_the_tolerated_shares_may_be_garbled_in_any_set_at_any_level` and `a_large_set_reads_around_all_but_one_of_the_garbled_shares_that_it_tolerates`.
+`a_large_set_reads_around_eighteen_shares_that_are_wrong_in_one_byte` is expected to fail.

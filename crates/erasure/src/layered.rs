@@ -140,7 +140,21 @@ impl Code {
             return Err(DecodeError::EmptyPack);
         }
         let columns = self.columns_by_layer(pack_len, columns);
-        let level = usize::from(self.check_shares(&columns, shares)?);
+        let level = self.check_shares(&columns, shares)?;
+        self.decode_from(level, pack_len, &columns, shares, |_, _| ())
+    }
+
+    /// Decodes checked shares from this level down. `sift` gets each layer's threshold and pieces, and
+    /// may remove some of those.
+    pub(crate) fn decode_from(
+        &self,
+        level: Level,
+        pack_len: usize,
+        columns: &[Range<usize>],
+        shares: &[(CodeRow, Vec<Bytes>)],
+        mut sift: impl FnMut(usize, &mut Vec<Piece>),
+    ) -> Result<Bytes, DecodeError> {
+        let level = usize::from(level);
         let spans: Vec<_> = self.spans(pack_len).collect();
         // For each stand-in decoded so far: the layer that codes it, and its decoded columns.
         let mut stand_ins: Vec<(usize, Bytes)> = Vec::with_capacity(level + 1);
@@ -152,7 +166,7 @@ impl Code {
                 let at = start / len * kept.len() + start % len - kept.start;
                 (self.stand_in_row(*above), &decoded[at..at + columns[layer].len()])
             });
-            let decoded = self.decode_layer(layer, shares, worked_out);
+            let decoded = self.decode_layer(layer, shares, worked_out, &mut sift)?;
             stand_ins.push((layer, decoded));
         }
         Ok(stand_ins.pop().expect("layer 0 is decoded last").1)
@@ -165,15 +179,20 @@ impl Code {
         layer: usize,
         shares: &'a [(CodeRow, Vec<Bytes>)],
         worked_out: impl Iterator<Item = Piece<'a>>,
-    ) -> Bytes {
+        sift: impl FnOnce(usize, &mut Vec<Piece>),
+    ) -> Result<Bytes, DecodeError> {
         let held = shares.iter().filter_map(|(row, layers)| Some((row.0, &layers.get(layer)?[..])));
         let mut known: Vec<Piece> = held.chain(worked_out).collect();
         // Plain pieces sort first, and each of them is one fewer to compute.
         known.sort_unstable_by_key(|piece| piece.0);
-        match self.layers[layer].threshold() {
-            1 => Bytes::copy_from_slice(known[0].1),
-            threshold => reed_solomon::decode(&known[..threshold]),
+        let threshold = self.layers[layer].threshold();
+        if known.len() > threshold {
+            sift(threshold, &mut known);
         }
+        Ok(match known.get(..threshold).ok_or(DecodeError::TooFew)? {
+            [(_, whole)] => Bytes::copy_from_slice(whole),
+            chosen => reed_solomon::decode(chosen),
+        })
     }
 
     /// Some rows of [`encode`](Self::encode), with the pieces that they can be

@@ -2,11 +2,13 @@
 //!
 //! Any K of them are a *choice*, which decodes to something. The others are *spare*. While at most
 //! half of the spare fragments are wrong in each column, the code itself shows which ([`vote`]).
+//! It also shows all but one as many, if they were spoiled separately ([`misfits`]).
 //! Beyond that, only what is known of the data tells the right choice from the others ([`search`]).
 //!
 //! Neither looks at every column. The code is linear, so a few *samples* stand for all: a choice
 //! that is right in those is right everywhere.
 
+mod misfits;
 mod search;
 mod vote;
 

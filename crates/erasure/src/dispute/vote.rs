@@ -11,17 +11,21 @@ impl Dispute {
     /// K rows that no column outvotes, if there are so many. They are right if at most half of the
     /// spare rows are wrong in each column. Otherwise they may not be, so check what they decode to.
     pub fn vote(&self) -> Option<Vec<CodeRow>> {
+        Some(self.trusted_rows().get(..self.threshold)?.iter().copied().map(CodeRow).collect())
+    }
+
+    pub(super) fn trusted_rows(&self) -> Vec<usize> {
         let mut trusted = self.rows.clone();
         for sample in self.parts.iter().flat_map(|part| &part.samples) {
             let locator = shortest_recurrence(&self.syndromes(sample));
             let value_at = |x| locator.iter().fold(0, |sum, &term| gf::mul(sum, x) ^ term);
             trusted.retain(|&row| value_at(point(row)) != 0);
         }
-        Some(trusted.get(..self.threshold)?.iter().copied().map(CodeRow).collect())
+        trusted
     }
 
     /// One byte for each spare row. They depend on the column's errors alone.
-    fn syndromes(&self, column: &[u8]) -> Vec<u8> {
+    pub(super) fn syndromes(&self, column: &[u8]) -> Vec<u8> {
         let plain: Vec<_> = (0..self.threshold).collect();
         let mut syndromes = vec![0; self.rows.len() - self.threshold];
         for (&row, &byte) in self.rows.iter().zip(column) {

@@ -1,8 +1,9 @@
 //! Choosing the right shares, among some of which a few are [miscoded](super::miscoded).
 //!
 //! 1. The fragments vote. That is cheap, and enough unless many are wrong in one column.
-//! 2. Every choice of K fragments is tried against the extent's checksum.
-//! 3. Where upper layers allow other choices, the shares are decoded in many orders.
+//! 2. The shares are compared in all their layers and columns together.
+//! 3. Every choice of K fragments is tried against the extent's checksum.
+//! 4. Where upper layers allow other choices, the shares are decoded in many orders.
 //!
 //! Each choice that is tried is a chance for wrong bytes to pass the checksum, so a match must have the
 //! extent's hash too. If it has none, the match is only a candidate, for the [judge](super::judge).
@@ -142,8 +143,21 @@ impl Gathered {
         rows
     }
 
-    /// Tries the choices of K fragments.
+    /// The rows that no others contradict up to this level, if they give the extent.
+    fn agreeing_rows(&self, code: &Code, level: Level) -> Option<Vec<CodeRow>> {
+        let (pack_len, mut rows) = (self.extent.pack_len as usize, Vec::from_iter(code.shape().rows()));
+        for (stripe, shares) in &self.stripes {
+            let wrong = code.misfits(level, pack_len, stripe.columns.clone(), shares).ok()?;
+            rows.retain(|row| !wrong.contains(row));
+        }
+        self.decode(code, &rows).map(|_| rows)
+    }
+
+    /// Compares the shares, and then tries the choices of K fragments.
     fn search(&self, code: &Code) -> Progress {
+        if let Some(rows) = (0..=code.shape().faults()).find_map(|it| self.agreeing_rows(code, it)) {
+            return Progress::Found(rows);
+        }
         let verdict = self.dispute(code).map_or(Verdict::TooMany, |(dispute, ends)| {
             let fragment_len = code.layer_len(self.extent.pack_len as usize, 0);
             let extent_end = (self.extent.offset + self.extent.len) as usize;
@@ -278,6 +292,31 @@ mod tests {
         assert_eq!(gathered.vote(&code).as_ref(), Some(&wrong));
         gathered.rejected.push(Hash::of(&wrong));
         assert_eq!(gathered.vote(&code), None);
+    }
+
+    /// Too many choices to try: a large set, or a pack that needs its upper layers.
+    #[test]
+    fn all_but_one_of_the_tolerated_shares_may_be_garbled_in_any_set_at_any_level() {
+        let mut rng = StdRng::seed_from_u64(2);
+        for (servers, level) in [(25, 2), (25, 4), (33, 0), (51, 3), (101, 0), (101, 6)] {
+            let code = Code::new(Shape::new(servers).unwrap());
+            for spoiled in [0..=0, level..=level, 0..=level] {
+                let pack: Bytes = (0..300_000).map(|_| rng.random()).collect();
+                let mut shares = Vec::from_iter(code.shape().rows().zip(code.encode(&pack, level as u8)));
+                shares.shuffle(&mut rng);
+                shares.truncate(servers - level);
+                for (_, layers) in &mut shares[..servers / 2 - 1] {
+                    for layer in &mut layers[spoiled.clone()] {
+                        *layer = layer.iter().map(|_| rng.random()).collect();
+                    }
+                }
+                let gathered = gather(&code, pack.len(), 0, &pack, &shares);
+                let Progress::Found(rows) = gathered.search(&code) else {
+                    panic!("not found with {servers} servers, and layers {spoiled:?} spoiled")
+                };
+                assert_eq!(gathered.decode(&code, &rows), Some(pack));
+            }
+        }
     }
 
     /// Extents of every alignment, at any level, with as many shares down or wrong as it tolerates.

@@ -293,3 +293,29 @@ fn a_miscoded_share_that_nobody_reads_is_found_and_replaced() {
         }
     });
 }
+
+#[test]
+fn a_large_set_reads_around_all_but_one_of_the_garbled_shares_that_it_tolerates() {
+    run_on_sizes(&[(37, 1)], settings(), |cluster| async move {
+        let (pack, holders) = write(&cluster).await;
+        let right = fragments(&cluster, pack);
+        for (&id, seed) in holders[..34].iter().step_by(2).zip(2..) {
+            miscode_by(&cluster, id, pack, 0, 0, &Value { seed, size: 512 }.bytes());
+        }
+        assert!(is_read(&cluster, holders[1]).await, "the value was not read");
+        are_replaced(&cluster, pack, &right).await;
+    })
+}
+
+#[test]
+fn a_large_set_reads_around_eighteen_shares_that_are_wrong_in_one_byte() {
+    super::expect_failure("many-miscoded-shares-of-one-pack", "the value was not read", || {
+        run_on_sizes(&[(37, 1)], settings(), |cluster| async move {
+            let (pack, holders) = write(&cluster).await;
+            for (&id, error) in holders[..36].iter().step_by(2).zip(0x51..) {
+                miscode_by(&cluster, id, pack, 0, 0, &[error]);
+            }
+            assert!(is_read(&cluster, holders[1]).await, "the value was not read");
+        })
+    });
+}
