@@ -17,7 +17,7 @@ With shedding ended by a drained queue, seven runs of seven recovered within two
 | Event loops | Syncs that hung for 4 s on a loop's own thread, at leaders and followers, with `threads` at 1 and 2. | Health checks took at most 60 ms, and writes 0.43 s. |
 | Lanes and pages of ids | Voters left `16c6663` at different indexes. Each then caught up in lanes on 2,500 writes to a few busy keys, many of them refused. | Their listings agreed, and 5,929 repeated writes got their first answers. |
 
-The records of TLS were only read, and no key was worn out on a real server. No power was cut, so no direct write was torn.
+The records of TLS were only read, and no key was worn out on a real server. No power was cut, so no direct write was torn. `torn_direct_appends_lose_no_acknowledged_value` has since torn them sector by sector, on real servers, and found no loss.
 
 ## Lanes, write ids and repair
 

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use shardwright_client::{NodeState, Status};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, files, refusal};
+use crate::harness::{BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, files, long_key, refusal};
 
 const SIZES: [usize; 4] = [1, 4 * KIB, 500_000, 4 * MIB + 1];
 const FREQUENT_CHECKPOINTS: [(&str, usize); 1] = [("checkpoint_bytes", 4 * KIB)];
@@ -88,6 +89,49 @@ async fn a_share_whose_sync_failed_is_not_believed_after_a_kill() {
     shim.cut_power(0);
     cluster.start(&[0, 1]);
     values.check(&cluster.client()).await;
+}
+
+/// Every server's write is torn, and the first sector of each holds shares that were acknowledged.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn torn_direct_appends_lose_no_acknowledged_value() {
+    for servers in [3, 1] {
+        let tuning = [("direct_bytes_per_s", 1), ("segment_bytes", 4 * MIB)];
+        let (mut cluster, shim) = Shim::cluster(servers, &tuning).await;
+        let mut values = Values::default();
+        for size in [1, 3000, 70 * KIB, 900 * KIB].repeat(2) {
+            values.write_more(&cluster.client(), [1, 5000, 300 * KIB, 777]).await;
+            cluster.all().into_iter().for_each(|id| shim.tear_direct_write(id));
+            let (client, mut doomed) = (cluster.client(), Values::default());
+            let write = async {
+                loop {
+                    let (key, value) = (long_key(16), Value::fresh(size));
+                    doomed.doubtful(&key, Some(value));
+                    if client.put(BUCKET, &key, value.bytes()).await.is_ok() {
+                        doomed.acknowledged(&key, Some(value));
+                    }
+                }
+            };
+            // A server that has died is needed again, for a write to reach those that have not.
+            let restart = async {
+                let mut armed = cluster.all();
+                while !armed.is_empty() {
+                    let first_torn = async || {
+                        armed.iter().position(|&id| shim.has_torn(id)).context("none has died")
+                    };
+                    let id = armed.remove(eventually("a torn write", first_torn).await);
+                    assert_eq!(cluster.exit(id).await.code(), None);
+                    shim.start_server(&mut cluster, id);
+                }
+            };
+            tokio::select! {
+                () = write => {}
+                () = restart => {}
+            }
+            cluster.recovered().await;
+            values.merge(doomed);
+            values.check(&cluster.client()).await;
+        }
+    }
 }
 
 #[tokio::test]

@@ -26,6 +26,8 @@
 //   $SHIM_LOSE_WRITE  the next write never reaches the device, and the process is killed as its
 //                     sync fails. The bytes can be read until they are dropped from the cache, and
 //                     are zeros from then on. Meanwhile the file $SHIM_LOST says where they are.
+//   $SHIM_TEAR        the power fails during the next write that bypasses the page cache: only some of
+//                     its sectors reach the device, and the process is killed.
 //   $SHIM_HOLD_FREES  removing or shortening a file does not return until the link is gone. Each such
 //                     call first adds the file's path to $SHIM_HELD.
 //   $SHIM_DEAD        reads, writes and syncs fail with EIO.
@@ -67,7 +69,7 @@
 
 static const char *fail_sync, *no_space, *fail_reads, *lose_write, *lost, *disk, *other_files;
 static const char *hold_frees, *held, *gate, *slow_syncs, *dead, *read_only, *hang, *drive_sizes;
-static const char *bad_file, *no_more, *steady_syncs, *reported_free;
+static const char *bad_file, *no_more, *steady_syncs, *reported_free, *tear;
 static off_t disk_bytes;
 static _Thread_local off_t used_bytes;
 
@@ -273,6 +275,30 @@ static int is_mark_of_history(int fd) {
     return path_of(fd, path) > 0 && strstr(path, "mark.history");
 }
 
+// Only ext4 and XFS get direct writes. Elsewhere any write stands in for one.
+static int counts_as_direct(int fd) {
+    char path[PATH_MAX];
+    struct statfs system;
+    if (fcntl(fd, F_GETFL) & O_DIRECT) return 1;
+    return path_of(fd, path) > 0 && statfs(path, &system) == 0 && system.f_type != EXT4_SUPER_MAGIC &&
+           system.f_type != XFS_SUPER_MAGIC;
+}
+
+// Each sector gets its new bytes, or keeps its old ones.
+static void tear_and_die(int fd, const struct iovec *parts, long count, off_t offset, size_t len) {
+    enum { SECTOR = 512 };
+    char *old = mmap(0, len, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    char *torn = mmap(0, len, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0), *end = torn;
+    for (long part = 0; part < count; part++) end = mempcpy(end, parts[part].iov_base, parts[part].iov_len);
+    syscall(SYS_preadv, fd, &(struct iovec){old, len}, 1L, offset, 0L);
+    unsigned seed = getpid();
+    int lost_of_16 = 1 + rand_r(&seed) % 15;
+    for (size_t at = 0; at < len; at += SECTOR)
+        if (rand_r(&seed) % 16 < lost_of_16) memcpy(torn + at, old + at, SECTOR);
+    syscall(SYS_pwritev2, fd, &(struct iovec){torn, len}, 1L, offset, 0L, 0L);
+    kill(getpid(), SIGKILL);
+}
+
 // Returns what the system call would: a count, or a negated error.
 static long write_or_fail(int fd, const struct iovec *parts, long count, off_t offset) {
     int error = drive_error(fd, 1);
@@ -291,6 +317,8 @@ static long write_or_fail(int fd, const struct iovec *parts, long count, off_t o
         doomed.end = end;
         doomed.fd = fd;
     }
+    if (is_armed(tear, fd) && counts_as_direct(fd) && unlink(tear) == 0)
+        tear_and_die(fd, parts, count, offset, end - offset);
     long written = syscall(SYS_pwritev2, fd, parts, count, offset, 0L, 0L);
     return written < 0 ? -errno : written;
 }
@@ -350,6 +378,7 @@ __attribute__((constructor)) static void install(void) {
     no_more = getenv("SHIM_NO_MORE");
     fail_reads = getenv("SHIM_FAIL_READS");
     bad_file = getenv("SHIM_BAD_FILE");
+    tear = getenv("SHIM_TEAR");
     lose_write = getenv("SHIM_LOSE_WRITE");
     lost = getenv("SHIM_LOST");
     hold_frees = getenv("SHIM_HOLD_FREES");

@@ -198,6 +198,7 @@ impl Shim {
             ("SHIM_FAIL_READS", "fail-reads"),
             ("SHIM_BAD_FILE", "bad-file"),
             ("SHIM_LOSE_WRITE", "lose-write"),
+            ("SHIM_TEAR", "tear"),
             ("SHIM_LOST", "lost"),
             ("SHIM_HOLD_FREES", "hold-frees"),
             ("SHIM_HELD", "held"),
@@ -239,6 +240,15 @@ impl Shim {
     /// sync.
     pub fn lose_one_write(&self, id: usize, part: &str) {
         symlink(self.files_in(id, part), self.link(id, "lose-write")).unwrap();
+    }
+
+    /// Kills the server in its next direct write of shares, of which only some sectors are stored.
+    pub fn tear_direct_write(&self, id: usize) {
+        symlink(self.files_in(id, SHARES), self.link(id, "tear")).unwrap();
+    }
+
+    pub fn has_torn(&self, id: usize) -> bool {
+        !self.link(id, "tear").is_symlink()
     }
 
     /// Drops a dead server's page cache, and with it the write that [`Shim::lose_one_write`]
