@@ -16,7 +16,7 @@ That passes 2.5 at H = 460, with no byte of checksum, framing or log.
 Measured again with a pack for each value, the limit is nearer 300. Shares and index take 2.349 and 0.137 at H = 300, and 2.357 and 0.216 at H = 500 (0.207 at `16c6663`). So each byte of key costs a voter 1.35, and the documents' formula allows 1.5.
 
 **What is left.** Headers could be erasure-coded with their value, so that every HEAD reads shares. Keys cannot be, since any 13 voters must order them, and any one of those may be the only one that is current.
-An entropy code in the index would save a quarter of keys in Base64, and nothing of random ones.
+[An entropy code in the index](bug-long-keys-over-the-bound.md) has since saved a quarter of keys in Base64, and brought the limit back to 400.
 
 **Cost.** None, since nothing has changed.
 

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use futures::future::join_all;
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, expect_failure, files, long_key,
+    BUCKET, Cluster, KIB, MIB, Request, Value, Values, eventually, files, long_key,
 };
 
 /// Sizes from 64 KiB to over a pack, none of them round, which add up to about 240 MiB.
@@ -219,14 +219,13 @@ async fn small_packs_are_merged_and_the_index_is_compacted_with_four_servers_awa
 
 #[tokio::test]
 async fn long_keys_take_no_more_disk_than_the_formula_says_with_four_servers_away() {
-    let formula = 21.0 / 9.0 + 21.0 * (1.5 * 500.0 + 60.0) / (64 * KIB) as f64;
+    let formula = 21.0 / 9.0 + 21.0 * (500.0 + 60.0 + 50.0) / (64 * KIB) as f64;
     settles_with_four_servers_away(500, formula).await.unwrap();
 }
 
 #[tokio::test]
 async fn keys_of_400_bytes_keep_the_promise_with_four_servers_away() {
-    let verdict = settles_with_four_servers_away(400, 2.5).await;
-    expect_failure("long-keys-over-the-bound", "shares and index take", verdict);
+    settles_with_four_servers_away(400, 2.5).await.unwrap();
 }
 
 #[tokio::test]

@@ -14,7 +14,7 @@ use super::random;
 pub const BUCKET: &str = "test";
 const IN_FLIGHT: usize = 32;
 
-/// A key that does not compress, so that whatever is kept of it shows on the disks.
+/// A random key, of which no compression saves half, so that whatever is kept of it shows on the disks.
 pub fn long_key(bytes: usize) -> String {
     (0..bytes).map(|_| char::from(random::within(b'a'..=b'z'))).collect()
 }

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::lanes::Lanes;
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::index::{
+use shardwright_core::model::index::{KeyTest, 
     Change, Exported, IncomingTable, Index, Result, Row, Staged, TableInfo, View,
 };
 use shardwright_core::model::row_map::HashedRow;
@@ -127,6 +127,10 @@ impl Index for ObservedIndex {
             };
         }
         self.real.write_rows(hashed);
+    }
+
+    fn allow_dense_blocks(&self, keys: KeyTest) {
+        self.real.allow_dense_blocks(keys);
     }
 
     fn lanes(&self) -> Lanes {

@@ -108,6 +108,10 @@ pub trait Index: Send + Sync {
         Lanes::ONE
     }
 
+    /// From now on, the rows with such keys may be stored in a form that is smaller and slower, and
+    /// that no release before level 12 can read.
+    fn allow_dense_blocks(&self, _keys: KeyTest) {}
+
     /// Marks a checkpoint after the writes so far. Never waits for the disk.
     fn seal(&self);
 
@@ -216,6 +220,9 @@ pub trait Staged: Send + Sync {
     /// has changed, and this may be tried again.
     fn install(&self) -> Result<()>;
 }
+
+/// Picks out some rows by their keys.
+pub type KeyTest = fn(&[u8]) -> bool;
 
 /// Says whether a row is well formed, given its key and its value. `None` is a tombstone.
 pub type RowCheck = fn(&[u8], Option<&[u8]>) -> bool;

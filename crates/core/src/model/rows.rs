@@ -348,6 +348,11 @@ impl ByKey {
     }
 }
 
+/// Whether a row holds a value's key and headers, which stay for as long as the value does.
+pub fn is_of_value(row: &[u8]) -> bool {
+    matches!(row.first(), Some(b'a' | b'o' | b'N' | b'O'))
+}
+
 /// The key of an object's row.
 pub fn object(key: &Key) -> Vec<u8> {
     ByKey::Objects.start(&key.bucket, &key.key)

@@ -4,10 +4,17 @@
 //! compress better together. The keys come first, with their total length in front. Each is the
 //! Postcard encoding of how many bytes it shares with the key before it, the rest of it, and its
 //! value's length if it has one.
+//!
+//! LZ4 saves nothing of random text, such as hashes and tokens. A *dense* block has an entropy code
+//! instead: it is four zeros, and then the same bytes in Deflate.
 
+use std::io::{self, Read, Write};
 use std::ops::Range;
 
 use bytes::Bytes;
+use flate2::Compression;
+use flate2::bufread::DeflateDecoder;
+use flate2::write::DeflateEncoder;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
@@ -16,6 +23,12 @@ use super::Entry;
 
 /// About how many bytes an entry takes in addition to its key and its value.
 const ENTRY_OVERHEAD_BYTES: usize = 3;
+/// Stands where LZ4 has the decoded length, which is never zero.
+const DENSE_MARK: [u8; 4] = [0; 4];
+/// Deflate is much slower than LZ4, so it is only for entries that are still this long.
+const LONG_ENTRY_BYTES: usize = 256;
+/// And only if it saves this part of them.
+const SAVING_DIVISOR: usize = 16;
 
 /// Builds one block.
 #[derive(Default)]
@@ -58,12 +71,54 @@ impl BlockBuilder {
 
     /// The block as it is stored. The builder starts afresh.
     pub fn finish(&mut self) -> Vec<u8> {
+        lz4_flex::compress_prepend_size(&self.take_encoded())
+    }
+
+    /// The same, but the block is dense if its entries are long and that shortens them.
+    pub fn finish_densely(&mut self) -> Vec<u8> {
+        let (entries, values_bytes, encoded) = (self.len, self.values.len(), self.take_encoded());
+        let quick = lz4_flex::compress_prepend_size(&encoded);
+        let wanted_bytes = quick.len() - quick.len() / SAVING_DIVISOR;
+        if quick.len() < entries * LONG_ENTRY_BYTES || entropy_bytes(&quick) > wanted_bytes {
+            return quick;
+        }
+        let dense = deflate(encoded.split_at(encoded.len() - values_bytes));
+        dense.ok().filter(|dense| dense.len() <= wanted_bytes).unwrap_or(quick)
+    }
+
+    fn take_encoded(&mut self) -> Vec<u8> {
         let keys_bytes = postcard::to_stdvec(&self.keys.len()).expect("a number can be encoded");
         let encoded = [&keys_bytes[..], &self.keys, &self.values].concat();
         [&mut self.keys, &mut self.values, &mut self.last_key].into_iter().for_each(Vec::clear);
         (self.len, self.raw_bytes) = (0, 0);
-        lz4_flex::compress_prepend_size(&encoded)
+        encoded
     }
+}
+
+/// The least that these bytes take in a code that looks at one of them at a time.
+fn entropy_bytes(bytes: &[u8]) -> usize {
+    let mut counts = [0u32; 256];
+    bytes.iter().for_each(|&byte| counts[usize::from(byte)] += 1);
+    let counts = counts.into_iter().filter(|&count| count > 0).map(f64::from);
+    counts.map(|count| count * (bytes.len() as f64 / count).log2()).sum::<f64>() as usize / 8
+}
+
+fn deflate((keys, values): (&[u8], &[u8])) -> io::Result<Vec<u8>> {
+    let mut encoder = DeflateEncoder::new(DENSE_MARK.to_vec(), Compression::new(2));
+    encoder.write_all(keys)?;
+    // Keys are text, and so get a code of their own.
+    encoder.flush()?;
+    encoder.write_all(values)?;
+    encoder.finish()
+}
+
+fn decompress(stored: &[u8]) -> Option<Vec<u8>> {
+    let Some(dense) = stored.strip_prefix(&DENSE_MARK) else {
+        return lz4_flex::decompress_size_prepended(stored).ok();
+    };
+    let mut encoded = Vec::with_capacity(2 * dense.len());
+    DeflateDecoder::new(dense).read_to_end(&mut encoded).ok()?;
+    Some(encoded)
 }
 
 /// How many bytes two keys have in common at their start.
@@ -97,7 +152,7 @@ pub struct Block {
 impl Block {
     /// Decodes bytes whose checksum has been verified.
     pub fn decode(stored: &[u8]) -> Option<Block> {
-        let encoded = lz4_flex::decompress_size_prepended(stored).ok()?;
+        let encoded = decompress(stored)?;
         let (mut keys, mut values): (&[u8], _) = postcard::take_from_bytes(&encoded).ok()?;
         let mut raw = Vec::with_capacity(encoded.len() * 2);
         let mut spans = Vec::with_capacity(64);
@@ -210,6 +265,27 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    fn with_rows(bytes: usize, alphabet: std::ops::RangeInclusive<u8>) -> BlockBuilder {
+        let (mut builder, rng) = (BlockBuilder::default(), &mut SmallRng::seed_from_u64(0));
+        for number in 0..16 {
+            let text = Vec::from_iter((0..bytes).map(|_| rng.random_range(alphabet.clone())));
+            builder.add(&[&[number], &text[..bytes / 2]].concat(), Some(&text[bytes / 2..]));
+        }
+        builder
+    }
+
+    #[test]
+    fn only_long_rows_of_text_make_a_dense_block() {
+        let (quick, dense) = (with_rows(400, 48..=111).finish(), with_rows(400, 48..=111).finish_densely());
+        assert!(dense.len() < quick.len() * 4 / 5, "{} bytes of {}", dense.len(), quick.len());
+        assert_eq!(Block::decode(&dense).unwrap().raw, Block::decode(&quick).unwrap().raw);
+        assert!(Block::decode(&dense[..dense.len() / 2]).is_none());
+        for (bytes, alphabet) in [(100, 48..=111), (400, 0..=255)] {
+            let rows = || with_rows(bytes, alphabet.clone());
+            assert_eq!(rows().finish_densely(), rows().finish());
+        }
+    }
 
     #[test]
     fn a_search_by_forks_finds_what_a_binary_search_does() {

@@ -4,6 +4,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use shardwright_core::model::index::KeyTest;
 use shardwright_core::model::seal::checksum;
 use shardwright_env::File;
 
@@ -201,6 +202,7 @@ impl Drop for RunBuilder {
 struct TableBuilder {
     id: u64,
     sizes: IndexSizes,
+    dense_keys: Option<KeyTest>,
     file: Arc<dyn File>,
     written_bytes: u64,
     /// The finished blocks of the current group, which is written in one call.
@@ -233,6 +235,7 @@ impl TableBuilder {
         Ok(TableBuilder {
             id,
             sizes: table_dir.sizes,
+            dense_keys: table_dir.dense_keys.get().copied(),
             file: table_dir.directory.create_table(id)?,
             written_bytes: 0,
             pending: table_dir.directory.table_header(id),
@@ -282,7 +285,10 @@ impl TableBuilder {
 
     fn end_block(&mut self, last_key: &[u8]) {
         self.group.raw_bytes += self.block.raw_bytes() as u64;
-        let stored = self.block.finish();
+        let stored = match self.dense_keys.is_some_and(|may_be_dense| may_be_dense(last_key)) {
+            true => self.block.finish_densely(),
+            false => self.block.finish(),
+        };
         let pointer = self.push(&stored);
         self.group.directory.list(last_key, &pointer);
     }

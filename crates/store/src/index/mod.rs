@@ -308,6 +308,10 @@ impl Index for LsmIndex {
         self.writing.clone()
     }
 
+    fn allow_dense_blocks(&self, keys: index::KeyTest) {
+        self.shared.table_dir.dense_keys.get_or_init(|| keys);
+    }
+
     fn seal(&self) {
         self.shared.state.lock().seal();
     }

@@ -1,7 +1,9 @@
 //! What all the tables of an index share: their directory, their numbers and their caches.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering};
+
+use shardwright_core::model::index::KeyTest;
 
 use super::IndexSizes;
 use super::cache::Caches;
@@ -18,6 +20,8 @@ const MIN_TABLE_BYTES: u64 = 1024;
 pub struct TableDir {
     pub directory: Directory,
     pub sizes: IndexSizes,
+    /// Which keys' blocks may be [dense](super::block), once any may.
+    pub dense_keys: Arc<OnceLock<KeyTest>>,
     next_id: Arc<AtomicU64>,
     caches: Arc<Caches>,
 }
@@ -25,7 +29,7 @@ pub struct TableDir {
 impl TableDir {
     pub fn new(directory: Directory, sizes: IndexSizes) -> TableDir {
         let caches = Arc::new(Caches::new(directory.clone(), &sizes));
-        TableDir { directory, sizes, next_id: Arc::default(), caches }
+        TableDir { directory, sizes, dense_keys: Arc::default(), next_id: Arc::default(), caches }
     }
 
     /// The length at which a table's file ends, if [`IndexSizes::table_bytes`] has not ended it.
