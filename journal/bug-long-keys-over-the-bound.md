@@ -14,6 +14,9 @@ Zstandard would be quicker, but is a new dependency, for few rows.
 | shares and index, one run each | before | larger blocks | and Deflate |
 |---|---|---|---|
 | the test: 1,680 keys of 400 letters, with ids | 2.546 | 2.528 | 2.481 |
+| 100 bytes of key and 300 of headers in Base64, without ids | 2.503 | 2.504 | 2.464 |
+
+The last figure is for 2 GB of values, and the two before it for 0.4. The whole data directories then took 2.474: each voter had no archive left, and under 1 MB of Raft log and ballast.
 
 Keys drawn from 90 characters, with ids, took 2.509 in that test before keys had a code of their own, so such keys are at the limit. Its fixed costs, of about 0.005, fade with more data.
 

@@ -25,10 +25,15 @@ pub(super) fn short_log() -> Settings {
     Settings { log_keep_ms: 0, checkpoint_bytes: 100, history_bytes: 300, ..Settings::default() }
 }
 
-/// A key that does not compress.
+/// A key of 1,000 bytes that does not compress.
 pub(super) fn long_key(cluster: &Cluster) -> String {
-    let letter = |_| cluster.world.with_rng(|rng| char::from(b'a' + rng.below(26) as u8));
-    (0..1000).map(letter).collect()
+    // Characters of one, two and three bytes, in this proportion, use most bytes equally often.
+    let twenty_bytes =
+        [vec![(1, 0x80); 11], vec![(0x80, 0x800); 3], vec![(0x800, 0xd800)]].concat();
+    let draw =
+        |(from, to): (usize, usize)| from + cluster.world.with_rng(|rng| rng.below(to - from));
+    let points = twenty_bytes.repeat(50).into_iter().map(draw);
+    points.map(|point| char::from_u32(point as u32).expect("it is no surrogate")).collect()
 }
 
 async fn put_keys(cluster: &Arc<Cluster>, gateway: usize, count: usize) -> Vec<String> {
