@@ -24,6 +24,7 @@ use shardwright_api::{Client, Error, Result};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
+use super::pace::next_bound;
 use super::turnstile::Turn;
 
 /// The fixed cost of a request, in addition to its bytes.
@@ -288,17 +289,13 @@ impl State {
         self.delivered_bytes += bytes;
         let lateness = latency.div_duration_f64(self.target + ROUND_TRIPS * round_trip);
         let concurrent_bytes = self.delivered_bytes - delivered_before;
-        let limit_bytes = if lateness > 1.0 {
-            // A request that was nearly alone was not late because of load, so a lower limit would not
-            // help. It would only let a few stalled uploads fill the limit.
-            if concurrent_bytes <= 2 * MIN_BYTES {
-                return;
-            }
-            concurrent_bytes as f64 / lateness
-        } else {
-            self.limit_bytes as f64 + bytes as f64 * (1.0 - lateness)
-        };
-        self.limit_bytes = (limit_bytes as u64).clamp(MIN_BYTES, self.max_bytes);
+        // A request that was nearly alone was not late because of load, so a lower limit would not
+        // help. It would only let a few stalled uploads fill the limit.
+        if lateness > 1.0 && concurrent_bytes <= 2 * MIN_BYTES {
+            return;
+        }
+        self.limit_bytes = next_bound(self.limit_bytes, bytes, concurrent_bytes, lateness)
+            .clamp(MIN_BYTES, self.max_bytes);
     }
 }
 

@@ -8,6 +8,7 @@
 //! - Bulk writes go last in the link queue. Where they fill other queues, such as a disk's, while
 //!   the set has live writes, they [back off](backoff).
 //! - Where links or processors are too slow for that, live writes also wait at a [`turnstile`].
+//!   Small values have one of their own, while their clients are [giving up](departures).
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
@@ -15,6 +16,7 @@
 
 mod backoff;
 mod buffer;
+mod departures;
 mod limiter;
 mod pace;
 mod turnstile;
@@ -34,6 +36,8 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::WriteClasses;
 
 pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
+pub(crate) use self::departures::Awaited;
+use self::departures::Departures;
 pub(crate) use self::limiter::{Limiter, Permit};
 use self::turnstile::Turnstile;
 
@@ -57,6 +61,11 @@ const LATELY: Duration = Duration::from_secs(10);
 /// The links carry up to this many bytes for each that is written, unless many servers are down.
 const USUAL_COST: f64 = 3.0;
 
+/// Smaller values, such as playlists, do not wait behind larger ones.
+const SMALL_BYTES: u64 = 16 << 10;
+/// Their turnstile is first used once there is overload, so it begins narrow.
+const FIRST_SMALL_WINDOW_BYTES: u64 = 1 << 20;
+
 /// Admission control for one gateway's values.
 pub(crate) struct WriteAdmission {
     context: Arc<Context>,
@@ -67,6 +76,8 @@ pub(crate) struct WriteAdmission {
     /// can.
     bulk_queue_memory: Arc<Semaphore>,
     turnstile: Arc<Turnstile>,
+    small_turnstile: Arc<Turnstile>,
+    departures: Arc<Departures>,
 }
 
 /// The writes of one class.
@@ -99,8 +110,26 @@ impl WriteAdmission {
             live: queue(memory_bytes / 2),
             bulk: queue(memory_bytes / 3),
             bulk_queue_memory: Semaphore::new(memory_bytes / 3, Sharing::SoftThreshold(2.0)),
-            turnstile: Turnstile::new(&context.env, &context.settings),
+            turnstile: Turnstile::new(&context.env, &context.settings, memory_bytes),
+            small_turnstile: Turnstile::new(
+                &context.env,
+                &context.settings,
+                FIRST_SMALL_WINDOW_BYTES,
+            ),
+            departures: Departures::new(&context.env),
         })
+    }
+
+    pub(crate) fn watch_client(&self) -> Awaited {
+        self.departures.watch()
+    }
+
+    /// Where a live pack must wait, if anywhere, and what it weighs there.
+    fn turnstile_for(&self, bytes: u64) -> Option<(&Arc<Turnstile>, u64)> {
+        if bytes > SMALL_BYTES {
+            return Some((&self.turnstile, bytes));
+        }
+        self.departures.are_many().then(|| (&self.small_turnstile, limiter::weight(bytes as usize)))
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {

@@ -31,6 +31,10 @@ impl Pace {
         self.window_bytes
     }
 
+    pub(super) fn narrow(&mut self, bytes: u64) {
+        self.window_bytes = bytes.clamp(MIN_BYTES, self.window_bytes);
+    }
+
     pub(super) fn delivered_bytes(&self) -> u64 {
         self.delivered_bytes
     }
@@ -48,14 +52,24 @@ impl Pace {
         let was_alone = passed_bytes + other_bytes <= 2 * MIN_BYTES;
         self.unloaded = if was_alone { latency } else { self.unloaded.min(latency) };
         let lateness = latency.div_duration_f64(self.target + self.unloaded);
-        let window_bytes = if lateness > 1.0 {
-            // The writes of one batch end together, and the first of them has seen none pass.
-            let concurrent_bytes = bytes + passed_bytes.max(other_bytes);
-            concurrent_bytes as f64 / lateness
-        } else {
-            self.window_bytes as f64 + bytes as f64 * (1.0 - lateness)
-        };
-        self.window_bytes = (window_bytes as u64).clamp(MIN_BYTES, self.max_bytes);
+        // The writes of one batch end together, and the first of them has seen none pass.
+        let concurrent_bytes = bytes + passed_bytes.max(other_bytes);
+        let window_bytes = next_bound(self.window_bytes, bytes, concurrent_bytes, lateness);
+        self.window_bytes = window_bytes.clamp(MIN_BYTES, self.max_bytes);
+    }
+}
+
+/// A bound on the bytes in flight, after a request that took `lateness` times its target. A late one sets it
+/// to what was delivered in the target's time, which is Little's law. A quick one raises it.
+pub(super) fn next_bound(
+    bound_bytes: u64,
+    bytes: u64,
+    concurrent_bytes: u64,
+    lateness: f64,
+) -> u64 {
+    match lateness > 1.0 {
+        true => (concurrent_bytes as f64 / lateness) as u64,
+        false => (bound_bytes as f64 + bytes as f64 * (1.0 - lateness)) as u64,
     }
 }
 

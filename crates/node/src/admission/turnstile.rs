@@ -26,8 +26,6 @@ use tokio::sync::oneshot;
 use super::limiter::MIN_BYTES;
 use super::pace::Pace;
 
-/// Smaller values, such as playlists, do not wait. The limiter bounds them by their fixed cost.
-const SMALL_BYTES: u64 = 16 << 10;
 /// A line is long if it has more of the links' windows than this, or more than the limiter takes for load.
 const LONG_WINDOWS: u64 = 8;
 
@@ -81,8 +79,10 @@ struct Waiter {
 }
 
 impl Turnstile {
-    pub(super) fn new(env: &Env, settings: &Settings) -> Arc<Turnstile> {
-        Arc::new(Turnstile { env: env.clone(), state: Mutex::new(State::new(settings)) })
+    pub(super) fn new(env: &Env, settings: &Settings, window_bytes: u64) -> Arc<Turnstile> {
+        let mut state = State::new(settings);
+        state.pace.narrow(window_bytes);
+        Arc::new(Turnstile { env: env.clone(), state: Mutex::new(state) })
     }
 
     pub(super) fn set_link_window(&self, bytes: Option<u64>) {
@@ -96,17 +96,17 @@ impl Turnstile {
         self.state.lock().lines.values().any(|line| !line.waiting.is_empty())
     }
 
-    /// Joins the line with a pack, unless it need not.
+    /// Joins the line with a pack.
     pub(super) fn join(
         self: &Arc<Self>,
         client: Client,
         bytes: u64,
         is_first_pack: bool,
-    ) -> Option<impl Future<Output = Result<Turn>> + use<>> {
-        let mut state = (bytes > SMALL_BYTES).then(|| self.state.lock())?;
-        let (number, admitted) = state.join(client, bytes, is_first_pack, self.env.now());
+    ) -> impl Future<Output = Result<Turn>> + use<> {
+        let (number, admitted) =
+            self.state.lock().join(client, bytes, is_first_pack, self.env.now());
         let turn = Turn { turnstile: self.clone(), client, number, start: None };
-        Some(async { admitted.await.map(|()| turn).map_err(|_| Error::Overloaded) })
+        async { admitted.await.map(|()| turn).map_err(|_| Error::Overloaded) }
     }
 }
 
