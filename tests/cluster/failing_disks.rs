@@ -6,7 +6,9 @@ use anyhow::Context;
 use shardwright_client::{NodeState, Status};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, files, long_key, refusal};
+use crate::harness::{
+    BUCKET, KIB, Load, MIB, Shim, Value, Values, eventually, files, long_key, refusal,
+};
 
 const SIZES: [usize; 4] = [1, 4 * KIB, 500_000, 4 * MIB + 1];
 const FREQUENT_CHECKPOINTS: [(&str, usize); 1] = [("checkpoint_bytes", 4 * KIB)];

@@ -12,8 +12,8 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::lanes::Lanes;
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::index::{KeyTest, 
-    Change, Exported, IncomingTable, Index, Result, Row, Staged, TableInfo, View,
+use shardwright_core::model::index::{
+    Change, Exported, IncomingTable, Index, KeyTest, Result, Row, Staged, TableInfo, View,
 };
 use shardwright_core::model::row_map::HashedRow;
 use shardwright_core::model::rows;

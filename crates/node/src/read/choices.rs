@@ -145,7 +145,8 @@ impl Gathered {
 
     /// The rows that no others contradict up to this level, if they give the extent.
     fn agreeing_rows(&self, code: &Code, level: Level) -> Option<Vec<CodeRow>> {
-        let (pack_len, mut rows) = (self.extent.pack_len as usize, Vec::from_iter(code.shape().rows()));
+        let (pack_len, mut rows) =
+            (self.extent.pack_len as usize, Vec::from_iter(code.shape().rows()));
         for (stripe, shares) in &self.stripes {
             let wrong = code.misfits(level, pack_len, stripe.columns.clone(), shares).ok()?;
             rows.retain(|row| !wrong.contains(row));
@@ -155,7 +156,8 @@ impl Gathered {
 
     /// Compares the shares, and then tries the choices of K fragments.
     fn search(&self, code: &Code) -> Progress {
-        if let Some(rows) = (0..=code.shape().faults()).find_map(|it| self.agreeing_rows(code, it)) {
+        if let Some(rows) = (0..=code.shape().faults()).find_map(|it| self.agreeing_rows(code, it))
+        {
             return Progress::Found(rows);
         }
         let verdict = self.dispute(code).map_or(Verdict::TooMany, |(dispute, ends)| {
@@ -302,7 +304,8 @@ mod tests {
             let code = Code::new(Shape::new(servers).unwrap());
             for spoiled in [0..=0, level..=level, 0..=level] {
                 let pack: Bytes = (0..300_000).map(|_| rng.random()).collect();
-                let mut shares = Vec::from_iter(code.shape().rows().zip(code.encode(&pack, level as u8)));
+                let mut shares =
+                    Vec::from_iter(code.shape().rows().zip(code.encode(&pack, level as u8)));
                 shares.shuffle(&mut rng);
                 shares.truncate(servers - level);
                 for (_, layers) in &mut shares[..servers / 2 - 1] {

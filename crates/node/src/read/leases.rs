@@ -179,13 +179,13 @@ impl Reader {
 
 /// As many of these downloads' packs as one request can name. They count as asked for.
 fn packs_of(downloads: impl IntoIterator<Item = Arc<Mutex<Wanted>>>) -> PacksBySet {
-        let (mut due, mut count) = (BTreeMap::<_, BTreeMap<_, _>>::new(), 0);
-        for wanted in downloads {
-            let mut wanted = wanted.lock();
-            wanted.is_sent = true;
-            for &(set, pack, len) in wanted.packs.iter().take(MAX_LEASED_PACKS - count) {
-                count += usize::from(due.entry(set).or_default().insert(pack, len).is_none());
-            }
+    let (mut due, mut count) = (BTreeMap::<_, BTreeMap<_, _>>::new(), 0);
+    for wanted in downloads {
+        let mut wanted = wanted.lock();
+        wanted.is_sent = true;
+        for &(set, pack, len) in wanted.packs.iter().take(MAX_LEASED_PACKS - count) {
+            count += usize::from(due.entry(set).or_default().insert(pack, len).is_none());
         }
-        due
+    }
+    due
 }

@@ -338,7 +338,11 @@ fn a_download_outlives_its_value_while_the_other_servers_restart_and_pause_in_tu
 }
 
 /// Opens a download at the last server, and lets `silence` strike that before the value is deleted.
-async fn delete_behind_a_download(cluster: &Arc<Cluster>, film: Value, silence: impl Fn(usize)) -> Body {
+async fn delete_behind_a_download(
+    cluster: &Arc<Cluster>,
+    film: Value,
+    silence: impl Fn(usize),
+) -> Body {
     check::recovers(cluster).await;
     put(cluster, film).await;
     let last = cluster.ids().last().expect("there are servers");
@@ -371,7 +375,8 @@ fn a_server_that_stays_silent_keeps_no_deleted_value_for_good() {
     run_on_sizes(&[(3, 2)], Settings { pack_bytes: 1 << 20, ..uncached() }, |cluster| async move {
         let pause = |id| set_frozen(&cluster, &[id], true);
         let _body = delete_behind_a_download(&cluster, FILM, pause).await;
-        let kept_bytes = || check::open_shares(cluster.disk(0).durable_copy(), 0).usage().held_bytes;
+        let kept_bytes =
+            || check::open_shares(cluster.disk(0).durable_copy(), 0).usage().held_bytes;
         cluster.sleep(Duration::from_secs(60)).await;
         assert!(kept_bytes() >= FILM.size / 2);
         cluster.sleep(Duration::from_secs(75)).await;

@@ -277,7 +277,8 @@ mod tests {
 
     #[test]
     fn only_long_rows_of_text_make_a_dense_block() {
-        let (quick, dense) = (with_rows(400, 48..=111).finish(), with_rows(400, 48..=111).finish_densely());
+        let (quick, dense) =
+            (with_rows(400, 48..=111).finish(), with_rows(400, 48..=111).finish_densely());
         assert!(dense.len() < quick.len() * 4 / 5, "{} bytes of {}", dense.len(), quick.len());
         assert_eq!(Block::decode(&dense).unwrap().raw, Block::decode(&quick).unwrap().raw);
         assert!(Block::decode(&dense[..dense.len() / 2]).is_none());

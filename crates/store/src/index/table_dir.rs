@@ -1,7 +1,7 @@
 //! What all the tables of an index share: their directory, their numbers and their caches.
 
-use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use shardwright_core::model::index::KeyTest;
 

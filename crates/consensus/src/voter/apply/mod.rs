@@ -12,12 +12,12 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_api::RoomFor;
-use shardwright_core::model::rows;
-use shardwright_core::model::stored::Format;
 use shardwright_core::model::ids::Incarnation;
 use shardwright_core::model::index::{IndexError, Staged};
 use shardwright_core::model::membership::raft_id;
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::rows;
+use shardwright_core::model::stored::Format;
 use shardwright_core::state::audit;
 pub(super) use shardwright_core::state::machine::Committed;
 use shardwright_core::state::machine::{Machine, RoundError};
