@@ -285,6 +285,13 @@ the README's [known issues](../README.md#known-issues).
 - [A rewind to a time undoes a write that a fast clock dated](bug-rewind-believes-a-wrong-date.md)
 - [A rewind to a time went back to an old clock fault](bug-rewind-goes-back-to-a-clock-fault.md)
 - [A returning voter could still stall writes, and depose the leader](bug-returning-voter-escapes-the-ration.md)
+- [A balancer reorders the writes of a key that is no playlist](bug-balancer-reorders-writes.md)
+- [A front could not resume a gzipped playlist or a numbered part](bug-front-breaks-gzip-and-parts.md)
+- [A front with a full spool dropped segments at its limit on connections](bug-front-evicts-held-back-writes.md)
+- [A front with a full spool lost writes as an outage ended](bug-front-trusts-a-doomed-attempt.md)
+- [HAProxy drops a signal that comes just after it has started](bug-haproxy-drops-an-early-signal.md)
+- [A second run of a `souphttpclientsink` with one token can get 412](bug-rerun-sink-is-refused.md)
+- [GStreamer's `souphttpclientsink` drops its last buffer](bug-soup-sink-drops-its-end.md)
 
 ### Backups and disaster recovery
 
@@ -447,6 +454,9 @@ the README's [known issues](../README.md#known-issues).
 - [One key's name stopped every backup](bug-key-name-stops-backups.md)
 - [One `public-read` bucket stopped the last release's backups](bug-listable-bucket-stops-earlier-backups.md)
 - [A recovery's key was listed as restored](bug-recovery-key-has-wrong-issuer.md)
+- [A backup never ended beside a consumer that trims](bug-backup-never-ends-beside-trims.md)
+- [The mirror overwrote a newer copy that it had said it would spare](bug-mirror-overwrites-spared-copy.md)
+- [SeaweedFS changes headers of a copy that is called complete](bug-seaweedfs-changes-headers.md)
 
 ### Wrong answers
 
@@ -530,6 +540,13 @@ the README's [known issues](../README.md#known-issues).
 - [The upgrade from format 10 replayed an expiry differently](bug-upgrade-replays-expiry-with-a-suffix.md)
 - [Copies of a write took effect twice, or got different answers](bug-write-id-ignored.md)
 - [Listings repeated versions, and markers were misreported](bug-wrong-answers-about-versions.md)
+- [An audit could overwrite right shares from wrong bytes](bug-audit-trusts-a-checksum.md)
+- [The example cache ignored a range of a growing segment](bug-example-cache-ignores-ranges.md)
+- [A killed Kubernetes script left founding on](bug-killed-script-leaves-founding-on.md)
+- [An outvoted voter's writes were freed before the runbook could save them](bug-outvoted-write-is-freed.md)
+- [With three encoders, a whole encrypted segment was thrown away](bug-promotion-frees-a-third-spare.md)
+- [A sender that had been silent for a week shut out senders with slow clocks](bug-silent-sender-shuts-out-slow-clocks.md)
+- [After 15 s, a server let an encoder's writes change places](bug-timer-reorders-pipelined-writes.md)
 
 ### Security, and clients that harm others
 
@@ -682,6 +699,9 @@ the README's [known issues](../README.md#known-issues).
 - [Both balancers hung ffmpeg 4.4](bug-balancers-hang-ffmpeg-4.md)
 - [Merging could rewrite the same values for ever](bug-merging-part-of-a-pack-never-ends.md)
 - [Servers with few cores stored almost nothing for a crowd](bug-overload-on-few-cores.md)
+- [A busy cluster's objects were never compared, and a restart forgot a tie](bug-busy-voters-are-never-compared.md)
+- [After a move, `status` forgot the writes that a restart had dropped](bug-move-hides-dropped-writes.md)
+- [Under systemd, every restart counted as a boot](bug-systemd-removes-the-bookmark.md)
 
 ### Low latency and redundant encoders
 
@@ -708,6 +728,8 @@ the README's [known issues](../README.md#known-issues).
 - [An encrypted stub stays if its playlist overtakes it, and a server dies](bug-overtaken-stub-outlives-a-server.md)
 - [An encrypted stub stayed if its playlist overtook it](bug-playlist-overtakes-its-stub.md)
 - [Removing an old version of a playlist caused a false 409](bug-removed-version-overtakes-playlist.md)
+- [A manifest's edge was misread](bug-manifest-edge-misread.md)
+- [A stream ended if both encoders restarted during one outage](bug-two-restarts-end-a-stream.md)
 
 ### Tests that failed by chance
 
