@@ -27,6 +27,8 @@ One front may send three segments and an end before the other's first retry. Or 
 So RE12 holds as it stands, except [while a backlog may be arriving](bug-two-restarts-end-a-stream.md). An end then waits for the usual silence, which is 5 s with segments of 2 s.
 An earlier rule let no three segments count as missed if they came within two target durations. That was wider than it had to be, and is gone.
 
+An encoder that has yet to put anything is no input. If the other stops within the very first segment, its requests are those of a whole, short stream. So its end is published, until the first playlist that is further ahead.
+
 ## Why a stub needs both playlists
 
 The manual once promised that an encrypted stub gives way as soon as its own playlist has come (RE5 and RE23). That contradicts the promise that no encoder shortens the other's segment (W7).
