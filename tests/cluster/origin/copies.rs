@@ -7,7 +7,7 @@ use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, send, to, up_to};
 use crate::harness::monitoring::watch;
 use crate::harness::streams::segment;
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, expect_failure};
 
 fn encrypted(playlist: String) -> String {
     playlist.replace("#EXTINF", "#EXT-X-KEY:METHOD=AES-128\n#EXTINF")
@@ -178,4 +178,22 @@ async fn a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_serve
         b.put(&format!("{directory}/a.m3u8"), encrypted(playlist(0..number + 1, ""))).await;
         assert_eq!(get(&a.address, name).await.text(), "whole", "{name}");
     }
+}
+
+#[tokio::test]
+async fn a_stub_is_replaced_although_the_streams_last_playlist_came_first_and_its_server_died() {
+    let mut cluster = Cluster::new(1).await;
+    let [a, b] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
+    a.put("0.ts", "stub").await;
+    a.put("a.m3u8", up_to(0, 0.4, ENDLIST)).await;
+    b.put("a.m3u8", up_to(0, 2.0, ENDLIST)).await;
+    cluster.kill(&[0]);
+    cluster.start(&[0]);
+    cluster.recovered().await;
+    b.put("0.ts", "whole").await;
+    let verdict = async {
+        ensure!(get(&a.address, "0.ts").await.text() == "whole", "the stub stays");
+        Ok(())
+    };
+    expect_failure("last-stub-outlives-a-server", "the stub stays", verdict.await);
 }

@@ -11,7 +11,7 @@ use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, run, send, to, up_to};
 use crate::harness::front::send_to;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, Request, eventually};
+use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
 
 fn event(segments: Range<u64>, tail: &str) -> String {
     playlist(segments, tail).replace(":600", ":600\n#EXT-X-PLAYLIST-TYPE:EVENT")
@@ -200,4 +200,21 @@ async fn an_encoder_that_writes_its_only_playlist_at_its_stop_does_not_end_the_s
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_gap_is_filled_by_an_encoder_that_stays_behind() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    // A misses three segments, and B then restarts.
+    for (encoder, own) in [(&a, 0..2), (&b, 0..5), (&b, 6..7), (&a, 0..7)] {
+        encoder.put("a.m3u8", event(own, "")).await;
+    }
+    a.put("a.m3u8", event(0..8, ENDLIST)).await;
+    b.put("a.m3u8", event(6..8, ENDLIST)).await;
+    let verdict = async {
+        ensure!(get(&a.address, "a.m3u8").await.text().contains("5.ts"), "the gap stays");
+        Ok(())
+    };
+    expect_failure("marked-gap-stays", "the gap stays", verdict.await);
 }
