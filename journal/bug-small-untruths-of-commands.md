@@ -22,7 +22,6 @@
 
 ## Looked at, and left
 
-- **Lone markers wait for midnight** under a rule in seconds that does not expire old versions. [Versions](../docs/versions.md#expiry) says so. Each search for them reads all old versions, and they hide no value.
 - **A cut-off server shows its status to a revoked key.** It cannot know of the revocation. Refusing would take the status from every operator just when there is no majority.
 - **A name that was reused before format 11** is open to its former owner. Nothing stored says whether a credential was meant for the later bucket, and revoking on a guess would cut off whoever remade their own.
 - **Floods** take what they can, since there is no rate limit. [Sharing](../docs/sharing.md) says so.

@@ -76,10 +76,9 @@ impl Metadata {
         Metadata(self.0.iter().map(convert).collect())
     }
 
+    /// Each header gets one line, since a store may refuse a second.
     pub(crate) fn add_to(&self, mut request: Request) -> Request {
-        for (name, values) in &self.0 {
-            request.headers.extend(values.iter().map(|value| (name.clone().into(), value.clone())));
-        }
+        request.headers.extend(self.joined().map(|(name, value)| (name.clone().into(), value)));
         request
     }
 

@@ -21,6 +21,20 @@ const LISTS: &[&str] = &[
     "x-amz-object-attributes",
     "x-amz-trailer",
 ];
+/// HTTP's headers that are read or stored here, and have one value.
+const SINGLES: &[&str] = &[
+    "content-disposition",
+    "content-md5",
+    "content-range",
+    "content-type",
+    "expires",
+    "host",
+    "if-modified-since",
+    "if-range",
+    "if-unmodified-since",
+    "origin",
+    "range",
+];
 
 /// Whether a request is a GET or a HEAD.
 pub fn reads(head: &Parts) -> bool {
@@ -57,6 +71,21 @@ pub fn join_lists(headers: &mut HeaderMap) {
         let lines = Vec::from_iter(headers.get_all(&name).iter().map(HeaderValue::as_bytes));
         let joined = lines.join(&b',').try_into().expect("each line is a valid value");
         headers.insert(name, joined);
+    }
+}
+
+/// Refuses a header that has one value, if its lines differ. The lists must have been joined. A header
+/// that is not known here may be a list, and is ignored.
+pub fn check_singles(headers: &HeaderMap) -> S3Result<()> {
+    if headers.len() == headers.keys_len() {
+        return Ok(());
+    }
+    let is_single = |name: &str| {
+        SINGLES.contains(&name) || name.starts_with("x-amz-") || name.starts_with("x-shardwright-")
+    };
+    match headers.iter().find(|(name, line)| is_single(name.as_str()) && headers[*name] != line) {
+        Some((name, _)) => Err(s3_error!(InvalidArgument, "the header {name} must have one value")),
+        None => Ok(()),
     }
 }
 

@@ -342,6 +342,7 @@ impl Router {
         let head = request.head;
         let (Authenticated { caller, claim, .. }, basis) =
             self.admit(request, raw_body, entry).await?;
+        head::check_singles(&head.headers)?;
         let operation = Operation::of(request)?;
         object_acl::check_canned(service, request).await?;
         let caller = crate::backup::as_restorer(service, caller, &head.headers).await?;

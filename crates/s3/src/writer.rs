@@ -69,6 +69,30 @@ impl Writer {
         }
     }
 
+    /// Ties the id of a request with several writes to its body, before any of them is made. Their own
+    /// ids could not stop another body's further writes.
+    pub async fn claim(&self, service: &dyn Service, bucket: &str) -> Result<()> {
+        if self.seal.is_none() {
+            return Ok(());
+        }
+        let key = Some(Key { bucket: bucket.into(), key: String::new() });
+        let command = StandIn { key, ..StandIn::default() }.refuse(Refusal::CalledOff);
+        match service.commit(self.identify(command)).await {
+            Err(Error::Refused(Refusal::CalledOff)) => Ok(()),
+            result => result.map(drop),
+        }
+    }
+
+    /// Whether a copy of this write has taken effect. The log must have decided the first.
+    pub async fn was_made(&self, service: &dyn Service, key: Key) -> Result<bool> {
+        match self.refuse_unless_made(service, key, Refusal::CalledOff).await {
+            Err(Error::Refused(it)) if !matches!(it, Refusal::InDoubt | Refusal::TooLate) => {
+                Ok(false)
+            }
+            result => result.map(|_| true),
+        }
+    }
+
     /// Has the log refuse this write, unless another copy has been ordered. Returns the answer that all get.
     pub async fn refuse(
         &self,

@@ -30,6 +30,12 @@ async fn a_list_may_come_on_several_lines_but_no_other_header_may_have_two_value
     assert_eq!(read.header("cache-control"), Some("public,immutable"));
     let sources = format!("x-amz-copy-source: {BUCKET}/abc,{BUCKET}/empty");
     ask(cluster, "PUT /copy", &[&sources], "").await.expect(400);
+    for lines in ["content-type: a/b,c/d", "content-disposition: inline,attachment", "expires: 0,1"]
+    {
+        ask(cluster, "PUT /new", &[lines], "").await.expect(400);
+        ask(cluster, "POST /new?uploads", &[lines], "").await.expect(400);
+    }
+    ask(cluster, "PUT /new", &["content-type: a/b,a/b"], "").await.expect(200);
 }
 
 #[tokio::test]

@@ -225,3 +225,27 @@ async fn every_server_goes_by_a_setting_as_soon_as_it_is_answered() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn no_lone_marker_waits_for_midnight_under_a_rule_in_seconds() {
+    let cluster = &Cluster::new(1).await;
+    run(cluster, "bucket versioning B").await;
+    let lone = "<ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker>";
+    let mut rules = String::new();
+    for (key, expiration) in [("a", "<Days>1</Days>"), ("b", lone), ("c", "<Days>3600</Days>")] {
+        ok(cluster, &format!("DELETE B/{key}"), &[&new_id()], "").await;
+        rules += &format!(
+            "<Rule><ID>seconds:{key}</ID><Status>Enabled</Status><Prefix>{key}</Prefix>\
+             <Expiration>{expiration}</Expiration></Rule>"
+        );
+    }
+    let rules = format!("<LifecycleConfiguration>{rules}</LifecycleConfiguration>");
+    ok(cluster, "PUT B?lifecycle", &[], rules).await;
+    assert_eq!(ok(cluster, "GET B?lifecycle", &[], "").await.text.matches(lone).count(), 1);
+    eventually("the old markers to go", async || {
+        let listed = ok(cluster, "GET B?versions", &[], "").await;
+        anyhow::ensure!(listed.element("Key") == "c", "{}", listed.text);
+        Ok(())
+    })
+    .await;
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardwright_client::Versioning;
 
 use super::{ask, bearer, new_id, ok, run, tagging};
-use crate::harness::{BUCKET, Cluster, Request, SHARES, Shim, colliding, eventually};
+use crate::harness::{BUCKET, Clocks, Cluster, Request, SHARES, Shim, colliding, eventually};
 
 #[tokio::test]
 async fn a_late_copy_of_any_kind_of_write_gets_the_first_answer_and_undoes_nothing() {
@@ -160,6 +160,28 @@ async fn a_late_copy_of_a_merged_playlist_does_not_replace_a_newer_one() {
     assert!(ok(cluster, "GET B/live/index.m3u8", &[], "").await.text.contains(range));
     ok(cluster, put, &[&other], playlist(12, 17, "")).await;
     assert_eq!(ok(cluster, put, &[&one, &id], playlist(10, 15, "")).await.gist(), first.gist());
+    ok(cluster, "DELETE B/live/index.m3u8", &[], "").await;
+    assert_eq!(ok(cluster, put, &[&one, &id], playlist(10, 15, "")).await.gist(), first.gist());
+}
+
+#[tokio::test]
+async fn a_bulk_delete_with_a_used_id_and_other_keys_deletes_nothing() {
+    let (cluster, id) = (&Cluster::new(1).await, new_id());
+    let delete = async |keys: &str| {
+        let objects = keys.chars().map(|key| format!("<Object><Key>{key}</Key></Object>"));
+        let document = format!("<Delete>{}</Delete>", String::from_iter(objects));
+        ask(cluster, "POST B?delete", &[&id], document).await
+    };
+    for put in ["PUT B/a", "PUT B/c"] {
+        ok(cluster, put, &[], "value").await;
+    }
+    let first = delete("a").await;
+    assert_eq!(ask(cluster, "GET B/a", &[], "").await.status, 404);
+    for keys in ["bc", "ac", "c"] {
+        assert_eq!(delete(keys).await.status, 409);
+    }
+    assert_eq!(delete("a").await.gist(), first.gist());
+    ok(cluster, "GET B/c", &[], "").await;
 }
 
 #[tokio::test]
@@ -183,4 +205,36 @@ async fn a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled
     .await;
     assert_eq!(ok(cluster, put, &[&id], "first").await.gist(), first.gist());
     assert_eq!(ok(cluster, "GET B/a.m3u8", &[], "").await.text, "later");
+}
+
+#[tokio::test]
+async fn a_bulk_delete_whose_id_is_forgotten_gets_503() {
+    let mut cluster = Cluster::formatted(1).await;
+    let (clocks, cluster, id) = (Clocks::open(&mut cluster).await, &cluster, new_id());
+    let document = "<Delete><Object><Key>k</Key></Object></Delete>";
+    ok(cluster, "POST B?delete", &[&id], document).await;
+    ok(cluster, "PUT B/k", &[], "later").await;
+    let url = format!("http://{}/{BUCKET}", cluster.endpoint(0));
+    let (token, later_id) = (bearer(cluster).await, new_id());
+    // Ids age by at most ten seconds from one write to the next.
+    for step in 1.. {
+        clocks.set(0, 10 * step);
+        let tick = Request::new("DELETE", &format!("{url}/live/tick"));
+        let (_, text) = tick.header(&token).header(&later_id).send().await;
+        if text.contains(&shardwright_api::Refusal::TooLate.to_string()) {
+            break;
+        }
+        assert!(step < 3000, "no id is forgotten");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    clocks.set(0, 0);
+    let (status, text) = eventually("an answer by the right time", async || {
+        let copy = Request::new("POST", &format!("{url}?delete")).header(&id).chunked(document);
+        let (status, text) = copy.signed(&cluster.credentials()).send().await;
+        anyhow::ensure!(status != 403, "{text}");
+        Ok((status, text))
+    })
+    .await;
+    assert_eq!(status, 503, "{text}");
+    assert_eq!(ok(cluster, "GET B/k", &[], "").await.text, "later");
 }

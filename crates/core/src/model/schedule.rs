@@ -148,7 +148,8 @@ impl ExpiryTarget {
             }
             ExpiryTarget::Marker(_) if !rule.tags.is_empty() => None,
             // As in S3, a rule that expires objects also clears away the markers that it leaves.
-            // Each search for them reads all old versions, so there is at most one a day.
+            // Each search for them reads all old versions, so unless the rule gives them a lifetime
+            // there is at most one a day.
             ExpiryTarget::Marker(_) => {
                 rule.markers.or(rule.objects.map(|lifetime| match lifetime {
                     Lifetime::Until(_) | Lifetime::Seconds(..86_400) => Lifetime::Days(0),

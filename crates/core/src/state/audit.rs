@@ -165,7 +165,10 @@ fn describe_rule(rule: &LifecycleRule) -> String {
     let objects = rule.objects.map(|lifetime| ends("objects", lifetime));
     let uploads = rule.uploads.map(|lifetime| ends("unfinished uploads", lifetime));
     let noncurrent = rule.noncurrent.map(|it| ends("noncurrent versions", it.lifetime));
-    let markers = rule.markers.map(|_| " lone delete markers expire".to_owned());
+    let markers = rule
+        .markers
+        .filter(|_| objects.is_none())
+        .map(|_| " lone delete markers expire".to_owned());
     Vec::from_iter([objects, uploads, noncurrent, markers].into_iter().flatten()).join(" and")
         + if rule.tags.is_empty() { "" } else { " if they have its tags" }
 }

@@ -41,9 +41,13 @@ pub async fn delete_objects(
     }
 
     let (deletions, commands): (Vec<_>, _) = join_all(preparing).await.into_iter().unzip();
+    writer.claim(service, &bucket).await.map_err(from_service)?;
     let results = writer.commit_all(service, commands).await.map_err(from_service)?;
     if !results.is_empty() && results.iter().all(|result| *result == Err(Refusal::NoSuchBucket)) {
         return Err(from_service(Refusal::NoSuchBucket.into()));
+    }
+    if results.contains(&Err(Refusal::TooLate)) {
+        return Err(from_service(Refusal::TooLate.into()));
     }
     let last = results.iter().flatten().map(|receipt| receipt.position).max();
     let markers =

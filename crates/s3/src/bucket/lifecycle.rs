@@ -110,10 +110,16 @@ fn rule_from_xml((rule, number): (dto::LifecycleRule, u32)) -> S3Result<Lifecycl
             expired_object_delete_marker: Some(is_on),
         }) => {
             // They go at the next midnight, unless the rule counts in seconds.
-            let seconds = noncurrent.map(|it| it.lifetime).filter(|_| id.starts_with(IN_SECONDS));
-            (None, is_on.then_some(seconds.unwrap_or(Lifetime::Days(0))))
+            let seconds = noncurrent.map_or(Lifetime::Seconds(1), |it| it.lifetime);
+            let lifetime = if id.starts_with(IN_SECONDS) { seconds } else { Lifetime::Days(0) };
+            (None, is_on.then_some(lifetime))
         }
-        Some(expiration) => (Some(lifetime_of(&id, expiration)?), None),
+        // Unless the rule states it, the voters leave a short lifetime's markers until midnight.
+        Some(expiration) => {
+            let lifetime = lifetime_of(&id, expiration)?;
+            let is_short = matches!(lifetime, Lifetime::Seconds(..86_400));
+            (Some(lifetime), (is_short && tags.is_empty()).then_some(lifetime))
+        }
     };
     let uploads = rule.abort_incomplete_multipart_upload;
     let uploads = uploads.map(|abort| age(&id, abort.days_after_initiation)).transpose()?;

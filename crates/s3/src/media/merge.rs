@@ -42,9 +42,7 @@ impl Merged {
         class: Option<WriteClass>,
     ) -> Result<(Position, Etag)> {
         let Merged { input, key, headers, lock, tags, text, condition } = self;
-        let mut md5 = Md5State::new();
-        md5.update(&text);
-        let etag = Etag::of(md5.finalize());
+        let etag = etag_of(&text);
         let attributes = Attributes { etag, headers, lock, tags };
         let put = Command::Put { key, attributes, condition };
         let content = content_of(&text, service.level());
@@ -53,6 +51,12 @@ impl Merged {
         let writer = Writer { sender: Some(Grantee::Encoder(input, content.into())), ..writer };
         Ok((writer.store(service, upload, put).await?.position, etag))
     }
+}
+
+pub fn etag_of(text: &[u8]) -> Etag {
+    let mut md5 = Md5State::new();
+    md5.update(text);
+    Etag::of(md5.finalize())
 }
 
 /// A playlist that has what is new in an encoder's own, and starts where the one that is held does.

@@ -10,11 +10,11 @@ use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
 use hyper::{Method, StatusCode};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Condition, Etag, Grantee, Key, Lock, Refusal, Service, Tags, TokenSerial, is_playlist,
+    Condition, Etag, Grantee, Key, Lock, Position, Refusal, Service, Tags, TokenSerial, is_playlist,
 };
 
 use super::endings::{Endings, LastPlaylist};
-use super::merge::{Merged, merged};
+use super::merge::{Merged, etag_of, merged};
 use super::playlists::Whole;
 use super::rivals::StandIn;
 use super::spares::Spares;
@@ -191,16 +191,16 @@ impl Contender {
     ) -> S3Result<Option<(Outcome, Reply)>> {
         let (connection, pool) = (payload.connection(), &payload.budgets().playlists);
         let Some(own) = payload.summary.as_ref().and_then(|it| it.text()) else { return Ok(None) };
-        let held = Whole::read(service, connection, pool, &self.key).await?;
-        if let Some(refusal) = self.condition.refusal(Some(&held.info)) {
-            return Err(from_service(refusal.into()));
-        }
-        let Some(text) = merged(own, &held.text, service.time().latest_ms) else {
+        let held = match Whole::read(service, connection, pool, &self.key).await {
+            Err(error) if refusal_in(&error) == Some(Refusal::NoSuchKey) => None,
+            held => Some(held?).filter(|it| self.condition.refusal(Some(&it.info)).is_none()),
+        };
+        let text = held.as_ref().and_then(|it| merged(own, &it.text, service.time().latest_ms));
+        let Some((held, text)) = held.zip(text) else {
             // Another copy may have found something to merge, or may yet.
             writer.forgo(service, self.key.clone()).await.map_err(from_service)?;
             return Ok(None);
         };
-        let outcome = if text == own { Outcome::Won } else { Outcome::Merged };
         let (key, headers) = (self.key.clone(), self.headers.clone());
         let merged = Merged {
             input: self.input,
@@ -213,7 +213,7 @@ impl Contender {
         };
         let stored = merged.put_by(writer, service, connection.client(), payload.class).await;
         let (position, etag) = stored.map_err(from_service)?;
-        Ok(Some((outcome, reply::at(position, tagged(StatusCode::OK, etag)))))
+        Ok(Some(stored_for(payload, position, etag)))
     }
 
     /// Merges again if the other encoder has written meanwhile.
@@ -223,7 +223,18 @@ impl Contender {
         payload: &mut Payload<'_>,
     ) -> S3Result<Option<(Outcome, Reply)>> {
         for attempt in 0..MERGE_ATTEMPTS {
-            match self.merge(payload.writer().nth(attempt), service, payload).await {
+            let writer = payload.writer().nth(attempt);
+            match self.merge(writer.clone(), service, payload).await {
+                // What it has lost to may be the merge of its own first copy.
+                Err(error)
+                    if let Some(Refusal::Duplicate { position, etag }) = refusal_in(&error) =>
+                {
+                    return match writer.was_made(service, self.key.clone()).await {
+                        Ok(true) => Ok(Some(stored_for(payload, position, etag))),
+                        Ok(false) => Err(error),
+                        Err(error) => Err(from_service(error)),
+                    };
+                }
                 Err(error) if refusal_in(&error) == Some(Refusal::ConditionFailed) => {}
                 Err(error)
                     if matches!(
@@ -238,6 +249,13 @@ impl Contender {
         }
         Ok(None)
     }
+}
+
+/// The answer to a playlist for which a merge has stored this value.
+fn stored_for(payload: &Payload, position: Position, etag: Etag) -> (Outcome, Reply) {
+    let own = payload.summary.as_ref().and_then(|it| it.text());
+    let outcome = if own.map(etag_of) == Some(etag) { Outcome::Won } else { Outcome::Merged };
+    (outcome, reply::at(position, tagged(StatusCode::OK, etag)))
 }
 
 fn refusal_in(error: &S3Error) -> Option<Refusal> {
