@@ -169,3 +169,56 @@ async fn a_put_is_refused_or_stored_under_its_key_whichever_copy_of_that_has_a_f
     };
     expect_failure("flipped-key-is-stored", "its key is missing", verdict.await);
 }
+
+/// Puts through one server, and reads through server 0. Returns whether the put was acknowledged.
+async fn put_marked_head(cluster: &Cluster, through: usize, name: &str, len: usize) -> bool {
+    let text = FaultyMemory::marked_text();
+    let path = format!("{BUCKET}/{name}/{}", text.replace(' ', "%20"));
+    let put = Request::new("PUT", &format!("http://{}/{path}", cluster.endpoint(through)));
+    let put = put.header(&format!("x-amz-meta-note: {text}")).chunked(vec![7; len]);
+    let is_acknowledged = put.signed(&cluster.credentials()).send().await.0 == 200;
+    let client = cluster.at(0);
+    let keys =
+        eventually("a listing", async || Ok(client.list_all(BUCKET, &format!("{name}/")).await?))
+            .await;
+    assert!(!is_acknowledged || keys.len() == 1, "{name} is missing");
+    for key in keys.iter().map(|it| &it.key) {
+        assert_eq!(*key, format!("{name}/{text}"));
+        let head =
+            eventually("its headers", async || Ok(client.head_with_metadata(BUCKET, key).await?));
+        assert_eq!(head.await.unwrap().1.get("x-amz-meta-note"), Some(text));
+    }
+    is_acknowledged
+}
+
+#[tokio::test]
+async fn no_flip_in_any_of_a_gateways_copies_of_a_key_or_a_header_is_stored() {
+    let mut cluster = Cluster::formatted_sets(2, 1).await;
+    let memory = FaultyMemory::of_only(vec![1], &mut cluster).await;
+    for len in [0, 5, 9 * VALUE_BYTES] {
+        for nth in 1.. {
+            memory.flip_in_copy(nth, 0);
+            let is_acknowledged = put_marked_head(&cluster, 1, &format!("{len}-{nth}"), len).await;
+            if !memory.heal() && is_acknowledged {
+                assert!(nth > 2, "they were copied only {} times", nth - 1);
+                break;
+            }
+        }
+    }
+}
+
+/// It decodes the record, clones it and encodes it. Each cluster is new, so no other key is marked.
+#[tokio::test]
+async fn a_leader_does_not_order_a_key_that_has_changed_in_its_memory() {
+    for nth in 1..=5 {
+        let mut cluster = Cluster::formatted_sets(2, 1).await;
+        let memory = FaultyMemory::of_only(vec![0], &mut cluster).await;
+        memory.flip_in_copy(nth, 0);
+        for attempt in 0.. {
+            if put_marked_head(&cluster, 1, &attempt.to_string(), 0).await {
+                break;
+            }
+        }
+        assert!(memory.heal() && memory_errors(&cluster, &[0]).await > 0);
+    }
+}

@@ -15,17 +15,23 @@ const MARK: &[u8] = b"a bit flips here";
 pub struct FaultyMemory {
     library: PathBuf,
     plan: PathBuf,
+    servers: Vec<usize>,
 }
 
 impl FaultyMemory {
     /// Opens a formatted cluster, whose memory is sound to begin with.
     pub async fn open(cluster: &mut Cluster) -> FaultyMemory {
+        FaultyMemory::of_only(cluster.all(), cluster).await
+    }
+
+    /// The same, where only these servers' memory can fail.
+    pub async fn of_only(servers: Vec<usize>, cluster: &mut Cluster) -> FaultyMemory {
         let source = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/harness/memory.c");
         let library = cluster.site.path("memory.so");
         let mut compile = Command::new("cc");
         succeeds(compile.args(["-shared", "-fPIC", "-fno-builtin", source, "-o"]).arg(&library))
             .await;
-        let memory = FaultyMemory { library, plan: cluster.site.path("memory-plan") };
+        let memory = FaultyMemory { library, plan: cluster.site.path("memory-plan"), servers };
         fs::write(&memory.plan, [0; 8]).unwrap();
         memory.start(cluster);
         cluster.open().await;
@@ -36,7 +42,9 @@ impl FaultyMemory {
     pub fn start(&self, cluster: &mut Cluster) {
         for id in cluster.all() {
             let mut command = cluster.command("node", id);
-            command.env("LD_PRELOAD", &self.library).env("SHIM_MEMORY", &self.plan);
+            if self.servers.contains(&id) {
+                command.env("LD_PRELOAD", &self.library).env("SHIM_MEMORY", &self.plan);
+            }
             cluster.start_with(id, &mut command);
         }
     }

@@ -32,7 +32,7 @@ pub(crate) fn seal_shares(
     let attempt = |code: &Code| {
         let shares = seal_and_check(context, code, id, pack, wanted);
         if shares.is_none() {
-            report_memory_error(context, "a pack that was being coded");
+            context.report_memory_error("a pack that was being coded");
         }
         shares
     };
@@ -94,14 +94,4 @@ fn seal_and_check(
 pub(crate) fn padded_checksum(shape: Shape, len: u32, of_pack: u32) -> u32 {
     let padding = len.next_multiple_of(shape.threshold() as u32) - len;
     extend_checksum(of_pack, checksum(&[0; Shape::MAX_SERVERS][..padding as usize]), padding)
-}
-
-/// Logs and counts that `what` has failed a check, which only a fault of this machine can cause.
-pub(crate) fn report_memory_error(context: &Context, what: &str) {
-    context.counters.memory_errors.inc();
-    tracing::error!(
-        event = "memory_error",
-        what,
-        "bytes have changed in this server's memory, and were discarded: test its memory"
-    );
 }

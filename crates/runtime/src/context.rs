@@ -89,6 +89,16 @@ pub struct Context {
 }
 
 impl Context {
+    /// Logs and counts that `what` has failed a check, which only a fault of this machine can cause.
+    pub fn report_memory_error(&self, what: &str) {
+        self.counters.memory_errors.inc();
+        tracing::error!(
+            event = "memory_error",
+            what,
+            "bytes have changed in this server's memory, and were discarded: test its memory"
+        );
+    }
+
     /// The context of a server that is about to start. It does not listen to its peers yet.
     pub fn new(identity: Identity, settings: Settings, surroundings: Surroundings) -> Context {
         let Surroundings {

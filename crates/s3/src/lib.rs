@@ -59,6 +59,7 @@ mod reply;
 mod request;
 mod resumable;
 mod router;
+mod second_reading;
 mod server;
 mod settling;
 mod silence;

@@ -41,6 +41,7 @@ use crate::options::Options;
 use crate::proxies::TrustedProxies;
 use crate::reply::{self, Finding, Reply};
 use crate::request::Request;
+use crate::second_reading::Target;
 use crate::soup_sink::{self, Challenged};
 use crate::supported::Operation;
 use crate::suspension::{self, WaitingRead};
@@ -349,6 +350,7 @@ impl Router {
         self.watch_for_revocation(raw_body, &caller);
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
+        payload.target = Target::asked_by(request);
         let once = write_id::of(request, &caller, service)?;
         settling::check(service, &operation, request, once.as_ref())?;
         payload.identify(service, once);

@@ -13,6 +13,7 @@ use shardwright_api::{
 };
 
 use crate::auth::caller::Caller;
+use crate::second_reading::{self, Target};
 use crate::write_id::{self, Once};
 
 /// What a request's writes have in common.
@@ -21,6 +22,7 @@ pub struct Writer {
     pub sender: Option<Grantee>,
     pub once: Option<Once>,
     pub seal: Option<Seal>,
+    pub target: Option<Target>,
 }
 
 impl Writer {
@@ -135,6 +137,9 @@ impl Writer {
         command: Command,
         send: impl FnOnce(Command) -> F,
     ) -> Result<Receipt> {
+        if let Some((asked, key)) = self.target.zip(command.key()) {
+            second_reading::compare(asked, Target::of(key))?;
+        }
         let stand_in = self.stand_in(service, &command);
         let result = send(self.identify(command)).await;
         let (stand_in, refusal) = match (stand_in, &result) {

@@ -449,6 +449,11 @@ impl Voter {
         if is_dated {
             data = Record::date(data, self.shared.context.peers.time_for_log());
         }
+        // Its proposer sends it again, from its own copy.
+        if record.has_changed_in(&data[..undated_bytes]) && self.state().meta.format >= Format::V12
+        {
+            return self.shared.context.report_memory_error("a batch, here or on its way here");
+        }
         self.shared.offer(Event::Propose(Proposal {
             data: Bytes::from(data),
             undated_bytes,

@@ -138,7 +138,7 @@ pub struct Batch {
     pub ordered: Option<Time>,
     /// The packs that hold the values, by number.
     pub packs: Vec<NewPack>,
-    /// The writes, in order.
+    /// The writes, in order. [`Record::has_changed_in`] needs them to come last.
     pub writes: Vec<Write>,
 }
 
@@ -379,6 +379,13 @@ impl Record {
             | Record::Expire(Expiry { ordered: Some(time), .. }) => Record::date(bytes, *time),
             _ => bytes,
         }
+    }
+
+    /// Whether this is a batch, and its undated bytes have other writes than its gateway proposed.
+    pub fn has_changed_in(&self, bytes: &[u8]) -> bool {
+        let Record::Batch(Batch { digest, writes, .. }) = self else { return false };
+        let size = postcard::experimental::serialized_size(writes).expect("writes serialize");
+        digest.contradicts(&bytes[bytes.len().saturating_sub(size)..])
     }
 
     /// Adds the time at which it is ordered to the bytes of a batch or an expiry that has none.

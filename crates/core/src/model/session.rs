@@ -9,7 +9,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Position, Receipt, Refusal};
+use shardwright_api::{Position, Receipt, Refusal, checksum};
 
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
@@ -54,14 +54,27 @@ impl Outcome {
 ///
 /// A gateway that is resumed from a snapshot may use an id that its later self has used. It must not
 /// take that batch's outcome for its own, even if the two have the same writes.
+///
+/// It ends with a mark and a checksum of the writes alone, so that the leader can check what it has
+/// encoded. To the voters all of it is opaque.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest([u8; 8]);
 
 impl Digest {
+    const MARK: [u8; 2] = *b"cs";
+
     /// The digest of these writes, in a batch that began at this moment.
     pub fn of(moment: u64, writes: &impl Serialize) -> Digest {
-        let Hash(hash) = Hash::of(&stored::unmarked(&(moment, writes)));
-        Digest(*hash.first_chunk().expect("it has 16 bytes"))
+        let [x, y, z, _] = checksum(&stored::unmarked(writes)).to_le_bytes();
+        let Hash([a, b, c, ..]) = Hash::of(&stored::unmarked(&(moment, writes)));
+        let [m, n] = Digest::MARK;
+        Digest([a, b, c, m, n, x, y, z])
+    }
+
+    /// Whether it has a checksum, and these encoded writes have another. One in 65,536 of the digests
+    /// of a release before format 12 only seems to have one.
+    pub(crate) fn contradicts(self, writes: &[u8]) -> bool {
+        self.0[3..5] == Digest::MARK && self.0[5..] != checksum(writes).to_le_bytes()[..3]
     }
 }
 

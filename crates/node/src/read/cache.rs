@@ -21,7 +21,6 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::settings::Settings;
 
 use super::fetch::Fetched;
-use crate::coding::report_memory_error;
 
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
 const TYPICAL_VALUE_BYTES: u64 = 16 << 10;
@@ -113,7 +112,7 @@ impl Cache {
         if entry.is_intact(&range) {
             return Some(entry.bytes.slice(range));
         }
-        report_memory_error(&self.context, "a cached value");
+        self.context.report_memory_error("a cached value");
         self.values.remove(&key(extent));
         None
     }
@@ -155,7 +154,7 @@ impl Cache {
         let value = Bytes::from(pieces.concat());
         assert_eq!(value.len(), extent.len as usize, "only whole extents are cached");
         let Some(entry) = Entry::new(extent, value.clone()) else {
-            report_memory_error(&self.context, "a value that was being cached");
+            self.context.report_memory_error("a value that was being cached");
             return Ok(None);
         };
         place.insert(entry).ok();

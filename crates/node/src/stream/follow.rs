@@ -24,7 +24,6 @@ use shardwright_runtime::rpc::message::{StreamEnd, StreamId, StreamKey};
 use super::Streaming;
 use super::search::Search;
 use super::tape::Tape;
-use crate::coding;
 
 pub(super) async fn begin(
     streaming: &Arc<Streaming>,
@@ -144,7 +143,7 @@ impl Player {
                     return Ok(Some(self.take(at, block)));
                 }
                 Next::Block(..) => {
-                    coding::report_memory_error(&self.streaming.context, "a streamed upload");
+                    self.streaming.context.report_memory_error("a streamed upload");
                     self.tape.evict();
                 }
                 Next::End(StreamEnd::Broken) => return Err(broken()),

@@ -158,7 +158,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
     }
 }
 
-/// Commits writes as one batch, and answers each. If their pack changes in memory, the values that
+/// Commits writes as one batch, and answers each. If the batch changes in memory, the writes that
 /// are still intact are packed again.
 async fn flush_group(
     gateway: &Gateway,
@@ -173,7 +173,7 @@ async fn flush_group(
         if !matches!(batch, Err(Error::Corrupted)) {
             break;
         }
-        for write in writes.extract_if(.., |write| !write.pending.value.is_intact()) {
+        for write in writes.extract_if(.., |write| !write.pending.is_intact()) {
             drop(write.client.send(Err(Error::Corrupted)));
         }
         if writes.is_empty() {

@@ -5,7 +5,8 @@ use shardwright_core::bit_flips::Site;
 use shardwright_core::model::contents::{self, Origin};
 use shardwright_core::model::record::{Action, Slice, Write};
 use shardwright_core::model::rows::Hash;
-use shardwright_core::model::seal::extend_checksum;
+use shardwright_core::model::seal::{checksum, extend_checksum};
+use shardwright_core::model::stored;
 
 /// The most writes in one batch. It bounds the size of a record, and the time to apply it.
 pub(super) const MAX_WRITES: usize = 256;
@@ -13,7 +14,9 @@ pub(super) const MAX_WRITES: usize = 256;
 /// One write and its value, on their way into a pack.
 #[derive(Clone)]
 pub(super) struct PendingWrite {
-    pub(super) action: Action,
+    action: Action,
+    /// The checksum that the action had when it arrived.
+    checksum: u32,
     pub(super) value: Checksummed,
     /// The hash of a value that is being moved, if it has one already.
     pub(super) hash: Option<Hash>,
@@ -23,7 +26,12 @@ pub(super) struct PendingWrite {
 
 impl PendingWrite {
     pub(super) fn new(action: Action, value: Checksummed) -> PendingWrite {
-        PendingWrite { action, value, hash: None, origin: None }
+        PendingWrite { checksum: checksum_of(&action), action, value, hash: None, origin: None }
+    }
+
+    /// Whether it is as it arrived.
+    pub(super) fn is_intact(&self) -> bool {
+        self.value.is_intact() && checksum_of(&self.action) == self.checksum
     }
 
     /// A write that has no value.
@@ -37,10 +45,27 @@ impl PendingWrite {
     }
 }
 
+/// A batch's writes, and the checksums that their actions arrived with.
+pub(super) struct Writes {
+    pub(super) all: Vec<Write>,
+    pub(super) checksums: Vec<u32>,
+}
+
+impl Writes {
+    /// Whether a copy of them has the actions that arrived.
+    pub(super) fn vouch_for(&self, copy: &[Write]) -> bool {
+        copy.iter().map(|write| checksum_of(&write.action)).eq(self.checksums.iter().copied())
+    }
+}
+
+pub(super) fn checksum_of(action: &impl serde::Serialize) -> u32 {
+    checksum(&stored::unmarked(action))
+}
+
 /// A pack, and the writes whose values are in it.
 pub(super) struct Packed {
     pub(super) pack: Checksummed,
-    pub(super) writes: Vec<Write>,
+    pub(super) writes: Writes,
 }
 
 impl Packed {
@@ -48,7 +73,8 @@ impl Packed {
         let mut values: Vec<_> = pending.iter().map(|pending| pending.value.clone()).collect();
         let mut offset = 0;
         let mut origins = Vec::new();
-        let write = |PendingWrite { action, value, hash, origin }| {
+        let checksums = pending.iter().map(|pending| pending.checksum).collect();
+        let write = |PendingWrite { action, value, hash, origin, .. }| {
             let Checksummed { bytes, checksum } = value;
             let len = bytes.len() as u32;
             // The checksum is verified after this, so it vouches for the bytes that are hashed.
@@ -61,7 +87,7 @@ impl Packed {
         let writes: Vec<_> = pending.into_iter().map(write).collect();
         values.push(Checksummed::new(contents::encode(&writes, &origins).into()));
         values.retain(|value| !value.bytes.is_empty());
-        Packed { pack: join(values), writes }
+        Packed { pack: join(values), writes: Writes { all: writes, checksums } }
     }
 }
 

@@ -116,7 +116,9 @@ impl Gateway {
             assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
             let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
             let value = Checksummed { bytes: value, checksum: extent.checksum };
-            PendingWrite { action, value, hash: extent.hash, origin: (!is_whole).then_some(origin) }
+            let mut write = PendingWrite::new(action, value);
+            (write.hash, write.origin) = (extent.hash, (!is_whole).then_some(origin));
+            write
         };
         let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
         let is_dispersing = AtomicBool::new(false);
@@ -177,8 +179,9 @@ impl Gateway {
     ) -> Result<()> {
         let Packed { pack: volume, writes } = packed;
         let bytes = &volume.bytes;
-        let lens = writes.iter().flat_map(|write| &write.slices).map(|slice| u64::from(slice.len));
-        let is_volume = merging::is_volume(writes.len(), lens.sum(), self.full_volume_bytes());
+        let lens =
+            writes.all.iter().flat_map(|write| &write.slices).map(|slice| u64::from(slice.len));
+        let is_volume = merging::is_volume(writes.all.len(), lens.sum(), self.full_volume_bytes());
         assert!(
             (1..=MAX_VOLUME_BYTES as usize).contains(&bytes.len()),
             "a volume's length is legal"
@@ -269,9 +272,7 @@ impl Gateway {
     /// A verifier that finds shares wrong may itself be at fault, so a second opinion decides.
     fn assign_blame(&self, verifier: ServerId, second_opinion: Option<Reply>) {
         match second_opinion {
-            Some(Reply::Miscoded) => {
-                coding::report_memory_error(&self.context, "the new pack of a move")
-            }
+            Some(Reply::Miscoded) => self.context.report_memory_error("the new pack of a move"),
             _ => tracing::error!(
                 event = "move_disputed",
                 %verifier,

@@ -27,6 +27,7 @@ use crate::head::header;
 use crate::media::summary::Summary;
 use crate::raw_body::RawBody;
 use crate::reply::error::{custom, from_service};
+use crate::second_reading::Target;
 use crate::write_id::Once;
 use crate::writer::{self, Patient, Writer};
 
@@ -49,6 +50,8 @@ pub struct Payload<'a> {
     pub class: Option<WriteClass>,
     /// The write's id.
     pub once: Option<Once>,
+    /// The object that it is for.
+    pub target: Option<Target>,
     /// Whether the hash goes with that id.
     is_sealed: bool,
     /// Whether the value is read to its end even if there is no room for it.
@@ -93,6 +96,7 @@ impl<'a> Payload<'a> {
             checksums: Checksums::expected_by(headers)?,
             class: None,
             once: None,
+            target: None,
             is_sealed: false,
             is_patient: false,
             grantee: None,
@@ -123,7 +127,7 @@ impl<'a> Payload<'a> {
             (grantee, _) => grantee,
         };
         let seal = self.sha256.filter(|_| self.is_sealed).and_then(|it| it.first_chunk().copied());
-        Writer { sender, once: self.once.clone(), seal }
+        Writer { sender, once: self.once.clone(), seal, target: self.target }
     }
 
     /// Has the content hashed, whether or not it is signed. It must not have been read yet.

@@ -34,6 +34,7 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
+use crate::second_reading;
 use crate::writer::{self, Admin, Writer};
 
 const DEFAULT_LIMIT: u64 = 1000;
@@ -63,6 +64,8 @@ pub async fn append(
         payload.is_patient = writer::may_have_copies(service, None, true);
     }
     let (upload, verified) = payload.upload(service).await?;
+    let again = (header(request, "idempotency-key")?, &stored::encode(request)?);
+    second_reading::compare((idempotency_key.as_deref(), &headers), again).map_err(from_service)?;
     let idempotency_key = idempotency_key.zip(payload.sha256).map(|(key, hash)| seal(&key, hash));
     let attributes = stored::attributes(headers, &verified);
     let sender = caller.restorer().or_else(|| Some(Grantee::Unlimited(caller.id()?.into())));

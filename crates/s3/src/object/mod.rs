@@ -27,7 +27,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::virtual_hosts;
-use crate::{checksum, encoder, tags, version};
+use crate::{checksum, encoder, second_reading, tags, version};
 
 /// By this header an encoder says that its segment is flawed.
 pub const DEFECT: &str = "x-shardwright-defect";
@@ -38,24 +38,29 @@ pub async fn put(
     request: &HeaderMap,
     payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
-    let condition = conditions::of_write(request)?;
-    let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
-    let lock = lock::parse(request)?;
+    let read = || -> S3Result<_> {
+        let condition = conditions::of_write(request)?;
+        let headers = stored::encode(&encoder::with_defaults(&key.key, request))?;
+        Ok((condition, headers, lock::parse(request)?, tags::asked_by(request)?))
+    };
+    let (condition, headers, lock, tags) = read()?;
     // The retention may have lain ahead when another copy was stored.
     let has_passed = lock::has_passed(service, lock);
     if has_passed && !payload.is_patient {
         return Err(from_service(Refusal::RetentionPassed.into()));
     }
-    let tags = tags::asked_by(request)?;
     // Nobody should follow such a segment, and a sound rival must not wait for it.
     if !request.contains_key(DEFECT) {
         provisional::offer(service, &key, &headers, &condition, payload);
     }
     let (upload, verified) = payload.upload(service).await?;
-    let attributes =
-        Attributes { lock, tags: tags.clone(), ..stored::attributes(headers, &verified) };
+    let compose = |(condition, headers, lock, tags)| {
+        let attributes = Attributes { lock, tags, ..stored::attributes(headers, &verified) };
+        Command::Put { key: key.clone(), attributes, condition }
+    };
+    let put = compose((condition, headers, lock, tags.clone()));
+    second_reading::compare(Some(&put), read().ok().map(compose).as_ref()).map_err(from_service)?;
     let before = version::Before::write(service);
-    let put = Command::Put { key: key.clone(), attributes, condition };
     let receipt = match has_passed {
         true => {
             Box::pin(payload.writer().refuse(service, Some(key.clone()), Refusal::RetentionPassed))
