@@ -2,7 +2,7 @@
 
 **Found by** the model that [made writes wait for pipelined ones](bug-delete-overtakes-pipelined-put.md), as a limit of that fix.
 
-**How it showed.** Behind a slow disk, a delete, a later put and a playlist went ahead of puts that lay unread on another connection. A deleted segment came back, and an older value replaced a newer one.
+**How it showed.** When a connection was held up for that long, a delete, a later put and a playlist went ahead of puts that lay unread on it. A deleted segment came back, and an older value replaced a newer one.
 
 **Cause.** One timer ended every wait. It also hid two ways to wait for ever: two connections that each wait for the other's backlog, and a backlog that never ends.
 
@@ -13,4 +13,4 @@ A wait that would close a cycle is left out. Every cycle has one where the order
 
 **Cost.** A delete or a playlist waits for the whole backlog before it, up to 64 MiB.
 
-**Tests.** `pipelined_writes_keep_their_places_behind_a_slow_disk`. `two_backlogs_that_write_one_key_do_not_wait_for_each_other` and `a_backlog_that_never_ends_does_not_hold_a_delete_up_for_ever` guard what the timer hid.
+**Tests.** `pipelined_writes_keep_their_places_however_long_they_are_held_up`. `two_backlogs_that_write_one_key_do_not_wait_for_each_other` and `a_backlog_that_never_ends_does_not_hold_a_delete_up_for_ever` guard what the timer hid.

@@ -1,15 +1,14 @@
 //! An encoder's writes that lie behind one another on a connection keep their place among its others.
 
-use std::time::Duration;
-
 use anyhow::ensure;
 use shardwright_client::LogQuery;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::time::{sleep, timeout};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 
 use super::run;
 use crate::harness::front::{ffmpegs_put, send_to};
-use crate::harness::{BUCKET, Cluster, PATIENCE, Shim, eventually};
+use crate::harness::{BUCKET, Cluster, PATIENCE, eventually};
 
 const SEGMENTS: usize = 60;
 
@@ -40,27 +39,27 @@ async fn until_written(cluster: &Cluster, key: &str, times: usize) {
     .await;
 }
 
+/// Begins a put, and returns once the server waits for its body.
+async fn open_put(address: &str, token: &str, name: &str) -> TcpStream {
+    let head = format!(
+        "PUT /{BUCKET}/live/{name} HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {token}\r\n\
+         Transfer-Encoding: chunked\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
+    );
+    let mut put = send_to(address, head.as_bytes()).await;
+    put.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    put
+}
+
+/// The first of the pipelined puts waits 15 s for one that stays open.
 #[tokio::test]
-async fn pipelined_writes_keep_their_places_behind_a_slow_disk() {
-    let (cluster, shim) = Shim::cluster(1, &[]).await;
+async fn pipelined_writes_keep_their_places_however_long_they_are_held_up() {
+    let cluster = Cluster::new(1).await;
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
-    send_to(cluster.endpoint(0), &ffmpegs_put(&token, "first", b"x")).await;
-    until_written(&cluster, "live/first", 1).await;
-    let mut stall = shim.stall(&[0], "");
+    let _open = open_put(cluster.endpoint(0), &token, "2.ts").await;
     let [deleted, replaced] = send_backlog_and_later_writes(cluster.endpoint(0), &token).await;
     send_to(cluster.endpoint(0), &ffmpegs_put(&token, "a.m3u8", b"#EXTM3U\n")).await;
-    let client = cluster.client();
-    // No one write takes long enough to fail.
-    for number in 1..=9 {
-        sleep(Duration::from_secs(2)).await;
-        drop(stall);
-        let key = format!("live/{number}.ts");
-        let stored = async { while !matches!(client.head(BUCKET, &key).await, Ok(Some(_))) {} };
-        timeout(PATIENCE, stored).await.unwrap();
-        stall = shim.stall(&[0], "");
-    }
-    drop(stall);
 
+    let client = cluster.client();
     for (key, times) in [(&*deleted, 2), (&replaced, 2), ("live/a.m3u8", 1)] {
         until_written(&cluster, key, times).await;
     }
@@ -125,12 +124,7 @@ async fn no_write_overtakes_a_put_that_is_pipelined_on_another_connection() {
 async fn an_earlier_put_that_stays_open_for_long_does_not_empty_a_recording() {
     let cluster = Cluster::new(1).await;
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
-    let head = format!(
-        "PUT /{BUCKET}/live/a.ts HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {token}\r\n\
-         Transfer-Encoding: chunked\r\nExpect: 100-continue\r\nConnection: close\r\n\r\n"
-    );
-    let mut empty = send_to(cluster.endpoint(0), head.as_bytes()).await;
-    empty.read_exact(&mut [0; "HTTP/1.1 100 Continue\r\n\r\n".len()]).await.unwrap();
+    let mut empty = open_put(cluster.endpoint(0), &token, "a.ts").await;
     send_to(cluster.endpoint(0), &ffmpegs_put(&token, "a.ts", b"whole")).await;
     let is_whole = async || {
         ensure!(
