@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use shardwright_api::UNCOUNTED_PIECE_BYTES;
 use shardwright_core::model::ids::{PackId, SetId};
@@ -168,12 +169,16 @@ impl Reader {
             let ask = |server| drop(context.peers.call(server, Lane::Read, request()));
             return identity.servers().for_each(ask);
         }
-        self.context.env.spawn(async move {
+        let mut asking = Box::pin(async move {
             let take = |reply| matches!(reply, Reply::Lease).then_some(());
             let contacts = context.peers.contacts(set, None, None);
             let asked = context.peers.ask_any(contacts, (Lane::Read, request), INTERVAL, take);
             context.env.timeout(RENEWAL, asked).await;
         });
+        // The request must leave before the download's own, whenever the task gets to run.
+        if (&mut asking).now_or_never().is_none() {
+            self.context.env.spawn(asking);
+        }
     }
 }
 
