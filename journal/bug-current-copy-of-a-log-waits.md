@@ -3,7 +3,7 @@
 **What holds now.** `move-data` moves a directory, and its voter waits for nobody. A copy that is made by hand counts as an old disk until it has caught up. The wait came with [the fix for copied logs](bug-copied-log-overrules-late-voters.md).
 
 **How it shows.** One voter of three is dead. Another is stopped, its data directory is copied to a new disk, and it is started there. Both voters that run are sound, so promise 4 says that they serve within 20 s, as they did at `678a4b7`.
-They now wait until the third returns, or an operator removes `raft-births`, as `status` says. With a majority beside the copied voter nothing waits. Nothing is lost.
+They now wait until the third returns, or an operator runs `cluster go-on`, as `status` says. With a majority beside the copied voter nothing waits. Nothing is lost.
 
 **Cause.** A voter can tell that its log is a copy, but not that the copy is current. So it recovers only through a leader, or with an answer from every voter.
 

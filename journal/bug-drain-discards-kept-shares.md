@@ -6,4 +6,6 @@
 
 **Fix.** The leader removes no set until the kept shares are given up, and `drain` says so.
 
+**Cost.** After a recovery, a drained set stays until `cluster give-up`.
+
 **Test.** `a_set_is_not_removed_until_its_kept_shares_are_given_up`.

@@ -6,4 +6,6 @@
 
 **Fix.** It is opened with the first set's size.
 
+**Cost.** Such voters wait for one that has the history.
+
 **Test.** `new_voters_on_disks_from_before_the_move_do_not_elect_each_other`.

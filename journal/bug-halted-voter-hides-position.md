@@ -6,4 +6,6 @@
 
 **Fix.** A halted voter reads it from its disk, as `cluster recover` does.
 
+**Cost.** Such a voter replays its Raft log at each start.
+
 **Test.** `a_fork_is_reported_when_a_partition_heals`.

@@ -16,7 +16,10 @@ So no format changes, and the version keeps its id, date and lock. A restore doe
 
 An extent from before format 11 has only a CRC, which anybody can forge. Such a value waits in memory until its MD5 has been checked, so it may have 64 MiB at most.
 
-**What remains.** With no copy anywhere, a version in compliance mode is reported as lost, and its servers as `recovering`, until its retention ends.
+**With no copy anywhere,** the servers stayed `recovering` until the retention ended, so none could be restarted by the runbook. `cluster reopen` now writes off the packs that are gone, if every lost value is in compliance mode (`node/src/holder/written_off.rs`).
+That is the third option, but only at an operator's word, and where nothing else can end the loss. It frees nothing and lifts no lock, and repair goes on trying.
+
+**Cost.** From then on only `lost` shows the loss. A server that gets a new disk needs the command again.
 
 **Tests.** `a_restore_mends_a_locked_version_whose_bytes_are_lost`, and `an_old_value_is_moved_from_the_shares_that_give_its_etag` for extents without a hash. Both first send other bytes that have the right CRC.
-For what remains, `servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good` is expected to fail.
+`servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good` writes one off.

@@ -6,4 +6,6 @@
 
 **Fix.** Every replay is listed, as `unreachable`, under the name that its client knows.
 
+**Cost.** `lost` also lists writes that will be replayed once their turn comes.
+
 **Test.** `every_undecided_write_is_listed_among_the_lost_whatever_packs_it_needs`.

@@ -6,4 +6,6 @@
 
 **Fix.** A later set may have those addresses. All files are checked before any is saved.
 
+**Cost.** None.
+
 **Test.** `the_directory_stays_usable_when_the_voters_move_to_a_removed_sets_addresses`.

@@ -15,6 +15,8 @@ We did not halt the voters. A wrong verdict now costs only space.
 
 **What is left.** This only limits the harm of more than F failures. The old history still serves, and what it acknowledges is lost when the right directories return.
 `shares/` has [a note of its own](bug-restored-around-shares.md). A backup that is newer than a drive's note goes unnoticed, which puts the last second of that drive's writes at risk.
+If no newer share is in sight, no fix is possible: every server is as it would be after a power cut at the time of the copy. Where some are, the voters could wait instead, but any one server could then stop the cluster with its shares.
+`voters_that_are_all_on_old_directories_deny_no_newer_key` is expected to fail.
 
 **Cost.** A new note on each drive; a drive that has none is trusted. Two syncs a second on a drive that is being written to. After a start, a drive is pruned only once its server has seen a state that continues the note, and its index is walked twice.
 

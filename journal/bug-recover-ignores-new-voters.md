@@ -6,4 +6,6 @@
 
 **Fix.** Every server is probed. A later set that a report or the directory knows to vote must be fenced too.
 
+**Cost.** One request to each server, and `--fenced` in more cases.
+
 **Test.** `the_old_set_is_not_recovered_while_the_new_voters_serve_or_may`.

@@ -6,4 +6,6 @@
 
 **Fix.** Reports carry the committed lineage, and a conflict demands `--from`.
 
+**Cost.** Larger reports.
+
 **Test.** `a_recovery_asks_which_of_two_histories_to_keep_and_tells_the_others_readers`.

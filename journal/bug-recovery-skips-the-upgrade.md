@@ -6,4 +6,6 @@
 
 **Fix.** It calls `enter_format`.
 
+**Cost.** None.
+
 **Test.** `a_recovery_before_the_upgrade_tells_a_bucket_from_a_former_one`.

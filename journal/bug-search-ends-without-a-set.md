@@ -6,4 +6,6 @@
 
 **Fix.** The plan names the sets of the cluster's directory, and the recovery adds those that the index lacks.
 
+**Cost.** The search waits for those sets too.
+
 **Test.** `the_search_waits_for_a_set_that_the_lost_history_added_and_leaves_its_values_there`.

@@ -6,4 +6,6 @@
 
 **Fix.** A value that is found in a larger set is written there.
 
+**Cost.** The search needs room in that set.
+
 **Test.** `the_search_waits_for_a_set_that_the_lost_history_added_and_leaves_its_values_there`.

@@ -1,6 +1,6 @@
 # Under systemd, every restart counted as a boot
 
-**Found by** a model that read the unit while it fixed recovery. It was not run.
+**Found by** a model that read the unit while it fixed recovery. One that followed the runbooks found it too, and showed the wait by deleting the file itself. Neither ran systemd.
 
 **Cause.** `RemoveIPC=yes` has systemd delete the user's files in `/dev/shm` when the service stops, and [the bookmark](bookmarks.md) is one. With F voters down, one more restart would have needed `cluster go-on`.
 

@@ -6,4 +6,6 @@
 
 **Fix.** The file has the condition, headers, lock, tags and idempotency key, and the write's place in the order.
 
+**Cost.** None.
+
 **Test.** `a_dropped_write_is_described_with_its_condition_and_its_lock`.

@@ -6,4 +6,6 @@
 
 **Fix.** It is ready only if it would take new keys as a voter, with its ballast and its Raft log.
 
+**Cost.** A move waits until every new server has room.
+
 **Test.** `the_voters_do_not_move_until_the_new_servers_have_room`.

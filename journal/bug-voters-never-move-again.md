@@ -6,4 +6,6 @@
 
 **Fix.** A recovery ends it for the servers that no longer vote.
 
+**Cost.** What such a server had logged is not saved in `unapplied/`.
+
 **Test.** `a_recovery_from_an_heirs_index_forgets_the_former_voters_that_were_overruled`.

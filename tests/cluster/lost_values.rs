@@ -1,7 +1,5 @@
 //! Beyond the fault bound, the cluster says which values it has lost, and which are only out of reach.
 
-use std::time::Duration;
-
 use anyhow::ensure;
 use futures::TryStreamExt;
 use futures::future::join_all;
@@ -10,8 +8,8 @@ use shardwright_client::{ClusterFile, Loss, LostValue, Status, ValueName};
 
 use crate::harness::monitoring::watch;
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, expect_failure, files, refusal,
-    shardwright, succeeds, within,
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, files, refusal, shardwright,
+    succeeds,
 };
 
 pub fn lose_shares(cluster: &mut Cluster, ids: &[usize]) {
@@ -134,18 +132,25 @@ async fn servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good(
     listed_as_gone(&cluster).await;
     assert_eq!(refusal(client.delete_version(BUCKET, "k", &id, true).await), 403);
 
-    let verdict = within(Duration::from_secs(5), async || {
-        let states = eventually("all servers to run", async || {
-            let states = Vec::from_iter(client.status().await?.nodes.iter().map(|it| it.state));
-            let is_running = |it: &NodeState| matches!(it, NodeState::Up | NodeState::Recovering);
-            ensure!(states.iter().all(is_running), "{states:?}");
-            Ok(states)
-        })
-        .await;
+    assert!(cluster.until(0, "the loss to show", |it| it.lost_packs > 0).await.spare_failures < 0);
+
+    let (at, dir) = (cluster.at(2), cluster.site.dir().to_owned());
+    eventually("the loss to be written off", async || {
+        succeeds(shardwright("cluster reopen 0 --cluster").arg(&dir)).await;
+        let states = Vec::from_iter(at.status().await?.nodes.iter().map(|it| it.state));
         ensure!(states == [NodeState::Up; 3], "some stay recovering: {states:?}");
         Ok(())
-    });
-    expect_failure("lost-locked-version-stays", "some stay recovering", verdict.await);
+    })
+    .await;
+    for id in [0, 2] {
+        run(&cluster, "status --wait-up").await;
+        cluster.until(id, "a failure to spare", |it| it.spare_failures == 1).await;
+        cluster.kill(&[id]);
+        cluster.start(&[id]);
+    }
+    run(&cluster, "status --wait-up").await;
+    listed_as_gone(&cluster).await;
+    assert_eq!(refusal(client.delete_version(BUCKET, "k", &id, true).await), 403);
 }
 
 #[tokio::test]

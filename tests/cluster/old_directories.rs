@@ -8,7 +8,9 @@ use shardwright_client::NodeState::Up;
 use shardwright_client::{NodeStatus, Status};
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Cluster, KIB, SHARES, Shim, Values, eventually, files};
+use crate::harness::{
+    BUCKET, Cluster, KIB, SHARES, Shim, Values, eventually, expect_failure, files,
+};
 
 fn mark(cluster: &Cluster, id: usize) -> Option<PathBuf> {
     let mut paths = files::under(&cluster.data_dir(id).join("shares")).into_iter();
@@ -171,4 +173,14 @@ async fn a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_sta
     cluster
         .until(1, "the problem", |it| it.nodes.iter().any(|node| node.keeps_other_history))
         .await;
+}
+
+#[tokio::test]
+async fn voters_that_are_all_on_old_directories_deny_no_newer_key() {
+    let (cluster, values) = on_old_directories().await;
+    let verdict = match cluster.at(0).get(BUCKET, values.keys().next().unwrap()).await {
+        Ok(None) => Err(anyhow::anyhow!("the key is denied")),
+        _ => Ok(()),
+    };
+    expect_failure("old-data-directories-empty-drives", "the key is denied", verdict);
 }

@@ -265,3 +265,17 @@ async fn a_write_that_only_an_overruled_voter_has_logged_is_saved_and_reported()
     files::remove(saved);
     cluster.until(late, "the note to go", |status| status.nodes[late].unapplied_writes == 0).await;
 }
+
+#[tokio::test]
+async fn a_voter_without_a_disk_names_the_command_that_the_others_wait_for() {
+    let (mut cluster, values) = crashed().await;
+    cluster.cut_power();
+    cluster.wipe(&[AWAY]);
+    cluster.start(&cluster.all());
+    let explains = |it: &Status| it.problem.as_ref().is_some_and(|it| it.contains("cluster go-on"));
+    for id in cluster.all() {
+        cluster.until(id, "an explanation", explains).await;
+    }
+    succeeds(shardwright("cluster go-on --yes --dir").arg(cluster.site.dir())).await;
+    values.check(&cluster.client()).await;
+}

@@ -67,8 +67,8 @@ pub(super) fn explain_origin(origin: Origin) -> Option<String> {
     Some(format!("{why}, run `shardwright cluster go-on` on the host of each voter that waits"))
 }
 
-/// The same on a voter that has recovered, beside others that have not.
-pub(super) fn explain_peers(context: &Context) -> Option<String> {
+/// The same on a voter that has recovered or has no disk, beside others that wait.
+pub(crate) fn explain_peers(context: &Context) -> Option<String> {
     let waits = |&peer: &_| context.peers.stage_of(peer) == Some(Stage::Restarted);
     let waiting =
         context.identity.peers().filter(waits).map(|id| format!("server {id}")).join(", ");

@@ -73,6 +73,7 @@ use shardwright_runtime::rpc::peers::Responder;
 use self::apply::lookahead::Lookahead;
 use self::change_log::ChangeLog;
 pub use self::copied::GO_ON;
+pub(crate) use self::copied::explain_peers;
 pub use self::currency::vouch_for_log;
 pub use self::disk_budget::DiskBudget;
 use self::driver::Driver;

@@ -39,8 +39,10 @@ mod rivals;
 mod scrub;
 mod sparse;
 mod stores;
+pub(crate) mod written_off;
 mod young;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -51,7 +53,7 @@ use shardwright_api::{DriveState, Loss, NodeState, NodeStatus};
 use shardwright_consensus::order::Order;
 use shardwright_consensus::pack_table::PackTableObserver;
 use shardwright_core::flaws::Flaw;
-use shardwright_core::model::ids::{Incarnation, PackId};
+use shardwright_core::model::ids::{Incarnation, PackId, Serial};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::rows::PackPage;
 use shardwright_core::model::seal::{BLOCK_BYTES, checksum};
@@ -118,6 +120,7 @@ pub(crate) struct Holder {
     repaired_bytes: AtomicU64,
     damaged_shares: AtomicU64,
     listing: confirm::Listing,
+    written_off: Mutex<BTreeSet<Serial>>,
 }
 
 impl Holder {
@@ -162,6 +165,7 @@ impl Holder {
             repaired_bytes: AtomicU64::new(0),
             damaged_shares: AtomicU64::new(0),
             listing: Default::default(),
+            written_off: Mutex::default(),
         })
     }
 
@@ -341,6 +345,11 @@ impl Holder {
         let is_label_unchecked = self.label.is_unchecked();
         let has_lost_shares = !self.label.is_there();
         let recovering = has_lost_shares || self.is_recovering(&planner);
+        let written_off = self.written_off.lock();
+        let count = |loss| {
+            let excused = written_off.iter().filter(|&&it| planner.loss_of(it) == Some(loss));
+            planner.count_postponed(loss) - excused.count() as u64
+        };
         let mut status = NodeStatus {
             state: if recovering { NodeState::Recovering } else { NodeState::Up },
             incarnation: self.incarnation.0,
@@ -356,8 +365,8 @@ impl Holder {
             scrubbed_ago_s: self.scrubbed_ago_s(),
             unreadable_files: usage.unreadable_files,
             copied_shares: self.shares.doubles.count_kept(),
-            lost_packs: planner.count_postponed(Loss::Gone),
-            unreachable_packs: planner.count_postponed(Loss::Unreachable),
+            lost_packs: count(Loss::Gone),
+            unreachable_packs: count(Loss::Unreachable),
             has_lost_shares,
             keeps_other_history: self.shares.hold.is_lacked(),
             drives,
@@ -404,8 +413,10 @@ impl Holder {
     }
 
     fn is_recovering(&self, planner: &PrunePlanner<Stores>) -> bool {
+        let is_excused =
+            |serial| self.written_off.lock().contains(&serial) && planner.loss_of(serial).is_some();
         !self.caught_up.load(Ordering::Relaxed)
-            || planner.is_recovering()
+            || planner.is_recovering_but_for(is_excused)
             || !self.label.is_there()
             || self.label.is_unrecorded()
             || !self.accused.is_empty()

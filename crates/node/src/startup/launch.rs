@@ -88,6 +88,7 @@ pub(crate) async fn launch(
         server.gateway.clone(),
     ));
     context.spawn_vital(succession::run(server.clone(), tap));
+    context.spawn_vital(crate::holder::written_off::run(server.loss_search()));
     // A former voter still has the writes that it saved.
     context.env.spawn(crate::maintenance::overruled::count(server.clone()));
     context.spawn_vital(news::keep(server.clone()));

@@ -1,14 +1,15 @@
 //! An ending beyond the fault bound: most voters lose their logs, and an operator recovers the cluster.
 //!
 //! The survivor has missed the last writes, which the other sets have followed. The operator's command
-//! is interrupted by crashes, and some old voters turn up afterwards with the longer history.
+//! is interrupted by crashes, and some old voters turn up afterwards with the longer history. That may
+//! have added a set, and the lost voters' shares may be mounted late.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Condition, Key, LogRequest, Name, Position, Refusal};
-use shardwright_core::model::ids::Generation;
+use shardwright_core::model::ids::{Generation, SetId};
 use shardwright_core::model::lineage::Relation;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::rows::Extent;
@@ -48,6 +49,10 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
     // By then those entries are in its Raft log too.
     cluster.sleep(Duration::from_secs(2)).await;
     cluster.stop(survivor, End::Kill);
+    if cluster.size() < cluster.sizes.servers() {
+        count("fault: a set that only the lost history added");
+        cluster.members(cluster.add_set()).for_each(|id| cluster.start(id));
+    }
     let mut missed = Vec::new();
     for id in cluster.present().into_iter().filter(|&id| id != survivor) {
         missed.push(write(cluster, id).await);
@@ -72,7 +77,17 @@ pub async fn lose_voters_and_recover(cluster: &Arc<Cluster>) {
     recover(cluster, &mut rng, &[&[survivor], lost].concat());
 
     cluster.ids().for_each(|id| cluster.server(id).may_rejoin = true);
+    let is_mounted_late = keeps_shares && rng.chance(0.5);
+    let unmount = |&id: &usize| is_mounted_late && cluster.disk(id).move_entry("shares", "late");
+    let unmounted = Vec::from_iter(lost.iter().copied().filter(unmount));
     cluster.present().into_iter().filter(|id| !late.contains(id)).for_each(|id| cluster.start(id));
+    for id in unmounted {
+        count("fault: a late mount after a recovery");
+        cluster.sleep(rng.millis(1..=15_000)).await;
+        cluster.stop(id, End::Kill);
+        cluster.disk(id).move_entry("late", "shares");
+        cluster.start(id);
+    }
     let first_new = write(cluster, survivor).await.1;
     assert!(first_new.0 > last_given, "two orders: position {} is given out again", first_new.0);
     late.iter().for_each(|&id| cluster.start(id));
@@ -125,7 +140,7 @@ pub fn recover(cluster: &Cluster, rng: &mut SimRng, voters: &[usize]) {
     let mut known = Generation(0);
     'command: loop {
         let inspect = |&id: &usize| inspect(cluster, id);
-        let plan =
+        let mut plan =
             match Plan::choose(&Vec::from_iter(voters.iter().map(inspect)), known, None, |_| {
                 Access::of_founder(author().id())
             }) {
@@ -133,6 +148,8 @@ pub fn recover(cluster: &Cluster, rng: &mut SimRng, voters: &[usize]) {
                 plan => plan.expect("one voter has survived"),
             };
         assert_eq!(usize::from(plan.source.0), voters[0], "lost in recovery: the wrong source");
+        let sets = cluster.sets().into_iter().map(|set| cluster.sizes.through(SetId(set as u16)));
+        plan.sets = sets.collect();
         known = plan.generation;
         for &id in voters {
             while !apply(cluster, rng, id, &plan) {

@@ -249,6 +249,20 @@ fn the_new_voters_are_recovered_from_one_of_their_disks() {
     });
 }
 
+#[test]
+fn a_recovery_keeps_a_set_that_only_the_lost_history_added() {
+    each_seed(8, |seed| {
+        let options = Options { shape: Shape::new(3).ok(), sets: Some(2), ..Options::default() };
+        passes(seed, options, async move |_, cluster| {
+            create_cluster(cluster.clone()).await;
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            lose_voters_and_recover(&cluster).await;
+            assert_eq!(cluster.present().len(), 6);
+        });
+    });
+}
+
 /// Moves the voters twice under a random workload, and has `strike` act within a moment of each
 /// request for a move, and of each hand-over.
 fn move_under<F>(strike: fn(Arc<Cluster>, Arc<Minorities>) -> F)

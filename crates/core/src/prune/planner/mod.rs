@@ -464,7 +464,22 @@ impl<S: LocalShares> PrunePlanner<S> {
 
     /// Whether this server still counts as one of the tolerated failures.
     pub fn is_recovering(&self) -> bool {
-        let mut owed = self.short.through(self.owed_through);
+        self.is_recovering_but_for(|_| false)
+    }
+
+    /// Why a pack could not be rebuilt when that was last tried, if it could not.
+    pub fn loss_of(&self, serial: Serial) -> Option<Loss> {
+        self.short.rank_of(serial)?.group_key.loss
+    }
+
+    /// The packs that were last found to be gone.
+    pub fn gone_serials(&self) -> Vec<Serial> {
+        self.short.gone_from(Serial(0), usize::MAX)
+    }
+
+    /// Whether the server would be recovering, if some packs did not count.
+    pub fn is_recovering_but_for(&self, is_excused: impl Fn(Serial) -> bool) -> bool {
+        let mut owed = self.short.through(self.owed_through).filter(|it| !is_excused(it.0));
         self.is_retracting()
             || self.losses_under_way > 0
             || owed.any(|(serial, held)| !flaw_excuses(&self.set_view, serial, held))
