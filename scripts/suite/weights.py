@@ -25,6 +25,7 @@ HEADROOM = 2
 # These judge how soon the servers answer. They go last, when the busy tests have ended.
 PROMPT = (
     "examples::",
+    "exhaustion::fairness::on_a_real_disk_",
     "faults::failover::",
     "overload::",
     "recovery::faulty_minorities::",
@@ -33,7 +34,8 @@ PROMPT = (
 )
 # No election can end while these stall a majority's disks, so no server may be starved into starting one.
 # The tests of overload measure a core first, so no other may take it from them afterwards.
-ALONE = ("faults::failover::", "overload::")
+# One attack is made with real syncs, which other tests would hold up.
+ALONE = ("exhaustion::fairness::on_a_real_disk_", "faults::failover::", "overload::")
 # A test that takes less time than this, and less processor time, is not recorded.
 COSTLY_S = 5
 

@@ -156,10 +156,19 @@ async fn queued_bulk_uploads_of_two_keys_leave_memory_for_a_third() {
     }
 }
 
-/// Once it has sent 300 KiB, an upload counts as in flight, and has memory for all of its 4 MiB.
 #[tokio::test]
 async fn segments_that_stall_after_admission_get_nobody_else_refused() {
-    let cluster = undisturbed(&[]).await;
+    stall_segments(undisturbed(&[]).await).await;
+}
+
+/// The suite runs this alone, since other tests' syncs would hold up its own.
+#[tokio::test]
+async fn on_a_real_disk_stalled_segments_get_nobody_else_refused() {
+    stall_segments(super::target().await).await;
+}
+
+/// Once it has sent 300 KiB, an upload counts as in flight, and has memory for all of its 4 MiB.
+async fn stall_segments(cluster: Cluster) {
     let server = cluster.at(0);
     for (url_count, spares_other_urls) in [(2, true), (8, true), (200, false)] {
         let heads = uploads(&cluster, url_count, 4 * MIB);
