@@ -1,7 +1,7 @@
 # With megabytes uncommitted on slow links, a failover could take over a minute
 
 **What holds now.** A leader has at most 512 KiB uncommitted, plus what it has committed in about the last half second, plus one record (`core/src/voting/window.rs`).
-A new leader sends older entries no faster than its link carries them, and a voter sends no tail behind another copy: see [the second fix](#the-second-fix). The bug broke the 20 s of promise 4, and lost nothing.
+A new leader sends older entries no faster than its link carries them, and a voter sends no tail behind another copy: see [the second fix](#the-second-fix). The bug breaks the 20 s of promise 4, and loses nothing. [It is still open,](#still-open) though rare.
 
 **How it shows.** In the simulator, the leader of nine dies during a burst of deletes with keys of 1,000 bytes, which reach only one follower. Each server's link then carries 1 MB/s.
 The table has the seconds until the next write, for six seeds. A run was ended after a minute.
@@ -25,7 +25,7 @@ So the limit grows with what the links have just carried, as TCP's window does.
 
 **Cost.** After a rest, a burst of 4 MB of keys takes about three commits instead of one.
 
-**What is left.** The links may slow to 1 MB/s just as the leader dies. By arithmetic, 25 voters can then miss the 20 s if they were committing 2.4 MB/s of entries or more. That has no test.
+**What is left.** The links may slow to 1 MB/s just as the leader dies. By arithmetic, 25 voters can then miss the 20 s if they were committing 2.4 MB/s of entries or more.
 
 **The test.** `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`. On real servers, `the_leaders_log_stays_bounded_while_a_majority_cannot_write` now finds up to 0.8 MB in the log, so its limit went from 20 MiB to 4.
 The 16 MiB now bound what waits in memory, which `waiting_proposals_and_uncommitted_entries_together_stop_at_16_mib` checks.
@@ -59,3 +59,12 @@ No message has changed. A sender learns that a connection is clear from `Request
 
 **Tests.** The first now plays 12 seeds. `a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links` is for the rationing alone: 3 of 4 seeds fail without it, and 60 pass with it.
 The bytes must still cross the link, so what is said above of 25 voters still holds.
+
+## Still open
+
+A model that gave the test 300 new seeds found two, `9:1168` and `9:1296`, in which nine voters took no write for 20 s. The slowest of the others took 16.7 s. On 25 voters all 300 passed, within 17.6 s.
+
+In both runs pings wait behind the tails, so that voters take each other for dead and recover as after a restart. In the first, the new leader also counts as slow, and hands over after a second.
+The simulated link has one queue, and real servers have still not been tried.
+
+`megabytes_that_are_uncommitted_hold_up_none_of_many_failovers` plays 300 seeds and those two, and is expected to fail.

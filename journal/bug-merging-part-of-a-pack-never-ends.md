@@ -11,3 +11,4 @@
 **Cost.** A small pack with a wrong table stays as it is until it is sparse, as one with an unreadable table did already.
 
 **Test.** `merging_ends_although_every_table_is_wrong` plays that seed. But other changes had already given it another course, so it passes without the fix too.
+`merging_leaves_alone_the_packs_whose_tables_omit_a_value` fails without it, on each of its ten seeds. It shows the first partial merge; we found no script for the endless repetition.

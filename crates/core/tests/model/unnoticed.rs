@@ -45,16 +45,17 @@ pub fn two_namings(victim: usize) -> Scenario {
 }
 
 /// Of five, servers 1 and 2 acknowledge a write, 1 forgets it, and the leader is faulty too.
-pub fn lost_acknowledgement() -> Scenario {
+fn forget_an_acknowledgement() -> Scenario {
     let bounds =
         Bounds { servers: 5, roll_backs: 0, candidates: &[3], unreliable: &[0], ..UNNOTICED };
     let write = [1, 2].map(|follower| Replicate { leader: 0, follower, last: 2 });
+    Scenario::new(bounds).after([Snapshot(1), Write(0)]).after(write).after([Resume(1)])
+}
+
+/// Then server 3 asks the voters that lack the write.
+pub fn lost_acknowledgement() -> Scenario {
     let votes = [1, 4].map(|voter| RequestVote { candidate: 3, voter });
-    Scenario::new(bounds)
-        .after([Snapshot(1), Write(0)])
-        .after(write)
-        .after([Resume(1), Stand(3)])
-        .after(votes)
+    forget_an_acknowledgement().after([Stand(3)]).after(votes)
 }
 
 #[test]
@@ -101,6 +102,8 @@ fn a_voter_that_was_left_out_may_forget_that_in_a_crash() {
 #[test]
 fn no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed() {
     holds(lost_acknowledgement());
+    // With the election unscripted, there are too many states to search them all.
+    forget_an_acknowledgement().sample(100_000).unwrap_or_else(|story| panic!("\n{story}"));
 }
 
 #[test]

@@ -10,6 +10,7 @@ use shardwright_node::Settings;
 use shardwright_store::births;
 
 use super::lasting::{end_disk_stalls, follower, run_on_sizes};
+use super::seeds::also_on;
 use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -24,7 +25,15 @@ const DOUBTS: &str = "server: this voter has been out of contact, and recovers a
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    run_on_sizes(&[(9, 100), (25, 8)], Settings::default(), fail_over_with_megabytes);
+    run_on_sizes(&[(9, 12), (25, 8)], Settings::default(), fail_over_with_megabytes);
+}
+
+/// About one seed in 150 shows the bug.
+#[test]
+fn megabytes_that_are_uncommitted_hold_up_none_of_many_failovers() {
+    also_on(&[1168, 1296]);
+    let scenario = || run_on_sizes(&[(9, 300)], Settings::default(), fail_over_with_megabytes);
+    super::expect_failure("large-tail-slows-failover", "took no write for 20s", scenario);
 }
 
 /// Three followers lack 1 MB each, all of it committed.

@@ -1,7 +1,7 @@
 //! Scenarios of a wiped voter whose copy of the index is interrupted halfway, while writes go on.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -10,6 +10,7 @@ use shardwright_env::Disk;
 use shardwright_node::Settings;
 
 use super::lasting::{self, follower};
+use super::seeds::also_on;
 use super::{until, wipe};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -78,6 +79,10 @@ pub(super) fn progress(cluster: &Cluster, id: usize) -> Option<SnapshotProgress>
     cluster.own_status(id)?.snapshot
 }
 
+fn is_up(cluster: &Cluster, id: usize) -> bool {
+    cluster.own_status(id).is_some_and(|own| own.state == NodeState::Up)
+}
+
 /// How much of its snapshots a server has been sent since it started.
 fn received_bytes(cluster: &Cluster, id: usize) -> i64 {
     cluster.counter(id, "snapshot_received_bytes_total") as i64
@@ -135,8 +140,15 @@ async fn copy(cluster: &Arc<Cluster>, limit: Limit, interrupt: impl AsyncFnOnce(
         assert_ne!(source, leader, "the leader is spared");
         let earlier_bytes =
             interrupt(Halfway { receiver, source, leader, index_bytes: total_bytes }).await;
-        let is_up = || cluster.own_status(receiver).is_some_and(|own| own.state == NodeState::Up);
-        until(cluster, is_up).await;
+        // A compaction may leave the checkpoint that is installed smaller than the first.
+        let last_bytes = AtomicU64::new(total_bytes);
+        until(cluster, || {
+            progress(cluster, receiver)
+                .inspect(|it| last_bytes.store(it.total_bytes, Ordering::Relaxed));
+            is_up(cluster, receiver)
+        })
+        .await;
+        let least_copies = (last_bytes.into_inner() as f64 / total_bytes as f64).min(1.0);
         let copies =
             (earlier_bytes + received_bytes(cluster, receiver)) as f64 / total_bytes as f64;
         let rewritten = rewritten_fraction(&tables_before[source], &tables(cluster, source));
@@ -145,7 +157,7 @@ async fn copy(cluster: &Arc<Cluster>, limit: Limit, interrupt: impl AsyncFnOnce(
             Limit::UnlessRewritten(copies) | Limit::Always(copies) => copies,
         };
         assert!(
-            (1.0..most_copies).contains(&copies),
+            (least_copies..most_copies).contains(&copies),
             "it copied the index {copies} times, and {rewritten} of it was rewritten"
         );
         assert_eq!(counted(INSTALLS), 1);
@@ -290,6 +302,7 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
                 let released = "server: released a snapshot whose receiver has fallen silent";
                 until(&cluster, || counted(released) == 1).await;
                 cluster.start(receiver);
+                let deadline = cluster.world.now() + Duration::from_secs(60);
                 let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
                 until(&cluster, || held() > 0).await;
                 let kept = held();
@@ -302,6 +315,8 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
                     kept + replaced >= finished,
                     "it kept {kept} of {finished}, and {replaced} were replaced"
                 );
+                until(&cluster, || is_up(&cluster, receiver)).await;
+                assert!(cluster.world.now() < deadline, "it took over a minute to come up");
                 bytes
             },
         )
@@ -311,6 +326,7 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
 
 #[test]
 fn a_copy_ends_though_its_source_keeps_replaced_tables_for_only_a_second() {
+    also_on(&[1008]);
     lasting::run(5, Settings { snapshot_pin_ms: 1000, ..slow_copies() }, |cluster| async move {
         copy(&cluster, Limit::UnlessRewritten(1.4), async |_| 0).await;
         assert!(counted("server: let go of a snapshot's replaced tables") > 3);

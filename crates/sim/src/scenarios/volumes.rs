@@ -143,3 +143,26 @@ fn merging_resumes_after_an_abandoned_volume_though_no_pack_suits_a_smaller_one(
         until(&cluster, || merged() >= 2).await;
     });
 }
+
+/// Compaction would move what is left into a small pack, which would be due for merging again.
+#[cfg(feature = "flaws")]
+#[test]
+fn merging_leaves_alone_the_packs_whose_tables_omit_a_value() {
+    shardwright_core::flaws::spoil_tables(true);
+    let settings = Settings {
+        merge_after_ms: 1000,
+        compaction_idle_ms: 0,
+        compaction_slack_bytes: 0,
+        ..Settings::default()
+    };
+    run(3, settings, |cluster| async move {
+        check::recovers(&cluster).await;
+        for first in (0..64).step_by(8) {
+            let write = |seed| put(&cluster, 0, Value { seed, size: 1000 }, false);
+            assert!(join_all((first..first + 8).map(write)).await.iter().all(Result::is_ok));
+        }
+        cluster.sleep(Duration::from_secs(60)).await;
+        assert_eq!(counted("server: merged old values into a new pack"), 0);
+        check::recovers(&cluster).await;
+    });
+}
