@@ -14,6 +14,22 @@
 
 **What is left.** The simulator has no processor time, and its links carry no client's body. [Servers with few cores](bug-overload-on-few-cores.md) have a fix of their own. These cases remain:
 
-- Values of up to 16 KiB do not wait at the turnstile, and an attempt to send one costs nearly as much as storing it. `servers_on_one_core_serve_a_crowd_with_small_values_steadily` is marked as an expected failure, but its crowd was too small to show that in its one run. With `bench put --size 4K --concurrency 8000 --attempt-timeout 1`, nine servers on one core stored between 20 and 1,691 a second.
+- An attempt to send a small value on a new connection costs a good part of what storing it does, so attempts alone can fill the cores. `servers_on_one_core_serve_a_crowd_with_small_values_steadily` is expected to fail.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
 - [Repeated bodies may fill the links](swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. That has no test either.
+
+## Small values
+
+Values of up to 16 KiB did not wait at the turnstile, so that playlists would not queue behind segments. They now have a turnstile of their own, which is used only while clients are abandoning uploads (`node/src/admission/departures.rs`).
+So patient clients are refused as promptly as before. `so_is_a_crowd_with_small_values` tests that on slow links, where nothing was stored from the third second on, of a possible 228 a second. The cost is that for 10 s after 32 uploads were abandoned, a small write's `SlowDown` may take 3 s too.
+
+It is no cure for few cores. Nine servers on one core of a crowded machine stored about 1,800 values of 4 KiB a second for 512 clients. These are single runs, with clients that leave after a second:
+
+| stored in each second, from the fourth | 5,000 clients | 8,000 |
+|---|---|---|
+| before | 0 to 30 | 0 to 7 |
+| with their turnstile | 0 to 820, mostly about 100 | 0 |
+| and [a porch](overload-porch.patch) | | 13 to 683, mostly under 200 |
+
+The porch left a crowd's new connections unread, served the newest, and closed those that had been hung up. Accepting and closing them still took the core, so it was not kept.
+What is left to try is a short queue in the kernel, so that it drops the crowd's handshakes. That would keep bodies off the links too, but it cannot tell the crowd from a health check or an encoder.

@@ -20,6 +20,12 @@ A server that has been out of contact now refuses clients' shares until it has r
 Our first version refused until the pack table had been loaded too, and after a restart as well. Voters that restarted together then took no write, which an existing scenario showed.
 
 **What is left.** With 800 ms for every disk operation and `SCENARIO_SEEDS=40`, 10 of 960 waits are 12 to 14 s, and the rest under 8 s. An attempt that misses its 8 s is followed by one of 5.
-On real servers, a write and a read after the freeze take up to 8 s with syncs of 400 ms, and 13 s with 800 ms. The read is 2 s of the former, where `16c6663` took under 0.1 s. That has not been traced.
+On real servers, a write and a read after the freeze take up to 8 s with syncs of 400 ms, and 13 s with 800 ms. The read is 2 s of the former, where `16c6663` took under 0.1 s.
 
 **The test.** `quorums_change_in_time_though_every_disk_is_slow`, in which all ten seeds failed before.
+
+## Reads after a freeze
+
+With 400 ms for every disk operation, a read that begins as F followers freeze took 3.1 to 3.9 s in six seeds, where the manual says 1.5. By reading, a bare majority first [names its quorum](quorums.md) in a new term.
+Votes and an entry are synced one after another before a read is confirmed. `16c6663` named no quorum, and so could lose writes to one old disk. We know no safe way around those syncs, and tried none.
+`reads_go_on_when_followers_freeze_beside_slow_disks` is expected to fail.

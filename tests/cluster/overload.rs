@@ -67,7 +67,7 @@ fn elections(cluster: &Cluster) -> usize {
     cluster.all().into_iter().map(won).sum()
 }
 
-async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> {
+async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -> Result<()> {
     let round = calm_round(cluster, bytes).await;
     let elected = elections(cluster);
     let patience = (8 * round).max(Duration::from_secs(1));
@@ -79,7 +79,7 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> 
             stored.set(stored.get() + u32::from(matches!(answer, Ok(Ok(_)))));
         }
     };
-    let crowd = join_all(clients(cluster, (EXCESS * capacity(patience)) as usize).map(insist));
+    let crowd = join_all(clients(cluster, (excess * capacity(patience)) as usize).map(insist));
     let (period, mut counts) = (4 * patience, Vec::new());
     let count = async {
         for _ in 0..4 {
@@ -101,7 +101,7 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> 
     Ok(())
 }
 
-async fn overload(down: usize, bytes: usize) -> Result<()> {
+async fn overload(down: usize, bytes: usize, excess: f64) -> Result<()> {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
     let mut cluster = Cluster::formatted(9).await;
@@ -110,7 +110,7 @@ async fn overload(down: usize, bytes: usize) -> Result<()> {
     cluster.kill(&cluster.all_but(&[leader])[..down]);
     share_one_core(&cluster);
 
-    let verdict = serves_a_crowd_steadily(&cluster, bytes).await;
+    let verdict = serves_a_crowd_steadily(&cluster, bytes, excess).await;
 
     within(Duration::from_secs(20), async || {
         for id in cluster.running() {
@@ -125,15 +125,17 @@ async fn overload(down: usize, bytes: usize) -> Result<()> {
 
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_steadily() {
-    overload(0, 64 * KIB).await.unwrap();
+    overload(0, 64 * KIB, EXCESS).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
-    overload(4, 128 * KIB).await.unwrap();
+    overload(4, 128 * KIB, EXCESS).await.unwrap();
 }
 
+/// The few calm clients get far fewer small values stored than full batches would.
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_with_small_values_steadily() {
-    expect_failure("overload-is-noticed-late", "were stored, of", overload(0, 16 * KIB).await);
+    let verdict = overload(0, 4 * KIB, 2.0 * EXCESS).await;
+    expect_failure("overload-is-noticed-late", "were stored, of", verdict);
 }

@@ -414,6 +414,12 @@ impl Settings {
         self.pack_bytes.min((MAX_PACK_BYTES - MAX_TABLE_BYTES).into())
     }
 
+    /// The timeout for a step of a move, for which no client waits. With less, a busy disk would have every
+    /// move written and then abandoned.
+    pub fn upkeep_timeout(&self) -> Duration {
+        self.request_timeout().max(Duration::from_secs(1))
+    }
+
     /// How long a request may take before it gets a 503.
     pub fn request_timeout(&self) -> Duration {
         Duration::from_millis(self.request_timeout_ms)

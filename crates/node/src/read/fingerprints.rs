@@ -87,7 +87,7 @@ impl Reader {
             if !is_asked(server) || !peers.can_do(server, Work::Necessary) {
                 return Reply::Refused;
             }
-            let limit = settings.request_timeout();
+            let limit = settings.upkeep_timeout();
             peers.call_patiently(server, Lane::Background, Request::Fingerprints(pack), limit).await
         };
         let mut prints = vec![Vec::new(); shape.threshold()];

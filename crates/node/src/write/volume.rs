@@ -126,7 +126,7 @@ impl Gateway {
             pin!(self.commit_volume(set, packed.await, recipients, top_level, &is_dispersing));
         let mut timeouts = 0;
         while timeouts < TIMEOUTS {
-            match env.timeout(self.context.settings.request_timeout(), &mut commit).await {
+            match env.timeout(self.context.settings.upkeep_timeout(), &mut commit).await {
                 Some(outcome) => return outcome,
                 None => timeouts += u32::from(!is_dispersing.load(Ordering::Relaxed)),
             }
@@ -240,9 +240,9 @@ impl Gateway {
         let verifiers = peers.contacts(set, peers.any(Work::Optional), None);
         let ask = async |verifier| {
             let request = Request::VerifyMove { id, pack: pack.clone() };
-            let limit = settings.request_timeout() / 2;
+            let limit = settings.upkeep_timeout() / 2;
             let reply = peers.call_patiently(verifier, Lane::Background, request, limit);
-            env.timeout((settings.request_timeout() + sending) * 4, reply).await
+            env.timeout((settings.upkeep_timeout() + sending) * 4, reply).await
         };
         let mut asked = BTreeSet::new();
         // A verifier may be cut off from sound holders, so each that it has not heard is asked too.
@@ -364,7 +364,7 @@ impl Gateway {
         let to = set_view.member(server).incarnation;
         let purpose = recipients.purpose(place);
         let request = Request::Store { to, purpose, pack, first_layer, layers };
-        let limit = context.settings.request_timeout() / 2;
+        let limit = context.settings.upkeep_timeout() / 2;
         let (env, started) = (&context.env, context.env.now());
         let mut reply =
             pin!(context.peers.call_patiently(server, Lane::Background, request, limit));

@@ -55,6 +55,7 @@ mod slow_failovers;
 mod slow_servers;
 mod slow_sources;
 mod snapshots;
+mod stalls;
 mod streams;
 mod succession;
 mod unequal_disks;

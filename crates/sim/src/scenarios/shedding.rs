@@ -111,8 +111,18 @@ fn a_flood_on_a_slow_link_is_served_from_its_first_seconds() {
 /// Each client sends again as soon as it is refused, or has waited for a second. Together they offer
 /// about five times what the links carry with all servers up.
 async fn outlast_a_crowd(cluster: Arc<Cluster>, down: usize) {
+    outlast_a_crowd_of(cluster, down, 100, 64 << 10, 1).await
+}
+
+/// There are so many `clients` for each server. The first seconds, until `steady_from`, are not judged.
+async fn outlast_a_crowd_of(
+    cluster: Arc<Cluster>,
+    down: usize,
+    clients: u64,
+    value_bytes: u64,
+    steady_from: usize,
+) {
     const SECONDS: usize = 12;
-    const VALUE_BYTES: u64 = 64 << 10;
     slow_disks(&cluster, 0).await;
     let running = Vec::from_iter(cluster.ids().skip(down));
     (0..down).for_each(|id| cluster.stop(id, End::Kill));
@@ -124,7 +134,7 @@ async fn outlast_a_crowd(cluster: Arc<Cluster>, down: usize) {
     let second = || (cluster.world.now() - began).as_secs() as usize;
     let insist = async |seed: u64| {
         let (gateway, value) =
-            (running[seed as usize % running.len()], Value { seed, size: VALUE_BYTES });
+            (running[seed as usize % running.len()], Value { seed, size: value_bytes });
         cluster.sleep(Duration::from_millis(seed * 37 % 1000)).await;
         while second() < SECONDS {
             let write = pin!(put(&cluster, gateway, value, false));
@@ -136,12 +146,12 @@ async fn outlast_a_crowd(cluster: Arc<Cluster>, down: usize) {
             }
         }
     };
-    join_all((0..100 * running.len() as u64).map(insist)).await;
+    join_all((0..clients * running.len() as u64).map(insist)).await;
     // Each value has a share for every other running server, and those of F are redundant.
     let (links, faults) = (running.len() as u64, u64::from(cluster.shape.faults()));
-    let possible = links * link_bytes_per_s * (links - faults) / (links - 1) / VALUE_BYTES;
+    let possible = links * link_bytes_per_s * (links - faults) / (links - 1) / value_bytes;
     let stored = stored.into_inner();
-    let is_steady = stored[1..].iter().all(|&count: &u64| count * 4 >= possible);
+    let is_steady = stored[steady_from..].iter().all(|&count: &u64| count * 4 >= possible);
     assert!(is_steady, "the crowd causes a collapse: {stored:?} of a possible {possible}");
     assert_eq!(cluster.leader(), leader);
     check::writes_within(&cluster, &running, MAJORITY_LIMIT).await;
@@ -153,4 +163,15 @@ fn a_crowd_that_repeats_at_once_is_served_steadily_on_slow_links() {
     run_on_sizes(&[(3, 2), (5, 1)], settings.clone(), |cluster| outlast_a_crowd(cluster, 0));
     run_on_sizes(&[(3, 1), (5, 1)], settings.clone(), |cluster| outlast_a_crowd(cluster, 1));
     run_on_sizes(&[(5, 1)], settings, |cluster| outlast_a_crowd(cluster, 2));
+}
+
+/// Small values wait in line only once their clients have begun to give up, which takes a few seconds.
+#[test]
+fn so_is_a_crowd_with_small_values() {
+    let settings = Settings { link_mbit: 10, ..Settings::default() };
+    for down in [0, 1] {
+        run_on_sizes(&[(3, 2)], settings.clone(), move |cluster| {
+            outlast_a_crowd_of(cluster, down, 300, 16 << 10, 6)
+        });
+    }
 }

@@ -1,0 +1,22 @@
+# The stalls and unexplained runs that this journal had left open
+
+A model gathered what other entries admit about outages and room, and another then tried each. "By reading" means that nothing was run.
+
+| what was admitted | what was done | verdict |
+|---|---|---|
+| Many miscoded shares keep a value unreadable. | Reproduced with 37 servers. | [Fixed in part](bug-many-miscoded-shares-of-one-pack.md#larger-sets-and-upper-layers), and a known issue. |
+| No direct append was ever torn. | `torn_direct_appends_lose_no_acknowledged_value` tears one on every real server, sector by sector. | No loss. A device that destroys a whole sector as it loses power was not tried. |
+| A cluster took 138 s to settle, writing and dropping shares. | The same symptom was reproduced. | [A bug](bug-short-timeout-abandons-moves.md), fixed. |
+| Snapshot sources that fail after their first answer. | Reproduced. | [A known issue](bug-silent-source-stalls-majority.md). |
+| Three or more sources that only ping. | `sources_that_only_ping_are_not_tried_one_after_another` has five. | Already fixed. |
+| With slow syncs, a read waits for seconds after a freeze. | Reproduced. | [A known issue](bug-slow-disks-elect-nobody.md#reads-after-a-freeze). |
+| A large tail, on 25 links that slow to 1 MB/s. | Three seeds, with bursts of 4 MB of keys. | Each served within 20 s. The scenario took minutes, and was not kept. A larger tail cannot: twelve copies of it must cross the links before anything commits. |
+| Two namings after a long inquiry; a slow clock beside a voter that answers no canvass. | Not tried. | [Still open by reading](bug-paused-member-prolongs-naming.md), with no test. |
+| Beside twelve sick servers, a put of 5 MiB ended 22.7 s after a restart. | `a_large_value_is_stored_in_time_after_a_restart_beside_twelve_sick_servers` took 10.9 s in each of three seeds. | Not reproduced. The simulator has no processor time, and that put writes 65 MiB on a machine that was shared. Crash loops and full disks were not among the ailments. |
+| Reads of 2 MB ended after 8 s with no complete answer, instead of 503. | `a_read_that_loses_its_majority_halfway_ends_with_an_error_in_bounded_time`. | No bug, if their answers had begun. Such a value has two packs, and after the first only a cut can refuse the rest. The record did not say. |
+| Writes pause for 2 to 4 s when voters return under 30,000 writes a second. | By reading: the archive's unrationed pages are at most 2 MiB for each voter, or 0.1 s of a gigabit for five. | That is not the cause, which is still unknown. It takes separate machines. It is within promise 4, and a known limit. |
+| A full voter that has fallen behind serves nothing. | By reading. | It is one faulty server. It could make room only by destroying its index before the new one is whole, [which was tried and withdrawn](full-voters.md). One seed in about 40 of `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index` left it 488 bytes short after the deletes, which was not traced. ZFS has still not been tried. |
+| Memory exceeds `memory_bytes`. | By reading. | No promise is broken: the manual calls it no hard limit, and gives the terms for packs and ids. The backup commands' memory was not measured. |
+| A busy cluster may never say `settled`. | By reading. | No bug: it has something left to prune. [Its dead space is now bounded](bug-trickle-keeps-dead-space.md). |
+| Servers with no fault lost contact, at load averages over 250. | Nine servers on one core were swamped by 5,000 to 8,000 clients, in five runs. | None had an election. Not reproduced. A process that gets no processor for seconds is paused, and is rightly taken for down. |
+| One write took 2.43 s; runs collapsed at 350 MB/s. | Their logs are gone. | The first is within promise 4. The second may have been [overload](bug-overload-is-noticed-late.md). |
