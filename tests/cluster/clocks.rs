@@ -286,6 +286,21 @@ async fn a_rewind_to_a_time_keeps_a_write_whose_wrong_date_has_since_passed() {
     let (status, _, said) = run(rewind.arg(cluster.site.dir())).await;
     assert!(status.success() || said.contains("a clock was wrong"), "{said}");
     let film = eventually("an answer", async || Ok(client.head(BUCKET, "film").await?)).await;
-    let verdict = film.map(drop).ok_or_else(|| anyhow::anyhow!("an earlier write was undone"));
-    expect_failure("rewind-believes-a-wrong-date", "was undone", verdict);
+    assert!(film.is_some(), "an earlier write was undone");
+}
+
+#[tokio::test]
+async fn a_date_that_was_given_in_doubt_is_right_once_the_clocks_are() {
+    let (mut cluster, clocks) = start(1).await;
+    let (client, token) = (cluster.client(), issue_token(&cluster, 0, None).await);
+    put_in_doubt(&mut cluster, &clocks, 400 * DAY_S).await;
+    eventually("a put", async || Ok(client.put(BUCKET, "live/film", "").await?)).await;
+    clocks.set(0, 0);
+    cluster.start(&[2]);
+    cluster.recovered().await;
+    let tomorrow = SystemTime::now() + Duration::from_secs(DAY_S as u64);
+    let since = format!("If-Unmodified-Since: {}", httpdate::fmt_http_date(tomorrow));
+    let status = send(cluster.endpoint(2), &token, "GET", "film", &[&since]).await;
+    let verdict = if status == 200 { Ok(()) } else { Err(anyhow::anyhow!("it got {status}")) };
+    expect_failure("date-in-doubt-stays-ahead", "it got 412", verdict);
 }

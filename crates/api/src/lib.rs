@@ -88,7 +88,7 @@ pub use receipt::{
     CALL_OFF_HEADER, LEVEL_HEADER, ONCE_HEADER, Receipt, SETTLED_HEADER, SETTLING_LEVEL,
 };
 pub use renumbering::{Fork, Renumbering, STORED_POSITIONS_HEADER};
-pub use stamp::{Stamp, Writer};
+pub use stamp::{LineTime, Stamp, Writer};
 pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,

@@ -18,6 +18,13 @@ impl Time {
         Time { earliest_ms: ms, latest_ms: ms }
     }
 
+    /// How far the bounds are apart, if that is more than right clocks differ by. A leader that has not
+    /// heard a majority's clocks gives no lower bound, which is no sign of a wrong one.
+    pub fn spread_ms(self) -> Option<u64> {
+        let spread_ms = self.latest_ms.saturating_sub(self.earliest_ms);
+        (self.earliest_ms > 0 && spread_ms > 2000).then_some(spread_ms)
+    }
+
     /// Whether the bounds are over a minute apart.
     pub fn is_in_doubt(self) -> bool {
         self.latest_ms.saturating_sub(self.earliest_ms) > 60_000

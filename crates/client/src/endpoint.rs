@@ -34,6 +34,9 @@ const MAX_HEADERS: usize = MAX_STORED_HEADERS + 100;
 /// If a server closes an idle connection just as it is reused, the request's outcome is unknown. So
 /// the client drops idle connections well before the server's 60 s.
 const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
+/// A healthy server may keep a bulk write waiting for 25 s. So that gets up to this many more timeouts.
+const BULK_EXTENSIONS: usize = 2;
+const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The route to one server.
 #[derive(Clone)]
@@ -156,7 +159,8 @@ impl Endpoint {
     async fn send(&self, request: &Request) -> Result<Answer> {
         let sent_bytes = Arc::new(AtomicU64::new(0));
         let message = self.sign(request, &sent_bytes)?;
-        let sent = self.transmit(message, &sent_bytes).await;
+        let extensions = if request.is_bulk() { BULK_EXTENSIONS } else { 0 };
+        let sent = self.transmit(message, &sent_bytes, extensions).await;
         let (response, connection) =
             sent.map_err(|error| request.payload.failure().unwrap_or(error))?;
         let answer = Answer::new(response, connection, self.clone());
@@ -169,6 +173,7 @@ impl Endpoint {
         &self,
         mut message: hyper::Request<Body>,
         sent_bytes: &AtomicU64,
+        extensions: usize,
     ) -> Result<(hyper::Response<Incoming>, Connection)> {
         loop {
             let pooled = self.reuse().await;
@@ -178,7 +183,7 @@ impl Endpoint {
                 None => self.connect().await?,
             };
             let response = connection.sender.try_send_request(message);
-            match self.while_progressing(response, sent_bytes).await? {
+            match self.while_progressing(response, sent_bytes, extensions).await? {
                 Ok(response) => return Ok((response, connection)),
                 Err(mut failure) => match failure.take_message() {
                     Some(unsent) if reused => message = unsent,
@@ -207,16 +212,27 @@ impl Endpoint {
         &self,
         work: F,
         progress: &AtomicU64,
+        mut extensions: usize,
     ) -> Result<F::Output> {
         let mut work = pin!(work);
         loop {
             let before = progress.load(Ordering::Relaxed);
             match timeout(self.timeout(), &mut work).await {
                 Ok(output) => return Ok(output),
-                Err(_) if progress.load(Ordering::Relaxed) == before => return Err(self.stalled()),
-                Err(_) => {}
+                Err(_) if progress.load(Ordering::Relaxed) != before => {}
+                Err(_) if extensions > 0 && Box::pin(self.is_healthy()).await => extensions -= 1,
+                Err(_) => return Err(self.stalled()),
             }
         }
+    }
+
+    async fn is_healthy(&self) -> bool {
+        let status = async {
+            let message = self.sign(&Request::health(), &Arc::default()).ok()?;
+            let mut connection = self.connect().await.ok()?;
+            Some(connection.sender.send_request(message).await.ok()?.status())
+        };
+        timeout(HEALTH_TIMEOUT, status).await == Ok(Some(hyper::StatusCode::OK))
     }
 
     async fn reuse(&self) -> Option<Connection> {

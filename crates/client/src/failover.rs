@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::TryFutureExt;
 use futures::future::select_ok;
-use hyper::Method;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use shardwright_api::{CALL_OFF_HEADER, ONCE_HEADER, SETTLING_LEVEL};
@@ -120,6 +119,10 @@ impl Route for Failover {
             };
             if error.may_have_happened() && plain.effect != Effect::Read {
                 unknown_outcome = Some(error.clone());
+            }
+            // Waiting for its turn at one server must not cost it the attempt at another.
+            if plain.is_bulk() && pace.failures == 0 {
+                pace.began += began.elapsed().saturating_sub(self.config.timeout);
             }
             let allowed = unknown_outcome.is_none() || may_repeat || identified.is_some();
             if !allowed || !error.is_transient() || !pace.go_on(&error).await {
@@ -363,7 +366,7 @@ async fn await_recovery(servers: Weak<Servers>, index: usize) {
 }
 
 async fn check_health(endpoint: &Endpoint) -> Result<()> {
-    let request = Request::new(Method::GET, "/shardwright/health");
+    let request = Request::health();
     match timeout(HEALTHY_FOR, endpoint.exchange(&request)).await {
         // Another kind of store refuses this request, and so shows that it is alive.
         Ok(Ok(_) | Err(Error::Refused(_))) => Ok(()),

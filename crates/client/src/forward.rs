@@ -33,7 +33,7 @@ impl Endpoint {
                 Either::Right(UnsyncBoxBody::new(StreamBody::new(pieces.map_ok(Frame::data))))
             }
         });
-        let (response, connection) = self.transmit(message, &0.into()).await?;
+        let (response, connection) = self.transmit(message, &0.into(), 0).await?;
         Ok(Forwarded { response, connection: Some(connection), endpoint: self.clone() })
     }
 }

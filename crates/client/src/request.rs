@@ -111,6 +111,16 @@ impl Request {
         }
     }
 
+    pub(crate) fn health() -> Request {
+        Request::new(Method::GET, "/shardwright/health")
+    }
+
+    /// Whether it uploads a value that gives way to live writes: a part, or one of over 16 MiB.
+    pub(crate) fn is_bulk(&self) -> bool {
+        let is_part = self.params.iter().any(|(name, _)| *name == "partNumber");
+        self.payload.size() > if is_part { 0 } else { 16 << 20 }
+    }
+
     /// The same read of an object, which its bucket cannot make wait. That would look like a silent server.
     pub(crate) fn without_waiting(&self) -> Option<Request> {
         let may_wait_unasked = self.is_for_object

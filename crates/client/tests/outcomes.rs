@@ -17,6 +17,8 @@ enum Step {
     /// Sends this much, then hangs up.
     Break(String),
     Stall,
+    /// Answers after this long.
+    Late(Duration, String),
 }
 
 fn answer(status: u16, body: &str) -> Step {
@@ -87,6 +89,10 @@ impl Servers {
             match step {
                 Step::Answer(text) => stream.write_all(text.as_bytes()).await.ok()?,
                 Step::Break(text) => return stream.write_all(text.as_bytes()).await.ok(),
+                Step::Late(wait, text) => {
+                    tokio::time::sleep(wait).await;
+                    stream.write_all(text.as_bytes()).await.ok()?;
+                }
                 Step::Stall => std::future::pending().await,
             }
         }
@@ -325,4 +331,16 @@ async fn neither_a_drain_nor_its_cancellation_is_repeated_if_it_may_have_happene
     assert!(servers.client().drain_set(1).await.unwrap_err().may_have_happened());
     assert!(servers.client().keep_set(1).await.unwrap_err().may_have_happened());
     assert_eq!(servers.requests(), 2);
+}
+
+#[tokio::test]
+async fn a_part_waits_for_its_turn_at_a_healthy_server_but_not_for_ever() {
+    let begun = "<R><Bucket>b</Bucket><Key>k</Key><UploadId>1</UploadId></R>";
+    let late = Step::Late(config().timeout * 3 / 2, response(200, "etag: \"abc\"\r\n", ""));
+    let servers = Servers::start([answer(200, begun), Step::Stall, late]).await;
+    let retries = Retries { give_up_after: config().timeout * 2, ..Retries::default() };
+    let client = Client::with_retries(&servers.addresses, &config(), retries).unwrap();
+    let upload = client.begin_upload("b", "k", None).await.unwrap();
+    assert_eq!(client.put_part(&upload, 1, "part").await.unwrap().etag, "abc");
+    assert_eq!(servers.requests(), 3);
 }

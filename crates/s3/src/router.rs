@@ -307,9 +307,9 @@ impl Router {
             return health(service).await;
         }
         if head.method == Method::OPTIONS {
-            // A server that is starting has yet to hear of the rules.
+            // A server that is starting, or has stalled, has yet to hear of the rules.
             if config::preflight(service, head, path).is_err() {
-                Caller::Anonymous.confirm(service).await?;
+                Caller::Anonymous.confirm_now(service).await?;
             }
             return config::preflight(service, head, path);
         }

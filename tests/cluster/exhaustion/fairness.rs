@@ -335,3 +335,30 @@ async fn a_key_loses_its_idle_connections_before_one_that_carries_an_upload() {
     let _idle = leave_idle(&cluster, vec![look; 600]).await;
     finish(&mut encoder, "v").await;
 }
+
+#[tokio::test]
+async fn keys_that_take_all_the_places_for_uploads_between_them_shut_nobody_out() {
+    let cluster = &undisturbed(&[]).await;
+    let admitted = async |key: &Config| {
+        let put = request(cluster, &format!("PUT /{BUCKET}/key")).header("expect: 100-continue");
+        let head = put.signed(key).head(1);
+        let (mut socket, mut status) =
+            (begin(cluster.endpoint(0), &[head.as_bytes()]).await, [0; 25]);
+        socket.read_exact(&mut status).await.ok()?;
+        status.starts_with(b"HTTP/1.1 100").then_some(socket)
+    };
+    let (honest, mut stalled) = (another_key(cluster).await, Vec::new());
+    for key in join_all((0..8).map(|_| another_key(cluster))).await {
+        loop {
+            let more = Vec::from_iter(
+                join_all((0..64).map(|_| admitted(&key))).await.into_iter().flatten(),
+            );
+            if more.is_empty() || stalled.len() > 4000 {
+                break;
+            }
+            stalled.extend(more);
+        }
+    }
+    assert!(stalled.len() >= 3072, "only {} have begun", stalled.len());
+    finish(&mut admitted(&honest).await.expect("it was refused"), "v").await;
+}

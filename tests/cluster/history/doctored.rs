@@ -25,6 +25,7 @@ fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> Log
         was: None,
         was_latest: None,
         time: None,
+        earliest: None,
         author: None,
         cause: None,
         position,

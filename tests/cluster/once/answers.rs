@@ -249,3 +249,36 @@ async fn no_lone_marker_waits_for_midnight_under_a_rule_in_seconds() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_server_that_was_frozen_while_a_bucket_was_opened_turns_no_viewer_away() {
+    let mut cluster = Cluster::new(3).await;
+    ok(&cluster, "PUT B/k", &[], "value").await;
+    let policy = format!(
+        r#"{{"Statement":[{{"Effect":"Allow","Principal":"*","Action":"s3:GetObject",
+        "Resource":"arn:aws:s3:::{BUCKET}/*"}}]}}"#
+    );
+    let rules = "<CORSConfiguration><CORSRule><AllowedOrigin>*</AllowedOrigin>\
+        <AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>";
+    for (setting, document, method) in
+        [("policy", policy, "GET"), ("cors", rules.into(), "OPTIONS")]
+    {
+        cluster.settled().await;
+        let late = if cluster.leader().await == 1 { 2 } else { 1 };
+        cluster.pause(&[late]);
+        ok(&cluster, &format!("PUT B?{setting}"), &[], document).await;
+        let view = Request::new(method, &format!("http://{}/{BUCKET}/k", cluster.endpoint(late)));
+        let view = view.header("Origin: https://a.example");
+        let head = view.header("Access-Control-Request-Method: GET").head(0);
+        let mut waiting = Vec::new();
+        for _ in 0..8 {
+            waiting.push(send_to(cluster.endpoint(late), head.as_bytes()).await);
+        }
+        cluster.resume(&[late]);
+        for mut stream in waiting {
+            let mut answer = String::new();
+            stream.read_to_string(&mut answer).await.unwrap();
+            assert!(["200", "503"].contains(&&answer[9..12]), "{answer}");
+        }
+    }
+}

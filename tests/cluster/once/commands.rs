@@ -87,3 +87,18 @@ async fn an_unanswered_attempt_is_called_off_if_its_repeat_is_refused() {
     late.send(cluster.endpoint(0)).await;
     assert_eq!(ask(cluster, "GET B/k", &[], "").await.status, 404);
 }
+
+#[tokio::test]
+async fn a_rewind_leaves_no_empty_upload_if_an_answer_is_lost() {
+    let cluster = &versioned().await;
+    let client = cluster.client();
+    let upload = client.begin_upload(BUCKET, "k", None).await.unwrap();
+    let parts = [client.put_part(&upload, 1, "old").await.unwrap()];
+    let old = client.complete_upload(&upload, &parts, Default::default()).await.unwrap();
+    client.put(BUCKET, "k", "new").await.unwrap();
+    let rewind = format!("bucket rewind B --yes --to-position {}", old.position.unwrap());
+    let late = run_held_up(cluster, &format!("POST /{BUCKET}/k?uploads"), &rewind).await;
+    late.send(cluster.endpoint(0)).await;
+    assert_eq!(ok(cluster, "GET B/k", &[], "").await.text, "old");
+    assert!(!ok(cluster, "GET B?uploads", &[], "").await.text.contains("<Upload>"));
+}

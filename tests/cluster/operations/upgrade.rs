@@ -10,15 +10,20 @@ use shardwright_api::Key;
 use shardwright_client::{Client, Config, LogOp, LogQuery};
 use shardwright_store::{OsDisk, note};
 
-use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Values, files, refusal};
+use crate::harness::{
+    BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, expect_failure, files, refusal,
+};
 use crate::lost_values::forge;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const BUCKETS: [&str; 2] = ["indexed", "logged"];
 
 async fn on_old_directories(version: impl std::fmt::Display) -> Cluster {
+    with_old_directories(Cluster::formatted_sets(2, 3).await, version)
+}
+
+fn with_old_directories(cluster: Cluster, version: impl std::fmt::Display) -> Cluster {
     let fixture = Path::new(FIXTURES).join(format!("version-{version}"));
-    let cluster = Cluster::formatted_sets(2, 3).await;
     let id = fs::read_to_string(fixture.join("cluster-id")).unwrap();
     for server in cluster.all() {
         let own_id = format!("{:016x}", cluster.owner(server).cluster);
@@ -246,4 +251,29 @@ async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {
         assert!(server.exit().await.success());
     }
     check_old_data(&cluster.client(), 10).await;
+}
+
+/// See `tests/fixtures/make-reused-name`.
+#[tokio::test]
+async fn a_name_that_was_reused_in_format_10_is_closed_to_its_former_owner() {
+    let mut cluster = with_old_directories(Cluster::formatted(1).await, "10-reused");
+    cluster.start(&[0]);
+    cluster.serving().await;
+    let url = format!("http://{}/acme/private", cluster.endpoint(0));
+    let status = async |who: &str| {
+        let (access_key, secret_key) = (who.into(), format!("{who}-secret"));
+        let key = Config { access_key, secret_key, ..cluster.credentials() };
+        eventually("an answer", async || {
+            let (status, text) = Request::get(&url).signed(&key).send().await;
+            anyhow::ensure!(status < 500, "{text}");
+            Ok(status)
+        })
+        .await
+    };
+    assert_eq!(status("present").await, 200);
+    let verdict = match status("former").await {
+        403 => Ok(()),
+        status => Err(anyhow::anyhow!("the former owner got {status}")),
+    };
+    expect_failure("name-reused-in-format-10", "got 200", verdict);
 }

@@ -52,7 +52,7 @@ fn parts_before(state: &State, before_ms: u64) -> Result<Vec<(Position, f64)>> {
         let (ops, rest) = stored::take::<Vec<Op>>(&row)?;
         parts.push((Position(first), lines as f64 * row.len() as f64 / ops.len().max(1) as f64));
         // A date may lie ahead, but whatever precedes an old row is old.
-        if stamps::read(rest, ops.len()).is_none_or(|(time_ms, _)| time_ms < before_ms) {
+        if stamps::read(rest, ops.len()).is_none_or(|(time, _)| time.latest_ms() < before_ms) {
             old = parts.len();
         }
     }

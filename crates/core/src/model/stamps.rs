@@ -8,7 +8,7 @@ use std::iter::repeat_n;
 use std::mem::take;
 
 use serde::Serialize;
-use shardwright_api::Writer;
+use shardwright_api::{LineTime, Writer};
 
 use crate::model::record::Action;
 
@@ -23,15 +23,15 @@ pub struct Stamps {
 
 impl Stamps {
     /// Begins those of a row with this time.
-    pub fn at(time_ms: u64) -> Stamps {
+    pub fn at(time: impl Into<LineTime>) -> Stamps {
         let mut stamps = Stamps { bytes: Vec::with_capacity(64), writer_at: 0, lines_before: 0 };
-        stamps.push(&time_ms);
+        stamps.push(&time.into());
         Stamps { writer_at: stamps.bytes.len(), ..stamps }
     }
 
     /// Those of a row with one writer.
-    pub fn of(writer: Writer<&str>, time_ms: u64) -> Stamps {
-        let mut stamps = Stamps::at(time_ms);
+    pub fn of(writer: Writer<&str>, time: impl Into<LineTime>) -> Stamps {
+        let mut stamps = Stamps::at(time);
         stamps.attribute_from(0, writer);
         stamps
     }
@@ -64,8 +64,8 @@ impl Stamps {
 }
 
 /// The time of a row of this many lines, and each one's writer, unless these bytes do not say.
-pub fn read(bytes: &[u8], lines: usize) -> Option<(u64, Vec<Writer<&str>>)> {
-    let (time_ms, mut rest) = postcard::take_from_bytes(bytes).ok()?;
+pub fn read(bytes: &[u8], lines: usize) -> Option<(LineTime, Vec<Writer<&str>>)> {
+    let (time, mut rest) = postcard::take_from_bytes(bytes).ok()?;
     let mut runs: Vec<(Writer<&str>, usize)> = Vec::new();
     while !rest.is_empty() {
         let run;
@@ -75,7 +75,7 @@ pub fn read(bytes: &[u8], lines: usize) -> Option<(u64, Vec<Writer<&str>>)> {
     let backwards = runs.into_iter().rev().flat_map(|(writer, run)| repeat_n(writer, run));
     let mut writers: Vec<_> = backwards.take(lines).collect();
     writers.reverse();
-    (writers.len() == lines).then_some((time_ms, writers))
+    (writers.len() == lines).then_some((time, writers))
 }
 
 impl Action {

@@ -241,7 +241,7 @@ fn appended(row: &[u8]) -> Result<(Op, Option<Stamp>)> {
 /// The lines in a row of history.
 fn written(row: &[u8]) -> Result<Vec<(Op, Option<Stamp>)>> {
     let (ops, rest) = stored::take::<Vec<Op>>(row)?;
-    let (time_ms, writers) = stamps::read(rest, ops.len()).unwrap_or_default();
+    let (time, writers) = stamps::read(rest, ops.len()).unwrap_or_default();
     let mut writers = writers.into_iter();
-    Ok(ops.into_iter().map(|op| (op, writers.next().map(|it| it.at(time_ms)))).collect())
+    Ok(ops.into_iter().map(|op| (op, writers.next().map(|it| it.at(time)))).collect())
 }

@@ -159,6 +159,10 @@ pub async fn authorise(
         // keyring also reveals a bucket that has been closed, or one that a starting server has yet to hear of.
         if matches!(need, Need::Object(Right::Read, ..) | Need::Bucket(Right::Read, _)) {
             caller.confirm(service).await?;
+            // A setting is answered without a server that stalls, whose copy may yet count as recent.
+            if !need.is_public(service, query) {
+                caller.confirm_now(service).await?;
+            }
             if need.is_public(service, query) {
                 return Ok(Basis::OpenBucket);
             }

@@ -22,7 +22,10 @@ use crate::reply::error::from_service;
 /// Each takes about 64 KiB.
 pub struct Stalls {
     uploads: Arc<Semaphore>,
+    /// For when several principals have taken all of those between them.
+    reserve: Arc<Semaphore>,
     others: Arc<Pool>,
+    upload_places: usize,
     /// For both kinds together.
     places: usize,
 }
@@ -33,14 +36,20 @@ impl Stalls {
         Stalls {
             // A principal may take four fifths of the places that the others have left.
             uploads: Semaphore::new(limits.arriving_uploads as u64, Sharing::Threshold(4.0)),
+            reserve: Semaphore::new(
+                limits.arriving_uploads as u64 / 12,
+                Sharing::Threshold(1.0 / 32.0),
+            ),
             others: Pool::new(places),
+            upload_places: limits.arriving_uploads,
             places,
         }
     }
 
     /// A place for an authorised upload, or `SlowDown`.
     pub fn admit_upload(&self, client: Client) -> S3Result<Permit> {
-        let mut place = self.uploads.permit(client);
+        let is_full = self.uploads.used_bytes() as usize >= self.upload_places;
+        let mut place = if is_full { &self.reserve } else { &self.uploads }.permit(client);
         if !place.try_grow(1) {
             return Err(from_service(Error::Overloaded));
         }

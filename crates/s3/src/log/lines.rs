@@ -15,6 +15,8 @@ pub struct JsonLine<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     time: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    earliest: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     author: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<&'static str>,
@@ -105,8 +107,11 @@ impl<'a> JsonLine<'a> {
             Writer::Expiry => "expiry",
             _ => "request",
         });
-        let time = line.stamp.as_ref().map(|stamp| date::rfc3339(stamp.time_ms));
-        JsonLine { position: line.position, op, was: line.was, time, author, cause }
+        let time = line.stamp.as_ref().map(|stamp| date::rfc3339(stamp.time.latest_ms()));
+        // An append's line outlasts its row of history, and must read the same afterwards.
+        let stamp = line.stamp.as_ref().filter(|_| !matches!(line.op, Op::Append { .. }));
+        let earliest = stamp.and_then(|stamp| stamp.time.earliest_ms()).map(date::rfc3339);
+        JsonLine { position: line.position, op, was: line.was, time, earliest, author, cause }
     }
 }
 

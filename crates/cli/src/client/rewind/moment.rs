@@ -20,20 +20,25 @@ pub fn parse(text: &str) -> Result<OffsetDateTime, &'static str> {
 /// A position after every line up to that time which this client is shown, and before the others.
 pub async fn position_at(client: &Client, time: OffsetDateTime, end: Position) -> Result<Position> {
     let (start, mut is_sure) = lower_bound(client, time, end).await?;
-    // A line that was ordered while the clocks disagreed has the latest time that it could be. Any
-    // line after it can show that it was earlier, so all of them are read.
+    // A line that was ordered while the clocks disagreed has the latest time that it could be. Before
+    // level 12 it does not say so, but any line after it can show it. So all of them are read.
     let now = OffsetDateTime::now_utc();
     let (mut position, mut next_time, mut ceiling) = (start, None, now);
+    let mut next_earliest = None;
     let note = |line: &LogLine| {
         match time_of(line) {
             Some(at) if at > time => {
                 next_time.get_or_insert(at);
+                if line.op != LogOp::Append {
+                    next_earliest.get_or_insert(parsed(&line.earliest).unwrap_or(at));
+                }
                 if !is_expiry(line) {
                     ceiling = ceiling.min(at);
                 }
             }
             Some(_) if !is_expiry(line) => {
                 (position, is_sure, next_time, ceiling) = (line.position, true, None, now);
+                next_earliest = None;
             }
             at if next_time.is_none() && line.op != LogOp::Recover => {
                 (position, is_sure) = (line.position, at.is_some());
@@ -44,7 +49,9 @@ pub async fn position_at(client: &Client, time: OffsetDateTime, end: Position) -
     };
     first_line(client, (start + 1, end), note).await?;
     ensure!(is_sure, "the log's times do not go back that far; give --to-position");
-    if next_time.is_some_and(|at| at - ceiling > TOLERANCE) {
+    if next_time.is_some_and(|at| at - ceiling > TOLERANCE)
+        || next_earliest.is_some_and(|at| at <= time)
+    {
         bail!(
             "a clock was wrong, so the writes after position {position} may be from before that \
              time; see `shardwright log read --long`, and give --to-position"
@@ -80,7 +87,11 @@ async fn lower_bound(
 }
 
 fn time_of(line: &LogLine) -> Option<OffsetDateTime> {
-    OffsetDateTime::parse(line.time.as_ref()?, &Rfc3339).ok()
+    parsed(&line.time)
+}
+
+fn parsed(time: &Option<String>) -> Option<OffsetDateTime> {
+    OffsetDateTime::parse(time.as_ref()?, &Rfc3339).ok()
 }
 
 fn is_expiry(line: &LogLine) -> bool {

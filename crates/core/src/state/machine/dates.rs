@@ -8,7 +8,7 @@
 //!
 //! A batch of an earlier build has no `Time`. Its writes get its gateway's date, as they always did.
 
-use shardwright_api::Time;
+use shardwright_api::{LineTime, Time};
 
 use super::Machine;
 use crate::model::doubts::Doubts;
@@ -68,6 +68,11 @@ impl Machine {
             true => self.change_doubts(|doubts| doubts.note_date(time.latest_ms, passed_ms)),
             false => Ok(()),
         }
+    }
+
+    /// The time of a record's lines.
+    pub(super) fn line_time(&self, date_ms: u64, ordered: Option<Time>) -> LineTime {
+        LineTime::new(date_ms, ordered.filter(|_| self.meta.format >= Format::V12))
     }
 
     pub(super) fn doubts(&self) -> Result<Doubts> {

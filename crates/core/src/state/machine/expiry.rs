@@ -27,7 +27,8 @@ impl Machine {
         expiry.ordered.map_or(Ok(()), |time| self.note_doubt(time))?;
         let mut ops = Vec::new();
         expiry.keys.iter().try_for_each(|key| self.delete_expired(&expiry, key, &mut ops))?;
-        self.add_history(&ops, Some(Stamps::of(Writer::Expiry, expiry.date_ms())));
+        let time = self.line_time(expiry.date_ms(), expiry.ordered);
+        self.add_history(&ops, Some(Stamps::of(Writer::Expiry, time)));
         Ok(())
     }
 

@@ -115,7 +115,8 @@ impl Machine {
         self.add_packs(batch, batch.time_ms);
         self.note(|| Note::Packs(batch.clone()));
         let mut results = Vec::with_capacity(batch.writes.len());
-        let (mut ops, mut stamps) = (Vec::new(), Stamps::at(batch.time_ms));
+        let (mut ops, mut stamps) =
+            (Vec::new(), Stamps::at(self.line_time(batch.time_ms, batch.ordered)));
         for write in std::mem::take(&mut batch.writes) {
             stamps.attribute_from(ops.len(), write.action.writer());
             let incoming = Incoming::new(batch, &write.slices, batch.time_ms, gateway);
