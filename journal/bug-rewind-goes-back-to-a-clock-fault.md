@@ -6,7 +6,7 @@
 
 **Cause.** The position was found by halves. A line that is ordered while the clocks disagree has the latest time that it could be, so the times are not in order.
 
-**Fix.** From what that search finds, the rest of the log is read, and the last line up to the time counts. The command refuses if the next line's time is over 2 s ahead of a later line's, or of the command's own clock. [A wrong time that nothing contradicts](bug-rewind-believes-a-wrong-date.md) is still believed.
+**Fix.** From what that search finds, the rest of the log is read, and the last line up to the time counts. The command refuses if the next line's time is over 2 s ahead of a later line's, or of the command's own clock. [A wrong time that nothing contradicts](bug-rewind-believes-a-wrong-date.md) is shown by its own line from level 12.
 
 **Cost.** The log after the position is read once more. A client whose clock is slow may be refused a very recent time.
 

@@ -13,7 +13,8 @@ pub struct Config {
     pub secret_key: String,
     /// The region to sign for.
     pub region: String,
-    /// An attempt is abandoned when it has made no progress for this long.
+    /// An attempt is abandoned when it has made no progress for this long. The upload of a part, or of over
+    /// 16 MiB, gets three times as long while its server is healthy.
     pub timeout: Duration,
     /// Whether the signature covers the body. Without that, damage on the wire goes unnoticed.
     pub sign_payloads: bool,
