@@ -16,8 +16,10 @@ A cursor does not say whose it is, so readers must never be served at those posi
 
 A trim at a disputed position now stops at the fork, so the other side's reader deletes no append that it never saw. Backups, the mirror and `bucket rewind` ask for the stored positions.
 
+A model that tested this found two mistakes. `bucket rewind` took a shown position for a stored one, and so left keys as they were. And a trim past `lost_from` hid the `recover` line, which is now always served.
+
 **Cost.** The kept side's readers get 410 too, and read those lines again. An object keeps its old position, which its line gives as `was`.
 
 **What remains.** A fork that is [settled without a recovery](../docs/runbooks/old-disks.md#without-a-recovery) has no `recover` line, so only marks show it.
 
-**Tests.** `a_reader_of_either_side_of_a_fork_gets_410_and_then_every_line_that_was_kept` and `a_recovery_asks_which_of_two_histories_to_keep_and_tells_the_others_readers`.
+**Tests.** `a_rewind_takes_either_position_of_a_line_that_was_kept`, `a_reader_of_either_side_of_a_fork_gets_410_and_then_every_line_that_was_kept` and `a_recovery_asks_which_of_two_histories_to_keep_and_tells_the_others_readers`.

@@ -13,6 +13,8 @@
 
 use std::ops::Range;
 
+use serde::{Deserialize, Serialize};
+
 use crate::{Line, Op, Position, Refusal};
 
 /// A read of the log with this header gets the stored positions. It is for readers that keep a
@@ -20,7 +22,7 @@ use crate::{Line, Op, Position, Refusal};
 pub const STORED_POSITIONS_HEADER: &str = "x-shardwright-stored-positions";
 
 /// One recovery from a fork.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fork {
     /// The kept side's positions that the other side may have used too.
     pub disputed: Range<Position>,
@@ -37,10 +39,15 @@ impl Fork {
     fn announced_at(&self) -> Position {
         self.disputed.start + self.shift() - 1
     }
+
+    fn announcement(&self) -> Line {
+        let op = Op::Recover { lost_from: self.disputed.start };
+        Line { position: self.announced_at(), op, was: None, stamp: None }
+    }
 }
 
 /// All of a cluster's. Nearly always there is none.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Deserialize)]
 pub struct Renumbering(pub Vec<Fork>);
 
 impl Renumbering {
@@ -71,6 +78,17 @@ impl Renumbering {
         fork.map_or(stored, |it| stored.min(it.disputed.end) + it.shift())
     }
 
+    /// The last stored position as of a line that is named by either of its positions.
+    pub fn stored_through(&self, position: Position) -> Position {
+        let next = position.saturating_add(1);
+        self.check_cursor(next).map_or(position, |()| self.stored_bound(next) - 1)
+    }
+
+    /// The `recover` line that is shown at this position, if one is.
+    pub fn announcement_at(&self, shown: Position) -> Option<Line> {
+        self.0.iter().map(Fork::announcement).find(|line| line.position == shown)
+    }
+
     /// Refuses a reader who resumes after a disputed position.
     pub fn check_cursor(&self, from: Position) -> Result<(), Refusal> {
         let fork = self.0.iter().find(|it| it.disputed.start < from && from < it.announced_at());
@@ -81,12 +99,10 @@ impl Renumbering {
     /// fork may make them one more, or one fewer.
     pub fn arrange(&self, from: Position, lines: &mut Vec<Line>) {
         for fork in &self.0 {
-            let (lost_from, position) = (fork.disputed.start, fork.announced_at());
-            if from <= position
-                && let Some(at) = lines.iter().position(|line| line.position >= lost_from)
+            if from <= fork.announced_at()
+                && let Some(at) = lines.iter().position(|line| line.position >= fork.disputed.start)
             {
-                let op = Op::Recover { lost_from };
-                lines.insert(at, Line { position, op, was: None, stamp: None });
+                lines.insert(at, fork.announcement());
             }
             lines.retain(|line| line.position != fork.recovered_at);
         }

@@ -299,6 +299,17 @@ impl<R: Route> Client<R> {
         }
     }
 
+    /// How the log's positions differ from those of objects, after recoveries from forks.
+    pub async fn renumbering(&self) -> Result<shardwright_api::Renumbering> {
+        #[derive(Deserialize)]
+        struct Forks {
+            #[serde(default)]
+            forks: shardwright_api::Renumbering,
+        }
+        let request = Request::new(Method::GET, "/shardwright/history");
+        Ok(self.route.exchange(&request).await?.json::<Forks>()?.forks)
+    }
+
     /// The end of the cluster's history, and whether that continues from an earlier mark.
     pub async fn history(&self, from: Option<Mark>) -> Result<History> {
         let request = Request::new(Method::GET, "/shardwright/history").param_if("from", from);

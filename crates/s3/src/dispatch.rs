@@ -227,10 +227,7 @@ impl Dispatcher {
                 Box::pin(log::trim(service, &caller, Admin::new(&caller, payload.writer())?, query))
                     .await
             }
-            Operation::History => {
-                let history = service.history(query.parsed("from")?).await;
-                Ok(reply::json(&history.map_err(from_service)?))
-            }
+            Operation::History => Box::pin(log::history(service, query)).await,
             Operation::PinHistory => {
                 let (author, from) = (caller.author()?, query.parsed("from")?);
                 let history = service.pin_history(author, from, query.parsed("to")?).await;

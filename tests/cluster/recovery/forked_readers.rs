@@ -1,14 +1,16 @@
 //! Readers of the log, after a recovery has kept one side of a fork.
 
+use shardwright_api::Versioning;
 use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, LogScope, Refusal};
 
 use super::disaster::recover;
-use crate::harness::{BUCKET, Cluster, Request, succeeds};
+use crate::harness::{BUCKET, Cluster, Request, shardwright, succeeds};
 
 /// Both sides have written from the position that is returned. The kept one has made a put, and then
 /// the appends `kept 1` to `kept 3`.
 async fn recovered_from_a_fork() -> (Cluster, u64) {
     let mut cluster = Cluster::tuned(3, &[("silence_limit_ms", 1000)]).await;
+    cluster.client().set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
     let common = cluster.client().append("common").await.unwrap();
     cluster.settled().await;
     cluster.kill(&cluster.all());
@@ -90,4 +92,28 @@ async fn a_reader_of_either_side_of_a_fork_gets_410_and_then_every_line_that_was
     assert_eq!(oldest_for(&client, announced + 2).await, Some(announced + 3));
     assert_eq!(value_at(&cluster, announced + 2).await.0, 410);
     assert_eq!(read_singly(&client, announced + 3, true).await.len(), 3);
+
+    // No trim keeps a late reader from learning what to forget.
+    assert_eq!(oldest_for(&client, disputed + 3).await, Some(announced));
+    for appends_only in [false, true] {
+        let lines = client.read_log(LogQuery { appends_only, ..LogQuery::from(announced) }).await;
+        assert_eq!(Vec::from_iter(lines.unwrap().iter().map(|it| it.lost_from)), [Some(disputed)]);
+    }
+    assert_eq!(oldest_for(&client, announced + 1).await, Some(announced + 3));
+}
+
+#[tokio::test]
+async fn a_rewind_takes_either_position_of_a_line_that_was_kept() {
+    let (cluster, put) = recovered_from_a_fork().await;
+    let announced = oldest_for(&cluster.client(), put + 1).await.unwrap();
+    let rewind = async |options: String| {
+        let mut command = shardwright(&format!("bucket rewind {BUCKET} {options} --cluster"));
+        succeeds(command.arg(cluster.site.dir())).await
+    };
+    for (position, deleted) in [(put - 1, 1), (put, 0), (announced, 1), (announced + 1, 0)] {
+        let said = rewind(format!("--to-position {position}")).await;
+        assert!(said.contains(&format!("and delete {deleted}")), "{position}: {said}");
+    }
+    rewind(format!("--to-position {announced} --yes")).await;
+    assert!(cluster.client().get(BUCKET, "key").await.unwrap().is_none());
 }

@@ -153,7 +153,10 @@ async fn read(
             view.print(client, line).await?;
             from = line.position + 1;
         }
-        wanted = if lines.len() < page { 0 } else { wanted - page };
+        // A `recover` line ends its answer if the lines after it have been trimmed.
+        let may_go_on =
+            lines.len() == page || lines.last().is_some_and(|it| it.op == LogOp::Recover);
+        wanted = if may_go_on { wanted.saturating_sub(lines.len()) } else { 0 };
     }
     Ok(())
 }

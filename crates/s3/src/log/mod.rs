@@ -14,8 +14,8 @@ use hyper::header::ETAG;
 use s3s::{S3Error, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
-    Command, Error, Grantee, Line, LogFilter, LogRequest, Position, Refusal, Renumbering,
-    STORED_POSITIONS_HEADER, Service, ValueName, seal,
+    Command, Error, Fork, Grantee, History, Line, LogFilter, LogRequest, Position, Refusal,
+    Renumbering, STORED_POSITIONS_HEADER, Service, ValueName, seal,
 };
 use tokio::time::{Instant, timeout};
 
@@ -93,6 +93,20 @@ pub async fn trim(
     };
     let position = admin.administer(service, Command::Trim { before }).await;
     Ok(written(position.map_err(from_service)?))
+}
+
+/// The end of the history, with the forks that recoveries have settled if there are any.
+pub async fn history(service: &dyn Service, query: &Query<'_>) -> S3Result<Reply> {
+    #[derive(serde::Serialize)]
+    struct Answer {
+        #[serde(flatten)]
+        history: History,
+        #[serde(skip_serializing_if = "Vec::is_empty")]
+        forks: Vec<Fork>,
+    }
+    let history = service.history(query.parsed("from")?).await.map_err(from_service)?;
+    let Renumbering(forks) = service.renumbering().await.map_err(from_service)?;
+    Ok(reply::json(&Answer { history, forks }))
 }
 
 /// One page of the lost values. Appends have the positions by which they are read and trimmed.
@@ -290,7 +304,16 @@ impl Reader {
             false => memory.grow(limit * ENTRY_BYTES).await?,
         }
         self.has_begun = true;
-        let mut lines = self.lines(limit).await.map_err(from_service)?;
+        let mut lines = match self.lines(limit).await {
+            // A reader must learn what to forget, even if its next request gets 410 again.
+            Err(Error::Refused(Refusal::Trimmed { .. }))
+                if let Some(line) = self.renumbering.announcement_at(self.from) =>
+            {
+                self.lines_left = 1;
+                vec![line]
+            }
+            lines => lines.map_err(from_service)?,
+        };
         self.caller.confirm(&*self.service).await?;
         self.url_expiry.check(self.service.time())?;
 

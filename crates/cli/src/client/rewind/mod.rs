@@ -78,8 +78,10 @@ impl Rewind {
             key.strip_prefix(prefix.as_str())
                 .is_some_and(|rest| is_prefix || rest.is_empty() || rest.starts_with('/'))
         };
+        let stored =
+            client.renumbering().await?.stored_through(shardwright_api::Position(position));
         let Plan { changes, missing, is_checked, .. } =
-            Plan::make(client, (bucket, prefix), is_meant, position, end).await?;
+            Plan::make(client, (bucket, prefix), is_meant, stored.0, end).await?;
 
         let mut out = io::stdout();
         for key in &missing {
