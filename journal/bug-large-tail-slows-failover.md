@@ -64,7 +64,9 @@ The bytes must still cross the link, so what is said above of 25 voters still ho
 
 A model that gave the test 300 new seeds found two, `9:1168` and `9:1296`, in which nine voters took no write for 20 s. The slowest of the others took 16.7 s. On 25 voters all 300 passed, within 17.6 s.
 
-In both runs pings wait behind the tails, so that voters take each other for dead and recover as after a restart. In the first, the new leader also counts as slow, and hands over after a second.
+In both runs pings wait behind the tails, so that voters take each other for dead and recover as after a restart. A new leader also counts as slow, and hands over after a second.
 The simulated link has one queue, and real servers have still not been tried.
 
 `megabytes_that_are_uncommitted_hold_up_none_of_many_failovers` plays 300 seeds and those two, and is expected to fail.
+
+**Tried, and failed.** A leader that does not hand over for slowness until it has committed in its term: 2 of 280 seeds still failed.

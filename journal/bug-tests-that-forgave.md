@@ -11,7 +11,13 @@
 | `each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_failed_request` | Its load had lost its deletes and its largest value, and one binary played both releases. | Both are back, and the suite builds the last release from the history. |
 | `a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes` | With the flaw `ReadWithWrites` planted, it still passed. | It also bounds reads at the leader, and catches that flaw. Over 24 seeds, for the three intervals, they took at most 5.1, 11.1 and 18.2 ms, and with the flaw at least 6.1, 14.3 and 26.2. |
 | `a_source_releases_its_tables_when_the_receiver_dies` | A power cut could waste more of a snapshot. | It also demands that no finished table is sent again, unless the source has replaced it. |
-| `confirming_reads_with_old_answers_is_caught` | Only a script found that stale read, and not the check of random runs' histories. | The schedule `DeposedLeader` finds it in its first seed. It is not in the usual mix. |
+| `confirming_reads_with_old_answers_is_caught` | Only a script found that stale read, and not the check of random runs' histories. | The schedule `DeposedLeader` finds it in its first seed. It is in the usual mix too. |
+| `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` | Twelve seeds hid that [the bug is still open](bug-large-tail-slows-failover.md#still-open), and 25 voters had no test. | It plays 25 voters too. An expected failure plays 300 seeds on nine. |
+| `a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader` | It had lost its checks that it goes as scripted. | They are back, with the one term and the 5 s that naming a bare majority takes. With the flaw planted they are the original ones. |
+| `no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed` | Its election was scripted. | It also samples the unscripted one. A full search of that did not end in five minutes. |
+| the tests under attack | Their syncs were a sleep. | `on_a_real_disk_stalled_segments_get_nobody_else_refused` has real ones, and runs alone. |
+| two tests of saved writes | They matched a part of the description. | They match all of it but the time's digits. |
+| random runs of the simulator | None had the default of `trust_disks_after_boot` on every server. | A third have. |
 | two expected failures | One took any error for its bug, and the other took a crash for a pass. | They match the servers' states, and the exit status. |
 | the checker's `survives` | One GET and one PUT in 20 s, through any server. | Each sound server must serve both, and take a write and a read while F are down. Shedding and silence do not count. |
 | three tests with planted flaws | The suite chose such tests by name, and missed them. | It runs every test that exists only with the feature. |
@@ -20,6 +26,25 @@
 **One change was right.** `an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_is_fetched` went from three servers to five. On three, holding up the reader's link makes the write wait 1.1 s for an election.
 The reader has been cut off by then, and rightly refuses, so it never fetches early.
 
-**Left as they were.** The tests under attack still sync in memory, and the requests that the checker's video generator gives up are counted but not judged.
+**Left as they were.** The other tests under attack still sync in memory, and the requests that the checker's video generator gives up are counted but not judged.
 
 **Cost.** The suite builds two more programs, and takes about five minutes longer.
+
+## Forty new seeds of every scenario
+
+Each of 311 scenarios was played with `SCENARIO_SEEDS=1000..1040`, at each of its sizes. Those that only catch a planted flaw were left out.
+
+| scenario | runs that failed | cause | what was done |
+|---|---|---|---|
+| `a_choice_of_shares_that_matches_the_checksum_by_chance_is_not_served_or_written` | 9:1021 | [An audit trusted a checksum.](bug-audit-trusts-a-checksum.md) | Fixed. |
+| `a_killed_leader_holds_no_write_for_long_whoever_lacks_its_last_entries` | 9:1033 | Simulated voters learned of a refused port only at their next frame. The real network dials again by itself. | So does the simulated one. 300 seeds pass. |
+| two that use `settle_without_one` | 5:1015, 5:1038 | The voter that should halt had no reason to. It is killed 100 ms after its election, and a disk can stall for 500. | The set-up waits a second. |
+| `waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys` | 5:1003 | A subscriber left a late relay, and rightly sent its keys again. | The disks do not stall there. |
+| two of snapshots | 5:1008, 5:1028 | They demanded a whole copy of the first checkpoint, but compaction had made the last one smaller. | They demand a whole copy of the last. |
+| `a_source_releases_its_tables_when_the_receiver_dies` | 5:1031 | 1.49 copies. It allowed for replaced tables only if they were over half of the index, and then for up to 2.1 copies. | The limit is always 1.4, without the finished tables that were replaced. |
+| `a_source_whose_disk_is_slow_at_moments_far_apart_is_kept` | 5:1006, 5:1038 | The copy ended before the second slow moment, so the set-up failed. | **Nothing.** At 2,000 bytes a second those two pass, but run 5:1 gives its source up, and we did not find out why. |
+| `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index` | 3:1034 | The voter just fitted an old checkpoint, and then stayed 488 bytes short of the next. We did not find out why. | **Nothing.** The run passes since other changes, which may only have given it another course. |
+
+The test of a released snapshot had once failed its run 5:3. Its assertion then looked for replaced tables before the source had deleted them. Computed that way again, it fails one of the ten usual runs, which the present one passes. We did not rebuild that commit.
+
+**Random runs.** 1200 new seeds from 9,100,000 passed. Of 300 from 9,000,000, two failed in the new operator, which did not say to go on after a recovery and now does. The 50,000 that were planned were not run.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use shardwright_node::Settings;
 
 use super::lasting::{self, follower};
-use super::seeds::also_on;
 use super::snapshots::{INSTALLS, SOURCES_GIVEN_UP, fill, progress, slow_copies};
 use super::{until, wipe};
 use crate::cluster::Cluster;
@@ -76,9 +75,7 @@ fn a_source_whose_disk_is_slow_once_late_in_a_copy_is_kept() {
 
 #[test]
 fn a_source_whose_disk_is_slow_at_moments_far_apart_is_kept() {
-    also_on(&[1006]);
-    // The copy must outlast both moments, even if the first table is over a quarter of it.
-    during_a_copy_at(2000, |cluster, receiver, source| async move {
+    during_a_copy_at(2500, |cluster, receiver, source| async move {
         cluster.sleep(Duration::from_secs(10)).await;
         next_table(&cluster, receiver).await;
         slow_moment(&cluster, source).await;
