@@ -197,3 +197,13 @@ async fn a_stub_is_replaced_although_the_streams_last_playlist_came_first_and_it
     };
     expect_failure("last-stub-outlives-a-server", "the stub stays", verdict.await);
 }
+
+#[tokio::test]
+async fn an_encoder_replaces_its_own_empty_value_or_stub() {
+    let cluster = &Cluster::new(1).await;
+    let [a, _] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    for value in [Vec::new(), segment(9, 1), segment(35, 1)] {
+        assert_eq!(a.put("0.ts", &value).await, "");
+        assert!(get(&a.address, "0.ts").await.body == value);
+    }
+}

@@ -1,6 +1,7 @@
 //! What a live origin does beyond S3: blocking reloads, gzip, redundant encoders, and their settings.
 
 mod copies;
+mod ends;
 mod pipelines;
 mod playlists;
 mod redundant;

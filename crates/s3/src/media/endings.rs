@@ -57,7 +57,7 @@ impl Endings {
 
     /// Keeps an end that has just lost, if it may be needed.
     pub async fn keep(self: &Arc<Self>, key: &Key, last: LastPlaylist) {
-        if let Ok(Download { ignored_end: Some(end), .. }) = self.read(key, 0).await {
+        if let Ok(Download { ignored_end: Some(end), .. }) = read(&*self.service, key, 0).await {
             self.watch(key, end, Some(last));
         }
     }
@@ -102,7 +102,7 @@ impl Endings {
     ) -> Result<Option<IgnoredEnd>> {
         let mut trail = trail.lock().await;
         tokio::time::sleep(Duration::from_millis(pause_ms)).await;
-        let look = tokio::time::timeout(SLOWEST_LOOK, self.read(key, 0)).await;
+        let look = tokio::time::timeout(SLOWEST_LOOK, read(&*self.service, key, 0)).await;
         let note = look.map_err(|late| Error::Unavailable(late.to_string()))??.ignored_end;
         match &mut *trail {
             None if note == Some(end) => *trail = Some(self.trail(key, end).await?),
@@ -121,14 +121,14 @@ impl Endings {
 
     async fn trail(&self, key: &Key, end: IgnoredEnd) -> Result<Option<Trail>> {
         let _turn = self.turns.acquire().await;
-        let body = self.read(key, MAX_PLAYLIST_BYTES as u64).await?.body;
+        let body = read(&*self.service, key, MAX_PLAYLIST_BYTES as u64).await?.body;
         let held = body.map_ok(Vec::from).try_concat().await?;
         Trail::of(&*self.service, end.input, key, &String::from_utf8_lossy(&held)).await
     }
 
     async fn offer(&self, key: &Key, end: IgnoredEnd, last: Option<&LastPlaylist>) -> Option<()> {
         let _turn = self.turns.acquire().await;
-        let held = self.read(key, MAX_PLAYLIST_BYTES as u64).await.ok();
+        let held = read(&*self.service, key, MAX_PLAYLIST_BYTES as u64).await.ok();
         let Download { info, body, .. } = held.filter(|held| held.ignored_end == Some(end))?;
         let held = body.map_ok(Vec::from).try_concat().await.ok()?;
         let (text, headers) = match last {
@@ -149,12 +149,12 @@ impl Endings {
         };
         merged.put(&*self.service, Client::default(), None).await.ok().map(drop)
     }
+}
 
-    /// Looks a playlist up, and fetches it unless it has over `most_bytes`.
-    async fn read(&self, key: &Key, most_bytes: u64) -> Result<Download> {
-        let select = |info: &Info| 0..if info.size <= most_bytes { info.size } else { 0 };
-        self.service.get_selected(Client::default(), &Name::Key(key.clone()), &select).await
-    }
+/// Looks a playlist up, and fetches it unless it has over `most_bytes`.
+pub async fn read(service: &dyn Service, key: &Key, most_bytes: u64) -> Result<Download> {
+    let select = |info: &Info| 0..if info.size <= most_bytes { info.size } else { 0 };
+    service.get_selected(Client::default(), &Name::Key(key.clone()), &select).await
 }
 
 /// Waits until the other inputs count as gone, and says whether the end is still owed.

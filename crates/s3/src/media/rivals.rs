@@ -4,6 +4,11 @@
 //! a key has an end, and a rival has put some of its segments, a [`StandIn`] goes first, in that rival's
 //! name. The voters then ignore the end as any other, and a [`Trail`] shows whether the rival goes on.
 
+use super::MAX_PLAYLIST_BYTES;
+use super::endings::read;
+use super::summary::window_of;
+use futures::TryStreamExt;
+use shardwright_api::Download;
 use shardwright_api::{Client, Condition, Key, Result, Service, Tags, TokenSerial};
 
 use super::hls;
@@ -26,14 +31,17 @@ impl StandIn {
     pub async fn put(self, service: &dyn Service, text: &str) -> Result<()> {
         let StandIn { input, key, headers, tags } = self;
         let Some(open) = hls::reopened(text) else { return Ok(()) };
+        let (mut segments, mut condition) = (hls::segments(text), Condition::Absent);
         if look_up(service, key.clone()).await?.is_some() {
-            return Ok(());
+            // A rival that has ended may have started again. It has then put more than its stub.
+            let Some(listed) = listed_of(service, &key, text).await? else { return Ok(()) };
+            segments.drain(..segments.len().min(listed));
+            condition = Condition::Always;
         }
-        let segments = hls::segments(text);
         for (uri, _) in segments.iter().rev().take(MOST_LAG).chain(segments.first()) {
             let Some((_, found)) = find(service, &key, uri).await? else { continue };
             if let Some(input) = found.inputs.into_iter().find(|&it| it != input) {
-                let (text, condition) = (open.into(), Condition::Absent);
+                let text = open.into();
                 let merged = Merged { input, key, headers, lock: None, tags, text, condition };
                 return unless_refused(merged.put(service, Client::default(), None).await)
                     .map(drop);
@@ -41,6 +49,18 @@ impl StandIn {
         }
         Ok(())
     }
+}
+
+/// How many of a VOD playlist's segments the stored one has, with the one after its end, if that goes on.
+async fn listed_of(service: &dyn Service, key: &Key, text: &str) -> Result<Option<usize>> {
+    let Some(own) = hls::Outline::of(text).filter(|_| text.contains("#EXT-X-PLAYLIST-TYPE:VOD"))
+    else {
+        return Ok(None);
+    };
+    let body = read(service, key, MAX_PLAYLIST_BYTES as u64).await;
+    let Some(Download { body, .. }) = unless_refused(body)? else { return Ok(None) };
+    let held = window_of(&body.map_ok(Vec::from).try_concat().await?).filter(|it| !it.has_ended);
+    Ok(held.map(|it| it.edge.segment.saturating_add(1).saturating_sub(own.window.first) as usize))
 }
 
 /// The next segment that an ended input's rivals have yet to put.

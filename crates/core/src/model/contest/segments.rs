@@ -79,15 +79,16 @@ impl Contest {
 
     /// Whether an input's put cannot be of the segment that it has put under this name before.
     pub fn is_reuse(&self, input: TokenSerial, content: Content, etag: Etag, age_ms: u64) -> bool {
-        self.copies().any(|(token, it)| {
-            // An encoder that is restarted within a segment sends two pieces of it.
-            let is_piece =
-                age_ms <= SETTLING_MS && (it.is_short || content.is_stub_of(self.content));
-            token == input
-                && it.fingerprint >= 2
-                && it.fingerprint != fingerprint(etag)
-                && !is_piece
-        })
+        !self.content.is_stub_of(content)
+            && self.copies().any(|(token, it)| {
+                // An encoder that is restarted within a segment sends two pieces of it.
+                let is_piece =
+                    age_ms <= SETTLING_MS && (it.is_short || content.is_stub_of(self.content));
+                token == input
+                    && it.fingerprint >= 2
+                    && it.fingerprint != fingerprint(etag)
+                    && !is_piece
+            })
     }
 
     /// Notes the tag of the put that has just been decided.
