@@ -7,7 +7,8 @@
 **Cause.** Every line of the log was taken for a new value.
 
 **Fix.** While a copy is spared, a line that leaves the key's value as it is changes the copy only if the two have the same bytes.
+Another model then found that such a line still deleted an object that only the copy had. It now deletes nothing.
 
 **Cost.** Such a key is read from both stores.
 
-**Test.** The last round of `a_first_listing_overwrites_nothing_that_differs_unless_it_is_told_to`.
+**Tests.** `the_removal_of_an_old_version_deletes_no_object_that_only_the_copy_has`, and the last round of `a_first_listing_overwrites_nothing_that_differs_unless_it_is_told_to`.

@@ -7,8 +7,9 @@
 **Cause.** Freeing stopped only once a voter was outvoted. A refused write's shares went after one second. A tie did not stop the freeing at all.
 
 **Fix.** The leader tells every server the index of each comparison in which nobody differed. A share whose pack was never seen alive stays until there has been one since its batch was decided. Nothing is freed in a tie.
+A model that tested this found that a server whose link to the leader was cut then freed nothing that had died before its start. So each server passes the word on to one peer.
 A voter that gives no digest is not waited for, since a dead one would then stop all freeing.
 
-**Cost.** Shares of refused and abandoned writes stay about five seconds longer. The leader sends each server one small message for each comparison.
+**Cost.** Shares of refused and abandoned writes stay about five seconds longer. Each server gets about two small messages for each comparison.
 
-**Test.** `a_refused_writes_share_stays_until_the_voters_are_found_to_agree_on_that`.
+**Tests.** `a_server_that_cannot_hear_the_leader_frees_what_was_deleted_while_it_was_down`, and `a_refused_writes_share_stays_until_the_voters_are_found_to_agree_on_that`.

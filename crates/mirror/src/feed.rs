@@ -210,8 +210,12 @@ impl<'a> Feed<'a> {
                     self.mirror.state.known.lock().remember_unanswered(&key);
                 }
                 let keeps_value = line.op == LogOp::ChangeVersion || line.was_latest == Some(false);
-                let amends = keeps_value && self.spares(bucket);
-                keys.push((key, if amends { Approach::Amend } else { Approach::Replace }));
+                let approach = match keeps_value {
+                    true if self.spares(bucket) => Approach::Amend,
+                    true => Approach::Refresh,
+                    false => Approach::Replace,
+                };
+                keys.push((key, approach));
             }
         }
         self.save_buckets().await?;

@@ -237,6 +237,20 @@ async fn a_first_listing_overwrites_nothing_that_differs_unless_it_is_told_to() 
 }
 
 #[tokio::test]
+async fn the_removal_of_an_old_version_deletes_no_object_that_only_the_copy_has() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let client = source.client();
+    client.set_versioning(BUCKET, shardwright_api::Versioning::Enabled).await.unwrap();
+    let old = client.put(BUCKET, "key", "old").await.unwrap().version_id.unwrap();
+    client.delete(BUCKET, "key").await.unwrap();
+    put(&copy, "key", "today").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    client.delete_version(BUCKET, "key", &old, false).await.unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    assert_eq!(value(&copy, "key").await.unwrap(), "today");
+}
+
+#[tokio::test]
 async fn a_mirror_does_not_go_on_with_a_key_from_which_part_of_the_log_is_hidden() {
     let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
     let client = source.client();

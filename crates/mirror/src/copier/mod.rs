@@ -115,6 +115,7 @@ impl Copier {
         }
         let turn = self.turn(copy_bucket, &key.key).await;
         let is_flat = turn.is_none();
+        let spares_extra = matches!(approach, Approach::Refresh | Approach::Amend);
         if !is_flat && let Err(error) = self.check_room(copy_bucket, &key.key).await {
             ensure!(self.head_original(key).await?.is_none(), error);
             return self.delete(key, copy_bucket, is_flat).await;
@@ -141,6 +142,9 @@ impl Copier {
         if let Some(bytes) = self.copy(key, copy_bucket).await? {
             self.check_listed(copy_bucket, &key.key, bytes).await?;
             return Ok(Copied::Object { bytes });
+        }
+        if spares_extra {
+            return Ok(Copied::Nothing);
         }
         self.delete(key, copy_bucket, is_flat).await
     }

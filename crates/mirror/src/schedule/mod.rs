@@ -28,7 +28,9 @@ pub enum Approach {
     Replace,
     /// It may be right already, so it is worth comparing before any bytes are fetched.
     Compare,
-    /// Its bytes may be newer than the source's, so only its tags and headers may be replaced.
+    /// The source's value has not changed. If it has none, the copy's is an extra one, and stays.
+    Refresh,
+    /// The same, but its bytes may be newer than the source's, so only its tags and headers may be replaced.
     Amend,
     /// It may be newer than the source's, so the key fails if the two differ.
     Spare,

@@ -180,7 +180,7 @@ impl Mutator {
                     Body::Halted(_)
                     | Body::Dissents(_)
                     | Body::Disputed(_)
-                    | Body::Agreed(_)
+                    | Body::Agreed { .. }
                     | Body::Notice(Notice::History { .. } | Notice::Recovery(..)),
                 ) => OUTSIDER,
                 Some(Body::Request(_, Request::Rejoin(..))) => UNTRUSTED,

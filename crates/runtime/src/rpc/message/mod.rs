@@ -141,7 +141,10 @@ pub enum Body {
     /// These voters were outvoted, and have not been replaced. If it names none, that is undecided.
     Disputed(Vec<ServerId>),
     /// A majority of the voters had one state at this Raft index, and none that answered had another.
-    Agreed(u64),
+    Agreed {
+        index: u64,
+        is_passed_on: bool,
+    },
 }
 
 /// How pings measure round trips, without replies and without comparing two servers' clocks.

@@ -81,13 +81,19 @@ impl Peers {
 
     /// Tells these servers, and this one, that the voters' states were equal at this index.
     pub fn show_agreement(&self, servers: &[ServerId], index: u64) {
-        self.heard_of_agreement(self.identity.me, index);
-        self.tell(servers, || Body::Agreed(index));
+        self.heard_of_agreement(self.identity.me, index, true);
+        self.tell(servers, || Body::Agreed { index, is_passed_on: false });
     }
 
-    pub(super) fn heard_of_agreement(&self, from: ServerId, index: u64) {
-        if self.voters().contains(from) {
-            *self.agreed_index.lock() = index;
+    /// Passes it on to one peer, whose own link to the leader may be broken.
+    pub(super) fn heard_of_agreement(&self, from: ServerId, index: u64, is_passed_on: bool) {
+        if !is_passed_on && !self.voters().contains(from) {
+            return;
+        }
+        *self.agreed_index.lock() = index;
+        let peers = Vec::from_iter(self.identity.peers().filter(|&it| it != from && !is_passed_on));
+        if let Some(nth) = (self.env.random() as usize).checked_rem(peers.len()) {
+            self.send(peers[nth], Lane::Order, Body::Agreed { index, is_passed_on: true });
         }
     }
 

@@ -273,7 +273,9 @@ impl Peers {
             Body::Halted(histories) => return self.heard_of_halt(from, histories),
             Body::Dissents(servers) => return self.heard_of_dissent(from, servers),
             Body::Disputed(voters) => return self.heard_of_dispute(from, voters),
-            Body::Agreed(index) => return self.heard_of_agreement(from, index),
+            Body::Agreed { index, is_passed_on } => {
+                return self.heard_of_agreement(from, index, is_passed_on);
+            }
             Body::Moves(moves) => return self.told_of_moves(from, moves),
             Body::Signpost(sum, signpost) => return self.shown_signpost(from, sum, *signpost),
             _ if self.redirects(from, lane, &body) => return,
@@ -295,7 +297,7 @@ impl Peers {
             Body::Halted(_)
             | Body::Dissents(_)
             | Body::Disputed(_)
-            | Body::Agreed(_)
+            | Body::Agreed { .. }
             | Body::Recovered(_)
             | Body::Moves(_)
             | Body::Signpost(..) => {}
