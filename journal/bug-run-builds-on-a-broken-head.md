@@ -8,8 +8,6 @@ A model that read the documents for admitted gaps found this.
 
 **Fix.** A receipt is written only once the store lists the head, and no floor hides its parent. A run makes that check for a parent with no receipt, and copies everything if it fails.
 
-**No fix is possible** for a newest head that has lost both its manifest and its receipt. The store then holds exactly what a killed run leaves, as after most disasters. So a restore warns, and takes the head before.
-
 **Cost.** None.
 
 **Test.** `a_head_that_was_built_on_a_dropped_branch_by_a_killed_run_is_not_continued`, `a_run_fails_if_the_store_does_not_show_the_head_that_it_has_taken`.

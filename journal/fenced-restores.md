@@ -12,10 +12,11 @@
 
 **Other options.** A lease, as the mirror has, covers one bucket, and neither appends nor tags. Write ids settle a run's own repeats, so it leaves those to the client. But they do not stop a run that was paused or killed. The lines' authors do not outlast a trim.
 
-**Not done.** A version's lock, and tags over 4 KiB, still follow it in records of their own. Heads still know buckets only by name, and `configured_at` is one number for all buckets, so some settings are conflicts that need not be.
+**Not done.** A version's lock, and tags over 4 KiB, still follow it in records of their own. `configured_at` is one number for all buckets, so some settings are conflicts that need not be.
 
 **Costs,** none of them measured. A restore needs level 12. Its writes are not applied in lanes, and each takes one more read. The check reads the headers of every restored value, and the list of values is held twice.
 A restore reads every manifest.
 
 **The model.** `tests/cluster/backup/generated.rs` draws histories for 100 keys, on both sides of a fork, with and without a trim or a recovery. It kills restores at random writes, and delivers those writes after the end.
-It found that a resumed restore took its own removal of a key's latest version for the cluster's, and then made an old value current.
+It also trims between attempts, damages pages, and has clients set tags meanwhile. `generated_readers.rs` draws histories of buckets, their owners and their keys, and tries every reader after each of a restore's requests to a bucket.
+The model found that a resumed restore took its own removal of a key's latest version for the cluster's, and then made an old value current.

@@ -211,12 +211,17 @@ pub enum BackupQuery {
     Tagged { id: SnapshotId, from: Vec<u8>, only_writes: bool },
     /// The [`BucketOrigin`] of each bucket that there is now. It needs level 12.
     Origins,
+    /// The head whose restore is unfinished. It needs level 12.
+    Restoring,
 }
 
 impl BackupQuery {
     /// Whether a release before level 12 would not understand it.
     pub fn needs_level_12(&self) -> bool {
-        matches!(self, Self::Restores { .. } | Self::Tagged { .. } | Self::Origins)
+        matches!(
+            self,
+            Self::Restores { .. } | Self::Tagged { .. } | Self::Origins | Self::Restoring
+        )
     }
 }
 
@@ -233,6 +238,7 @@ pub enum BackupAnswer {
     Restores(Option<AttemptId>, Vec<RestoredRun>),
     Tagged(Vec<Item>, Vec<(Position, Tags)>, Option<Vec<u8>>),
     Origins(BTreeMap<String, BucketOrigin>),
+    Restoring(Option<Point>),
 }
 
 /// Where a cluster's history is, and what it remembers of backups.

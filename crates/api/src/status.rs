@@ -52,6 +52,9 @@ pub struct Status {
     /// Whether any lifecycle rules wait for `key confirm`.
     #[serde(default)]
     pub pauses_expiry: bool,
+    /// Whether a restore is unfinished, so that nothing expires in buckets with versions, and backups fail.
+    #[serde(default)]
+    pub has_unfinished_restore: bool,
     /// The disk space of the running voter whose index will fill first. If no index is growing,
     /// this is the voter with the least space.
     #[serde(default)]

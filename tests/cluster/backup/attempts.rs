@@ -10,7 +10,7 @@ use shardwright_client::Expiry;
 use super::harmless::lose_copies;
 use super::{command, objects, ok, refused, start};
 use crate::harness::backup::{PLACE, appends, empty_cluster};
-use crate::harness::{BUCKET, Cluster, Process, eventually};
+use crate::harness::{BUCKET, Cluster, Process, eventually, shardwright, succeeds};
 use crate::mirror::proxy::{Withheld, withholding};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, recover, value};
 
@@ -169,4 +169,29 @@ async fn after_a_failed_restore_only_the_buckets_with_versions_stay_exempt_from_
     ok(&new, &store, "restore --keep --allow-missing").await;
     assert_holds(&new, "brief=value").await;
     expired("kept").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_server_says_that_a_restore_is_unfinished() {
+    let mut new = Cluster::formatted_sets(2, 1).await;
+    new.start(&new.all());
+    new.serving().await;
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    add_damaged_head(&source, &store).await;
+    let says = async |is_unfinished| {
+        for server in new.all() {
+            eventually("the status to say so", async || {
+                let mut status =
+                    shardwright(&format!("status --endpoints {} --cluster", new.endpoint(server)));
+                let text = succeeds(status.arg(new.site.dir())).await;
+                ensure!(text.contains("a restore is unfinished") == is_unfinished, "{text}");
+                Ok(())
+            })
+            .await;
+        }
+    };
+    refused(&new, &store, "restore").await;
+    says(true).await;
+    ok(&new, &store, "restore --allow-missing").await;
+    says(false).await;
 }

@@ -1,14 +1,15 @@
 //! The cure for damage, and the last sound copy of a value.
 
+use anyhow::anyhow;
 use shardwright_api::{Digest, Versioning};
 
 use super::exact::{restored, with_one_object};
 use super::faults::READ;
 use super::stalled::Stalled;
 use super::whole::tags;
-use super::{heads, objects, ok, refused};
-use crate::harness::backup::PLACE;
-use crate::harness::{BUCKET, Cluster, KIB, Value};
+use super::{command, heads, objects, ok, refused};
+use crate::harness::backup::{PLACE, empty_cluster};
+use crate::harness::{BUCKET, Cluster, KIB, Value, expect_failure, run};
 use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::{assert_holds, put};
 
@@ -153,4 +154,21 @@ async fn a_prune_stops_at_the_last_head_with_a_value_that_a_later_one_lacks() {
     ok(&new, &store, "run").await;
     ok(&new, &store, "prune --keep 1").await;
     assert_eq!(heads(&store).await.len(), 1);
+}
+
+#[tokio::test]
+async fn a_restore_fails_if_the_store_has_lost_every_trace_of_the_newest_manifest() {
+    let ((source, store), new) = (with_one_object().await, empty_cluster().await);
+    for value in ["first", "second"] {
+        put(&source, "key", value).await;
+        ok(&source, &store, "run").await;
+    }
+    for folder in ["heads", "receipts"] {
+        let name = objects(&store, &format!("{folder}/0000000002")).await.remove(0);
+        store.client().delete(PLACE, &name).await.unwrap();
+    }
+    let (status, _, stderr) = run(&mut command(&new, &store, "restore")).await;
+    assert!(stderr.contains("head 2 was begun"), "{stderr}");
+    let verdict = if status.success() { Err(anyhow!("it takes the head before")) } else { Ok(()) };
+    expect_failure("restore-takes-the-head-before", "takes the head before", verdict);
 }

@@ -8,7 +8,7 @@ use super::whole::{source_and_store, tags};
 use super::{command_through, heads, ok};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{BUCKET, Cluster, fails};
-use crate::mirror::proxy::refusing;
+use crate::mirror::proxy::serve;
 use crate::mirror::{assert_holds, put};
 
 pub async fn with_one_object() -> (Cluster, Cluster) {
@@ -110,10 +110,18 @@ async fn a_killed_run_does_not_make_the_cluster_forget_the_head_of_another() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_run_fails_if_the_store_does_not_show_the_head_that_it_has_taken() {
     let (source, store) = with_one_object().await;
-    let proxy =
-        refusing(&store, 200, |head| head.starts_with(&format!("PUT /{PLACE}/heads"))).await;
-    let complaint = fails(&mut command_through(&source, (&proxy, &store), "run")).await;
-    assert!(complaint.contains("head"), "{complaint}");
+    let server = store.endpoint(0).to_owned();
+    let proxy = serve(move |request| {
+        let server = server.clone();
+        async move {
+            match request.head.starts_with(&format!("PUT /{PLACE}/heads")) {
+                true => "HTTP/1.1 200 OK\r\nconnection: close\r\netag: \"0\"\r\ncontent-length: 0\r\n\r\n".into(),
+                false => request.send(&server).await,
+            }
+        }
+    });
+    let complaint = fails(&mut command_through(&source, (&proxy.await, &store), "run")).await;
+    assert!(complaint.contains("has taken head 1, but does not list it"), "{complaint}");
     ok(&source, &store, "run").await;
     assert!(ok(&source, &store, "verify").await.contains("1 heads are sound"));
 }

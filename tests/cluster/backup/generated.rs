@@ -11,8 +11,9 @@ use futures::future::join_all;
 use shardwright_api::{TAGS_HEADER, Versioning};
 use shardwright_client::Client;
 
-use super::{command, ok, start};
-use crate::harness::backup::empty_cluster;
+use super::stalled::Stalled;
+use super::{command, objects, ok, start};
+use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{Cluster, random};
 use crate::mirror::proxy::{Request, serve};
 use crate::mirror::{go_back, keep_disk, recover};
@@ -59,7 +60,7 @@ fn names() -> impl Iterator<Item = Name> {
         .flat_map(|it| (0..KEYS).map(move |key| (it, format!("{key:02}"))))
 }
 
-async fn read(cluster: &Cluster) -> BTreeMap<Name, Stack> {
+async fn read(cluster: &Cluster) -> State {
     let client = &cluster.client();
     let read = async |(bucket, key): Name| {
         let mut stack = Stack::default();
@@ -105,7 +106,7 @@ async fn change_once(client: &Client, (bucket, key): &Name, draw: u64) {
 }
 
 /// Kills a restore at one of its first writes, if it makes so many. Returns the requests that were on their way.
-async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec<Request> {
+pub async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec<Request> {
     let (late, (sender, mut stalled)) =
         (Arc::new(Mutex::new(Vec::new())), tokio::sync::watch::channel(()));
     let (server, held) = (cluster.endpoint(0).to_owned(), late.clone());
@@ -135,10 +136,14 @@ async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec<Req
 }
 
 /// Restores in up to three runs, and returns the result, which no late write may change.
-async fn restore(cluster: &Cluster, store: &Cluster, options: &str) -> BTreeMap<Name, Stack> {
+/// The log is trimmed between them if it `trims`.
+async fn restore(cluster: &Cluster, store: &Cluster, options: &str, trims: bool) -> State {
     let mut late = Vec::new();
     for _ in 0..random::within(0..3) {
         late.extend(interrupt(cluster, store, options).await);
+        if trims && random::within(0..2) == 0 {
+            cluster.client().trim(u64::MAX).await.unwrap();
+        }
     }
     ok(cluster, store, &format!("restore {options}")).await;
     let end = cluster.client().log_end().await.unwrap();
@@ -155,7 +160,10 @@ enum Fate {
     Recovered,
 }
 
-async fn check(fate: Fate, is_trimmed: bool) {
+type State = BTreeMap<Name, Stack>;
+
+/// A cluster that has met its fate, its backup, what it has, and what the last head has.
+async fn parted(fate: Fate) -> (Cluster, Cluster, State, State) {
     let (mut cluster, store) = (empty_cluster().await, Cluster::new(1).await);
     for bucket in [PLAIN, VERSIONED] {
         cluster.client().create_bucket(bucket).await.unwrap();
@@ -176,13 +184,18 @@ async fn check(fate: Fate, is_trimmed: bool) {
     if fate == Fate::Recovered {
         recover(&mut cluster).await;
     }
+    (cluster, store, base, head)
+}
+
+async fn check(fate: Fate, is_trimmed: bool) {
+    let (cluster, store, base, head) = parted(fate).await;
     let changes = change(&cluster, 2).await;
     if is_trimmed {
         cluster.client().trim(u64::MAX).await.unwrap();
     }
     let own = read(&cluster).await;
 
-    let kept = restore(&cluster, &store, "--keep").await;
+    let kept = restore(&cluster, &store, "--keep", is_trimmed).await;
     for name in names() {
         let [base, head, own, now] = [&base, &head, &own, &kept].map(|it| &it[&name]);
         let case = format!("{name:?}\nbase {base:?}\nhead {head:?}\nown  {own:?}\nnow  {now:?}");
@@ -202,7 +215,7 @@ async fn check(fate: Fate, is_trimmed: bool) {
         assert!(own.values().all(|it| base.0.contains(it) || now.0.contains(it)), "{case}");
     }
 
-    let overwritten = restore(&cluster, &store, "--overwrite --delete-extra").await;
+    let overwritten = restore(&cluster, &store, "--overwrite --delete-extra", is_trimmed).await;
     for name in names() {
         let [base, head, own, now] = [&base, &head, &kept, &overwritten].map(|it| &it[&name]);
         let case = format!("{name:?}\nbase {base:?}\nhead {head:?}\nown  {own:?}\nnow  {now:?}");
@@ -212,7 +225,7 @@ async fn check(fate: Fate, is_trimmed: bool) {
         assert!(name.0 == PLAIN || added.all(|it| now.find(it).is_some()), "{case}");
     }
     if fate == Fate::OldDisks && !is_trimmed {
-        assert_eq!(restore(&empty_cluster().await, &store, "--parallel 8").await, head);
+        assert_eq!(restore(&empty_cluster().await, &store, "--parallel 8", false).await, head);
     }
 }
 
@@ -232,4 +245,52 @@ async fn random_restores_into_old_disks_and_a_new_cluster_agree_with_the_model()
 async fn random_restores_into_a_recovered_cluster_agree_with_the_model() {
     check(Fate::Recovered, false).await;
     check(Fate::Recovered, true).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_restores_with_a_damaged_page_give_what_is_sure_and_take_nothing() {
+    let (cluster, store, base, head) = parted(Fate::OldDisks).await;
+    let pages = objects(&store, "pages/0000000001").await;
+    store.client().delete(PLACE, &pages[random::within(0..pages.len())]).await.unwrap();
+    let nothing = State::from_iter(names().map(|it| (it, Stack::default())));
+    for (cluster, own) in [(cluster, base.clone()), (empty_cluster().await, nothing)] {
+        let restored = restore(&cluster, &store, "--allow-missing", false).await;
+        for name in names() {
+            let [base, head, own, now] = [&base, &head, &own, &restored].map(|it| &it[&name]);
+            let case =
+                format!("{name:?}\nbase {base:?}\nhead {head:?}\nown  {own:?}\nnow  {now:?}");
+            let is_sure = head.current().is_some_and(|it| base.find(it).is_none());
+            assert!(
+                now.value() == head.value() || !is_sure && now.value() == own.value(),
+                "{case}"
+            );
+            assert!(name.0 == PLAIN || own.values().all(|it| now.find(it).is_some()), "{case}");
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn random_restores_keep_the_tags_that_clients_set_meanwhile() {
+    let (cluster, store, _, head) = parted(Fate::OldDisks).await;
+    let first = Stalled::by_source((&cluster, &store), "restore --keep --parallel 4", "PUT ").await;
+    let (client, mut tagged) = (cluster.client(), Vec::new());
+    for (name, draw) in Vec::from_iter(names().step_by(2).map(|it| (it, random::within(0..60)))) {
+        let all = client.list_all_versions(name.0, &name.1).await.unwrap();
+        // It may be a marker, or one of the restore's last requests may remove it.
+        if let Some(it) = all.get(draw % all.len().max(1))
+            && client.set_tags(name.0, &name.1, &it.version_id, "by=client").await.is_ok()
+        {
+            tagged.push(name);
+        }
+    }
+    assert!(!tagged.is_empty());
+    if !first.succeeds().await {
+        restore(&cluster, &store, "--keep", false).await;
+    }
+    for (name, now) in read(&cluster).await {
+        match tagged.contains(&name) {
+            true => assert!(now.values().any(|it| it.tags == "by=client"), "{name:?} {now:?}"),
+            false => assert_eq!(now.current(), head[&name].current(), "{name:?}"),
+        }
+    }
 }

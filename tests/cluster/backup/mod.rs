@@ -11,6 +11,7 @@ mod exact;
 mod expiry;
 mod faults;
 mod generated;
+mod generated_readers;
 mod growing;
 mod harmless;
 mod histories;

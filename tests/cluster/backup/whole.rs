@@ -225,16 +225,18 @@ async fn a_lock_in_compliance_mode_comes_back_but_never_with_the_date_of_one_in_
     client.set_retention(BUCKET, "film", &id, Some(strict), true).await.unwrap();
     ok(&source, &store, "run").await;
     go_back(&mut source).await;
-    assert!(refused(&source, &store, "restore").await.contains("only in governance mode"));
-    for (option, retention) in [("keep", long), ("overwrite", strict)] {
-        let report = ok(&source, &store, &format!("restore --{option}")).await;
-        assert_eq!(report.contains("kept: "), option == "keep", "{report}");
-        let (info, _) = client.version_with_metadata(BUCKET, "film", &id).await.unwrap();
-        assert_eq!(info.lock.retention, Some(retention));
+    for options in ["", "--keep", "--overwrite", "--head 1 --overwrite"] {
+        let report = ok(&source, &store, &format!("restore {options}")).await;
+        assert!(report.contains("only in governance mode") || !options.is_empty(), "{report}");
+        let mut locks = Vec::new();
+        for it in client.list_all_versions(BUCKET, "film").await.unwrap() {
+            let (info, _) =
+                client.version_with_metadata(BUCKET, "film", &it.version_id).await.unwrap();
+            locks.extend(info.lock.retention);
+        }
+        assert_eq!(locks, [strict, long], "{options}");
+        assert_eq!(values(&source, "film").await, ["1"; 2]);
     }
-    assert!(ok(&source, &store, "restore --head 1 --overwrite").await.contains("another lock"));
-    let (info, _) = client.version_with_metadata(BUCKET, "film", &id).await.unwrap();
-    assert_eq!(info.lock.retention, Some(strict));
 }
 
 #[tokio::test]

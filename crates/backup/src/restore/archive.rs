@@ -10,6 +10,7 @@ use std::mem::take;
 use shardwright_api::{Key, Position, Snapshot, Version, Versioning};
 
 use super::history::Relation;
+use super::locks::would_be_shortened;
 use super::survey::{Reading, Readings};
 use crate::format::{Entry, Manifest, Slot};
 
@@ -24,6 +25,8 @@ pub struct Stack {
     pub counterparts: Vec<Option<Position>>,
     /// The head's versions that could not be read when it was made.
     pub lacking: BTreeSet<Position>,
+    /// Those that the cluster has under a longer but weaker lock. Only another copy can take the head's.
+    pub outlasted: BTreeSet<Position>,
     /// Whether a damaged part of the index may list a version that is newer than these.
     pub may_lack_latest: bool,
     /// Those of the cluster's that an interrupted attempt has written.
@@ -151,6 +154,9 @@ impl Stack {
             let origin = relation.origin(own.position);
             let position = origin.unwrap_or(own.position);
             match self.head.binary_search_by_key(&position, |it| it.version.position) {
+                Ok(at) if origin.is_some() && would_be_shortened(own, &self.head[at].version) => {
+                    self.outlasted.insert(position);
+                }
                 Ok(at)
                     if origin.is_some() || self.head[at].version.fingerprint == own.fingerprint =>
                 {
@@ -186,7 +192,17 @@ impl Stack {
                     };
                     is_marker || readings.get(at).is_some_and(fits)
                 };
-                *found = alike.iter().position(fits).and_then(|at| alike.remove(at));
+                let takes_lock = |at: &Position| {
+                    let own = self.own.binary_search_by_key(at, |it| it.position);
+                    !own.is_ok_and(|own| would_be_shortened(&self.own[own], &entry.version))
+                };
+                let first = alike.iter().find(|at| fits(at));
+                self.outlasted
+                    .extend(first.filter(|at| !takes_lock(at)).map(|_| entry.version.position));
+                *found = alike
+                    .iter()
+                    .position(|at| fits(at) && takes_lock(at))
+                    .and_then(|at| alike.remove(at));
                 *rivals -= usize::from(found.is_some() && !was_had);
             }
         }

@@ -1,7 +1,8 @@
 //! Giving versions the head's locks.
 //!
 //! A version ends with its own retention or with the head's, and never with a mixture: compliance mode
-//! until the other side's date is a lock that nobody chose, and that nobody can undo.
+//! until the other side's date is a lock that nobody chose, and that nobody can undo. If neither is the
+//! stronger, the plan has added a copy for the head's.
 
 use std::time::{Duration, SystemTime};
 
@@ -25,17 +26,14 @@ impl Writer {
     pub async fn lock_all(
         &self,
         Survey { archive, cluster, .. }: &Survey,
-        overwrites: bool,
     ) -> Result<(Vec<String>, Damaged)> {
-        let lock = async |(slot, own, lock): (Slot, &Version, Lock)| match self
-            .lock(own, lock, overwrites)
-            .await
-        {
-            Err(error) if is_unacceptable(&error) => {
-                Ok(Some(Err((slot, format!("the cluster refuses its lock: {error}")))))
-            }
-            locked => Ok(unless_locked(own, locked)?.map(Ok)),
-        };
+        let lock =
+            async |(slot, own, lock): (Slot, &Version, Lock)| match self.lock(own, lock).await {
+                Err(error) if is_unacceptable(&error) => {
+                    Ok(Some(Err((slot, format!("the cluster refuses its lock: {error}")))))
+                }
+                locked => Ok(unless_locked(own, locked)?.map(Ok)),
+            };
         let repeats = archive.values().filter_map(|stack| {
             // A current value that had to be written once more is as locked as the first.
             let (entry, top) = stack.head.last().zip(stack.own.last())?;
@@ -54,7 +52,7 @@ impl Writer {
         Ok((kept, refused))
     }
 
-    async fn lock(&self, version: &Version, wanted: Lock, overwrites: bool) -> Result<(), Error> {
+    async fn lock(&self, version: &Version, wanted: Lock) -> Result<(), Error> {
         let (Some(Key { bucket, key }), Some(kept)) = (&version.key, version.kept) else {
             return Ok(());
         };
@@ -64,10 +62,7 @@ impl Writer {
         }
         let Some(retention) = wanted.retention.map(clamped) else { return Ok(()) };
         let strength = |it: Retention| (it.until_ms, it.mode == RetentionMode::Compliance);
-        let yields = |own| {
-            strength(retention) > strength(own)
-                || overwrites && is_stricter_but_shorter(retention, own)
-        };
+        let yields = |own| strength(retention) > strength(own);
         if !own.retention.map(clamped).is_none_or(yields) {
             return Ok(());
         }

@@ -308,8 +308,7 @@ impl Restore<'_> {
         };
         let work = async |held: &Held| {
             let now = survey(held).await?;
-            let overwrites = self.options.resolution == Some(Resolution::Overwrite);
-            let (locked, refused) = self.writer.lock_all(&now, overwrites).await?;
+            let (locked, refused) = self.writer.lock_all(&now).await?;
             restored.relocked = locks::lifted(&now).collect();
             kept.lines.extend(locked);
             refused.into_iter().for_each(|(slot, why)| missing.explain(slot, &why));

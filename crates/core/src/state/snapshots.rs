@@ -41,6 +41,7 @@ impl State {
             BackupQuery::Points(serials) => BackupAnswer::Points(self.points(serials)?),
             BackupQuery::Access { with_secrets, from } => self.access(*with_secrets, from)?,
             BackupQuery::Restores { from } => self.restores(*from)?,
+            BackupQuery::Restoring => BackupAnswer::Restoring(backups.restoring),
             BackupQuery::Origins => self.origins()?,
             BackupQuery::Snapshot(id)
             | BackupQuery::Values { id, .. }

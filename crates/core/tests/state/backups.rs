@@ -154,8 +154,10 @@ fn the_rows_of_an_open_restore_may_be_in_a_snapshot() {
     assert!(change(&mut story, BackupChange::Begin { head, skip_from: None }));
     let begin = Command::Multipart { key: key("k"), step: Step::Begin { headers: vec![] }.into() };
     story.write([put("k"), begin].map(|it| it.by(Some(Grantee::Restore("f".into(), 7)))));
+    let (bucket, identity) = (key("k").bucket, Some(head.digest));
+    assert!(change(&mut story, BackupChange::Mark { bucket, identity, is_half_configured: true }));
     let rows = story.state.all_rows().unwrap();
-    for table in [b"Ba", b"Br", b"Bu"] {
+    for table in [b"Ba", b"Bo", b"Br", b"Bu"] {
         let (key, row) = rows.iter().find(|row| row.0.starts_with(table)).unwrap();
         assert!(is_valid_row(key, Some(row)));
     }

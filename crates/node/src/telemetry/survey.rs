@@ -5,9 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use shardwright_api::{BucketUsage, Links, NodeState, NodeStatus, Phase, SetStatus, Status, Tally};
+use shardwright_api::{
+    BackupAnswer, BackupQuery, BucketUsage, Links, NodeState, NodeStatus, Phase, SetStatus, Status,
+    Tally,
+};
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::set::SetView;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::{domains, faults};
 use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
@@ -107,8 +111,9 @@ async fn gather(server: &Server) -> Status {
         }
     };
     let set_reports = join_all(set_view.catalog.phases.iter().map(report_of_set));
-    let (set_reports, buckets) = join(set_reports, bucket_usage(server)).await;
-    status.buckets = buckets;
+    let restore = async { is_current && has_unfinished_restore(server).await };
+    let (set_reports, of_index) = join(set_reports, join(bucket_usage(server), restore)).await;
+    (status.buckets, status.has_unfinished_restore) = of_index;
     (status.sets, status.nodes) = (Vec::new(), Vec::new());
     status.settled &= is_current;
     let (mut tally, voting_set) = (Tally::default(), set_view.catalog.voting.set);
@@ -165,6 +170,17 @@ pub(crate) async fn bucket_usage(server: &Server) -> Option<Vec<BucketUsage>> {
         }
     };
     server.context.env.timeout(WAIT, usage).await?.ok()
+}
+
+async fn has_unfinished_restore(Server { context, order, .. }: &Server) -> bool {
+    match order.voter() {
+        Some(voter) => voter.state().meta.backups.restoring.is_some(),
+        None if context.peers.level() < Format::V12 => false,
+        None => {
+            let answer = context.env.timeout(WAIT, order.ask(BackupQuery::Restoring)).await;
+            matches!(answer, Some(Ok(BackupAnswer::Restoring(Some(_)))))
+        }
+    }
 }
 
 fn obstacle_to_move(set_view: &SetView, set: SetId) -> Option<String> {

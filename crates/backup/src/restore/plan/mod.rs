@@ -21,7 +21,7 @@ use super::history::{Act, Changed};
 use super::notes::{Notes, Subject};
 use super::survey::Cluster;
 use super::values::Guard;
-use super::{Resolution, RestoreOptions, locks};
+use super::{Resolution, RestoreOptions};
 use crate::format::{Entry, Manifest, Slot};
 
 #[derive(Default)]
@@ -328,6 +328,7 @@ impl Planner<'_> {
                 let slot = Slot::Version(key.clone(), own.kept.unwrap_or_default().id);
                 self.is_whole && self.replaces(standing, &slot, &what)
             });
+            let outlasted = std::mem::take(&mut stack.outlasted);
             stack.plan((decision, current), readings, |version| {
                 let had_it = relation.has_had(version.position);
                 let (standing, what) = match () {
@@ -336,6 +337,11 @@ impl Planner<'_> {
                             "is left out, since it would hide the cluster's value, which is lost";
                         self.plan.kept.add(&Slot::of(version), what);
                         return false;
+                    }
+                    () if outlasted.contains(&version.position) => {
+                        let what = "is locked for longer in the cluster, but only in governance mode, so a copy gets the head's lock";
+                        self.plan.kept.lines.push(format!("{} {what}", Slot::of(version)));
+                        return true;
                     }
                     () if had_it && lost.contains(&version.position) => {
                         return version.kept.is_some();
@@ -361,10 +367,6 @@ impl Planner<'_> {
         let Cluster { relation, readings, .. } = self.cluster;
         let mut retagged = Vec::new();
         for (entry, own) in stack.pairs() {
-            if own.is_some_and(|own| locks::would_be_shortened(own, &entry.version)) {
-                let what = "is locked for longer in the cluster, but only in governance mode";
-                self.replaces(Standing::Unknown, &Slot::of(&entry.version), what);
-            }
             let Some((own, read)) = own.and_then(|it| Some((it, readings.get(&it.position)?)))
             else {
                 continue;

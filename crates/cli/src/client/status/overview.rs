@@ -183,6 +183,13 @@ impl fmt::Display for Overview<'_> {
             let advice = "see `shardwright key confirm`";
             writeln!(f, "          lifecycle rules are paused since a recovery; {advice}")?;
         }
+        if self.status.has_unfinished_restore {
+            let effect = "buckets with versions expire nothing, and backups fail";
+            writeln!(
+                f,
+                "          a restore is unfinished, so {effect}; see `shardwright backup restore`"
+            )?;
+        }
         if self.status.keeps_lost_writes {
             let advice = "`shardwright cluster give-up` frees them";
             writeln!(
