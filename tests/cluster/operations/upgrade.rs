@@ -216,6 +216,21 @@ async fn directories_are_adopted(version: u8) -> Cluster {
     cluster
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_large_old_value_that_is_lost_takes_its_own_bytes_and_no_others() {
+    let mut cluster = with_old_directories(Cluster::formatted(1).await, "10-lost");
+    cluster.start(&[0]);
+    cluster.reopen(0).await;
+    let (client, key) = (cluster.client(), Key { bucket: "videos".into(), key: "film".into() });
+    let film = Vec::from_iter((1..).flat_map(|it| format!("{it}\n").into_bytes()).take(65 << 20));
+    let mut forged = film.clone();
+    forge(&mut forged);
+    assert_eq!(refusal(client.mend(&key, 2, 1, forged.into()).await), 412);
+    client.mend(&key, 2, 1, film.clone().into()).await.unwrap();
+    assert!(client.get(&key.bucket, &key.key).await.unwrap().unwrap().bytes == film);
+    assert_eq!(cluster.settled().await.lost_packs, 0);
+}
+
 /// Such a value has no hash. One of its shares is changed in a way that no checksum shows.
 #[tokio::test]
 async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {

@@ -15,9 +15,7 @@ use shardwright_core::model::contents::LiveExtent;
 use shardwright_runtime::errors;
 
 use crate::server::Server;
-
-/// The most bytes that may wait in memory for an MD5.
-const MOST_UNHASHED_BYTES: u64 = 64 << 20;
+use crate::write::staged::StagedMoves;
 
 pub(crate) struct Mender {
     server: Arc<Server>,
@@ -26,7 +24,8 @@ pub(crate) struct Mender {
     arrived: Vec<u8>,
     /// If any extent has no hash: the MD5 so far, and what it must come to.
     md5: Option<(Md5, [u8; 16])>,
-    unstored: Vec<(LiveExtent, Bytes)>,
+    /// The copies that wait for that.
+    staged: StagedMoves,
 }
 
 impl Mender {
@@ -48,31 +47,24 @@ impl Mender {
             return Err(errors::invalid_peer_reply());
         }
         let is_hashed = value.extents.iter().all(|extent| extent.hash.is_some());
-        require(is_hashed || value.info.size <= MOST_UNHASHED_BYTES)?;
         Ok(Box::new(Mender {
             server,
             wanted: LiveExtent::matching(&name, &value, |_| true).into(),
             arrived: Vec::new(),
             md5: (!is_hashed).then(|| (Md5::new(), value.info.attributes.etag.md5)),
-            unstored: Vec::new(),
+            staged: StagedMoves::default(),
         }))
     }
 
     async fn accept(&mut self, live: LiveExtent, bytes: Bytes) -> Result<()> {
         let (extent, copy) = (live.extent, bytes.clone());
         require(self.server.context.computations.run(move || extent.matches(&copy)).await)?;
-        self.unstored.push((live, bytes.clone()));
-        let Some((md5, _)) = &mut self.md5 else { return self.store().await };
-        *md5 = self.server.reader.digest(md5.clone(), bytes).await;
-        Ok(())
-    }
-
-    async fn store(&mut self) -> Result<()> {
-        for copy in std::mem::take(&mut self.unstored) {
+        let Some((md5, _)) = &mut self.md5 else {
             let recipients = self.server.context.peers.set_health().recipients();
-            self.server.gateway.relocate(vec![copy], &recipients).await?;
-        }
-        Ok(())
+            return self.server.gateway.relocate(vec![(live, bytes)], &recipients).await;
+        };
+        *md5 = self.server.reader.digest(md5.clone(), bytes.clone()).await;
+        self.staged.add(&self.server.gateway, (live, bytes)).await
     }
 }
 
@@ -95,7 +87,7 @@ impl Mending for Mender {
     async fn finish(mut self: Box<Self>) -> Result<()> {
         require(self.wanted.is_empty())?;
         require(self.md5.take().is_none_or(|(md5, expected)| md5.finalize()[..] == expected))?;
-        self.store().await
+        self.staged.commit(&self.server.gateway).await
     }
 }
 

@@ -1,8 +1,9 @@
 //! Building a pack: the values end to end, followed by their table of contents.
 
+use bytes::Bytes;
 use shardwright_api::Checksummed;
 use shardwright_core::bit_flips::Site;
-use shardwright_core::model::contents::{self, Origin};
+use shardwright_core::model::contents::{self, LiveExtent, Origin};
 use shardwright_core::model::record::{Action, Slice, Write};
 use shardwright_core::model::rows::Hash;
 use shardwright_core::model::seal::{checksum, extend_checksum};
@@ -32,6 +33,16 @@ impl PendingWrite {
     /// Whether it is as it arrived.
     pub(super) fn is_intact(&self) -> bool {
         self.value.is_intact() && checksum_of(&self.action) == self.checksum
+    }
+
+    /// A write that points a value at this copy of one of its extents.
+    pub(super) fn moving((live, value): (LiveExtent, Bytes)) -> PendingWrite {
+        let LiveExtent { name, extent, origin, is_whole, .. } = live;
+        assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
+        let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
+        let value = Checksummed { bytes: value, checksum: extent.checksum };
+        let origin = (!is_whole).then_some(origin);
+        PendingWrite { hash: extent.hash, origin, ..PendingWrite::new(action, value) }
     }
 
     /// A write that has no value.

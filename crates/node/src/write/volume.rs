@@ -28,7 +28,7 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::maintenance::merging;
 use shardwright_core::model::contents::LiveExtent;
 use shardwright_core::model::ids::{PackId, Place, ServerId, SetId};
-use shardwright_core::model::record::{Action, Cover, NewPack};
+use shardwright_core::model::record::{Cover, NewPack};
 use shardwright_core::model::rows::{MAX_PACK_BYTES, MAX_VOLUME_BYTES};
 use shardwright_core::model::seal::Sealed;
 use shardwright_core::model::set::SetView;
@@ -111,16 +111,8 @@ impl Gateway {
         let env = &self.context.env;
         let _turn = self.volumes.turn.lock().await;
         let top_level = self.top_level(&extents).min(Some(recipients.top_level));
-        let as_move = |(live, value): (LiveExtent, Bytes)| {
-            let LiveExtent { name, extent, origin, is_whole, .. } = live;
-            assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
-            let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
-            let value = Checksummed { bytes: value, checksum: extent.checksum };
-            let mut write = PendingWrite::new(action, value);
-            (write.hash, write.origin) = (extent.hash, (!is_whole).then_some(origin));
-            write
-        };
-        let packed = env.blocking(move || Packed::new(extents.into_iter().map(as_move).collect()));
+        let packed = env
+            .blocking(move || Packed::new(extents.into_iter().map(PendingWrite::moving).collect()));
         let is_dispersing = AtomicBool::new(false);
         let mut commit =
             pin!(self.commit_volume(set, packed.await, recipients, top_level, &is_dispersing));
@@ -224,7 +216,7 @@ impl Gateway {
 
     /// Has another server of a new pack's set check its shares. A set of one has no other. The
     /// verifier may have to read the pack, so its time depends on how long the `sending` took.
-    async fn have_verified(
+    pub(super) async fn have_verified(
         &self,
         set: SetId,
         id: PackId,
