@@ -9,7 +9,7 @@ use super::stalled::Stalled;
 use super::whole::source_and_store;
 use super::{ok, refused};
 use crate::harness::backup::empty_cluster;
-use crate::harness::{BUCKET, Cluster};
+use crate::harness::{BUCKET, Cluster, expect_failure};
 use crate::mirror::{assert_holds, put, recover};
 
 async fn pass_on(cluster: &Cluster) {
@@ -147,4 +147,90 @@ async fn a_key_that_comes_back_to_a_recovered_cluster_waits_although_all_others_
     assert_eq!(statuses(&source, &lost).await, [403; 2]);
     confirm(&source).await;
     assert_eq!(statuses(&source, &lost).await[0], 200);
+}
+
+#[tokio::test]
+async fn a_prefix_that_both_sides_show_stays_public() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let client = source.client();
+    let show = async |other: &str| {
+        client.open_bucket(BUCKET, &["both".into(), other.into()]).await.unwrap()
+    };
+    show("old").await;
+    lose(&mut source, &store, async |it| {
+        show("new").await;
+        put(it, "both old", "value").await;
+    })
+    .await;
+    put(&source, "new", "private").await;
+    ok(&source, &store, "restore --keep").await;
+    for (key, status) in [("both", 200), ("old", 403), ("new", 403)] {
+        assert_eq!(public(&source, key).await, status, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn the_credentials_of_a_bucket_that_was_left_out_in_doubt_come_back_with_it() {
+    let (mut source, store) = (empty_cluster().await, Cluster::new(1).await);
+    source.client().create_bucket("other").await.unwrap();
+    let mut lost = None;
+    lose(&mut source, &store, async |it| {
+        it.client().create_bucket(BUCKET).await.unwrap();
+        put(it, "key", "value").await;
+        lost = Some(issue(it).await);
+    })
+    .await;
+    source.client().append("event").await.unwrap();
+    source.client().trim(u64::MAX).await.unwrap();
+    assert!(ok(&source, &store, "restore --keep").await.contains("may have been deleted"));
+    assert_eq!(statuses(&source, lost.as_ref().unwrap()).await, [403; 2]);
+    ok(&source, &store, "restore --overwrite").await;
+    confirm(&source).await;
+    assert_eq!(statuses(&source, &lost.unwrap()).await, [200; 2]);
+}
+
+#[tokio::test]
+async fn a_later_owners_credentials_wait_if_the_bucket_has_an_earlier_ones_upload() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    source.client().begin_upload_with_metadata(BUCKET, "secret", &<_>::default()).await.unwrap();
+    let mut second = None;
+    lose(&mut source, &store, async |it| {
+        pass_on(it).await;
+        second = Some(issue(it).await);
+    })
+    .await;
+    let report = ok(&source, &store, "restore").await;
+    assert_eq!(statuses(&source, second.as_ref().unwrap()).await, [403; 2]);
+    assert!(report.contains("unfinished uploads"), "{report}");
+    confirm(&source).await;
+    assert_eq!(statuses(&source, &second.unwrap()).await, [404; 2]);
+}
+
+#[tokio::test]
+async fn a_token_that_old_disks_have_forgotten_ends_with_its_bucket() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let grant = Grant {
+        right: Right::Read,
+        buckets: Some(["other".into()].into()),
+        prefix: Some("k".into()),
+    };
+    source
+        .client()
+        .create_credential(&NewCredential::new(CredentialKind::Token, grant))
+        .await
+        .unwrap();
+    let mut first = None;
+    lose(&mut source, &store, async |it| first = Some(issue(it).await)).await;
+    let first = first.unwrap();
+    pass_on(&source).await;
+    put(&source, "key", "second").await;
+    issue(&source).await;
+    let verdict = match statuses(&source, &first).await {
+        [403, 403] => Ok(()),
+        got => Err(anyhow::anyhow!("the first owner gets {got:?}")),
+    };
+    expect_failure("forgotten-token-outlives-its-bucket", "gets [403, 200]", verdict);
+    let report = ok(&source, &store, "restore --keep").await;
+    assert_eq!(statuses(&source, &first).await, [403; 2]);
+    assert!(report.contains("is revoked too"), "{report}");
 }

@@ -5,10 +5,11 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Acl, BackupChange, BucketConfig, Key, Policy, PrefixPattern};
+use shardwright_api::{BackupChange, BucketConfig, Key};
 
 use super::notes::{Notes, Subject};
 use super::plan::Plan;
+use super::publicity::{lists, no_more_public};
 use super::survey::{Cluster, Survey};
 use super::{Resolution, Restore};
 use crate::format::Slot;
@@ -24,7 +25,7 @@ impl Restore<'_> {
         let withheld = self.head.buckets.iter().filter_map(|(bucket, wanted)| {
             let own = cluster.snapshot.buckets.get(bucket);
             let has_versions = wanted.versioning != <_>::default();
-            let interim = no_more_public(wanted, own.map_or(&blank, |it| it));
+            let interim = no_more_public(bucket, wanted, own.map_or(&blank, |it| it));
             let is_due = match own {
                 None => has_versions && plan.new_buckets.contains(bucket),
                 Some(own) => own == wanted || plan.configured.contains(bucket),
@@ -143,30 +144,6 @@ impl Restore<'_> {
         let change = BackupChange::Configure { bucket: bucket.into(), config, is_suspended };
         self.change(change).await.with_context(|| format!("cannot configure {bucket}"))
     }
-}
-
-/// The `wanted` settings, with only such public access as the bucket's `own` give too.
-fn no_more_public(wanted: &BucketConfig, own: &BucketConfig) -> BucketConfig {
-    let is_within = |policy: &Policy, other: &BucketConfig| {
-        let is_listed = |pattern| other.policy.iter().any(|it| it.listings.contains(pattern));
-        policy.prefixes.iter().all(|prefix| other.is_open(prefix))
-            && (other.acl.is_public() || policy.listings.iter().all(is_listed))
-    };
-    let policy = wanted.policy.as_ref().filter(|it| is_within(it, own));
-    let own_policy =
-        own.policy.as_ref().filter(|it| wanted.policy.is_some() && is_within(it, wanted));
-    let acl = match (wanted.acl, own.acl) {
-        (Acl::Open, acl) | (_, acl @ Acl::Private) | (acl, _) => acl,
-    };
-    BucketConfig { acl, policy: policy.or(own_policy).cloned(), ..wanted.clone() }
-}
-
-/// Whether anyone may see a key in a listing.
-fn lists(config: &BucketConfig, key: &str) -> bool {
-    let mut patterns = config.policy.iter().flat_map(|policy| &policy.listings);
-    config.acl.is_public()
-        || patterns
-            .any(|(PrefixPattern::Equals(it) | PrefixPattern::StartsWith(it))| key.starts_with(it))
 }
 
 async fn for_each(

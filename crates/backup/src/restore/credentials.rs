@@ -48,8 +48,8 @@ pub struct Limits {
     pub is_stale: bool,
     /// None gets a right to these buckets.
     pub foreign: BTreeSet<String>,
-    /// These hold objects that may be another owner's, so the credentials for them are suspended.
-    pub mixed: BTreeSet<String>,
+    /// These may be or hold another owner's, so the credentials for them are suspended.
+    pub doubtful: BTreeSet<String>,
 }
 
 impl Credentials {
@@ -182,14 +182,15 @@ impl Credentials {
         &self,
         client: &Client,
         attempt: AttemptId,
-        Limits { is_stale, foreign, mixed }: &Limits,
+        Limits { is_stale, foreign, doubtful }: &Limits,
     ) -> Result<(Vec<String>, bool)> {
         let merge = async |access| merge(client, Some(attempt), access).await;
         let Access {
             token_keys, mut suspended, last_token, mut revoked_tokens, mut tokens, ..
         } = self.listed.clone();
         let names_any = |grant, buckets: &BTreeSet<_>| named(grant).any(|it| buckets.contains(&it));
-        let waiting = self.listed.keys.iter().filter(|it| *is_stale || names_any(&it.grant, mixed));
+        let waiting =
+            self.listed.keys.iter().filter(|it| *is_stale || names_any(&it.grant, doubtful));
         suspended.keys.extend(waiting.map(|key| key.id.clone()));
         if *is_stale && !tokens.is_empty() {
             suspended.tokens.insert(0..last_token.saturating_add(1));
@@ -199,21 +200,17 @@ impl Credentials {
         for &(serial, ref token) in &self.listed.tokens {
             if names_any(&token.terms.grant, foreign) {
                 left_out.insert(serial);
-                // Its signature alone would let it in. But the cluster may have given an earlier number to another.
-                if serial > before.last_token {
-                    revoked_tokens.insert(serial..serial + 1);
-                }
-            } else if names_any(&token.terms.grant, mixed) {
+                // Its signature alone would let it in, even if the cluster has given its number to another.
+                revoked_tokens.insert(serial..serial + 1);
+            } else if names_any(&token.terms.grant, doubtful) {
                 suspended.tokens.insert(serial..serial + 1);
             }
         }
         tokens.retain(|(serial, _)| !left_out.contains(serial));
-        let (had, mut keys, mut cut) = (keys_by_identity(&before), Vec::new(), Vec::new());
+        let (had, mut keys) = (keys_by_identity(&before), Vec::new());
         for key in self.secrets.keys.iter().filter(|it| !had.contains_key(&it.identity())) {
             let rest = narrowed(key, |it| !foreign.contains(it));
             if rest == *key || named(&rest.grant).next().is_some() {
-                let lost = named(&key.grant).filter(|it| foreign.contains(it));
-                cut.extend(lost.map(|bucket| format!("{}, for the bucket {bucket}", key.id)));
                 keys.push(rest);
             }
         }
@@ -231,15 +228,33 @@ impl Credentials {
             merge(Access { tokens: tokens.into(), ..blank() }).await?;
         }
         let own = access::read(client, false).await?;
-        let own_keys = BTreeSet::from_iter(own.keys.iter().map(|key| key.identity()));
+        let own_keys = keys_by_identity(&own);
         let shared = own.serials_shared_with(&token_keys);
         let own_tokens =
             own.tokens.iter().filter(|it| shared.iter().any(|serials| serials.contains(&it.0)));
         let own_tokens = BTreeSet::from_iter(own_tokens.map(|&(serial, _)| serial));
-        let keys = self.listed.keys.iter().filter(|key| !own_keys.contains(&key.identity()));
+        let mut absent = Vec::new();
+        for key in &self.listed.keys {
+            let Some(held) = own_keys.get(&key.identity()) else {
+                absent.push(key.id.clone());
+                continue;
+            };
+            let lost = named(&key.grant).filter(|it| !held.grant.names(it));
+            absent.extend(lost.map(|bucket| format!("{}, for the bucket {bucket}", key.id)));
+            if !is_stale && own.suspended.keys.contains(&key.id) {
+                absent.push(format!("{}, until it is confirmed", key.id));
+            }
+        }
         let tokens = self.listed.tokens.iter().filter(|(serial, _)| !own_tokens.contains(serial));
-        let absent = keys.map(|key| key.id.clone()).chain(tokens.map(|it| token_id(it.0)));
-        Ok((absent.chain(cut).collect(), own.suspended != <_>::default()))
+        absent.extend(tokens.map(|it| token_id(it.0)));
+        let namesakes = before
+            .tokens
+            .iter()
+            .filter(|it| left_out.contains(&it.0) && own.revoked_tokens.contains(it.0));
+        absent.extend(namesakes.map(|it| {
+            format!("{}: the cluster's token of that id is revoked too", token_id(it.0))
+        }));
+        Ok((absent, own.suspended != <_>::default()))
     }
 
     /// Makes the revocations, now also under the keys for tokens that have been added. That of the key with

@@ -17,6 +17,7 @@ mod locks;
 mod mending;
 mod notes;
 mod plan;
+mod publicity;
 mod survey;
 mod values;
 mod versions;
@@ -122,6 +123,7 @@ struct Remainder {
     withheld: Withheld,
     adopted: BTreeSet<String>,
     foreign: BTreeSet<String>,
+    doubtful: BTreeSet<String>,
 }
 
 /// Restores a head into the cluster, unless `stop` gives an error first.
@@ -284,8 +286,8 @@ impl Restore<'_> {
         if let Some(before) = plan.trim_before {
             client.trim(before.0).await.context("cannot trim the log")?;
         }
-        let Plan { kept, adopted, foreign, .. } = plan;
-        Ok((restored, Remainder { kept, missing, withheld, adopted, foreign }))
+        let Plan { kept, adopted, foreign, doubtful, .. } = plan;
+        Ok((restored, Remainder { kept, missing, withheld, adopted, foreign, doubtful }))
     }
 
     /// Surveys the cluster again, locks its versions, lets the head's readers in, and finishes the restore if
@@ -294,7 +296,7 @@ impl Restore<'_> {
         &self,
         planned: &Held<'_>,
         (before, index): (Cluster, Index),
-        Remainder { mut kept, mut missing, withheld, adopted, foreign }: Remainder,
+        Remainder { mut kept, mut missing, withheld, adopted, foreign, mut doubtful }: Remainder,
         mut restored: Restored,
     ) -> Result<Restored> {
         let (client, Cluster { mut relation, values, readings, .. }) =
@@ -337,8 +339,13 @@ impl Restore<'_> {
         let is_finished = (restored.missing.is_empty() || self.options.allows_missing)
             && restored.differences.is_empty();
 
-        let mixed = now.buckets_with_others().filter(|it| adopted.contains(*it)).cloned().collect();
-        let limits = Limits { is_stale: planned.cluster != self.head.cluster, foreign, mixed };
+        doubtful.extend(now.buckets_with_others().filter(|it| adopted.contains(*it)).cloned());
+        for bucket in self.writer.uploading(adopted.iter()).await? {
+            let what = "has unfinished uploads, which may be another owner's";
+            kept.add(Subject::Bucket(bucket.clone()), what);
+            doubtful.insert(bucket);
+        }
+        let limits = Limits { is_stale: planned.cluster != self.head.cluster, foreign, doubtful };
         (restored.absent_credentials, restored.has_suspended) =
             self.credentials.add(client, self.attempt, &limits).await?;
         self.adopt_all(&adopted, &now.cluster).await?;

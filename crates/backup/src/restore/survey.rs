@@ -162,15 +162,25 @@ impl Writer {
                 || stack.is_some_and(|it| it.counterparts.last() == Some(&Some(own.position)))
         };
         let same = values.iter().filter(is_same).map(|(slot, _)| slot.clone()).collect();
-        let (snapshot, mut uploading) = (held.snapshot.clone(), BTreeSet::new());
-        for bucket in snapshot.buckets.keys().filter(|it| !head.buckets.contains_key(*it)) {
-            let usage = self.client.usage(bucket).await;
-            let uploads = usage.with_context(|| format!("cannot look into {bucket}"))?.uploads;
-            uploading.extend((uploads > 0).then(|| bucket.clone()));
-        }
+        let snapshot = held.snapshot.clone();
+        let extra = snapshot.buckets.keys().filter(|it| !head.buckets.contains_key(*it));
+        let uploading = self.uploading(extra).await?;
         let cluster =
             Cluster { snapshot, origins, relation, values, same, lost, uploading, readings };
         Ok(Survey { cluster, entries, archive, mended })
+    }
+
+    /// Those of these buckets that have unfinished uploads.
+    pub async fn uploading(
+        &self,
+        buckets: impl Iterator<Item = &String>,
+    ) -> Result<BTreeSet<String>> {
+        let look = async |bucket: &String| {
+            let usage = self.client.usage(bucket).await;
+            let uploads = usage.with_context(|| format!("cannot look into {bucket}"))?.uploads;
+            Ok((uploads > 0).then(|| bucket.clone()))
+        };
+        Ok(self.collect(buckets.map(look)).await?.into_iter().collect())
     }
 
     /// Reads a value's headers, and its bytes too unless their contents are `known`.

@@ -35,6 +35,8 @@ impl Planner<'_> {
                     if self.replaces(self.standing(deleted), Subject::Bucket(bucket.clone()), what)
                     {
                         self.plan.new_buckets.insert(bucket.clone());
+                    } else if deleted == Changed::Unknown {
+                        self.plan.doubtful.insert(bucket.clone());
                     } else {
                         self.plan.foreign.insert(bucket.clone());
                     }
@@ -69,7 +71,9 @@ impl Planner<'_> {
         let is_prepared = is_blank
             && !has_own_writes
             && relation.changed(Act::DeleteBucket(bucket.clone())) == Changed::No;
-        let is_same = self.is_shared(bucket) && self.lasting.contains(bucket);
+        let identities = self.cluster.origins.get(bucket).zip(self.head.identities.get(bucket));
+        let is_identical = identities.is_some_and(|(own, identity)| own.identity == *identity);
+        let is_same = self.is_shared(bucket) && (is_identical || self.lasting.contains(bucket));
         let is_behind = is_blank && relation.restored_buckets.contains(bucket)
             || self.cluster.is_half_configured(bucket)
             || self.has_configured_none()

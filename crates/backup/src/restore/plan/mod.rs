@@ -37,6 +37,8 @@ pub struct Plan {
     pub adopted: BTreeSet<String>,
     /// The head's buckets for which none of the cluster's will stand.
     pub foreign: BTreeSet<String>,
+    /// Those that are left out only because the cluster may have deleted them.
+    pub doubtful: BTreeSet<String>,
     /// The objects to put if they are still as they were seen, and the appends to place.
     pub writes: Vec<(Entry, Guard)>,
     /// The appends that get new positions, in order.
