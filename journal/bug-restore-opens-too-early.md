@@ -13,6 +13,6 @@ A row says that the bucket is half configured, so that a resumed restore goes on
 At first it dropped the whole policy if each side's showed something that the other's did not. A model that tested the fix found that, and it now writes a policy for what both show.
 
 **Cost.** A bucket with versions is not public in a new cluster until the restore's end.
-A bucket that is open on both sides stays open, so its readers may see each restored version in turn.
+A bucket that is open on both sides stays open, so [its readers may see each restored version](bug-restore-shows-old-versions.md).
 
 **Test.** `a_restore_revokes_first_and_opens_last_even_if_it_is_resumed`, `no_old_version_is_public_on_the_way_and_a_setting_made_meanwhile_is_a_conflict`, `a_bucket_is_not_opened_over_the_clusters_own_private_object`, `a_key_that_comes_back_to_a_recovered_cluster_waits_although_all_others_are_confirmed`, `a_prefix_that_both_sides_show_stays_public`.

@@ -234,3 +234,40 @@ async fn a_token_that_old_disks_have_forgotten_ends_with_its_bucket() {
     assert_eq!(statuses(&source, &first).await, [403; 2]);
     assert!(report.contains("is revoked too"), "{report}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_version_from_while_a_bucket_was_closed_is_not_public_on_the_way() {
+    let (mut source, store) = source_and_store(Versioning::Enabled).await;
+    open(&source).await;
+    lose(&mut source, &store, async |it| {
+        it.client().close_bucket(BUCKET).await.unwrap();
+        put(it, "secret", "value").await;
+        it.client().delete(BUCKET, "secret").await.unwrap();
+        open(it).await;
+    })
+    .await;
+    let restore =
+        Stalled::by_source((&source, &store), "restore", &format!("DELETE /{BUCKET}")).await;
+    let verdict = match public(&source, "secret").await {
+        200 => Err(anyhow::anyhow!("anybody reads it")),
+        _ => Ok(()),
+    };
+    restore.finish().await;
+    assert_eq!(public(&source, "secret").await, 404);
+    expect_failure("restore-shows-old-versions", "anybody reads it", verdict);
+}
+
+#[tokio::test]
+async fn the_clusters_token_outlasts_the_heads_revocation_of_another_with_its_number() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "value").await;
+    issue(&source).await;
+    lose(&mut source, &store, async |it| revoke(it, &issue(it).await).await).await;
+    let own = issue(&source).await;
+    ok(&source, &store, "restore --keep").await;
+    let verdict = match statuses(&source, &own).await {
+        [200, 200] => Ok(()),
+        got => Err(anyhow::anyhow!("it gets {got:?}")),
+    };
+    expect_failure("restore-revokes-a-namesake-token", "gets [200, 403]", verdict);
+}
