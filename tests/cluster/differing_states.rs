@@ -10,8 +10,7 @@ use shardwright_core::model::index::Index;
 use shardwright_core::model::rows;
 use shardwright_store::{IndexSizes, LsmIndex, OsDisk};
 
-use crate::faults::proxy::{Proxy, both_ways};
-use crate::harness::{BUCKET, Cluster, KIB, Values, eventually, files};
+use crate::harness::{BUCKET, Cluster, KIB, Values, eventually};
 
 /// Gives a stopped voter a row that no record has written.
 fn plant_row(cluster: &Cluster, id: usize) {
@@ -125,26 +124,4 @@ async fn restarts_and_an_empty_disk_raise_no_alarm() {
     cluster.rejoined(2, 2).await;
     Values::write(&cluster.client(), [KIB; 50]).await;
     cluster.compared().await;
-}
-
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_server_that_cannot_hear_the_leader_frees_what_was_deleted_while_it_was_down() {
-    let mut cluster = Cluster::formatted_sets(2, 3).await;
-    let proxy = Proxy::new(&cluster).await;
-    cluster.open().await;
-    let client = cluster.client_of(&[3]);
-    let mut values = Values::write(&client, [1024 * KIB; 64]).await;
-    cluster.settled().await;
-    let shares = cluster.data_dir(4).join("shares");
-    let laden_bytes = files::allocated_bytes(&shares);
-    assert!(laden_bytes > 4 << 20);
-    cluster.kill(&[4]);
-    values.delete_all(&client).await;
-    proxy.cut(both_ways(&[4], &[cluster.leader().await]));
-    cluster.start(&[4]);
-    eventually("its shares to be freed", async || {
-        anyhow::ensure!(files::allocated_bytes(&shares) < laden_bytes / 4, "it has them still");
-        Ok(())
-    })
-    .await;
 }

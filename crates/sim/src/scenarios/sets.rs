@@ -266,3 +266,27 @@ fn a_server_that_is_cut_off_from_a_whole_set_fails_health_unless_all_are() {
         assert_eq!(health_in_the_end(4).await, Ok(()));
     });
 }
+
+#[test]
+fn a_server_that_cannot_hear_the_leader_frees_what_was_deleted_while_it_was_down() {
+    const FILM: Value = Value { seed: 1, size: 4 << 20 };
+    run_on_sets(2, 3, Settings::default(), |cluster| async move {
+        check::recovers(&cluster).await;
+        let (attributes, condition) = (FILM.attributes(), Condition::Always);
+        let put = Request::Write(Command::Put { key: key(), attributes, condition });
+        Client::prompt(&cluster).retry(3, || put.clone()).await;
+        check::recovers(&cluster).await;
+        end_disk_stalls(&cluster);
+        let held_bytes =
+            || check::open_shares(cluster.disk(4).durable_copy(), 4).usage().held_bytes;
+        assert!(held_bytes() >= FILM.size / 2);
+        cluster.stop(4, End::Kill);
+        let condition = Condition::Always;
+        let delete = Command::Delete { key: key(), condition };
+        cluster.process(0).expect("it runs").1.execute(delete).await.expect("it is deleted");
+        cluster.network.cut(&both_ways(&[4], &[cluster.leader().expect("there is one")]));
+        cluster.start(4);
+        cluster.sleep(Duration::from_secs(120)).await;
+        assert!(held_bytes() < FILM.size / 100, "{} bytes are kept", held_bytes());
+    });
+}
