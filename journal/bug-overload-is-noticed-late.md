@@ -23,6 +23,9 @@
 Values of up to 16 KiB did not wait at the turnstile, so that playlists would not queue behind segments. They now have a turnstile of their own, which is used only while clients are abandoning uploads (`node/src/admission/departures.rs`).
 So patient clients are refused as promptly as before. `so_is_a_crowd_with_small_values` tests that on slow links, where nothing was stored from the third second on, of a possible 228 a second. The cost is that for 10 s after 32 uploads were abandoned, a small write's `SlowDown` may take 3 s too.
 
+With one of three down, 3 of 20 seeds still lost their leader, and a fourth was for a time unavailable. We guess that the first packs, of megabytes, hold up the pings in the simulated link's one queue.
+`a_bare_majority_serves_such_a_crowd_and_keeps_its_leader` is expected to fail.
+
 It is no cure for few cores. Nine servers on one core of a crowded machine stored about 1,800 values of 4 KiB a second for 512 clients. These are single runs, with clients that leave after a second:
 
 | stored in each second, from the fourth | 5,000 clients | 8,000 |

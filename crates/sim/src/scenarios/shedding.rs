@@ -139,9 +139,11 @@ async fn outlast_a_crowd_of(
         while second() < SECONDS {
             let write = pin!(put(&cluster, gateway, value, false));
             let patience = pin!(cluster.sleep(Duration::from_secs(1)));
-            if let Either::Left((Ok(_), _)) = select(write, patience).await
-                && let Some(count) = stored.lock().get_mut(second())
-            {
+            let Either::Left((outcome, _)) = select(write, patience).await else { continue };
+            if outcome.is_err() {
+                // A refusal may take no simulated time.
+                cluster.sleep(Duration::from_millis(1)).await;
+            } else if let Some(count) = stored.lock().get_mut(second()) {
                 *count += 1;
             }
         }
@@ -153,7 +155,7 @@ async fn outlast_a_crowd_of(
     let stored = stored.into_inner();
     let is_steady = stored[steady_from..].iter().all(|&count: &u64| count * 4 >= possible);
     assert!(is_steady, "the crowd causes a collapse: {stored:?} of a possible {possible}");
-    assert_eq!(cluster.leader(), leader);
+    assert!(cluster.leader() == leader, "the leader was not kept");
     check::writes_within(&cluster, &running, MAJORITY_LIMIT).await;
 }
 
@@ -169,9 +171,15 @@ fn a_crowd_that_repeats_at_once_is_served_steadily_on_slow_links() {
 #[test]
 fn so_is_a_crowd_with_small_values() {
     let settings = Settings { link_mbit: 10, ..Settings::default() };
-    for down in [0, 1] {
-        run_on_sizes(&[(3, 2)], settings.clone(), move |cluster| {
-            outlast_a_crowd_of(cluster, down, 300, 16 << 10, 6)
+    run_on_sizes(&[(3, 2)], settings, |cluster| outlast_a_crowd_of(cluster, 0, 300, 16 << 10, 6));
+}
+
+#[test]
+fn a_bare_majority_serves_such_a_crowd_and_keeps_its_leader() {
+    super::expect_failure("overload-is-noticed-late", "the leader was not kept", || {
+        let settings = Settings { link_mbit: 10, ..Settings::default() };
+        run_on_sizes(&[(3, 3)], settings, |cluster| {
+            outlast_a_crowd_of(cluster, 1, 300, 16 << 10, 6)
         });
-    }
+    });
 }
