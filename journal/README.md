@@ -114,6 +114,8 @@ In this order, they explain why the system is as it is.
 - [A front that does not give up](front-without-deadlines.md)
 - [Contests by evidence](measured-contests.md)
 - [Settling every write in the log](settled-writes.md)
+- [What no recovery can know](limits-of-recovery.md)
+- [The stalls and unexplained runs that this journal had left open](open-stalls.md)
 
 ### Code and tests
 
@@ -457,6 +459,13 @@ the README's [known issues](../README.md#known-issues).
 - [A backup never ended beside a consumer that trims](bug-backup-never-ends-beside-trims.md)
 - [The mirror overwrote a newer copy that it had said it would spare](bug-mirror-overwrites-spared-copy.md)
 - [SeaweedFS changes headers of a copy that is called complete](bug-seaweedfs-changes-headers.md)
+- [A restore destroyed a write that had left the ETag as it was](bug-restore-destroys-a-rewrite.md)
+- [A restore let two owners of a bucket's name at each other's objects](bug-restore-mixes-two-owners.md)
+- [A restore showed objects that had never been public](bug-restore-opens-too-early.md)
+- [A restore revived an erased null version](bug-restore-revives-an-erased-null-version.md)
+- [A restore takes the head before one that the store has lost](bug-restore-takes-the-head-before.md)
+- [A restore trimmed away the appends that it had just restored](bug-restore-trims-its-own-appends.md)
+- [A restore that met damage made old versions current](bug-restore-uncovers-old-versions.md)
 
 ### Wrong answers
 
@@ -547,6 +556,15 @@ the README's [known issues](../README.md#known-issues).
 - [With three encoders, a whole encrypted segment was thrown away](bug-promotion-frees-a-third-spare.md)
 - [A sender that had been silent for a week shut out senders with slow clocks](bug-silent-sender-shuts-out-slow-clocks.md)
 - [After 15 s, a server let an encoder's writes change places](bug-timer-reorders-pipelined-writes.md)
+- [A date that was given in doubt stays ahead](bug-date-in-doubt-stays-ahead.md)
+- [A few keys could shut out every other upload](bug-few-keys-take-all-uploads.md)
+- [A stream can end without the last segment of an end that had to wait](bug-ignored-end-is-forgotten.md)
+- [A restore could not mend a large value from before level 11](bug-large-old-value-cannot-be-mended.md)
+- [A marked gap stays, although an encoder has filled it](bug-marked-gap-stays.md)
+- [A name that was reused before format 11 is open to its former owner](bug-name-reused-in-format-10.md)
+- [Five small wrong answers in plain use](bug-small-wrong-answers.md)
+- [`status` did not name the way on](bug-status-hides-the-way-on.md)
+- [A server that was frozen while a bucket was opened turned its viewers away](bug-thawed-server-turns-viewers-away.md)
 
 ### Security, and clients that harm others
 
@@ -592,6 +610,7 @@ the README's [known issues](../README.md#known-issues).
 - [A `put` key overwrote while versioning was suspended](bug-put-key-overwrites-while-suspended.md)
 - [One bad request made HAProxy drop other encoders' segments](bug-stranger-drops-segments-in-haproxy.md)
 - [A client with no credential stopped a front's writes](bug-stranger-holds-up-front.md)
+- [A token that old disks have forgotten outlives its bucket](bug-forgotten-token-outlives-its-bucket.md)
 
 ### Hangs, and repair that does not end
 
@@ -702,6 +721,8 @@ the README's [known issues](../README.md#known-issues).
 - [A busy cluster's objects were never compared, and a restart forgot a tie](bug-busy-voters-are-never-compared.md)
 - [After a move, `status` forgot the writes that a restart had dropped](bug-move-hides-dropped-writes.md)
 - [Under systemd, every restart counted as a boot](bug-systemd-removes-the-bookmark.md)
+- [`put` gave up on a part before its turn had come](bug-put-gives-up-before-its-turn.md)
+- [With a short request timeout, a merge was written and abandoned again and again](bug-short-timeout-abandons-moves.md)
 
 ### Low latency and redundant encoders
 
@@ -730,6 +751,8 @@ the README's [known issues](../README.md#known-issues).
 - [Removing an old version of a playlist caused a false 409](bug-removed-version-overtakes-playlist.md)
 - [A manifest's edge was misread](bug-manifest-edge-misread.md)
 - [A stream ended if both encoders restarted during one outage](bug-two-restarts-end-a-stream.md)
+- [A stream's last encrypted segment stays a stub if a server dies](bug-last-stub-outlives-a-server.md)
+- [An encoder could not replace its own stub, and restarted VOD encoders ended the stream](bug-own-stub-is-refused-as-reuse.md)
 
 ### Tests that failed by chance
 
