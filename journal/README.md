@@ -466,6 +466,8 @@ the README's [known issues](../README.md#known-issues).
 - [A restore takes the head before one that the store has lost](bug-restore-takes-the-head-before.md)
 - [A restore trimmed away the appends that it had just restored](bug-restore-trims-its-own-appends.md)
 - [A restore that met damage made old versions current](bug-restore-uncovers-old-versions.md)
+- [A restore revokes a token that only shares a number with the head's](bug-restore-revokes-a-namesake-token.md)
+- [A restore shows old versions in a bucket that stays public](bug-restore-shows-old-versions.md)
 
 ### Wrong answers
 

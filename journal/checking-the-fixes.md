@@ -23,3 +23,12 @@ A model that had not written the fixes recorded clients' requests on real server
 **Held,** apart from those cases: B1-4, B6-9, D1-4, D6-9, C1-6, C8-12, O1-5, O7-11, M1-3, M5-9 and P12. The comparison of voters raised no false alarm, also after upgrades from `16c6663`, `da1dde4c` and `6bfd556f` with a lagging voter.
 
 **Not checked:** B5 and K1-4, for too little data; A7 and A10, on shared cores; D14, which needs snapshots of memory. No other promise was tried.
+
+## A verdict for every promise
+
+Six more models, none of which had written the code, then divided all 736 promises among them. [Their verdicts](verdicts-of-level-12.tsv) are model-labelled, and each names its build: **661 held, 38 broken, and 37 unchecked,** each with its reason.
+Most come from short probes, and many that held were tried only for their main case. The core's come from nine recorded runs with 414,195 requests, one of them on 25 servers with 12 down. Those showed one wrong answer: a merged playlist's copy told another outcome.
+
+The verdicts were given before the fixes that they led to. Of the broken ones, BC5 and SC11 are now as in S3, and FR22 is [GStreamer's doing](bug-soup-sink-drops-its-end.md). The others are fixed, or among the README's known issues.
+
+All 55 of the checker's drills passed on `aa6ef53e`. Their power cuts had left [the bookmarks](bookmarks.md) in memory. Without those, the drills that start a bare majority failed, as they must. So those three now set `trust_disks_after_boot`, and a new one tests the default.
