@@ -97,6 +97,11 @@ impl Links {
         self.table.read().of(peer).any(Link::is_unreachable)
     }
 
+    pub fn redial_abandoned(&self) {
+        let table = self.table.read();
+        self.kept.iter().flat_map(|&peer| table.of(peer)).for_each(Link::redial_if_abandoned);
+    }
+
     pub fn peer_is_back(&self, peer: ServerId) {
         self.table.read().of(peer).for_each(Link::peer_is_back);
     }

@@ -189,7 +189,7 @@ async fn serve(
     tokio::select! {
         stop = node.stopped() => {
             s3.abort();
-            return Ok(Some(twins::reconsider(stop, &mesh).await));
+            return Ok(Some(twins::reconsider(stop, &mesh, config.address()?).await));
         }
         () = twins::yield_address(&node, &mesh, config.address()?) => return Ok(Some(Stop::Twin)),
         ended = &mut s3 => return ended?.context("cannot serve S3").map(|()| None),

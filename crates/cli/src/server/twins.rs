@@ -3,7 +3,7 @@
 //! Their peers stop the one that they heard first, since the other has the later disk. But if that other
 //! is not at the server's address, nobody can dial it, and it would count as a failure for good. So it
 //! yields to the one that is, which restarts as a server with an old disk. It does so only while its set
-//! can spare it, since it may hold writes that few others have.
+//! can spare it, since it may hold writes that few others have, or once it has been told to stop anyway.
 
 use std::time::{Duration, Instant};
 
@@ -30,14 +30,16 @@ pub(super) async fn yield_address(node: &Node, mesh: &Mesh, address: &str) {
                 None if std::mem::replace(&mut has_logged, true) => {}
                 None => tracing::info!(address, "this server does not reach itself at its address"),
             }
+        } else {
+            mesh.regain_peers(address);
         }
         sleep(if spared_at.is_some() { CALL_PAUSE } else { FIRST_POLL }).await;
     }
 }
 
 /// What the process must do, now that its server has stopped for this reason.
-pub(super) async fn reconsider(stop: Stop, mesh: &Mesh) -> Stop {
-    if stop == Stop::Twin && mesh.is_called_by_twin(YIELD_WAIT).await {
+pub(super) async fn reconsider(stop: Stop, mesh: &Mesh, address: &str) -> Stop {
+    if stop == Stop::Twin && mesh.outlasts_twin(address, YIELD_WAIT).await {
         return Stop::Restart("a copy of this server has run elsewhere, and is stopping".into());
     }
     stop

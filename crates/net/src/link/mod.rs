@@ -101,6 +101,8 @@ struct ActiveConnection {
     /// The connection works, but it may be one of a crossed pair or come from an old address, so
     /// one dial is tried to replace it.
     wants_redial: bool,
+    /// The peer has stopped sending on it, and this end has not dialled since.
+    is_abandoned: bool,
 }
 
 impl State {
@@ -219,6 +221,7 @@ impl Link {
             used_at,
             closing: false,
             wants_redial: false,
+            is_abandoned: false,
         });
         (state.unreachable, state.wanted_at) = (false, None);
         state.wake();
@@ -274,7 +277,19 @@ impl Link {
     pub fn peer_left(&self, id: ConnectionId, me: ServerId) {
         if let Some(active) = self.state.lock().active(id)
             && !active.closing
-            && me < self.peer
+        {
+            active.is_abandoned = true;
+        }
+        if me < self.peer {
+            self.redial_if_abandoned();
+        }
+    }
+
+    /// Dials once more if the peer has stopped sending on the active connection.
+    pub fn redial_if_abandoned(&self) {
+        if let Some(active) = &mut self.state.lock().active
+            && !active.closing
+            && std::mem::take(&mut active.is_abandoned)
         {
             active.wants_redial = true;
             self.changed.notify_one();

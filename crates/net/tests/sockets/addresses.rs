@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::{Lane, Network};
-use shardwright_net::Namesake;
+use shardwright_net::{Namesake, Options};
 use tokio::net::TcpListener;
 
 use crate::harness::*;
@@ -129,4 +129,32 @@ async fn a_call_to_its_own_address_tells_a_server_from_its_twin() {
     let twin = Server::start(cluster.newcomer(A)).await;
     assert_eq!(soon(answer(&twin)).await, Namesake::Twin);
     assert!(a.mesh.is_called_by_twin(Duration::from_secs(60)).await);
+}
+
+#[tokio::test]
+async fn of_twins_that_are_both_told_to_stop_the_one_at_the_address_outlasts_the_other() {
+    let cluster = Cluster::new();
+    let (original, twin) = (cluster.start(A).await, Server::start(cluster.newcomer(A)).await);
+    let (address, within) = (original.mesh.local_addr().to_string(), Duration::from_secs(60));
+    let [first, second] = [&original, &twin].map(|it| it.mesh.outlasts_twin(&address, within));
+    assert_eq!(tokio::join!(first, second), (true, false));
+}
+
+/// The peer has the lower id, so it is the one that would dial again, and only at the address.
+#[tokio::test]
+async fn a_twin_regains_a_peer_that_has_moved_to_the_machine_at_the_address() {
+    let cluster = Cluster::new();
+    let (mut peer, mut original) = (cluster.start(A).await, cluster.start(B).await);
+    let mut twin =
+        Server::start(Options { listen: "127.0.0.1:0".into(), ..cluster.options(B) }).await;
+    assert_heard((B, &twin), (A, &mut peer)).await;
+    assert_heard((B, &original), (A, &mut peer)).await;
+    assert_heard((A, &peer), (B, &mut original)).await;
+    until(|| {
+        twin.mesh.regain_peers(&original.mesh.local_addr().to_string());
+        peer.send(B, Lane::Order, "hi");
+        !twin.has_heard_nothing()
+    })
+    .await;
+    assert_eq!(twin.next().await, Event::Frame(A, Lane::Order, "hi".into()));
 }
