@@ -2,21 +2,28 @@
 
 use std::os::unix::fs::FileExt;
 
+use anyhow::Context;
 use bytes::Bytes;
 use shardwright_client::{Span, Status};
 use shardwright_core::model::seal::{BLOCK_BYTES, Sealed, checksum};
 
-use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Value, files};
+use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Value, expect_failure, files};
 
 const VALUE_BYTES: usize = 256 * KIB;
 
 /// Writes a value into the first set of three, and changes the first block of its first fragment,
 /// with that block's checksum. Returns the value, and the holder of that fragment.
 async fn write_miscoded(cluster: &mut Cluster, key: &str) -> (Bytes, usize) {
+    write_changed(cluster, key, |block| block.fill(0)).await
+}
+
+/// The same, with any change.
+async fn write_changed(cluster: &mut Cluster, key: &str, change: fn(&mut [u8])) -> (Bytes, usize) {
     let value = Value::fresh(VALUE_BYTES).bytes();
     cluster.client_of(&[0]).put(BUCKET, key, value.clone()).await.unwrap();
     cluster.settled().await;
-    let (right, wrong) = (&value[..BLOCK_BYTES], [0; BLOCK_BYTES]);
+    let (right, mut wrong) = (&value[..BLOCK_BYTES], value[..BLOCK_BYTES].to_vec());
+    change(&mut wrong);
     let mut holder = None;
     for id in cluster.all() {
         for (path, bytes) in files::contents(&cluster.data_dir(id).join("shares")) {
@@ -75,4 +82,19 @@ async fn a_part_that_is_copied_from_a_miscoded_share_is_right_and_the_share_is_r
     let (status, body) = copy.signed(&key).send().await;
     assert!(status == 200 && body.contains(&right.etag), "{status} {body}");
     is_replaced(&mut cluster, holder, "source", &value).await;
+}
+
+#[tokio::test]
+async fn a_share_that_is_changed_without_changing_its_crc_is_read_around() {
+    const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
+    let mut cluster = Cluster::uncached(3).await;
+    let change = |block: &mut [u8]| block.iter_mut().zip(POLYNOMIAL).for_each(|(it, by)| *it ^= by);
+    let (value, _) = write_changed(&mut cluster, "key", change).await;
+    let all = cluster.all();
+    cluster.kill(&all);
+    cluster.start(&all);
+    cluster.recovered().await;
+    let read = cluster.client().get(BUCKET, "key").await.unwrap().unwrap();
+    let verdict = (read.bytes == value).then_some(()).context("wrong bytes");
+    expect_failure("share-with-same-crc-is-served", "wrong bytes", verdict);
 }

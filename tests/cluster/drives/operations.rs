@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::symlink;
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::Context;
 use futures::future::join;
@@ -12,7 +13,8 @@ use shardwright_client::{DriveStatus, Status};
 use super::still::Still;
 use super::{DRIVES, SEGMENT_BYTES, Scene, VICTIM, add, mount, states_of, unmount};
 use crate::harness::{
-    Cluster, DriveFault, Shim, Values, eventually, fails, files, shardwright, succeeds,
+    BUCKET, Cluster, DriveFault, Shim, Value, Values, eventually, expect_failure, fails, files,
+    shardwright, succeeds,
 };
 
 async fn run(scene: &Scene, verb: &str, number: usize) {
@@ -194,6 +196,43 @@ async fn an_old_copy_beneath_the_mount_point_of_a_drive_takes_no_shares_until_it
     add(&still.cluster, 0, 0).await;
     still.fill().await;
     still.check_after_restart().await;
+}
+
+#[tokio::test]
+async fn nothing_is_freed_on_an_old_copy_of_a_drive_until_it_is_added() {
+    let mut still = Still::empty(1).await;
+    let keys = Vec::from_iter((0..24).map(|number| number.to_string()));
+    for key in &keys {
+        still.cluster.client().put(BUCKET, key, Value::fresh(SEGMENT_BYTES).bytes()).await.unwrap();
+    }
+    let is_filled =
+        |status: &Status| status.nodes[0].drives[0].disk_bytes > 8 * SEGMENT_BYTES as u64;
+    still.cluster.until(0, "volumes on the drive", is_filled).await;
+    still.cluster.settled().await;
+    let (drive, old) = still.copy_drive().await;
+    still.cluster.kill(&[0]);
+    fs::remove_dir_all(&drive).unwrap();
+    fs::rename(&old, &drive).unwrap();
+    let (before, segments) = (files::contents(&drive), files::segments(&drive));
+
+    still.cluster.start(&[0]);
+    still.with_drives(0, &[Up]).await;
+    for key in &keys {
+        still.cluster.client().delete(BUCKET, key).await.unwrap();
+    }
+    still.cluster.until(0, "the packs to die", |status| status.sets[0].packs == 0).await;
+    // A current drive frees them in less time.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    assert!(segments.iter().all(|segment| segment.exists()), "a segment has been deleted");
+    let is_unchanged = (files::contents(&drive) == before).then_some(());
+    expect_failure(
+        "old-copy-of-drive-is-written",
+        "changed",
+        is_unchanged.context("files changed"),
+    );
+
+    add(&still.cluster, 0, 0).await;
+    still.cluster.until(0, "the drive to be freed", |status| !is_filled(status)).await;
 }
 
 #[tokio::test]
