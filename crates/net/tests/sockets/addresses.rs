@@ -138,6 +138,7 @@ async fn of_twins_that_are_both_told_to_stop_the_one_at_the_address_outlasts_the
     let (address, within) = (original.mesh.local_addr().to_string(), Duration::from_secs(60));
     let [first, second] = [&original, &twin].map(|it| it.mesh.outlasts_twin(&address, within));
     assert_eq!(tokio::join!(first, second), (true, false));
+    assert!(!original.send(B, Lane::Order, "hi"), "it still competes for the peers");
 }
 
 /// The peer has the lower id, so it is the one that would dial again, and only at the address.
