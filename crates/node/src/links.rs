@@ -1,4 +1,4 @@
-//! Finding the broken links between sets.
+//! Finding the broken links between sets, and for `may-stop` also those within them.
 //!
 //! Pings stay within a set, and connections between sets are opened on demand. So these links are
 //! tried only while somebody asks for the status or for a server's health, and for as long after
@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use shardwright_api::{Links, Phase, Status};
+use shardwright_api::{Links, NodeStatus, Phase, Status};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::policy::faults;
@@ -79,11 +79,24 @@ impl<T: Ord + Copy + Send + 'static> Lasting<T> {
 
 /// Has the servers that have no other fault in this `status` try their links to each other's sets.
 pub(crate) async fn check(context: &Context, status: &Status, links: Links) -> Broken {
-    let set_of = |server: &ServerId| context.peers.set_of(*server);
-    let well = status.nodes.iter().filter(|node| faults::is_well(node));
-    let servers: Vec<_> = well.map(|node| ServerId(node.id)).collect();
     let links = if status.nodes.len() <= FEW_SERVERS { Links::All } else { links };
-    let check = &LinkCheck { servers: servers.clone(), links };
+    run(context, &LinkCheck { servers: well(&status.nodes), links }).await
+}
+
+/// Has the same servers try the links within their sets. Pings show a break only after seconds.
+pub(crate) async fn check_within_sets(context: &Context, status: &Status) -> Broken {
+    let sets = status.nodes.chunk_by(|a, b| a.set == b.set);
+    let checks = sets.map(|set| LinkCheck { servers: well(set), links: Links::Main }).collect_vec();
+    join_all(checks.iter().map(|check| run(context, check))).await.into_iter().flatten().collect()
+}
+
+fn well(nodes: &[NodeStatus]) -> Vec<ServerId> {
+    nodes.iter().filter(|node| faults::is_well(node)).map(|node| ServerId(node.id)).collect()
+}
+
+async fn run(context: &Context, check: &LinkCheck) -> Broken {
+    let set_of = |server: &ServerId| context.peers.set_of(*server);
+    let servers = &check.servers;
     let of_set = async |set| {
         if set == context.identity.set() {
             return Some(check_set(context, check).await);
@@ -121,7 +134,7 @@ pub(crate) async fn check_set(context: &Context, check: &LinkCheck) -> Silent {
 }
 
 /// Tries this server's links to other sets. The main ones lead to the voters, and to the server of
-/// each set that it would ask first.
+/// each set that it would ask first. If only its own set is named, they lead to its peers.
 pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
     let (identity, peers) = (context.identity, &context.peers);
     let is_foreign = |it: &&ServerId| identity.is_foreign(**it);
@@ -135,6 +148,9 @@ pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
         members.retain(|server| foreign.contains(server));
         tried.extend(members.into_iter().take(if is_whole { usize::MAX } else { 1 }));
     }
+    if foreign.is_empty() && check.links == Links::Main {
+        tried.extend(identity.peers().filter(|peer| check.servers.contains(peer)));
+    }
     let silent = async |server| (!answers(context, server).await).then_some(server);
     let silent = join_all(tried.into_iter().map(silent)).await;
     Silent::from([(identity.me, silent.into_iter().flatten().collect())])
@@ -142,8 +158,8 @@ pub(crate) async fn check_own(context: &Context, check: &LinkCheck) -> Silent {
 
 /// A subscriber uses the lane on which only it dials a voter, since a firewall may stop one end alone.
 async fn answers(context: &Context, server: ServerId) -> bool {
-    let is_voter = context.peers.voters().contains(server);
-    answers_on(context, server, if is_voter { Lane::Order } else { Lane::Read }).await
+    let subscribes = context.identity.is_foreign(server) && context.peers.voters().contains(server);
+    answers_on(context, server, if subscribes { Lane::Order } else { Lane::Read }).await
 }
 
 pub(crate) async fn answers_on(context: &Context, server: ServerId, lane: Lane) -> bool {

@@ -61,6 +61,19 @@ async fn a_broken_link_counts_as_one_failure_and_either_end_may_be_stopped() {
 }
 
 #[tokio::test]
+async fn may_stop_counts_a_link_within_a_set_that_has_only_just_broken() {
+    for (sets, ids, [one, other]) in [(1, "0", [1, 2]), (2, "3", [4, 5])] {
+        let (cluster, proxy) = proxied(sets, 3).await;
+        may_stop(&cluster, ids).await;
+        proxy.cut(both_ways(&[one], &[other]));
+        let refusal = fails(&mut command(&cluster, &format!("may-stop --server {ids}"))).await;
+        assert!(refusal.contains("do not stop"), "{refusal}");
+        proxy.cut([]);
+        may_stop(&cluster, ids).await;
+    }
+}
+
+#[tokio::test]
 async fn a_voter_that_reaches_only_one_peer_fails_health() {
     let (mut cluster, proxy) = proxied(1, 5).await;
     let ids = cluster.leader_and_others(5).await;

@@ -72,10 +72,18 @@ pub(crate) async fn confirmed_survey(server: &Server, links: Links) -> Status {
         let reply = env.timeout(confirm::LIMIT, peers.call(id, Lane::Read, Request::ConfirmDisks));
         matches!(reply.await, Some(Reply::ConfirmDisks(true))).then_some(node.id)
     };
-    let before = gather(server).await.nodes;
-    let well = before.iter().filter(|node| faults::is_well(node));
-    let counted = BTreeSet::from_iter(join_all(well.map(may_count)).await.into_iter().flatten());
+    let before = gather(server).await;
+    let well = before.nodes.iter().filter(|node| faults::is_well(node));
+    let within_sets = async {
+        match links {
+            Links::All => links::check_within_sets(&server.context, &before).await,
+            Links::Main => Broken::new(),
+        }
+    };
+    let (counted, broken) = join(join_all(well.map(may_count)), within_sets).await;
+    let counted = BTreeSet::from_iter(counted.into_iter().flatten());
     let mut status = checked_survey(server, links).await;
+    faults::blame_links_between_sets(&mut status, &broken);
     faults::count_as_failures(&mut status, |node| {
         let is_in_doubt = faults::is_well(node) && !counted.contains(&node.id);
         is_in_doubt.then_some("it has not confirmed that it has all its shares")
