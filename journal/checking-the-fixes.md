@@ -31,4 +31,4 @@ Most come from short probes, and many that held were tried only for their main c
 
 The verdicts were given before the fixes that they led to. Of the broken ones, BC5 and SC11 are now as in S3, and FR22 is [GStreamer's doing](bug-soup-sink-drops-its-end.md). The others are fixed, or among the README's known issues.
 
-All 55 of the checker's drills passed on `aa6ef53e`. Their power cuts had left [the bookmarks](bookmarks.md) in memory. Without those, the drills that start a bare majority failed, as they must. So those three now set `trust_disks_after_boot`, and a new one tests the default.
+The checker's power cuts had left [the bookmarks](bookmarks.md) in memory. Without those, 50 of its 54 drills passed on `aa6ef53e`. In the other four only a bare majority has its disks after the cut, and that waits by default. They now set `trust_disks_after_boot`, and pass. A new one tests the default.

@@ -61,7 +61,7 @@ def _take_every_block(path):
         os.fsync(filler.fileno())
 
 
-@plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
+@plan(has_own_disks=True, tuning={"merge_after_ms": 1000, **TRUSTING})
 def take_the_last_blocks(drill):
     """Another program fills every disk to its last block, in the middle of writes. The power fails, and all start on full disks."""
     victims = []
