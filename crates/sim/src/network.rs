@@ -74,6 +74,8 @@ struct State {
     cuts: Vec<u32>,
     /// The links whose frames are kept waiting, as on a connection that stalls and then recovers.
     stalled: Vec<Link>,
+    /// The frames that wait on those links, and when each arrived.
+    held: Vec<(Link, Bytes, Duration)>,
     /// The rate of each server's link in each direction, if that is limited, and when each will have
     /// carried the frames that it has been given: first on the way out, then on the way in.
     bytes_per_s: Option<u64>,
@@ -137,6 +139,7 @@ impl SimNetwork {
             garbler: None,
             cuts,
             stalled: Vec::new(),
+            held: Vec::new(),
             bytes_per_s: None,
             busy_until: vec![[Duration::ZERO; 2]; servers],
             sent_bytes: 0,
@@ -230,8 +233,14 @@ impl SimNetwork {
     }
 
     /// Holds up the frames on these links, and releases those on any others.
-    pub fn stall(&self, links: &[Link]) {
+    pub fn stall(self: &Arc<Self>, links: &[Link]) {
         self.state.lock().stalled = links.to_vec();
+        let held = std::mem::take(&mut self.state.lock().held);
+        for (link, frame, arrived) in held {
+            // They go on in no order, within a millisecond.
+            let phase = (self.world.now() - arrived).subsec_nanos() % 1_000_000;
+            self.launch(link, frame, Duration::new(0, 1_000_000 - phase));
+        }
     }
 
     /// Puts each server behind a link of this rate. Servers that start from now on will measure it.
@@ -320,7 +329,7 @@ impl SimNetwork {
         let network = self.clone();
         self.world.after(Pid::HARNESS, delay, move || {
             if network.state.lock().stalled.contains(&link) {
-                return network.launch(link, frame, Duration::from_millis(1));
+                return network.state.lock().held.push((link, frame, network.world.now()));
             }
             let Some((pid, inbox)) = network.state.lock().listeners[link.to].clone() else {
                 return;
