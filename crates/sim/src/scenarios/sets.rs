@@ -279,6 +279,8 @@ fn a_server_that_cannot_hear_the_leader_frees_what_was_deleted_while_it_was_down
         end_disk_stalls(&cluster);
         let held_bytes =
             || check::open_shares(cluster.disk(4).durable_copy(), 4).usage().held_bytes;
+        // That check has read the value, and a silent reader's lease would keep it.
+        cluster.sleep(Duration::from_secs(10)).await;
         assert!(held_bytes() >= FILM.size / 2);
         cluster.stop(4, End::Kill);
         let condition = Condition::Always;
