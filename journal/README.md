@@ -567,6 +567,11 @@ the README's [known issues](../README.md#known-issues).
 - [Five small wrong answers in plain use](bug-small-wrong-answers.md)
 - [`status` did not name the way on](bug-status-hides-the-way-on.md)
 - [A server that was frozen while a bucket was opened turned its viewers away](bug-thawed-server-turns-viewers-away.md)
+- [Of two machines with one id, the one at the address sometimes exited](bug-both-twins-exit.md)
+- [`may-stop` said yes just after a link had broken](bug-may-stop-misses-a-fresh-cut.md)
+- [An old copy of a drive is written to](bug-old-copy-of-drive-is-written.md)
+- [A wrong share that keeps its CRC-32C is served](bug-share-with-same-crc-is-served.md)
+- [More servers are marked slow than the limit allows](bug-too-many-servers-are-slow.md)
 
 ### Security, and clients that harm others
 
