@@ -20,6 +20,7 @@ A model that tested this found two mistakes. `bucket rewind` took a shown positi
 
 **Cost.** The kept side's readers get 410 too, and read those lines again. An object keeps its old position, which its line gives as `was`.
 
-**What remains.** A fork that is [settled without a recovery](../docs/runbooks/old-disks.md#without-a-recovery) has no `recover` line, so only marks show it.
+**What remains.** Below level 12 a recovery renumbers nothing, since a server of the last release would show other positions.
+A fork that is [settled without a recovery](../docs/runbooks/old-disks.md#without-a-recovery) has no `recover` line, so only marks show it.
 
 **Tests.** `a_rewind_takes_either_position_of_a_line_that_was_kept`, `a_reader_of_either_side_of_a_fork_gets_410_and_then_every_line_that_was_kept` and `a_recovery_asks_which_of_two_histories_to_keep_and_tells_the_others_readers`.

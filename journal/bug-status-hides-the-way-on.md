@@ -3,9 +3,9 @@
 **Found by** a model that followed the runbooks.
 
 - One disk was lost, and then the power. The other voters waited for `cluster go-on`, but the empty server's status said only that it had no identity.
-- Voters that were full of keys were recovered. The index that each had set aside left no room for the survivor's, and `status` spoke only of other programs' files.
+- Voters that were full of keys were recovered. The index that each had set aside left no room for the survivor's, and `status` only asked for more space.
 
-**Fix.** A server without a disk passes on why its peers wait. After a recovery, a full voter names the directories to move away. It does not delete them: until the copy is complete, they are the only other index.
+**Fix.** A server without a disk passes on why its peers wait. After a recovery, `status` names the directories to move away, and in one run the voters came up once they were gone. No server deletes them: until the copy is complete, they are the only other index.
 
 **Cost.** The second still takes an operator.
 

@@ -12,8 +12,6 @@ use shardwright_runtime::set_report;
 use crate::order::{Order, Role};
 use crate::voter::explain_peers;
 
-const KEPT_INDEX: &str = "; if a recovery has left `index.generation-*` and `raft.generation-*` there, \
-    move those to another disk";
 const CUT_OFF: &str = "no majority: this server has lost contact with most of the voters";
 const LAGGING: &str = "this server is catching up with the others";
 
@@ -61,10 +59,7 @@ pub fn problem(context: &Context, order: Option<&Order>) -> Option<String> {
         context.room_waits.most_urgent().filter(|&what| what != RoomFor::Checkpoint || is_stuck);
     match order.map(Order::role) {
         _ if let Some(problem) = divergence::problem(context) => Some(problem),
-        _ if let Some(what) = wait => {
-            let may_keep_index = context.peers.generation().0 > 0 && context.peers.is_voter();
-            Some(context.room_waits.explain(what) + if may_keep_index { KEPT_INDEX } else { "" })
-        }
+        _ if let Some(what) = wait => Some(context.room_waits.explain(what)),
         // A learner believes that whoever offered it a snapshot leads, even after that server has
         // been deposed. So too many lost disks are reported although it knows a leader.
         Some(Role::Voter(_))

@@ -150,7 +150,9 @@ impl Dispatcher {
             }
             Operation::Read(Name::Position(shown)) => {
                 let stored = service.stored_position(shown).await.map_err(from_service)?;
-                Box::pin(object::read(service, client, Name::Position(stored), head, query)).await
+                let read = object::read(service, client, Name::Position(stored), head, query);
+                let reply = Box::pin(read).await?;
+                Ok(if stored == shown { reply } else { reply::at(shown, reply) })
             }
             Operation::Read(name) => object::read(service, client, name, head, query).await,
             Operation::Delete(key) => object::delete(service, key, request, &caller, payload).await,

@@ -26,7 +26,7 @@ async fn recovered_from_a_fork() -> (Cluster, u64) {
     cluster.serving().await;
     cluster.client().put(BUCKET, "key", "kept 0").await.unwrap();
     for number in 1..=3 {
-        cluster.client().append(format!("kept {number}").into_bytes()).await.unwrap();
+        append_once(&cluster.client(), number).await;
     }
     cluster.start(&[0]);
     cluster.halted(&cluster.all(), 2).await;
@@ -35,6 +35,11 @@ async fn recovered_from_a_fork() -> (Cluster, u64) {
     cluster.start(&cluster.all());
     cluster.recovered().await;
     (cluster, common + 1)
+}
+
+async fn append_once(client: &Client, number: u64) -> u64 {
+    let value = format!("kept {number}");
+    client.append_once(&value, value.clone().into_bytes()).await.unwrap()
 }
 
 async fn read_singly(client: &Client, mut from: u64, appends_only: bool) -> Vec<LogLine> {
@@ -79,6 +84,7 @@ async fn a_reader_of_either_side_of_a_fork_gets_410_and_then_every_line_that_was
         let answer = value_at(&cluster, announced + 1 + number).await;
         assert_eq!(answer, (200, format!("kept {number}")));
     }
+    assert_eq!(append_once(&client, 1).await, announced + 2);
     let (status, text) = value_at(&cluster, disputed + 1).await;
     assert!(status == 410 && text.contains(&(announced + 2).to_string()), "{text}");
     let stored = client.read_log_within(LogQuery::from(disputed + 1), &LogScope::STORED).await;
@@ -92,6 +98,9 @@ async fn a_reader_of_either_side_of_a_fork_gets_410_and_then_every_line_that_was
     assert_eq!(oldest_for(&client, announced + 2).await, Some(announced + 3));
     assert_eq!(value_at(&cluster, announced + 2).await.0, 410);
     assert_eq!(read_singly(&client, announced + 3, true).await.len(), 3);
+
+    let quiet = LogScope { bucket: Some(BUCKET.into()), ..LogScope::default() };
+    client.read_log_within(LogQuery::from(announced + 2), &quiet).await.unwrap();
 
     // No trim keeps a late reader from learning what to forget.
     assert_eq!(oldest_for(&client, disputed + 3).await, Some(announced));

@@ -63,6 +63,7 @@ pub async fn append(
         payload.compute_sha256();
         payload.is_patient = writer::may_have_copies(service, None, true);
     }
+    let renumbering = renumbering_for(service, caller).await?;
     let (upload, verified) = payload.upload(service).await?;
     let again = (header(request, "idempotency-key")?, &stored::encode(request)?);
     second_reading::compare((idempotency_key.as_deref(), &headers), again).map_err(from_service)?;
@@ -72,7 +73,7 @@ pub async fn append(
     let writer = Writer { sender, ..payload.writer() };
     let receipt =
         writer.store(service, upload, Command::Append { attributes, idempotency_key }).await;
-    let mut reply = written(receipt.map_err(from_service)?.position);
+    let mut reply = written(renumbering.shown(receipt.map_err(from_service)?.position));
     reply.headers_mut().insert(ETAG, reply::quoted(verified.etag));
     Ok(reply)
 }
@@ -86,11 +87,7 @@ pub async fn trim(
     let before = query.parsed("before")?;
     let before =
         before.ok_or_else(|| s3_error!(InvalidArgument, "a trim needs before=POSITION"))?;
-    // A backup has the stored positions.
-    let before = match caller.restorer() {
-        Some(_) => before,
-        None => service.renumbering().await.map_err(from_service)?.stored_bound(before),
-    };
+    let before = renumbering_for(service, caller).await?.stored_bound(before);
     let position = admin.administer(service, Command::Trim { before }).await;
     Ok(written(position.map_err(from_service)?))
 }
@@ -119,6 +116,14 @@ pub async fn lost(service: &dyn Service, query: &Query<'_>) -> S3Result<Reply> {
         }
     }
     Ok(reply::json(&page))
+}
+
+/// A restore goes by the stored positions, since its backup has those.
+async fn renumbering_for(service: &dyn Service, caller: &Caller) -> S3Result<Renumbering> {
+    match caller.restorer() {
+        Some(_) => Ok(Renumbering::default()),
+        None => service.renumbering().await.map_err(from_service),
+    }
 }
 
 fn written(position: Position) -> Reply {
@@ -278,9 +283,12 @@ impl Reader {
                 Some(buckets) => LogFilter::Buckets(buckets),
                 None => return lines,
             };
-            self.from = self.service.skip_trimmed(self.from, filter).await?;
-            if self.from == from {
-                return lines;
+            let Ok(stored) = self.renumbering.stored(from) else { return lines };
+            match self.service.skip_trimmed(stored, filter).await? {
+                next if next == stored => return lines,
+                // A reader from before a fork must not pass over its `recover` line.
+                next if from == stored => self.from = next,
+                next => self.from = self.renumbering.shown_bound(next),
             }
         }
     }

@@ -124,7 +124,16 @@ impl Overview<'_> {
         let others = sets(self.status).filter(|set| set.problem != self.status.problem);
         let others =
             others.filter_map(|set| Some(format!("set {}: {}", set.id, set.problem.as_ref()?)));
-        self.status.problem.iter().chain(&self.status.refusing).cloned().chain(others)
+        let lacks_room = |it: &shardwright_api::NodeStatus| {
+            it.waits_for_room == Some(shardwright_api::RoomFor::Snapshot)
+        };
+        let advice = (self.status.keeps_lost_writes && self.status.nodes.iter().any(lacks_room))
+            .then(|| {
+                "a voter has no room for the recovered index: move its `index.generation-*` and \
+             `raft.generation-*` to another disk"
+                    .to_owned()
+            });
+        self.status.problem.iter().chain(&self.status.refusing).cloned().chain(others).chain(advice)
     }
 
     fn describe_traffic(&self, stats: &RequestStats) -> String {
