@@ -67,7 +67,7 @@ fn elections(cluster: &Cluster) -> usize {
     cluster.all().into_iter().map(won).sum()
 }
 
-async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -> Result<()> {
+async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> {
     let round = calm_round(cluster, bytes).await;
     let elected = elections(cluster);
     let patience = (8 * round).max(Duration::from_secs(1));
@@ -77,9 +77,11 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
         loop {
             let answer = timeout(patience, server.put(BUCKET, &key, value.clone())).await;
             stored.set(stored.get() + u32::from(matches!(answer, Ok(Ok(_)))));
+            // A client that cannot get a socket fails without ever waiting.
+            tokio::task::yield_now().await;
         }
     };
-    let crowd = join_all(clients(cluster, (excess * capacity(patience)) as usize).map(insist));
+    let crowd = join_all(clients(cluster, (EXCESS * capacity(patience)) as usize).map(insist));
     let (period, mut counts) = (4 * patience, Vec::new());
     let count = async {
         for _ in 0..4 {
@@ -101,7 +103,7 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
     Ok(())
 }
 
-async fn overload(down: usize, bytes: usize, excess: f64) -> Result<()> {
+async fn overload(down: usize, bytes: usize) -> Result<()> {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
     let mut cluster = Cluster::formatted(9).await;
@@ -110,7 +112,7 @@ async fn overload(down: usize, bytes: usize, excess: f64) -> Result<()> {
     cluster.kill(&cluster.all_but(&[leader])[..down]);
     share_one_core(&cluster);
 
-    let verdict = serves_a_crowd_steadily(&cluster, bytes, excess).await;
+    let verdict = serves_a_crowd_steadily(&cluster, bytes).await;
 
     within(Duration::from_secs(20), async || {
         for id in cluster.running() {
@@ -125,17 +127,15 @@ async fn overload(down: usize, bytes: usize, excess: f64) -> Result<()> {
 
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_steadily() {
-    overload(0, 64 * KIB, EXCESS).await.unwrap();
+    overload(0, 64 * KIB).await.unwrap();
 }
 
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
-    overload(4, 128 * KIB, EXCESS).await.unwrap();
+    overload(4, 128 * KIB).await.unwrap();
 }
 
-/// The few calm clients get far fewer small values stored than full batches would.
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_with_small_values_steadily() {
-    let verdict = overload(0, 4 * KIB, 2.0 * EXCESS).await;
-    expect_failure("overload-is-noticed-late", "were stored, of", verdict);
+    expect_failure("overload-is-noticed-late", "were stored, of", overload(0, 16 * KIB).await);
 }

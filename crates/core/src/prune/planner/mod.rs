@@ -377,7 +377,9 @@ impl<S: LocalShares> PrunePlanner<S> {
             let seen = is_fenced.then_some((now, self.set_view.applied));
             let Some((since, index)) = decided.or(seen) else { continue };
             // A voter whose state differs may have acknowledged the write that this one has refused.
-            let is_undisputed = share.is_surely_dead || index <= self.agreed_index;
+            let is_undisputed = share.is_surely_dead
+                || index <= self.agreed_index
+                || Flaw::DropUnheardOf.is_planted();
             if now >= since + grace && is_undisputed && !self.shares.is_being_read(id) {
                 assert!(!self.is_live(id), "the share of a live pack is never dropped");
                 self.shares.prune_to(id, None);
