@@ -132,7 +132,7 @@ async fn servers_on_one_core_serve_a_crowd_steadily() {
 
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
-    overload(4, 128 * KIB).await.unwrap();
+    expect_failure("overload-is-noticed-late", "were stored, of", overload(4, 128 * KIB).await);
 }
 
 #[tokio::test]

@@ -377,10 +377,11 @@ impl<S: LocalShares> PrunePlanner<S> {
             let seen = is_fenced.then_some((now, self.set_view.applied));
             let Some((since, index)) = decided.or(seen) else { continue };
             // A voter whose state differs may have acknowledged the write that this one has refused.
-            let is_undisputed = share.is_surely_dead
-                || index <= self.agreed_index
-                || Flaw::DropUnheardOf.is_planted();
-            if now >= since + grace && is_undisputed && !self.shares.is_being_read(id) {
+            let is_undisputed = share.is_surely_dead || index <= self.agreed_index;
+            // Those waits would hide the planted flaw in nearly all runs.
+            let is_free = is_undisputed && !self.shares.is_being_read(id)
+                || !share.is_surely_dead && Flaw::DropUnheardOf.is_planted();
+            if now >= since + grace && is_free {
                 assert!(!self.is_live(id), "the share of a live pack is never dropped");
                 self.shares.prune_to(id, None);
                 self.unclaimed.remove(id);
