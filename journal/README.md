@@ -730,6 +730,7 @@ the README's [known issues](../README.md#known-issues).
 - [Under systemd, every restart counted as a boot](bug-systemd-removes-the-bookmark.md)
 - [`put` gave up on a part before its turn had come](bug-put-gives-up-before-its-turn.md)
 - [With a short request timeout, a merge was written and abandoned again and again](bug-short-timeout-abandons-moves.md)
+- [Flash that has just been emptied makes the cluster "full"](bug-emptied-flash-seems-full.md)
 
 ### Low latency and redundant encoders
 

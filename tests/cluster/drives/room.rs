@@ -1,6 +1,6 @@
 //! Drives of different sizes, and flash that runs low.
 
-use anyhow::bail;
+use anyhow::{bail, ensure};
 use shardwright_client::{DriveState, DriveStatus, Error, Status};
 
 use super::{DRIVES, SEGMENT_BYTES, SMALL_VOLUMES, Scene, VICTIM, add, formatted, states_of};
@@ -60,6 +60,34 @@ async fn low_flash_is_merged_early_and_full_flash_refuses_writes_clearly() {
 
     cluster.all().into_iter().for_each(|id| shim.mend_drive(id, DriveFault::Hang));
     values.write_more(&cluster.client(), [MIB; 8]).await;
+    values.check(&cluster.client()).await;
+}
+
+/// The drives can take all of a small flash's shares between two looks at its free space.
+#[tokio::test]
+async fn flash_that_has_just_been_emptied_does_not_make_the_cluster_full() {
+    let cluster = formatted(1).await;
+    (0..DRIVES).for_each(|number| Shim::size_drive(&cluster.drive(0, number), 1024 * MIB));
+    let tuning = [SMALL_VOLUMES, ("request_timeout_ms", 120_000)];
+    let (cluster, shim) = Shim::open(cluster, &tuning, Some(32 * MIB)).await;
+    let mut values = Values::default();
+    for is_hung in [true, false].repeat(4) {
+        match is_hung {
+            true => shim.break_drive(0, cluster.drive(0, 0).parent().unwrap(), DriveFault::Hang),
+            false => shim.mend_drive(0, DriveFault::Hang),
+        }
+        eventually("the answers to change", async || {
+            let (key, value) = (long_key(16), Value::fresh(2 * MIB));
+            let put = cluster.at(0).put(BUCKET, &key, value.bytes()).await;
+            match &put {
+                Ok(_) => values.acknowledged(&key, Some(value)),
+                Err(error) => assert!(error.is_transient(), "{error}"),
+            }
+            ensure!(put.is_err() == is_hung, "{put:?}");
+            Ok(())
+        })
+        .await;
+    }
     values.check(&cluster.client()).await;
 }
 

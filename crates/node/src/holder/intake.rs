@@ -241,9 +241,12 @@ impl Holder {
         let taking = self.shares.drives().into_iter().filter(|drive| drive.takes_shares());
         let limits = taking.map(|drive| drive.limit());
         let roomiest = limits.max_by_key(|limit| (Reverse(limit.room()), limit.free_bytes()));
+        // Shares that have left since the flash was measured still count in its used space. Unless
+        // they count here too, it seems to be full of other files, which no drive will take.
+        let measured_bytes = self.intake.disk.lock().store_bytes;
         let drives = roomiest.map(|roomiest| DriveRoom {
             roomiest,
-            flash_share_bytes: self.shares.flash.usage().disk_bytes,
+            flash_share_bytes: self.shares.flash.usage().disk_bytes.max(measured_bytes),
         });
         Headroom { disk: self.flash_limit(), quota: self.quota(), drives }
     }
