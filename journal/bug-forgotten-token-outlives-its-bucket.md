@@ -1,14 +1,20 @@
-# A token that old disks have forgotten outlives its bucket
+# A token that old disks had forgotten outlived its bucket
 
-A model that tested the fixes to restores found this. It is still open until a restore is run.
+A model that tested the fixes to restores found this.
 
 **How it showed.** All voters went back to old disks, and a bucket's name then passed on. A token from the lost history read and wrote the new bucket, even after `restore --keep`.
 
-**Cause.** A token passes on its signature, unless its number is revoked. Deleting a bucket revokes only the numbers that the cluster has listed for it. The restore spared a number that the cluster had given out again.
+**Cause.** A token passes on its signature, unless its number is revoked. Deleting a bucket revokes only the numbers that the cluster has listed for it. Both histories had one signing key, which was good for every number.
 
-**Fix.** The restore revokes that number, and says that the cluster's own token goes with it. `cluster recover` already revokes all numbers that may have been lost.
-A cluster that does not know that it has gone back cannot tell such a token from its own of the same number: neither names more than the bucket's name. That takes a new form of token, which was not tried.
+**Fix.** Voters that come back from old disks must elect a leader. So from level 12, a leader's first record limits the signing key to the numbers that have been given out, and the next token brings a new key.
+A token of a lost history then has the wrong key for its number, until a restore brings both back. Recoveries and restores already kept a key for each range of numbers, so no stored form and no token's text has changed.
 
-**Cost.** The cluster's token of the same number must be issued again.
+The rule holds only for keys that begin with `term-`, so the logs of earlier builds replay as they ran. The first new token ends an earlier release's key. Beyond 64 keys, those that have no token left are dropped.
 
-**Test.** `a_token_that_old_disks_have_forgotten_ends_with_its_bucket`.
+Two other designs were weighed, and not built. Numbers taken from the clock would not end a forgotten token. Looking each token up would cost a query, and could not tell two with the same terms apart.
+
+**What remains.** A lone voter that is resumed with its memory holds no election, and nor is a key of an earlier release ended before a new token is issued. A restore still revokes such a token, with its namesake, and says so.
+
+**Cost.** About 50 bytes on every server for each leader that has issued a token which is still listed. The catalog changes at an election, and at the next token, if any was issued in between. Like a key, a forgotten token no longer works before the restore.
+
+**Test.** `a_token_that_old_disks_have_forgotten_ends_with_its_bucket` and `from_level_12_each_leader_has_its_own_signing_key_and_idle_ones_do_not_pile_up`.

@@ -1,13 +1,16 @@
-# A restore shows old versions in a bucket that stays public
+# A restore showed old versions in a bucket that stays public
 
-A model that tested the fixes to restores found this. It is still open.
+A model that tested the fixes to restores found this.
 
 **How it showed.** A bucket with versions was public on old disks and in the head. Versions from a time when it had been closed were served to anybody while the restore added them.
 
-**Cause.** A version can only be added on top, so each is current until the next one follows. A restore withholds only the public access that the cluster lacks.
+**Cause.** A version can only be added on top, so each was current until the next one followed. Tokens and the mirror would have been given it too.
 
-**Fix.** None has been tried. Closing the bucket would shut its viewers out until the restore is finished. The fix is a record that adds a version under the current one.
+**Fix.** The restore says of each write whether another is to follow it. The voters note such a version in the same record, and refuse to give it as its key's value, or to list it as that, while the restore is unfinished.
+That holds if the restore is killed, and ends with any later write to the key. Reads by a version's id are as before.
+Closing the bucket instead would have shut out the viewers of all its other keys, and no token.
 
-**Cost.** None.
+**Cost.** Such a key, and a page of a listing that has it, get 503 meanwhile. Level 12 gains a sender and a row (`Bi`). While a restore is unfinished, a read of a value that is newer than its start looks up one more row.
+A listing with a delimiter may still show the name of such a key's directory.
 
 **Test.** `a_version_from_while_a_bucket_was_closed_is_not_public_on_the_way`.

@@ -176,13 +176,13 @@ pub struct Keyring {
     pub credentials: PagedMap<String, Arc<Credential>>,
     /// The ids of founding keys that have been revoked.
     pub retired: BTreeSet<String>,
-    /// The key that signs new tokens. It is made with the first, and dropped when the last is revoked.
+    /// The key that signs new tokens. It is made with a leader's first, and dropped when the last is revoked.
     pub token_key: Option<Secret>,
     /// The tokens that are refused although they are properly signed.
     pub revoked_tokens: RevokedTokens,
     /// For each key, the deleted buckets that it was limited to, and their lines in the log.
     pub former: PagedMap<String, BTreeMap<String, RangeInclusive<Position>>>,
-    /// The keys that signed tokens before each recovery, and the last serial number that each is for.
+    /// The keys that signed tokens before each election or recovery, and the last serial number that each is for.
     pub earlier_token_keys: Vec<(TokenSerial, Secret)>,
     /// The keys, tokens and public access that a recovery has suspended.
     pub suspended: Suspended,
@@ -207,6 +207,11 @@ impl Keyring {
     pub fn token_key_for(&self, serial: TokenSerial) -> Option<&Secret> {
         let earlier = self.earlier_token_keys.iter().find(|(last, _)| serial <= *last);
         earlier.map(|(_, key)| key).or(self.token_key.as_ref())
+    }
+
+    /// Lets the present key sign no token after this one.
+    pub fn close_token_key(&mut self, last: TokenSerial) {
+        self.earlier_token_keys.extend(self.token_key.take().map(|key| (last, key)));
     }
 
     /// Whether it has the key that was made under this id at this time.

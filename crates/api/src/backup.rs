@@ -89,6 +89,7 @@ pub type AttemptId = u64;
 
 /// The header in which a restore's requests give their [`Fence`].
 pub const RESTORE_HEADER: &str = "x-shardwright-restore";
+const OLD: &str = "old-";
 
 /// What must hold for a restore's write to take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -97,11 +98,13 @@ pub struct Fence {
     pub attempt: AttemptId,
     /// The version that it replaces, removes or changes still has this [state](Digest::of_state).
     pub seen: Option<Digest>,
+    /// Whether it adds an old version, which must not be read as its key's value. It has then seen nothing.
+    pub is_old: bool,
 }
 
 impl fmt::Display for Fence {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}", self.attempt)?;
+        write!(f, "{}{}", if self.is_old { OLD } else { "" }, self.attempt)?;
         self.seen.map_or(Ok(()), |seen| write!(f, ".{seen}"))
     }
 }
@@ -110,8 +113,10 @@ impl std::str::FromStr for Fence {
     type Err = std::num::ParseIntError;
 
     fn from_str(text: &str) -> Result<Fence, Self::Err> {
-        let (attempt, seen) = text.split_once('.').map_or((text, None), |it| (it.0, Some(it.1)));
-        Ok(Fence { attempt: attempt.parse()?, seen: seen.map(str::parse).transpose()? })
+        let (is_old, text) = text.strip_prefix(OLD).map_or((false, text), |rest| (true, rest));
+        let (attempt, seen) =
+            text.split_once('.').filter(|_| !is_old).map_or((text, None), |it| (it.0, Some(it.1)));
+        Ok(Fence { attempt: attempt.parse()?, seen: seen.map(str::parse).transpose()?, is_old })
     }
 }
 

@@ -127,7 +127,9 @@ pub enum Refusal {
     InDoubt,
     #[error("the backup's snapshot has ended, or the cluster has gone back to before it")]
     NoSuchSnapshot,
-    #[error("a restore has yet to bring back the appends at these positions")]
+    #[error(
+        "a restore has yet to bring back a key's latest version, or the appends at these positions"
+    )]
     Restoring,
     #[error(
         "a recovery has skipped that position, and the write that it kept from there is now at {position}"

@@ -81,7 +81,7 @@ impl Command {
         match by {
             Grantee::Key(author) => Writer::Key(author.id()),
             Grantee::Unlimited(id) => Writer::Key(id),
-            Grantee::Restore(id, _) => Writer::Key(id),
+            Grantee::Restore(id, _) | Grantee::RestoreOld(id, _) => Writer::Key(id),
             Grantee::RestoreOver(over) => Writer::Key(&over.0),
             Grantee::Token(serial) | Grantee::Encoder(serial, _) => Writer::Token(*serial),
         }

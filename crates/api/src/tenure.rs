@@ -27,13 +27,16 @@ pub enum Grantee {
     Restore(Box<str>, crate::AttemptId),
     /// The same, and what its [`Fence`] has seen.
     RestoreOver(Box<(Box<str>, crate::AttemptId, crate::Digest)>),
+    /// Like `Restore`, for an [old version](Fence::is_old).
+    RestoreOld(Box<str>, crate::AttemptId),
 }
 
 impl Grantee {
     /// A restore that signs with this key.
-    pub fn restorer(key: &str, Fence { attempt, seen }: Fence) -> Grantee {
+    pub fn restorer(key: &str, Fence { attempt, seen, is_old }: Fence) -> Grantee {
         match seen {
             Some(seen) => Grantee::RestoreOver(Box::new((key.into(), attempt, seen))),
+            None if is_old => Grantee::RestoreOld(key.into(), attempt),
             None => Grantee::Restore(key.into(), attempt),
         }
     }
@@ -41,8 +44,13 @@ impl Grantee {
     /// The reverse of [`Grantee::restorer`].
     pub fn as_restorer(&self) -> Option<(&str, Fence)> {
         match self {
-            Grantee::Restore(key, attempt) => Some((key, Fence { attempt: *attempt, seen: None })),
-            Grantee::RestoreOver(it) => Some((&it.0, Fence { attempt: it.1, seen: Some(it.2) })),
+            Grantee::Restore(key, attempt) | Grantee::RestoreOld(key, attempt) => {
+                let is_old = matches!(self, Grantee::RestoreOld(..));
+                Some((key, Fence { attempt: *attempt, seen: None, is_old }))
+            }
+            Grantee::RestoreOver(it) => {
+                Some((&it.0, Fence { attempt: it.1, seen: Some(it.2), is_old: false }))
+            }
             _ => None,
         }
     }
@@ -55,7 +63,10 @@ impl Keyring {
             Grantee::Token(serial) | Grantee::Encoder(serial, _) => {
                 !self.revoked_tokens.contains(*serial)
             }
-            Grantee::Unlimited(_) | Grantee::Restore(..) | Grantee::RestoreOver(_) => true,
+            Grantee::Unlimited(_)
+            | Grantee::Restore(..)
+            | Grantee::RestoreOver(_)
+            | Grantee::RestoreOld(..) => true,
             Grantee::Key(author) => self.still_grants_key(author, bucket),
         }
     }

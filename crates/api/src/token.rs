@@ -8,13 +8,14 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Grant, WriteClass};
+use crate::{Grant, Secret, WriteClass};
 
 /// The most tokens that may exist at once. This bounds [`RevokedTokens`], which every server holds.
 pub const MAX_TOKENS: u64 = 200_000;
 /// The most tokens in one page of a listing.
 pub const TOKENS_PER_PAGE: usize = 1000;
 const ID_PREFIX: &str = "TOKEN";
+const ONE_TERM_PREFIX: &str = "term-";
 
 /// Tokens are numbered 1, 2, 3… as they are issued. No number is used twice.
 pub type TokenSerial = u64;
@@ -30,6 +31,19 @@ pub fn token_id(serial: TokenSerial) -> String {
 pub fn token_serial(id: &str) -> Option<TokenSerial> {
     let digits = id.strip_prefix(ID_PREFIX).filter(|digits| digits.len() >= 15)?;
     digits.parse().ok()
+}
+
+impl Secret {
+    /// A key that, from level 12, signs tokens only until the next election. Earlier releases made keys that
+    /// sign for good, and their logs must replay so.
+    pub fn for_one_term(random_text: &str) -> Secret {
+        Secret(format!("{ONE_TERM_PREFIX}{random_text}"))
+    }
+
+    /// Whether it is [such a key](Secret::for_one_term).
+    pub fn is_for_one_term(&self) -> bool {
+        self.0.starts_with(ONE_TERM_PREFIX)
+    }
 }
 
 /// What a token allows, and until when.

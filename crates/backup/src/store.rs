@@ -109,7 +109,7 @@ impl Store {
             &headers,
             Condition::Always,
         );
-        put.await.with_context(|| format!("cannot write {}{name}", self.place()))
+        put.await.map(drop).with_context(|| format!("cannot write {}{name}", self.place()))
     }
 
     pub(crate) async fn delete(&self, name: &str) -> Result<()> {

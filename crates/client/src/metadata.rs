@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::objects::{conditional, describe};
 use crate::request::{Request, Route};
-use crate::{Client, Condition, Download, Error, Info, Payload, Result, Upload};
+use crate::{Client, Condition, Download, Error, Info, Payload, Result, Upload, Written};
 
 const STANDARD: [&str; 7] = [
     "cache-control",
@@ -167,14 +167,18 @@ impl<R: Route> Client<R> {
         (value, md5): (Payload, [u8; 16]),
         metadata: &Metadata,
         condition: Condition,
-    ) -> Result<()> {
+    ) -> Result<Written> {
         let request = metadata
             .add_to(Request::object(Method::PUT, bucket, key)?)
             .header_if("content-md5", Some(base64_simd::STANDARD.encode_to_string(md5)));
         let answer = self.route.exchange(&conditional(request.payload(value), condition)).await?;
         match answer.etag().is_empty() {
             true => Err(Error::malformed("it has no ETag, so it is not from an S3 store")),
-            false => Ok(()),
+            false => Ok(Written {
+                position: answer.position(),
+                etag: answer.etag(),
+                version_id: answer.version_id(),
+            }),
         }
     }
 

@@ -1,5 +1,6 @@
 //! Who may read what, during a restore and after it, when a bucket's name or its access has changed hands.
 
+use futures::future::join_all;
 use shardwright_api::Versioning;
 use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, SingleClient};
 
@@ -9,7 +10,8 @@ use super::stalled::Stalled;
 use super::whole::source_and_store;
 use super::{ok, refused};
 use crate::harness::backup::empty_cluster;
-use crate::harness::{BUCKET, Cluster, expect_failure};
+use crate::harness::{BUCKET, Cluster, Request};
+use crate::mirror::proxy::refusing;
 use crate::mirror::{assert_holds, put, recover};
 
 async fn pass_on(cluster: &Cluster) {
@@ -224,50 +226,75 @@ async fn a_token_that_old_disks_have_forgotten_ends_with_its_bucket() {
     let first = first.unwrap();
     pass_on(&source).await;
     put(&source, "key", "second").await;
-    issue(&source).await;
-    let verdict = match statuses(&source, &first).await {
-        [403, 403] => Ok(()),
-        got => Err(anyhow::anyhow!("the first owner gets {got:?}")),
-    };
-    expect_failure("forgotten-token-outlives-its-bucket", "gets [403, 200]", verdict);
-    let report = ok(&source, &store, "restore --keep").await;
     assert_eq!(statuses(&source, &first).await, [403; 2]);
-    assert!(report.contains("is revoked too"), "{report}");
+    let second = issue(&source).await;
+    assert_eq!(first[1].id, second[1].id);
+    assert_eq!(statuses(&source, &first).await, [403; 2]);
+    let report = ok(&source, &store, "restore --keep").await;
+    assert!(report.contains(&first[1].id), "{report}");
+    assert_eq!(statuses(&source, &first).await, [403; 2]);
+    assert_eq!(statuses(&source, &second).await, [200; 2]);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_version_from_while_a_bucket_was_closed_is_not_public_on_the_way() {
     let (mut source, store) = source_and_store(Versioning::Enabled).await;
     open(&source).await;
+    put(&source, "shown", "value").await;
     lose(&mut source, &store, async |it| {
-        it.client().close_bucket(BUCKET).await.unwrap();
-        put(it, "secret", "value").await;
-        it.client().delete(BUCKET, "secret").await.unwrap();
+        let client = it.client();
+        client.close_bucket(BUCKET).await.unwrap();
+        put(it, "secret since", "value").await;
+        let upload =
+            client.begin_upload_with_metadata(BUCKET, "split", &<_>::default()).await.unwrap();
+        let part = client.put_part(&upload, 1, "value").await.unwrap();
+        client.complete_upload(&upload, &[part], <_>::default()).await.unwrap();
+        for key in ["secret", "split"] {
+            client.delete(BUCKET, key).await.unwrap();
+        }
         open(it).await;
     })
     .await;
-    let restore =
-        Stalled::by_source((&source, &store), "restore", &format!("DELETE /{BUCKET}")).await;
-    let verdict = match public(&source, "secret").await {
-        200 => Err(anyhow::anyhow!("anybody reads it")),
-        _ => Ok(()),
+    let seen = async || {
+        join_all(["secret", "split", "shown", "since"].map(|it| public(&source, it))).await
     };
-    restore.finish().await;
-    assert_eq!(public(&source, "secret").await, 404);
-    expect_failure("restore-shows-old-versions", "anybody reads it", verdict);
+    let proxy = refusing(&source, 403, |head| head.starts_with("DELETE")).await;
+    refused(&source, &store, &format!("restore --endpoints {proxy}")).await;
+    assert_eq!(seen().await, [503, 503, 200, 200]);
+    for (prefix, status) in [("se", 503), ("sh", 200)] {
+        let list = format!("http://{}/{BUCKET}?prefix={prefix}", source.endpoint(0));
+        assert_eq!(Request::get(&list).signed(&source.credentials()).send().await.0, status);
+    }
+    ok(&source, &store, "restore").await;
+    assert_eq!(seen().await, [404, 404, 200, 200]);
 }
 
 #[tokio::test]
 async fn the_clusters_token_outlasts_the_heads_revocation_of_another_with_its_number() {
-    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
-    put(&source, "key", "value").await;
-    issue(&source).await;
-    lose(&mut source, &store, async |it| revoke(it, &issue(it).await).await).await;
-    let own = issue(&source).await;
-    ok(&source, &store, "restore --keep").await;
-    let verdict = match statuses(&source, &own).await {
-        [200, 200] => Ok(()),
-        got => Err(anyhow::anyhow!("it gets {got:?}")),
-    };
-    expect_failure("restore-revokes-a-namesake-token", "gets [200, 403]", verdict);
+    for is_revoked in [true, false] {
+        let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+        put(&source, "key", "value").await;
+        let (shared, mut lost) = (issue(&source).await, Vec::new());
+        lose(&mut source, &store, async |it| {
+            lost = vec![issue(it).await, issue(it).await];
+            if is_revoked {
+                revoke(it, &lost[0]).await;
+            }
+        })
+        .await;
+        let own = issue(&source).await;
+        assert_eq!(own[1].id, lost[0][1].id);
+        let listed = async || {
+            let all = source.client().credentials().await.unwrap();
+            all.into_iter().find(|it| it.id == own[1].id)
+        };
+        let before = listed().await;
+        let report = ok(&source, &store, "restore --keep").await;
+        assert_eq!(listed().await, before);
+        assert_eq!(report.contains(&own[1].id), !is_revoked, "{report}");
+        for working in [&shared, &own, &lost[1]] {
+            assert_eq!(statuses(&source, working).await, [200; 2]);
+        }
+        assert_eq!(statuses(&source, &lost[0]).await[1], 403);
+    }
 }

@@ -161,7 +161,7 @@ pub async fn restore(
     };
     let restored = attempt::within(client, async |attempt| {
         let writer = Writer {
-            client: client.within_restore(Fence { attempt, seen: None }),
+            client: client.within_restore(Fence { attempt, seen: None, is_old: false }),
             attempt,
             store: store.clone(),
             turns: Semaphore::new(options.parallel),

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, future, stream};
 use shardwright_api::{AttemptId, Digest, Fence, Key, Position, Span, TAGS_HEADER, Version};
-use shardwright_client::{Client, Condition, Error, Metadata, Part, Payload, Upload};
+use shardwright_client::{Client, Condition, Error, Metadata, Part, Payload, Upload, Written};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::Semaphore;
 
@@ -37,18 +37,28 @@ pub type Damaged = Vec<(Slot, String)>;
 pub struct Guard {
     condition: Condition,
     seen: Option<Digest>,
+    is_old: bool,
 }
 
 impl Guard {
     /// Just this write, with the tags that it had. Another may have the same ETag.
     pub fn unchanged(held: &Version, relation: &Relation) -> Guard {
-        Guard { condition: Condition::Matches(held.etag.clone()), seen: Some(relation.state(held)) }
+        Guard {
+            condition: Condition::Matches(held.etag.clone()),
+            seen: Some(relation.state(held)),
+            is_old: false,
+        }
+    }
+
+    /// For a version, which `is_old` if another is to follow.
+    pub fn of_version(condition: Condition, is_old: bool) -> Guard {
+        Guard { condition, seen: None, is_old }
     }
 }
 
 impl From<Condition> for Guard {
     fn from(condition: Condition) -> Guard {
-        Guard { condition, seen: None }
+        Guard::of_version(condition, false)
     }
 }
 
@@ -161,11 +171,10 @@ impl Writer {
                 return Ok(self.client.place(version.position.0, value, headers).await?);
             };
             let Some(tags) = headers.get(TAGS_HEADER).filter(|it| it.len() > MOST_TAG_BYTES) else {
-                return self.put(key, (entry, headers), source, guard).await;
+                return self.put(key, (entry, headers), source, guard).await.map(drop);
             };
-            self.put(key, (entry, &headers.without_tags()), source, guard).await?;
-            let put = self.client.head(&key.bucket, &key.key).await?;
-            let id = put.filter(|it| it.etag == version.etag).context(OVERTAKEN)?.version_id;
+            let id =
+                self.put(key, (entry, &headers.without_tags()), source, guard).await?.version_id;
             let id = id.as_deref().unwrap_or("null");
             Ok(self.client.set_tags(&key.bucket, &key.key, id, tags).await.map(drop)?)
         });
@@ -178,9 +187,10 @@ impl Writer {
         Key { bucket, key }: &Key,
         (Entry { version, .. }, headers): (&Entry, &Metadata),
         mut source: Source,
-        guard: &Guard,
-    ) -> Result<()> {
-        let (client, condition) = (self.having_seen(guard.seen), guard.condition.clone());
+        &Guard { ref condition, seen, is_old }: &Guard,
+    ) -> Result<Written> {
+        let fence = Fence { attempt: self.attempt, seen, is_old };
+        let (client, condition) = (self.client.within_restore(fence), condition.clone());
         if version.parts.is_empty() {
             let value = (source.take(version.size).await?, version.etag.parse::<Digest>()?.0);
             return unless_overtaken(
@@ -194,7 +204,7 @@ impl Writer {
             let written =
                 unless_overtaken(client.complete_upload(&upload, &parts, condition).await)?;
             ensure!(written.etag == version.etag, "it has got another ETag than it had");
-            Ok(())
+            Ok(written)
         };
         let completed = completed.await;
         if completed.is_err() {
@@ -226,7 +236,7 @@ impl Writer {
 
     /// A client whose write takes effect only on a version in this [state](Relation::state).
     pub fn having_seen(&self, seen: Option<Digest>) -> Client {
-        self.client.within_restore(Fence { attempt: self.attempt, seen })
+        self.client.within_restore(Fence { attempt: self.attempt, seen, is_old: false })
     }
 
     /// A value that is damaged, or that the cluster will not take, stops no other.
@@ -280,7 +290,7 @@ impl Writer {
     }
 
     pub async fn delete_all(&self, deletes: &[(Key, Guard)]) -> Result<()> {
-        let delete = async |(key, Guard { condition, seen }): &(Key, Guard)| {
+        let delete = async |(key, Guard { condition, seen, .. }): &(Key, Guard)| {
             let deleted = match self
                 .having_seen(*seen)
                 .delete_if(&key.bucket, &key.key, condition.clone())

@@ -11,7 +11,7 @@ use shardwright_client::Condition;
 use super::archive::{Archive, Stack, Step};
 use super::history::Relation;
 use super::locks::unless_locked;
-use super::values::{Damaged, Writer, unless_overtaken};
+use super::values::{Damaged, Guard, Writer, unless_overtaken};
 use crate::format::Slot;
 
 impl Writer {
@@ -70,7 +70,10 @@ impl Writer {
                     Some(Step::Add(at)) if !stack.head[at].version.is_marker() => {
                         writes.push((
                             stack.head[at].clone(),
-                            unchanged.unwrap_or(Condition::Absent).into(),
+                            Guard::of_version(
+                                unchanged.unwrap_or(Condition::Absent),
+                                !stack.steps.is_empty(),
+                            ),
                         ));
                         Some(stack.head[at].version.etag.clone())
                     }

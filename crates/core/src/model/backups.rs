@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `Ba` 0 | the last [`Attempt`] at a restore |
 //! | `Bf` a value's position | its [`Former`] tags and locks that snapshots have, oldest first |
+//! | `Bi` 0, its key's row | the position of an *interim* value: an old version that a restore has yet to cover |
 //! | `Bk` when it was made, id | nothing: an access key that has been revoked |
 //! | `Bo` 0, bucket | its [`BucketMark`] |
 //! | `Bp` serial number | a [`Point`] |
@@ -146,6 +147,7 @@ impl Backups {
 pub(crate) enum Table {
     Attempt = b'a',
     Former = b'f',
+    Interim = b'i',
     RevokedKeys = b'k',
     BucketMarks = b'o',
     Points = b'p',
@@ -163,6 +165,10 @@ impl Table {
     pub(crate) fn end(self) -> Vec<u8> {
         vec![b'B', self as u8 + 1]
     }
+}
+
+pub(crate) fn interim(key: &Key) -> Vec<u8> {
+    [Table::Interim.key(0), super::rows::object(key)].concat()
 }
 
 pub(crate) fn revoked_key(key: &KeyIdentity) -> Vec<u8> {

@@ -39,6 +39,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'B' => match (name.first()?, name.len().checked_sub(1 + size_of::<u64>())?) {
             (b'a', 0) => exactly::<Attempt>(row),
             (b'f', 0) => exactly::<Vec<Former>>(row),
+            (b'i', 1..) => exactly::<u64>(row),
             (b'k', _) => exactly::<()>(row),
             (b'o', 1..) => exactly::<BucketMark>(row),
             (b'p', 0) => exactly::<Point>(row),

@@ -46,7 +46,11 @@ impl State {
                     continue 'scans;
                 }
                 last = Some(key.clone());
-                page.objects.push((key, rows::info_in(&row)?));
+                let info = rows::info_in(&row)?;
+                if self.is_interim(bucket, &key, info.position)? {
+                    return Ok(Err(Refusal::Restoring));
+                }
+                page.objects.push((key, info));
             }
             break;
         }

@@ -4,10 +4,11 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use shardwright_api::{
-    BucketUsage, History, Line, LogRequest, Mark, Name, Op, Position, Refusal, Stamp,
+    BucketUsage, History, Key, Line, LogRequest, Mark, Name, Op, Position, Refusal, Stamp,
     TOKENS_PER_PAGE, TokenRecord, TokenSerial, VersionId, Writer,
 };
 
+use crate::model::backups::interim;
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::{IndexError, Result, Row, View};
 use crate::model::meta::ClusterMeta;
@@ -46,7 +47,12 @@ impl State {
             {
                 Ok(Err(Refusal::InDoubt))
             }
-            Name::Key(key) => Ok(self.get(&rows::object(key))?.ok_or(Refusal::NoSuchKey)),
+            Name::Key(key) => Ok(match self.get(&rows::object(key))? {
+                Some(it) if self.is_interim(&key.bucket, &key.key, it.info.position)? => {
+                    Err(Refusal::Restoring)
+                }
+                found => found.ok_or(Refusal::NoSuchKey),
+            }),
             Name::Versioned { key, id } => self.value_by_id(key, *id),
             Name::Position(position) => self.value_at(*position),
             Name::Version { key, position } => {
@@ -54,6 +60,15 @@ impl State {
             }
             Name::Part { .. } => Ok(self.get(&rows::value(name))?.ok_or(Refusal::Gone)),
         }
+    }
+
+    /// Whether a key's latest version is an old one, which an unfinished restore has yet to cover.
+    pub(super) fn is_interim(&self, bucket: &str, key: &str, latest: Position) -> Result<bool> {
+        if self.meta.backups.restoring.is_none() || latest < self.meta.backups.skipped.end {
+            return Ok(false);
+        }
+        let row = self.view.get(&interim(&Key { bucket: bucket.into(), key: key.into() }))?;
+        Ok(row.as_deref().map(rows::decode).transpose()? == Some(latest.0))
     }
 
     fn value_at(&self, position: Position) -> Answer<Value> {

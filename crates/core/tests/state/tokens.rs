@@ -137,6 +137,38 @@ fn the_signing_key_is_replaced_only_once_every_token_is_revoked() {
 }
 
 #[test]
+fn from_level_12_each_leader_has_its_own_signing_key_and_idle_ones_do_not_pile_up() {
+    for level in [Format::V11, Format::V12] {
+        let mut story = Story::at(level);
+        let key =
+            |story: &Story, serial| story.state.meta.catalog.keyring.token_key_for(serial).cloned();
+        issue(&mut story, 1, None);
+        story.apply(Record::Lead(0));
+        let earlier = key(&story, 1).unwrap();
+        assert_eq!(key(&story, 2).unwrap(), earlier, "an earlier release's log replays as it ran");
+        let offered = |serial: u64| Secret::for_one_term(&serial.to_string());
+        for serial in 2..300 {
+            let expires_ms = (serial % 50 != 0).then_some(serial);
+            let Change::IssueToken { token, .. } = new_token(serial, expires_ms) else {
+                unreachable!()
+            };
+            change(&mut story, Change::IssueToken { token, signing_key: offered(serial) }).unwrap();
+            story.apply(Record::Lead(serial));
+            assert_eq!(key(&story, serial + 1).is_none(), level == Format::V12);
+            assert!(story.state.meta.catalog.keyring.earlier_token_keys.len() <= 64);
+        }
+        assert_eq!(listed(&story), [1, 50, 100, 150, 200, 250, 299]);
+        for serial in listed(&story) {
+            let has_own = level == Format::V12 && serial > 1;
+            assert_eq!(
+                key(&story, serial),
+                Some(if has_own { offered(serial) } else { earlier.clone() })
+            );
+        }
+    }
+}
+
+#[test]
 fn a_token_that_a_fast_clock_had_forgotten_can_still_be_revoked() {
     let mut story = Story::new();
     let forgotten = issue(&mut story, 1, Some(100));

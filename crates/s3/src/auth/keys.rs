@@ -132,12 +132,12 @@ async fn issue_token(
     let terms = Terms { grant, class, expires_ms };
     let record =
         TokenRecord { label, created_ms, issuer: author.id().into(), terms: terms.clone() };
-    let offered_key = Secret(random_text(SECRET_CHARACTERS));
+    let offered_key = Secret::for_one_term(&random_text(SECRET_CHARACTERS));
     let serial = service.issue_token(author, record, offered_key).await?;
     // The signing key is absent only if every token, including this one, has been revoked
     // meanwhile.
     let keyring = service.keyring().keyring;
-    let key = keyring.token_key.as_ref().ok_or(Refusal::NoSuchCredential)?;
+    let key = keyring.token_key_for(serial).ok_or(Refusal::NoSuchCredential)?;
     Ok(IssuedCredential { id: token_id(serial), secret: Secret(token::sign(serial, &terms, key)) })
 }
 

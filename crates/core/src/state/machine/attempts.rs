@@ -4,11 +4,13 @@
 //! attempt's take effect. So once a run has ended, or another has begun, nothing that it sent can land,
 //! however long that was on its way.
 
-use shardwright_api::{AttemptId, Command, Digest, Fence, Info, Key, Refusal, RestoredRun, Step};
+use shardwright_api::{
+    AttemptId, Command, Digest, Fence, Info, Key, Op, Refusal, RestoredRun, Step,
+};
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
-use crate::model::backups::{Attempt, BucketMark, Table};
+use crate::model::backups::{Attempt, BucketMark, Table, interim};
 use crate::model::index::Result;
 use crate::model::rows;
 use crate::model::stored::Format;
@@ -81,14 +83,14 @@ impl Machine {
     /// Applies a restore's write.
     pub(super) fn apply_within(
         &mut self,
-        Fence { attempt: id, seen }: Fence,
+        Fence { attempt: id, seen, is_old }: Fence,
         command: Command,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         incoming.is_restored = true;
         // What a recovery replays has passed the fence once.
         if incoming.replayed_under.is_some() {
-            return self.apply_command(command, incoming);
+            return self.apply_restored(command, is_old, incoming);
         }
         let Some((mut attempt, head)) = self.attempt(id)?.zip(self.meta.backups.restoring) else {
             return Ok(Verdict::Refused(Refusal::ConditionFailed));
@@ -99,7 +101,7 @@ impl Machine {
             Some(Step::Part { .. }) | None => (None, None),
             Some(last) => (None, last.upload()),
         };
-        let verdict = self.apply_command(command, incoming)?;
+        let verdict = self.apply_restored(command, is_old, incoming)?;
         match (&verdict, begun, ended) {
             (&Verdict::Created(upload), Some(key), _) => {
                 self.buffer.put(Table::RestoreUploads.key(upload), &(key, upload))
@@ -114,6 +116,25 @@ impl Machine {
             let run = RestoredRun { positions: attempt.run.clone(), head };
             self.buffer.put(Table::RestoredRuns.key(start.0), &run);
             self.buffer.put(Attempt::row(), &attempt);
+        }
+        Ok(verdict)
+    }
+
+    /// A version can only be added on top. So an old one is noted, and nobody is given it as its key's value.
+    fn apply_restored(
+        &mut self,
+        command: Command,
+        is_old: bool,
+        incoming: &mut Incoming,
+    ) -> Result<Verdict> {
+        let verdict = self.apply_command(command, incoming)?;
+        if let Verdict::New(Op::Put { key, .. } | Op::Delete { key }) = &verdict {
+            let row = interim(key);
+            if is_old {
+                self.buffer.put(row, &(self.meta.position + 1).0);
+            } else if self.buffer.get::<u64>(&row)?.is_some() {
+                self.buffer.remove(row);
+            }
         }
         Ok(verdict)
     }

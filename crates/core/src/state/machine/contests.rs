@@ -19,7 +19,8 @@ impl Machine {
             Grantee::Key(_)
             | Grantee::Unlimited(_)
             | Grantee::Restore(..)
-            | Grantee::RestoreOver(_) => return None,
+            | Grantee::RestoreOver(_)
+            | Grantee::RestoreOld(..) => return None,
             Grantee::Token(serial) => (*serial, Content::Unknown),
             Grantee::Encoder(serial, content) => (*serial, **content),
         };

@@ -290,7 +290,7 @@ impl Machine {
             }
             Record::Expire(expiry) => self.expire(expiry)?,
             Record::Abandon(id, renewed_at) => self.abandon_snapshot(id, renewed_at),
-            Record::Lead(_) => {}
+            Record::Lead(_) => self.end_term_of_token_key()?,
             Record::Ceiling(ceiling) => self.change_doubts(|doubts| doubts.add(ceiling))?,
             Record::Found(level) => _ = self.raise(level)?,
             Record::HandOver(named_at) => self.hand_over(named_at),

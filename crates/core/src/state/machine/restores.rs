@@ -266,9 +266,7 @@ impl Machine {
                 let previous = std::mem::replace(&mut self.meta.tokens.last_serial, last);
                 let all = self.has_suspensions().then_some(0..u64::MAX);
                 let keyring = self.keyring();
-                keyring
-                    .earlier_token_keys
-                    .extend(keyring.token_key.take().map(|it| (previous, it)));
+                keyring.close_token_key(previous);
                 keyring.earlier_token_keys.pop_if(|(_, earlier)| *earlier == secret);
                 keyring.earlier_token_keys.push((last, secret));
                 let suspended = access.suspended.tokens.iter().chain(all);

@@ -39,9 +39,7 @@ impl Machine {
             }
         }
         // The lost history may have dropped the signing key because it had leaked.
-        if let Some(key) = keyring.token_key.take() {
-            keyring.earlier_token_keys.push((last_token, key));
-        }
+        keyring.close_token_key(last_token);
         keyring.suspended.tokens.insert(0..last_token + 1);
     }
 

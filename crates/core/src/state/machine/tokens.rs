@@ -3,6 +3,10 @@
 //! A token is a row of the index, so issuing one leaves the catalog alone and is not sent to every
 //! server. Revoking one adds its serial number to the catalog's revoked ranges. To keep those few,
 //! two ranges are joined as soon as the last row between them is removed.
+//!
+//! Voters that have all gone back to old disks give out the lost history's numbers again, and cannot know it.
+//! But they must elect a leader first. So each leader's tokens have a signing key of their own, and no token
+//! of one history passes for one of another.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,9 +24,11 @@ use crate::state::read::Answer;
 const FORGOTTEN_PER_ISSUE: usize = 16;
 /// Revoking one token by itself is taken to cost as much as reading this many.
 const ROWS_PER_REVOCATION: u64 = 100;
+/// Beyond this many signing keys, those that have no token left are dropped.
+const IDLE_KEYS: usize = 64;
 
 impl Machine {
-    /// Gives a token the next serial number. `signing_key` is used only if the cluster has none.
+    /// Gives a token the next serial number. `signing_key` is used only if this term has none.
     pub(super) fn issue_token(&mut self, token: &TokenRecord, signing_key: &Secret) -> Answer<()> {
         let passed_ms = self.meta.passed_ms;
         let now_ms = if self.is_batch_timed { passed_ms } else { token.created_ms };
@@ -31,12 +37,40 @@ impl Machine {
         if tokens.count >= MAX_TOKENS {
             return Ok(Err(Refusal::TooManyCredentials));
         }
+        let previous = tokens.last_serial;
         tokens.last_serial += 1;
-        self.add_token(self.meta.tokens.last_serial, token);
+        self.add_token(previous + 1, token);
+        let held = self.meta.catalog.keyring.token_key.as_ref();
+        if self.ends_with_term(signing_key) && held.is_some_and(|it| !self.ends_with_term(it)) {
+            self.keyring().close_token_key(previous);
+        }
         if self.meta.catalog.keyring.token_key.is_none() {
             self.keyring().token_key = Some(signing_key.clone());
         }
         Ok(Ok(()))
+    }
+
+    fn ends_with_term(&self, key: &Secret) -> bool {
+        self.meta.format >= Format::V12 && key.is_for_one_term()
+    }
+
+    /// Limits the last leader's signing key to the tokens that this history knows of.
+    pub(super) fn end_term_of_token_key(&mut self) -> Result<()> {
+        if !self.meta.catalog.keyring.token_key.as_ref().is_some_and(|it| self.ends_with_term(it)) {
+            return Ok(());
+        }
+        let last = self.meta.tokens.last_serial;
+        self.keyring().close_token_key(last);
+        if self.meta.catalog.keyring.earlier_token_keys.len() > IDLE_KEYS {
+            let mut first = 1;
+            for (last, key) in std::mem::take(&mut self.keyring().earlier_token_keys) {
+                if self.has_token_in(first..last + 1)? {
+                    self.keyring().earlier_token_keys.push((last, key));
+                }
+                first = last + 1;
+            }
+        }
+        Ok(())
     }
 
     /// Revokes a token, even if it has no row. Earlier builds removed rows as expired by one
