@@ -13,3 +13,5 @@ Processor time did not change measurably. The p99 of reads of 4 MiB rose from 30
 | `f5d59128` | 60.9 | 24.6 | 63.5 | 38.4 | 37.0 |
 | `6bfd556f` | 60.2 | 23.8 | 69.1 | 29.8 | 37.5 |
 | `f5d59128` | 62.7 | 25.0 | 67.1 | 33.5 | 38.1 |
+
+The same runs on the later `f3fa5ede` took 37.1, 35.7 and 40.1 CPU s for each GB, in turn with 39.6, 35.9 and 34.6 for `6bfd556f`. That is no clear difference either.

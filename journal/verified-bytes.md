@@ -57,7 +57,7 @@ That run had spoiled one share of a move. Since a holder may also crash with suc
 
 ## Choosing among candidates
 
-The hash is checked where bytes are chosen or moved, and not on an ordinary read, for which the CRC is enough. It costs each voter 17 bytes an extent.
+The hash is checked where bytes are chosen or moved. We took the CRC to be enough for an ordinary read, [until a tester showed otherwise](bug-share-with-same-crc-is-served.md). It costs each voter 17 bytes an extent.
 
 A holder that replaces a share must verify a whole pack. A hash in the pack's row would take a second pass over every joined pack, and 16 more bytes in each planner's memory for every pack.
 Hashes in the table of contents would not help old packs. So a candidate for a pack is judged by its live values, through the index. It may be wrong in dead bytes, but it agrees with K stored shares, and nobody reads those bytes.

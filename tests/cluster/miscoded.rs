@@ -84,8 +84,7 @@ async fn a_part_that_is_copied_from_a_miscoded_share_is_right_and_the_share_is_r
     is_replaced(&mut cluster, holder, "source", &value).await;
 }
 
-#[tokio::test]
-async fn a_share_that_is_changed_without_changing_its_crc_is_read_around() {
+async fn with_a_wrong_share_of_the_same_crc() -> (Cluster, Bytes) {
     const POLYNOMIAL: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
     let mut cluster = Cluster::uncached(3).await;
     let change = |block: &mut [u8]| block.iter_mut().zip(POLYNOMIAL).for_each(|(it, by)| *it ^= by);
@@ -94,7 +93,22 @@ async fn a_share_that_is_changed_without_changing_its_crc_is_read_around() {
     cluster.kill(&all);
     cluster.start(&all);
     cluster.recovered().await;
-    let read = cluster.client().get(BUCKET, "key").await.unwrap().unwrap();
-    let verdict = (read.bytes == value).then_some(()).context("wrong bytes");
+    (cluster, value)
+}
+
+#[tokio::test]
+async fn a_share_that_is_changed_without_changing_its_crc_is_read_around() {
+    let (cluster, value) = with_a_wrong_share_of_the_same_crc().await;
+    for id in cluster.all() {
+        let read = cluster.client_of(&[id]).get(BUCKET, "key").await.unwrap().unwrap();
+        assert!(read.bytes == value, "server {id} gave wrong bytes");
+    }
+}
+
+#[tokio::test]
+async fn a_range_of_a_share_that_is_changed_without_changing_its_crc_is_read_around() {
+    let (cluster, value) = with_a_wrong_share_of_the_same_crc().await;
+    let read = cluster.client().get_range(BUCKET, "key", Span::From { first: 0, last: Some(99) }).await.unwrap().unwrap();
+    let verdict = (read.bytes == value[..=99]).then_some(()).context("wrong bytes");
     expect_failure("share-with-same-crc-is-served", "wrong bytes", verdict);
 }

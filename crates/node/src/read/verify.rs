@@ -4,7 +4,8 @@
 //! checksum of the bytes before coding, but only one for each extent. So the first read of a short
 //! range asks the extent's holders for the checksums of their pieces, in steps of 32 KiB. If those
 //! add up to the extent's checksum, they are remembered, and check any run of steps. If they do not,
-//! or a holder does not answer, they are computed from the whole extent.
+//! or a holder does not answer, they are computed from the whole extent. Whenever a whole extent is
+//! fetched, its hash is checked too.
 
 use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
@@ -112,10 +113,22 @@ impl Reader {
             Some(bytes) => vec![bytes],
             None => self.fetch_stripes(extent, range.clone(), rank).await?,
         };
-        if extend_checksum(before, checksum_of(&pieces), range.len() as u32) == after {
+        if extend_checksum(before, checksum_of(&pieces), range.len() as u32) == after
+            && (range.len() < extent.len as usize || self.has_hash(extent, &pieces).await)
+        {
             return Some(pieces);
         }
         Some(vec![copy_of(&[self.search_shares(extent, lane_of(rank)).await?], range)])
+    }
+
+    /// Whether all of an extent's bytes have its hash, if it has one.
+    async fn has_hash(&self, extent: &Extent, pieces: &[Bytes]) -> bool {
+        let Some(expected) = extent.hash else { return true };
+        let pieces = pieces.to_vec();
+        let hash = move || {
+            pieces.iter().fold(&mut blake3::Hasher::new(), |it, piece| it.update(piece)).finalize()
+        };
+        expected == self.compute(extent.len, hash).await.into()
     }
 
     /// Readers that want the same extent's prefixes at the same time share one fetch.
