@@ -572,6 +572,7 @@ the README's [known issues](../README.md#known-issues).
 - [An old copy of a drive is written to](bug-old-copy-of-drive-is-written.md)
 - [A wrong share that keeps its CRC-32C is served](bug-share-with-same-crc-is-served.md)
 - [More servers are marked slow than the limit allows](bug-too-many-servers-are-slow.md)
+- [Some copies of a write got another answer than the first](bug-copies-get-other-answers.md)
 
 ### Security, and clients that harm others
 

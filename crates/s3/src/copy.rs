@@ -103,7 +103,6 @@ impl Copy {
             return Err(from_service(Refusal::TokenNamesVersion.into()));
         }
         let (source, key) = (source.lasting(&download.info), self.target.clone());
-        let before = version::Before::write(&*service);
         let mut headers = HeaderMap::new();
         version::announce(&download.info, version::SOURCE_ID, &mut headers);
         let lock = lock::asked_by(&*service, request)?;
@@ -122,7 +121,7 @@ impl Copy {
         reply.headers_mut().extend(headers);
         tags::attach(tags, &mut reply);
         match receipt {
-            Some(receipt) => before.written(&*service, (&key, receipt), reply).await,
+            Some(receipt) => version::written(&*service, (&key, receipt), reply).await,
             None => Ok(reply),
         }
     }

@@ -5,7 +5,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Error, Info, Key, Line, ListRequest, LogRequest, Name, Op, Position, Receipt, Refusal,
-    SETTLING_LEVEL, Service, VersionId, Versioning, VersionsRequest,
+    Service, VersionId, Versioning, VersionsRequest,
 };
 
 use crate::query::Query;
@@ -30,45 +30,29 @@ pub fn of_bucket(service: &dyn Service, bucket: &str) -> Versioning {
     service.bucket(bucket).map_or(Versioning::Off, |config| config.versioning)
 }
 
-/// A write that is about to be made. From level 12 on, its receipt has its version's id. Before that an
-/// outcome is only a position, and the version must be looked up.
-pub struct Before {
-    has_receipt: bool,
+/// The id of the value or the marker that a write has added. If it was first made before level 12, its
+/// receipt is only a position, and the version must be looked up.
+pub async fn id_in(
+    service: &dyn Service,
+    (key, receipt): (&Key, Receipt),
+    is_delete: bool,
+) -> S3Result<Option<VersionId>> {
+    if receipt.version.is_some() || of_bucket(service, &key.bucket) == Versioning::Off {
+        return Ok(receipt.version);
+    }
+    Box::pin(look_up(service, key, receipt.position, is_delete)).await.map_err(unknown)
 }
 
-impl Before {
-    pub fn write(service: &dyn Service) -> Before {
-        Before { has_receipt: service.level() >= SETTLING_LEVEL }
+/// Tells which position and which id a new object has been given.
+pub async fn written(
+    service: &dyn Service,
+    (key, receipt): (&Key, Receipt),
+    mut reply: Reply,
+) -> S3Result<Reply> {
+    if let Some(id @ VersionId::Value(_)) = id_in(service, (key, receipt), false).await? {
+        reply.headers_mut().insert(ID, reply::text(id.to_string()));
     }
-
-    /// The id of the value or the marker that the write has added.
-    pub async fn id_in(
-        &self,
-        service: &dyn Service,
-        (key, receipt): (&Key, Receipt),
-        is_delete: bool,
-    ) -> S3Result<Option<VersionId>> {
-        if self.has_receipt
-            || receipt.version.is_some()
-            || of_bucket(service, &key.bucket) == Versioning::Off
-        {
-            return Ok(receipt.version);
-        }
-        Box::pin(look_up(service, key, receipt.position, is_delete)).await.map_err(unknown)
-    }
-
-    /// Tells which position and which id a new object has been given.
-    pub async fn written(
-        &self,
-        service: &dyn Service,
-        (key, receipt): (&Key, Receipt),
-        mut reply: Reply,
-    ) -> S3Result<Reply> {
-        if let Some(id @ VersionId::Value(_)) = self.id_in(service, (key, receipt), false).await? {
-            reply.headers_mut().insert(ID, reply::text(id.to_string()));
-        }
-        Ok(reply::at(receipt.position, reply))
-    }
+    Ok(reply::at(receipt.position, reply))
 }
 
 /// The id of the version that was written at this position, if the key still has it.

@@ -240,6 +240,17 @@ impl Admin {
         Ok(self.writer.order(service, command, send).await?.position)
     }
 
+    /// As [`Writer::refuse_unless_made`], for a change to a bucket.
+    pub async fn refuse_unless_made(
+        &self,
+        service: &dyn Service,
+        bucket: String,
+        refusal: Refusal,
+    ) -> Result<()> {
+        let key = Key { bucket, key: String::new() };
+        self.writer.refuse_unless_made(service, key, refusal).await.map(drop)
+    }
+
     pub async fn change(self, service: &dyn Service, change: Change) -> Result<()> {
         let change = match &self.writer.once {
             Some(once) => {

@@ -7,6 +7,12 @@ use shardwright_client::Versioning;
 use super::{ask, bearer, new_id, ok, run, tagging};
 use crate::harness::{BUCKET, Clocks, Cluster, Request, SHARES, Shim, colliding, eventually};
 
+fn one_part(etag: &str) -> String {
+    format!(
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>"
+    )
+}
+
 #[tokio::test]
 async fn a_late_copy_of_any_kind_of_write_gets_the_first_answer_and_undoes_nothing() {
     let cluster = &Cluster::new(1).await;
@@ -84,10 +90,7 @@ async fn a_copy_tells_the_first_version_id_although_the_version_and_its_versioni
     let client = cluster.client();
     for then in [Versioning::Enabled, Versioning::Suspended, Versioning::Enabled] {
         let upload = client.begin_upload(BUCKET, "c", None).await.unwrap();
-        let etag = client.put_part(&upload, 1, "part").await.unwrap().etag;
-        let parts = format!(
-            "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{etag}</ETag></Part></CompleteMultipartUpload>"
-        );
+        let parts = one_part(&client.put_part(&upload, 1, "part").await.unwrap().etag);
         let (id, complete) = (new_id(), format!("POST B/c?uploadId={}", upload.upload_id));
         let write = async || {
             [
@@ -105,6 +108,52 @@ async fn a_copy_tells_the_first_version_id_although_the_version_and_its_versioni
             assert_eq!(copy.gist().1, first.gist().1);
         }
     }
+}
+
+#[tokio::test]
+async fn a_copy_of_a_conditional_change_of_rules_gets_the_first_answer() {
+    let (cluster, line) = (&Cluster::new(1).await, "PUT B?lifecycle");
+    let rules = "<LifecycleConfiguration><Rule><Status>Enabled</Status><Filter/>\
+                 <Expiration><Days>9</Days></Expiration></Rule></LifecycleConfiguration>";
+    let (id, absent) = (new_id(), "if-none-match: *");
+    for _ in 0..2 {
+        ok(cluster, line, &[&id, absent], rules).await;
+    }
+    assert_eq!(ask(cluster, line, &[&new_id(), absent], rules).await.status, 412);
+    let same = format!("if-match: {}", ok(cluster, "GET B?lifecycle", &[], "").await.header("etag"));
+    let (id, line) = (new_id(), "DELETE B?lifecycle");
+    for _ in 0..2 {
+        ok(cluster, line, &[&id, &same], "").await;
+    }
+    assert_eq!(ask(cluster, line, &[&new_id(), &same], "").await.status, 412);
+    assert_eq!(ask(cluster, "DELETE none?lifecycle", &[&id, &same], "").await.status, 404);
+}
+
+#[tokio::test]
+async fn copies_of_a_part_and_a_completion_get_the_first_answers_although_the_bucket_is_gone() {
+    let (cluster, id) = (&Cluster::new(1).await, new_id());
+    let upload = cluster.client().begin_upload(BUCKET, "k", None).await.unwrap().upload_id;
+    let (put, complete) =
+        (format!("PUT B/k?partNumber=1&uploadId={upload}"), format!("POST B/k?uploadId={upload}"));
+    let part = ok(cluster, &put, &[&id], "part").await;
+    let parts = one_part(part.header("etag"));
+    let whole = ok(cluster, &complete, &[&id], &parts).await;
+    ok(cluster, "DELETE B/k", &[], "").await;
+    ok(cluster, "DELETE B", &[], "").await;
+    assert_eq!(ok(cluster, &put, &[&id], "part").await.gist(), part.gist());
+    assert_eq!(ok(cluster, &complete, &[&id], &parts).await.gist().1, whole.gist().1);
+    for (line, body) in [(&put, "part"), (&complete, &parts)] {
+        assert_eq!(ask(cluster, line, &[&new_id()], body).await.status, 404, "{line}");
+    }
+}
+
+#[tokio::test]
+async fn another_acl_is_no_copy() {
+    let (cluster, id) = (&Cluster::new(1).await, new_id());
+    for _ in 0..2 {
+        ok(cluster, "PUT B?acl", &[&id, "x-amz-acl: public-read"], "").await;
+    }
+    assert_eq!(ask(cluster, "PUT B?acl", &[&id, "x-amz-acl: private"], "").await.status, 409);
 }
 
 #[tokio::test]
@@ -196,6 +245,11 @@ async fn a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled
     let (cluster, id, put) = (&cluster, new_id(), "PUT B/a.m3u8?x-id=PutObject");
     let first = ok(cluster, put, &[&id], "first").await;
     assert_eq!(first.header("x-shardwright-level"), "11");
+    ok(cluster, "PUT held", &["x-amz-bucket-object-lock-enabled: true"], "").await;
+    let with_versions = async || {
+        [ok(cluster, "PUT held/a", &[&id], "a").await, ok(cluster, "DELETE held/b", &[&id], "").await]
+    };
+    let versions = with_versions().await;
     eventually("the upgrade", async || Ok(cluster.client().raise_level(12, false).await?)).await;
     eventually("the level", async || {
         let later = ok(cluster, put, &[&new_id()], "later").await;
@@ -205,6 +259,9 @@ async fn a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled
     .await;
     assert_eq!(ok(cluster, put, &[&id], "first").await.gist(), first.gist());
     assert_eq!(ok(cluster, "GET B/a.m3u8", &[], "").await.text, "later");
+    for (copy, first) in with_versions().await.iter().zip(&versions) {
+        assert_eq!(copy.gist(), first.gist());
+    }
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use hyper::header::HeaderValue;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
@@ -54,6 +55,8 @@ pub struct Payload<'a> {
     pub target: Option<Target>,
     /// Whether the hash goes with that id.
     is_sealed: bool,
+    /// An ACL in a header is sealed with the content, since it may be all that is written.
+    acl: Option<HeaderValue>,
     /// Whether the value is read to its end even if there is no room for it.
     pub is_patient: bool,
     /// Its sender, if that is limited to some buckets.
@@ -98,6 +101,7 @@ impl<'a> Payload<'a> {
             once: None,
             target: None,
             is_sealed: false,
+            acl: headers.get("x-amz-acl").cloned(),
             is_patient: false,
             grantee: None,
             streamed: None,
@@ -126,7 +130,11 @@ impl<'a> Payload<'a> {
             }
             (grantee, _) => grantee,
         };
-        let seal = self.sha256.filter(|_| self.is_sealed).and_then(|it| it.first_chunk().copied());
+        let hash = self.sha256.filter(|_| self.is_sealed).map(|hash| match &self.acl {
+            Some(value) => Sha256::new_with_prefix(hash).chain_update(value).finalize().into(),
+            None => hash,
+        });
+        let seal = hash.and_then(|it| it.first_chunk().copied());
         Writer { sender, once: self.once.clone(), seal, target: self.target }
     }
 

@@ -18,7 +18,7 @@ use crate::object::conditions;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::writer::Admin;
+use crate::writer::{Admin, Writer};
 use crate::{aliases, tags};
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
@@ -100,25 +100,36 @@ impl Configs {
         current(&*self.0, name).await
     }
 
-    /// The lifecycle rules that a request's condition holds for, if it has one.
-    async fn expected_rules(
+    /// Replaces the lifecycle rules, if the request's condition holds for the present ones.
+    async fn set_rules(
         &self,
-        bucket: &str,
-        request: &HeaderMap,
-    ) -> S3Result<Option<Vec<shardwright_api::LifecycleRule>>> {
-        let condition = conditions::of_write(request)?;
-        if condition == Condition::Always {
-            return Ok(None);
-        }
-        let rules = self.current(bucket).await?.lifecycle.clone();
-        let holds = match condition {
-            Condition::Absent => rules.is_empty(),
-            Condition::Matches(tags) => tags.contains(&lifecycle::etag(&rules)),
+        admin: Admin,
+        (bucket, request): (String, &HeaderMap),
+        lifecycle: Vec<shardwright_api::LifecycleRule>,
+        varies_by_class: bool,
+    ) -> S3Result<()> {
+        let expected = match conditions::of_write(request)? {
+            Condition::Always => None,
+            Condition::Absent => Some(Vec::new()),
+            Condition::Matches(tags) => {
+                let buckets = self.0.buckets().await.map_err(from_service)?;
+                let rules = self.0.bucket(&bucket).unwrap_or_default().lifecycle.clone();
+                if !tags.contains(&lifecycle::etag(&rules)) {
+                    let refusal = match buckets.iter().any(|it| it.name == bucket) {
+                        true => Refusal::ConditionFailed,
+                        false => Refusal::NoSuchBucket,
+                    };
+                    let answer = admin.refuse_unless_made(&*self.0, bucket, refusal).await;
+                    return answer.map_err(from_service);
+                }
+                Some(rules)
+            }
             _ => {
                 return Err(s3_error!(NotImplemented, "give If-Match a tag, or If-None-Match a *"));
             }
         };
-        holds.then_some(Some(rules)).ok_or_else(|| from_service(Refusal::ConditionFailed.into()))
+        let setting = BucketSetting::Rules { lifecycle, varies_by_class, expected };
+        self.set::<()>(admin, bucket, setting).await.map(drop)
     }
 }
 
@@ -166,13 +177,7 @@ impl S3 for Configs {
         } = request.input;
         let lifecycle = lifecycle::from_xml(lifecycle_configuration.unwrap_or_default().rules)?;
         let varies_by_class = lifecycle::varies_by_class(size)?;
-        let expected = self.expected_rules(&bucket, &request.headers).await?;
-        self.set::<()>(
-            admin,
-            bucket,
-            BucketSetting::Rules { lifecycle, varies_by_class, expected },
-        )
-        .await?;
+        self.set_rules(admin, (bucket, &request.headers), lifecycle, varies_by_class).await?;
         let transition_default_minimum_object_size = Some(lifecycle::minimum_size(varies_by_class));
         Ok(S3Response::new(PutBucketLifecycleConfigurationOutput {
             transition_default_minimum_object_size,
@@ -203,9 +208,8 @@ impl S3 for Configs {
         request: S3Request<DeleteBucketLifecycleInput>,
     ) -> S3Result<S3Response<DeleteBucketLifecycleOutput>> {
         let admin = Admin::of(&request)?;
-        let expected = self.expected_rules(&request.input.bucket, &request.headers).await?;
-        let none = BucketSetting::Rules { lifecycle: Vec::new(), varies_by_class: false, expected };
-        self.set(admin, request.input.bucket, none).await
+        self.set_rules(admin, (request.input.bucket, &request.headers), Vec::new(), false).await?;
+        Ok(S3Response::new(DeleteBucketLifecycleOutput::default()))
     }
 
     async fn put_bucket_versioning(
@@ -312,7 +316,7 @@ impl S3 for Configs {
         &self,
         request: S3Request<PutBucketAclInput>,
     ) -> S3Result<S3Response<PutBucketAclOutput>> {
-        let admin = Admin::of(&request)?;
+        let (admin, writer) = (Admin::of(&request)?, Writer::of(&request));
         let is_public = match (request.input.acl, request.input.access_control_policy) {
             (Some(canned), None) => canned.as_str() == BucketCannedACL::PUBLIC_READ,
             (None, Some(acl)) => policy::is_public(owner(), &acl.grants.unwrap_or_default())?,
@@ -322,7 +326,11 @@ impl S3 for Configs {
             true => public_acl_to_set(&*self.0, &request.input.bucket).await?,
             false => Some(Acl::Private),
         };
-        let Some(acl) = acl else { return Ok(S3Response::new(PutBucketAclOutput::default())) };
+        let Some(acl) = acl else {
+            // Nothing changes now, so a late copy must change nothing either.
+            writer.claim(&*self.0, &request.input.bucket).await.map_err(from_service)?;
+            return Ok(S3Response::new(PutBucketAclOutput::default()));
+        };
         self.set(admin, request.input.bucket, acl.setting()).await
     }
 

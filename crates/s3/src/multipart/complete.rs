@@ -45,12 +45,12 @@ pub async fn complete(
 ) -> S3Result<Reply> {
     let wanted = parse(document)?;
     let condition = conditions::of_write(request)?;
-    let (etag, before) = (etag_of(&wanted), version::Before::write(service));
+    let etag = etag_of(&wanted);
     for _ in 0..ATTEMPTS {
         let (pending, held) = match list(service, &key, upload).await {
-            Err(Error::Refused(Refusal::NoSuchUpload)) => {
+            Err(Error::Refused(Refusal::NoSuchUpload | Refusal::NoSuchBucket)) => {
                 let (receipt, reply) = repeat(service, writer, &key, upload, etag).await?;
-                return before.written(service, (&key, receipt), reply).await;
+                return version::written(service, (&key, receipt), reply).await;
             }
             listed => listed.map_err(from_service)?,
         };
@@ -67,8 +67,7 @@ pub async fn complete(
         match perform(service, writer, &key, step).await {
             Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
             receipt => {
-                return before
-                    .written(service, (&key, receipt?), answer(&key, etag, sum, tags))
+                return version::written(service, (&key, receipt?), answer(&key, etag, sum, tags))
                     .await;
             }
         }

@@ -11,7 +11,6 @@ use crate::{version, write_id};
 /// A delete of a key, or of one of its versions.
 pub struct Deletion {
     key: Key,
-    before: version::Before,
     id: Option<VersionId>,
     /// That id again, if it is a marker's.
     marker: Option<VersionId>,
@@ -33,8 +32,7 @@ impl Deletion {
             _ => id.filter(|id| matches!(id, VersionId::Marker(_))),
         };
         let allows_missing_key = conditions::allows_missing_key(&condition);
-        let before = version::Before::write(service);
-        let deletion = Deletion { key: key.clone(), before, id, marker, allows_missing_key };
+        let deletion = Deletion { key: key.clone(), id, marker, allows_missing_key };
         let command = match id {
             Some(_) => Command::Version {
                 key,
@@ -60,7 +58,7 @@ impl Deletion {
     ) -> S3Result<Option<VersionId>> {
         match receipt {
             Some(receipt) if self.id.is_none() => {
-                self.before.id_in(service, (&self.key, receipt), true).await
+                version::id_in(service, (&self.key, receipt), true).await
             }
             _ => Ok(self.marker.or(receipt.and_then(|it| it.version))),
         }

@@ -60,7 +60,6 @@ pub async fn put(
     };
     let put = compose((condition, headers, lock, tags.clone()));
     second_reading::compare(Some(&put), read().ok().map(compose).as_ref()).map_err(from_service)?;
-    let before = version::Before::write(service);
     let receipt = match has_passed {
         true => {
             Box::pin(payload.writer().refuse(service, Some(key.clone()), Refusal::RetentionPassed))
@@ -70,7 +69,7 @@ pub async fn put(
     };
     let receipt = receipt.map_err(from_service)?;
 
-    let mut reply = before.written(service, (&key, receipt), reply::empty(StatusCode::OK)).await?;
+    let mut reply = version::written(service, (&key, receipt), reply::empty(StatusCode::OK)).await?;
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
     tags::attach(tags, &mut reply);
     checksum::announce(&verified.checksums, reply.headers_mut());
