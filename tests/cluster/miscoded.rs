@@ -108,7 +108,12 @@ async fn a_share_that_is_changed_without_changing_its_crc_is_read_around() {
 #[tokio::test]
 async fn a_range_of_a_share_that_is_changed_without_changing_its_crc_is_read_around() {
     let (cluster, value) = with_a_wrong_share_of_the_same_crc().await;
-    let read = cluster.client().get_range(BUCKET, "key", Span::From { first: 0, last: Some(99) }).await.unwrap().unwrap();
+    let read = cluster
+        .client()
+        .get_range(BUCKET, "key", Span::From { first: 0, last: Some(99) })
+        .await
+        .unwrap()
+        .unwrap();
     let verdict = (read.bytes == value[..=99]).then_some(()).context("wrong bytes");
     expect_failure("share-with-same-crc-is-served", "wrong bytes", verdict);
 }

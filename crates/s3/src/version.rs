@@ -4,8 +4,8 @@ use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Error, Info, Key, Line, ListRequest, LogRequest, Name, Op, Position, Receipt, Refusal,
-    Service, VersionId, Versioning, VersionsRequest,
+    Error, Info, Key, Line, ListRequest, LogRequest, Name, Op, Position, Receipt, Refusal, Service,
+    VersionId, Versioning, VersionsRequest,
 };
 
 use crate::query::Query;

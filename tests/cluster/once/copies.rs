@@ -120,7 +120,8 @@ async fn a_copy_of_a_conditional_change_of_rules_gets_the_first_answer() {
         ok(cluster, line, &[&id, absent], rules).await;
     }
     assert_eq!(ask(cluster, line, &[&new_id(), absent], rules).await.status, 412);
-    let same = format!("if-match: {}", ok(cluster, "GET B?lifecycle", &[], "").await.header("etag"));
+    let same =
+        format!("if-match: {}", ok(cluster, "GET B?lifecycle", &[], "").await.header("etag"));
     let (id, line) = (new_id(), "DELETE B?lifecycle");
     for _ in 0..2 {
         ok(cluster, line, &[&id, &same], "").await;
@@ -247,7 +248,10 @@ async fn a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled
     assert_eq!(first.header("x-shardwright-level"), "11");
     ok(cluster, "PUT held", &["x-amz-bucket-object-lock-enabled: true"], "").await;
     let with_versions = async || {
-        [ok(cluster, "PUT held/a", &[&id], "a").await, ok(cluster, "DELETE held/b", &[&id], "").await]
+        [
+            ok(cluster, "PUT held/a", &[&id], "a").await,
+            ok(cluster, "DELETE held/b", &[&id], "").await,
+        ]
     };
     let versions = with_versions().await;
     eventually("the upgrade", async || Ok(cluster.client().raise_level(12, false).await?)).await;

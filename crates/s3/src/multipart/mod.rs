@@ -132,7 +132,13 @@ pub async fn put_part(
 ) -> S3Result<Reply> {
     let slot = match Slot::find(service, key.clone(), query).await {
         // Another copy may have been stored before the upload ended.
-        Err(error) if payload.is_patient && matches!(error.code(), S3ErrorCode::NoSuchUpload | S3ErrorCode::NoSuchBucket) => {
+        Err(error)
+            if payload.is_patient
+                && matches!(
+                    error.code(),
+                    S3ErrorCode::NoSuchUpload | S3ErrorCode::NoSuchBucket
+                ) =>
+        {
             Slot { key, upload: upload_id(query)?, number: part_number(query)?, algorithm: None }
         }
         slot => slot?,

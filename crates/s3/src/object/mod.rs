@@ -69,7 +69,8 @@ pub async fn put(
     };
     let receipt = receipt.map_err(from_service)?;
 
-    let mut reply = version::written(service, (&key, receipt), reply::empty(StatusCode::OK)).await?;
+    let mut reply =
+        version::written(service, (&key, receipt), reply::empty(StatusCode::OK)).await?;
     reply.headers_mut().insert(header::ETAG, reply::quoted(verified.etag));
     tags::attach(tags, &mut reply);
     checksum::announce(&verified.checksums, reply.headers_mut());
