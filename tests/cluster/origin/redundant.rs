@@ -58,6 +58,28 @@ fn listed(answer: &Answer) -> Vec<u64> {
 }
 
 #[tokio::test]
+async fn a_completion_that_loses_is_told_why() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let winner = a.write("PUT", "1.ts", "a").await;
+    let begun = b.write("POST", "1.ts?uploads", "").await;
+    let upload = begun.text().split("UploadId>").nth(1).unwrap().trim_end_matches("</");
+    let target = format!("1.ts?uploadId={upload}");
+    let part = b.write("PUT", &format!("{target}&partNumber=1"), "b").await;
+    let parts = format!(
+        "<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>{}</ETag></Part></CompleteMultipartUpload>",
+        part.header("etag")
+    );
+    let answer = send(to(&b.address, "POST", &target).header(&b.authorization), parts).await;
+    let text = String::from_utf8_lossy(&answer.body);
+    assert!(
+        answer.status == 409 && text.contains("OperationAborted") && text.contains("encoder"),
+        "{text}"
+    );
+    assert_eq!(version(&get(&a.address, "1.ts").await), version(&winner));
+}
+
+#[tokio::test]
 async fn a_losers_answer_names_the_winner_and_the_metrics_count_both() {
     let cluster = &Cluster::new(1).await;
     let server = cluster.endpoint(0);

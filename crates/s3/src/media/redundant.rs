@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
 use hyper::{Method, StatusCode};
-use s3s::{S3Error, S3Result, s3_error};
+use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Condition, Etag, Grantee, Key, Lock, Position, Refusal, Service, Tags, TokenSerial, is_playlist,
 };
@@ -23,7 +23,7 @@ use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
 use crate::object::{DEFECT, conditions, is_redundant, lock, stored};
-use crate::reply::error::from_service;
+use crate::reply::error::{from_service, refusal_in};
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
@@ -256,10 +256,6 @@ fn stored_for(payload: &Payload, position: Position, etag: Etag) -> (Outcome, Re
     let own = payload.summary.as_ref().and_then(|it| it.text());
     let outcome = if own.map(etag_of) == Some(etag) { Outcome::Won } else { Outcome::Merged };
     (outcome, reply::at(position, tagged(StatusCode::OK, etag)))
-}
-
-fn refusal_in(error: &S3Error) -> Option<Refusal> {
-    error.source()?.downcast_ref().copied()
 }
 
 fn tagged(status: StatusCode, etag: Etag) -> Reply {

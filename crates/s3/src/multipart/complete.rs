@@ -8,7 +8,7 @@ use md5_many::Md5State;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::{CompletedMultipartUpload, CompletedPart};
 use s3s::xml::{Deserialize, Deserializer};
-use s3s::{S3Error, S3ErrorCode, S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Attributes, Condition, Error, Etag, Info, Key, Layout, Name, PartsRequest, Pending, Receipt,
     Refusal, Service, Step, Tags, UploadId, VersionId,
@@ -21,7 +21,7 @@ use crate::head::header;
 use crate::object::{conditions, stored};
 use crate::query::ESCAPED_IN_PATH;
 use crate::reply::Reply;
-use crate::reply::error::from_service;
+use crate::reply::error::{from_service, refusal_in};
 use crate::writer::Writer;
 use crate::{tags, version, xml};
 
@@ -65,7 +65,7 @@ pub async fn complete(
         let condition = condition.clone();
         let step = Step::Complete { layout, replaced, attributes, condition };
         match perform(service, writer, &key, step).await {
-            Err(error) if *error.code() == S3ErrorCode::OperationAborted => {}
+            Err(error) if refusal_in(&error) == Some(Refusal::PartsChanged) => {}
             receipt => {
                 return version::written(service, (&key, receipt?), answer(&key, etag, sum, tags))
                     .await;
@@ -263,6 +263,6 @@ mod tests {
         assert!(check_size(&parts, &HeaderMap::new()).is_ok());
         parts.push(&last);
         let refused = check_size(&parts, &HeaderMap::new()).unwrap_err();
-        assert_eq!(*refused.code(), S3ErrorCode::EntityTooLarge);
+        assert_eq!(*refused.code(), s3s::S3ErrorCode::EntityTooLarge);
     }
 }

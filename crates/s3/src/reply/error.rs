@@ -29,6 +29,11 @@ pub fn from_service(error: Error) -> S3Error {
     }
 }
 
+/// The refusal that an error was made from.
+pub fn refusal_in(error: &S3Error) -> Option<Refusal> {
+    error.source()?.downcast_ref().copied()
+}
+
 fn from_refusal(refusal: Refusal, message: String) -> S3Error {
     let standard = |code| S3Error::with_message(code, message.clone());
     let custom = |status, code| custom(status, code, &message);
