@@ -40,8 +40,9 @@ enum End {
 
 struct State {
     pieces: VecDeque<Bytes>,
-    /// The memory of those, and of the request's head.
-    held_bytes: usize,
+    /// The sum of their lengths.
+    body_bytes: usize,
+    head_bytes: usize,
     /// How many pieces have been dropped.
     dropped: usize,
     /// Without a room, pieces are dropped once this has played them.
@@ -69,8 +70,16 @@ impl State {
         }
     }
 
+    /// The room that it needs. A room's limit is one for bodies, so a little overhead may go beyond it.
+    fn held_bytes(&self) -> usize {
+        let bytes = self.head_bytes + self.body_bytes + self.pieces.len() * PIECE_BYTES;
+        let limit = self.room.as_deref().map(Room::limit_bytes);
+        let limit = limit.filter(|&it| self.body_bytes <= it && bytes <= it + it / 8);
+        limit.map_or(bytes, |it| it.min(bytes))
+    }
+
     fn is_too_large(&self) -> bool {
-        self.held_bytes > self.room.as_deref().map_or(PASSING_BYTES, Room::limit_bytes)
+        self.held_bytes() > self.room.as_deref().map_or(PASSING_BYTES, Room::limit_bytes)
     }
 
     fn can_end(&self) -> bool {
@@ -107,7 +116,8 @@ impl Recorder {
     pub fn new(room: Option<Room>) -> Recorder {
         let state = State {
             pieces: VecDeque::new(),
-            held_bytes: 0,
+            body_bytes: 0,
+            head_bytes: 0,
             dropped: 0,
             player: Weak::new(),
             moved_at: Instant::now(),
@@ -129,7 +139,7 @@ impl Recorder {
 
     /// Counts the memory that the request takes beside its body.
     pub fn charge(&mut self, bytes: usize) {
-        self.0.0.send_modify(|state| state.held_bytes += bytes);
+        self.0.0.send_modify(|state| state.head_bytes += bytes);
     }
 
     /// Adds a piece. If the body has a declared length, a server may store it as soon as it has the
@@ -138,7 +148,7 @@ impl Recorder {
         self.0.0.send_modify(|state| {
             if !state.is_settled {
                 if !piece.is_empty() {
-                    state.held_bytes += piece.len() + PIECE_BYTES;
+                    state.body_bytes += piece.len();
                     state.pieces.push_back(piece);
                 }
                 state.has_begun = true;
@@ -153,7 +163,7 @@ impl Recorder {
         let tape = &self.0;
         let need = || {
             let state = tape.0.borrow();
-            Some((state.room.clone()?, state.held_bytes, state.standing()))
+            Some((state.room.clone()?, state.held_bytes(), state.standing()))
         };
         while let Some((room, bytes, standing)) = need() {
             let changed = async {
@@ -197,7 +207,7 @@ impl Tape {
                 && state.can_drop()
                 && let Some(piece) = state.pieces.pop_front()
             {
-                state.held_bytes -= piece.len() + PIECE_BYTES;
+                state.body_bytes -= piece.len();
                 state.dropped += 1;
             }
         });
@@ -378,6 +388,22 @@ mod tests {
         recorder.0.give_turn();
         assert_eq!(kept.try_next().await.unwrap().unwrap(), "all");
         assert!(given_up.try_next().await.is_err());
+    }
+
+    #[tokio::test]
+    async fn a_body_as_large_as_the_limit_can_be_sent_again_and_a_larger_one_cannot() {
+        for (is_playlist, limit) in [(true, 16 << 20), (false, 256 << 20)] {
+            let mut recorder = Recorder::new(Some(Spool::new(512 << 20).room(is_playlist)));
+            let (tape, piece) = (recorder.tape().clone(), Bytes::from(vec![0; 1 << 10]));
+            recorder.charge(5000);
+            tape.prove();
+            tape.give_turn();
+            (0..limit / piece.len()).for_each(|_| recorder.push(piece.clone(), false));
+            assert!(recorder.await_room().now_or_never().is_some());
+            assert!(!tape.leave_to(&Player::default()));
+            recorder.push("x".into(), false);
+            assert!(tape.leave_to(&Player::default()));
+        }
     }
 
     async fn played(tape: &Tape) -> io::Result<Vec<u8>> {
