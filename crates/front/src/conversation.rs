@@ -50,6 +50,10 @@ impl Host for Conversations {
         self.0.is_balancers && peer.is_loopback()
     }
 
+    fn gets_requests_with_connections(&self) -> bool {
+        self.0.is_balancers
+    }
+
     fn is_holding_back(&self) -> bool {
         self.0.spool.holds_back_proven()
     }
@@ -173,6 +177,10 @@ impl Conversation<'_> {
             if is_last {
                 break;
             }
+        }
+        // A stopping HAProxy waits for its connections. In a container, this front would end with it.
+        if self.gateway.is_balancers {
+            predecessors.settled().await;
         }
         Ok(())
     }

@@ -12,14 +12,12 @@
 //! so there is no cycle. No wait has a deadline: an earlier write whose client has fallen silent is cut,
 //! and so never takes effect.
 
-use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use percent_encoding::percent_decode_str;
-use shardwright_s3::proxying::{Arrivals, ObjectWrite, Turn, is_playlist};
+use shardwright_s3::proxying::{Arrivals, ObjectWrite, Turn, is_playlist, whole_files};
 use tokio::time::{Instant, timeout};
 
 use crate::tape::Tape;
@@ -252,8 +250,8 @@ fn named_in(playlist: &str, mut segments: Vec<Neighbour>) -> Vec<Neighbour> {
     if playlist.starts_with("#EXTM3U") {
         let mut unnamed: HashSet<_> =
             segments.iter().map(|it| it.file.clone().into_bytes()).collect();
-        for word in lines_of_whole_files(playlist).flat_map(|line| line.split(['/', '"', '?'])) {
-            unnamed.remove(&*Cow::from(percent_decode_str(word)));
+        for file in whole_files(playlist) {
+            unnamed.remove(&*file);
         }
         segments.retain(|segment| !unnamed.contains(segment.file.as_bytes()));
     } else if playlist.contains("<MPD") {
@@ -265,22 +263,6 @@ fn named_in(playlist: &str, mut segments: Vec<Neighbour>) -> Vec<Neighbour> {
         segments.retain(|segment| segment.is_earlier);
     }
     segments
-}
-
-/// The lines of an HLS playlist, except hints, and ranges of a file that grows until the stream ends.
-fn lines_of_whole_files(playlist: &str) -> impl Iterator<Item = &str> {
-    let is_live = !playlist.contains("#EXT-X-ENDLIST");
-    let mut follows_range = false;
-    playlist.lines().filter(move |line| {
-        follows_range |= line.starts_with("#EXT-X-BYTERANGE");
-        let is_range = match line.starts_with('#') || line.is_empty() {
-            true => line.contains("BYTERANGE="),
-            false => std::mem::take(&mut follows_range),
-        };
-        let is_hint =
-            ["#EXT-X-PRELOAD-HINT", "#EXT-X-PREFETCH"].iter().any(|it| line.starts_with(it));
-        !(is_hint || is_range && is_live)
-    })
 }
 
 #[cfg(test)]

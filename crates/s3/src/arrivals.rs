@@ -5,7 +5,8 @@
 //! the next number when it is accepted, and again whenever bytes wake it. It is then *unread* until
 //! its task has run. Requests that were already waiting behind one another share a number.
 //!
-//! Whatever a client does, its connection is unread with one number only until its task's next poll.
+//! Whatever a client does, its connection is unread with one number only until its task's next poll, or the one
+//! after the end of a write. Only a proxy's may be [reserved](Arrival::reserve) for longer.
 
 use std::collections::BTreeSet;
 use std::future::poll_fn;
@@ -41,12 +42,18 @@ struct State {
     /// The number of the latest bytes to come, and of the latest to be read.
     number: u64,
     read_number: u64,
+    /// The number with which it was accepted.
+    first_number: u64,
     /// The number with which it is unread, if it is.
     unread: Option<u64>,
     /// An earlier request has had `read_number`.
     is_used: bool,
     /// Bytes have come that the runtime has not noticed yet, so a poll may not read them.
     is_unnoticed: bool,
+    /// A write has ended in this poll, which may stop short of the request behind it.
+    needs_another_poll: bool,
+    /// It stays unread, and keeps its number, until its first request has been read.
+    is_reserved: bool,
     is_closed: bool,
 }
 
@@ -59,12 +66,27 @@ pub struct Turn {
     pub before: u64,
 }
 
+impl Turn {
+    /// Whether it lay behind another request, so that the time of its arrival is not known.
+    pub fn is_pipelined(self) -> bool {
+        self.before != self.number
+    }
+
+    /// Whether this request is known to have come before another.
+    pub fn precedes(self, other: Turn) -> bool {
+        self.before <= other.number
+    }
+}
+
 impl Arrivals {
     /// Numbers a connection that has just been accepted.
     pub(crate) fn accept(self: &Arc<Self>) -> Arc<Arrival> {
         let state = Mutex::new(State { is_unnoticed: true, ..State::default() });
         let arrival = Arc::new(Arrival { all: self.clone(), state, task: AtomicWaker::new() });
-        arrival.renumber(&mut arrival.state.lock());
+        let mut state = arrival.state.lock();
+        arrival.renumber(&mut state);
+        state.first_number = state.number;
+        drop(state);
         arrival
     }
 
@@ -94,7 +116,9 @@ impl Arrival {
             let number = arrival.state.lock().number;
             let polled = task.as_mut().poll(cx);
             let mut state = arrival.state.lock();
-            if !state.is_unnoticed {
+            if std::mem::take(&mut state.needs_another_poll) {
+                cx.waker().wake_by_ref();
+            } else if !state.is_unnoticed && !state.is_reserved {
                 let newer = Some(state.number).filter(|&latest| latest != number);
                 arrival.set_unread(&mut state, newer);
             }
@@ -133,9 +157,19 @@ impl Arrival {
         state.read_number = state.number;
     }
 
+    /// Says whether a new connection keeps its place for a request that is on its way.
+    pub fn reserve(&self, is_reserved: bool) {
+        self.state.lock().is_reserved = is_reserved;
+    }
+
+    pub fn first_number(&self) -> u64 {
+        self.state.lock().first_number
+    }
+
     /// The turn of a request whose head has just been read.
     pub fn take_turn(&self) -> Turn {
         let mut state = self.state.lock();
+        state.is_reserved = false;
         let before = match std::mem::replace(&mut state.is_used, true) {
             true => self.all.numbers.lock().last + 1,
             false => state.read_number,
@@ -147,6 +181,7 @@ impl Arrival {
     /// the end of the poll.
     pub fn note_entered(&self) {
         let mut state = self.state.lock();
+        state.needs_another_poll = false;
         if state.number == state.read_number {
             self.set_unread(&mut state, None);
         }
@@ -157,6 +192,15 @@ impl Arrival {
         let mut state = self.state.lock();
         let number = state.read_number;
         self.set_unread(&mut state, Some(number));
+    }
+
+    /// Like [`Arrival::look_again`], for a write that has kept its connection from being read. A request
+    /// that lies behind its last bytes may have come at any time since those.
+    pub fn note_write_ended(&self, may_be_followed: bool) {
+        self.look_again();
+        let mut state = self.state.lock();
+        state.is_used = true;
+        state.needs_another_poll = may_be_followed;
     }
 
     fn renumber(&self, state: &mut State) {
@@ -190,7 +234,7 @@ impl Wake for Arrival {
     fn wake(self: Arc<Self>) {
         let mut state = self.state.lock();
         // Such bytes have their number already.
-        if !state.is_unnoticed {
+        if !state.is_unnoticed && !state.is_reserved {
             self.renumber(&mut state);
         }
         drop(state);

@@ -23,6 +23,7 @@ pub struct Backlog {
     is_waiting: AtomicBool,
     is_last: AtomicBool,
     pipelines: AtomicBool,
+    has_written: AtomicBool,
 }
 
 impl Backlog {
@@ -36,7 +37,8 @@ impl Backlog {
         self.read_bytes.load(Relaxed)
     }
 
-    pub fn note_request(&self, headers: &HeaderMap, is_pipelined: bool) {
+    /// Says whether the request is one of a *series*: its client did not wait for the answer to the one before.
+    pub fn note_request(&self, headers: &HeaderMap, is_pipelined: bool) -> bool {
         let says = |word: &[u8]| {
             headers.get(CONNECTION).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(word))
         };
@@ -47,6 +49,7 @@ impl Backlog {
         self.is_last.store(says(b"close"), Relaxed);
         let is_persistent_ffmpeg = says(b"keep-alive") && is_agent(headers, FFMPEG);
         self.pipelines.store(is_pipelined || is_persistent_ffmpeg, Relaxed);
+        self.has_written.swap(true, Relaxed) && is_persistent_ffmpeg || is_pipelined
     }
 
     /// Notes that the request waits for more of its body, until [`Backlog::note_body`].
@@ -69,6 +72,12 @@ impl Backlog {
     /// Notes whether the request waits for its turn, with its own body unread.
     pub fn note_waiting(&self, is_waiting: bool) {
         self.is_waiting.store(is_waiting, Relaxed);
+    }
+
+    /// Whether its client pipelines, and has been ahead of every read. The next bytes may then have waited
+    /// in that client's kernel, so the time at which they come says nothing.
+    pub fn is_unbroken(&self) -> bool {
+        self.has_bytes.load(Relaxed) && self.pipelines.load(Relaxed)
     }
 
     pub fn may_exist(&self) -> bool {

@@ -13,12 +13,15 @@
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
 //!   there only waiting reads help. It does not wait for a segment that can be read while it grows.
 //!
-//! Time alone ends none of those waits. A write [goes ahead](Patience) only of bytes that had not come before it.
+//! Time alone ends none of those waits. A write [goes ahead](Patience) only of bytes that had not come before it,
+//! and a playlist never of a segment that it [names](crate::named).
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
 use std::future::poll_fn;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Poll, ready};
 use std::time::Duration;
 
@@ -28,13 +31,16 @@ use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HOST, HeaderValu
 use hyper::{HeaderMap, Method, Request, Uri};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
+use shardwright_api::is_playlist;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::agent::{FFMPEG, is_agent};
 use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
 use crate::connections::Connection;
 use crate::head::{self, RESERVED};
+use crate::named::Arriving;
 use crate::overtaking::Races;
 use crate::query;
 use crate::reply::Reply;
@@ -127,8 +133,14 @@ struct Write {
     turn: Turn,
     path: String,
     is_delete: bool,
+    /// Its client did not wait for the answer to the write before it on its connection.
+    is_in_series: bool,
+    /// If it is ffmpeg's, the number with which its connection was accepted.
+    ffmpegs_since: Option<u64>,
     /// It is `None` if that is a front's, which does not pipeline.
     connection: Option<Arc<Connection>>,
+    /// Another write has lost [`Patience`] with it.
+    was_passed: AtomicBool,
     /// The numbers of the writes that it waits for.
     awaited: Mutex<Vec<u64>>,
 }
@@ -144,26 +156,61 @@ impl Write {
         &self.path[..self.path.rfind('/').map_or(0, |slash| slash + 1)]
     }
 
-    /// Whether it must wait for a write of its token that may have arrived before it.
+    fn has_backlog(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| it.backlog.may_exist())
+    }
+
+    fn awaits_client(&self) -> bool {
+        self.connection.as_ref().is_some_and(|it| it.backlog.awaits_client())
+    }
+
+    /// Whether it puts a key in or below this one's directory.
+    fn is_below(&self, playlist: &Write) -> bool {
+        !self.is_delete && self.path.starts_with(playlist.directory())
+    }
+
+    fn is_segment_of(&self, playlist: &Write) -> bool {
+        is_playlist(&playlist.path) && !is_playlist(&self.path) && self.is_below(playlist)
+    }
+
+    /// Whether it must wait for a write of its token that may have arrived before it. Where the order is not
+    /// known, segments go first, then playlists, and then deletes, so that no two backlogs hold each other up.
     fn follows(&self, other: &Write, is_growing: IsGrowing<'_>) -> bool {
-        let is_earlier = other.turn.number < self.turn.number;
-        // Segments wait for no playlist, so where the order is not known, a playlist can yield.
-        let may_name = self.is_playlist()
-            && other.path.starts_with(self.directory())
-            && (is_earlier || !other.is_playlist())
-            && !other.is_delete;
-        // Two connections that both have a backlog must not hold each other up.
-        let may_be_behind = match self.is_delete {
+        other.path == self.path && self.follows_version(other)
+            || self.may_name(other) && !is_growing(&other.path)
+            || self.follows_backlog(other) && other.has_backlog()
+    }
+
+    fn follows_version(&self, other: &Write) -> bool {
+        self.clears_away(other) || other.turn.number < self.turn.number && !other.clears_away(self)
+    }
+
+    /// Whether this is a delete that ffmpeg may have sent after a put, on the connection that it opens last.
+    fn clears_away(&self, put: &Write) -> bool {
+        self.is_delete
+            && !put.is_delete
+            && !self.turn.precedes(put.turn)
+            && put.ffmpegs_since.zip(self.ffmpegs_since).is_some_and(|(put, own)| put < own)
+    }
+
+    fn may_name(&self, other: &Write) -> bool {
+        // ffmpeg opens the next segment's request just after a playlist, and cannot end it while that is unread.
+        let may_be_next = self.turn.is_pipelined() && !other.turn.precedes(self.turn);
+        let needs_naming = (may_be_next || other.was_passed.load(Relaxed)) && other.awaits_client();
+        self.is_playlist()
+            && other.is_below(self)
+            && (other.turn.number < self.turn.number || !other.is_playlist())
+            && !needs_naming
+    }
+
+    fn follows_backlog(&self, other: &Write) -> bool {
+        let may_replace = !self.is_in_series
+            && other.directory() == self.directory()
+            && (self.is_playlist() || !other.is_playlist());
+        match self.is_delete {
             true => !other.is_delete,
-            false => {
-                self.turn.before == self.turn.number
-                    && other.directory() == self.directory()
-                    && (self.is_playlist() || !other.is_playlist())
-            }
-        };
-        other.path == self.path && is_earlier
-            || may_name && !is_growing(&other.path)
-            || may_be_behind && other.connection.as_ref().is_some_and(|it| it.backlog.may_exist())
+            false => may_replace || other.is_segment_of(self),
+        }
     }
 }
 
@@ -184,6 +231,7 @@ impl Patience {
         });
         let passes = is_sent_later && self.began.elapsed() >= UNSENT_WAIT;
         self.has_passed_any |= passes;
+        other.was_passed.fetch_or(passes, Relaxed);
         passes
     }
 }
@@ -205,12 +253,13 @@ fn may_await(writes: &BTreeMap<Ticket, Queued>, (token, from): Ticket, to: u64) 
     true
 }
 
-struct QueueEntry<'a>(&'a Encoders, &'a Arrival, Ticket);
+struct QueueEntry<'a>(&'a Encoders, &'a Arrival, &'a Write);
 
 impl Drop for QueueEntry<'_> {
     fn drop(&mut self) {
-        self.1.look_again();
-        self.0.writes.lock().remove(&self.2);
+        let QueueEntry(encoders, arrival, write) = self;
+        arrival.note_write_ended(write.has_backlog());
+        encoders.writes.lock().remove(&(write.token, write.turn.number));
     }
 }
 
@@ -231,8 +280,9 @@ impl Encoders {
         let path = query::decode(request.uri().path()).unwrap_or_default().into_owned();
         let is_ordered = request.headers().contains_key(ORDERED_HEADER);
         let turn = arrival.take_turn();
-        let backlog = &connection.backlog;
-        backlog.note_request(request.headers(), turn.before != turn.number);
+        let Connection { backlog, arriving, .. } = &**connection;
+        let is_in_series = backlog.note_request(request.headers(), turn.is_pipelined());
+        let ffmpegs_since = is_agent(request.headers(), FFMPEG).then(|| arrival.first_number());
         let is_delete = request.method() == Method::DELETE;
         let runner = (!is_ordered).then(|| {
             let host = request.headers().get(HOST).map(|it| it.as_bytes().into());
@@ -241,10 +291,20 @@ impl Encoders {
             runner
         });
         let connection = (!is_ordered).then(|| connection.clone());
-        let awaited = Mutex::default();
-        let write = Arc::new(Write { token, turn, path, is_delete, connection, awaited });
+        let (was_passed, awaited) = Default::default();
+        let write = Arc::new(Write {
+            token,
+            turn,
+            path,
+            is_delete,
+            is_in_series,
+            ffmpegs_since,
+            connection,
+            was_passed,
+            awaited,
+        });
         self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
-        let _entry = QueueEntry(self, arrival, (token, turn.number));
+        let _entry = QueueEntry(self, arrival, &write);
         arrival.note_entered();
         let mut overtaker = None;
         let follows = |other: &Write| write.follows(other, is_growing);
@@ -254,6 +314,9 @@ impl Encoders {
             let has_passed_any = self.await_earlier(&write, is_growing).await;
             overtaker = runner.as_ref().filter(|_| has_passed_any);
             backlog.note_waiting(false);
+        }
+        if !is_ordered && !is_delete && write.is_playlist() {
+            *arriving.lock() = self.arriving_segments(&write, is_growing).await;
         }
         if let Some(delete) = overtaker.filter(|_| is_delete) {
             // It has no body whose end would do this, and nothing overtakes a write that is whole.
@@ -289,11 +352,37 @@ impl Encoders {
                 return patience.has_passed_any;
             }
             let ended = async {
-                for mut write in earlier {
+                for (_, mut write) in earlier {
                     let _closed = write.changed().await;
                 }
             };
             let _ = timeout(RECHECK, ended).await;
+            // Hundreds of ffmpeg's deletes may wait for one backlog, and must not all look after each of its writes.
+            if write.is_delete
+                && write.ffmpegs_since.is_some()
+                && patience.began.elapsed() > RECHECK
+            {
+                sleep(RECHECK).await;
+            }
+        }
+    }
+
+    /// The segments that a playlist has not waited for, and that cannot be read yet.
+    async fn arriving_segments(
+        &self,
+        playlist: &Write,
+        is_growing: IsGrowing<'_>,
+    ) -> Option<Box<Arriving>> {
+        let file = |write: &Write| write.path[write.directory().len()..].to_owned();
+        loop {
+            self.arrivals.read_before(playlist.turn.before).await;
+            let found =
+                self.earlier(playlist, |it| it.is_segment_of(playlist) && !is_growing(&it.path));
+            if let Some(found) = found {
+                return Arriving::new(
+                    found.into_iter().map(|(it, end)| (file(&it), end)).collect(),
+                );
+            }
         }
     }
 
@@ -302,7 +391,7 @@ impl Encoders {
         &self,
         write @ &Write { token, turn, .. }: &Write,
         mut follows: impl FnMut(&Write) -> bool,
-    ) -> Option<Vec<watch::Receiver<()>>> {
+    ) -> Option<Vec<(Arc<Write>, watch::Receiver<()>)>> {
         let writes = self.writes.lock();
         if !self.arrivals.is_read_before(turn.before) {
             return None;
@@ -314,7 +403,7 @@ impl Encoders {
             .take(MAX_AWAITED)
             // Every cycle has a wait for a higher number, which is one where the order is not known.
             .filter(|&(&other, _)| other.1 < turn.number || !may_await(&writes, other, turn.number))
-            .map(|((_, number), (_, ended))| (*number, ended.subscribe()))
+            .map(|((_, number), (other, ended))| (*number, (other.clone(), ended.subscribe())))
             .unzip();
         *write.awaited.lock() = numbers;
         Some(ends)

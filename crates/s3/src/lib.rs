@@ -45,6 +45,7 @@ mod log;
 mod media;
 mod monitor;
 mod multipart;
+mod named;
 mod newcomers;
 mod object;
 mod options;

@@ -17,6 +17,7 @@ pub use crate::conversation::{BUFFER_BYTES as MAX_HEAD_BYTES, MAX_HEADERS};
 pub use crate::encoder::ORDERED_HEADER;
 use crate::head::RESERVED;
 pub use crate::host::{Host, Link};
+pub use crate::named::whole_files;
 pub use crate::redact::without_secrets;
 use crate::request::{COPY_SOURCE, Request};
 pub use crate::server::accept;

@@ -22,6 +22,7 @@ use crate::limits::Limits;
 
 use crate::budget::pool::Reservation;
 use crate::connections::Connection;
+use crate::named::Arriving;
 
 /// Up to this much of a refused body is read and discarded, which is cheaper than a new connection.
 const DRAIN_BYTES: u64 = 8 << 20;
@@ -49,6 +50,7 @@ pub struct RawBody {
     /// One timer serves all pieces, since postponing it costs far less than setting a new one.
     stall_timer: Option<Pin<Box<Sleep>>>,
     recheck: Option<Recheck>,
+    arriving: Option<Box<Arriving>>,
 }
 
 /// A check that is repeated while the body arrives.
@@ -67,8 +69,10 @@ impl RawBody {
         limits: Limits,
     ) -> RawBody {
         let length = body.size_hint().exact();
+        let arriving = connection.arriving.lock().take();
         let awaits_continue = headers.contains_key(EXPECT);
         RawBody {
+            arriving,
             connection,
             budgets,
             body,
@@ -138,6 +142,11 @@ impl RawBody {
         {
             recheck.checked_at = Instant::now();
             (recheck.check)().await?;
+        }
+        match (&mut self.arriving, &bytes) {
+            (Some(arriving), Some(bytes)) => arriving.update(bytes),
+            (Some(arriving), None) => Box::pin(arriving.await_named()).await,
+            (None, _) => {}
         }
         let runner = bytes.is_none().then(|| self.connection.runner.lock().upgrade());
         if let Some(runner) = runner.flatten() {

@@ -150,7 +150,11 @@ impl AsyncRead for Socket<'_> {
                 .is_pending()
         {
             // A task that has used up its time has not looked.
-            if tokio::task::coop::has_budget_remaining() {
+            // Nor has the runtime, after a short read. But that may have let the client's kernel send more.
+            let has_more = || {
+                self.connection.backlog.is_unbroken() && peek(self.stream).is_ok_and(|it| it > 0)
+            };
+            if tokio::task::coop::has_budget_remaining() && !has_more() {
                 self.connection.backlog.note_read(0);
             }
             if !self.held.is_empty() {
@@ -160,8 +164,9 @@ impl AsyncRead for Socket<'_> {
             }
             return Poll::Pending;
         }
+        let continues_backlog = self.connection.backlog.is_unbroken();
         self.connection.backlog.note_read(buffer.filled().len() - filled);
-        if buffer.filled().len() > filled {
+        if buffer.filled().len() > filled && !continues_backlog {
             arrival.note_bytes();
         }
         // The next bytes get their number when they come, even if nobody is reading then.

@@ -7,6 +7,7 @@ mod playlists;
 mod redundant;
 mod resuming;
 mod rivals;
+mod series;
 mod settings;
 
 use std::ops::{Range, RangeBounds};

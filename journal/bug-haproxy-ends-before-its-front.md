@@ -1,0 +1,13 @@
+# In a container, a graceful stop of HAProxy lost its front's spool
+
+**Found by** a model that tested live video.
+
+**How it showed.** A persistent ffmpeg had just finished, and the leader was paused. HAProxy exited at once, the container ended, and the stream lacked its end.
+
+**Cause.** The front closed a connection that was owed no answers as soon as its client had gone, so HAProxy had nothing to wait for.
+
+**Fix.** It keeps the connection until the writes are stored. A client that resets its connection still ends that wait.
+
+**Cost.** A graceful stop lasts as long as an outage.
+
+**Test.** `a_graceful_stop_of_haproxy_waits_for_what_its_front_has_not_stored`.
