@@ -42,6 +42,10 @@ A reload starts another on the same address, and the old one keeps its connectio
 A first request does not show whether its client will pipeline. So that front now gets every token's connection that could: all but those that say `Connection: close` or `Expect`, or come from a proxy.
 It chooses servers by HAProxy's hash, so that a GET still finds the value in memory. For nginx the four points stand.
 
+HAProxy listens before that front does, and kept a connection of that moment for good. For its first 5 s it now tries the front for up to 5 s, and only then carries the connection itself.
+That is not done if the servers use HTTPS, since a front that cannot verify them must get nothing. While the front is down, the bug is open for HAProxy too, and so is [the skipped retry](bug-stopping-haproxy-skips-retry.md).
+
 **Cost.** One more process, as HAProxy's user, with a spool of up to 512 MiB. HAProxy always runs with a master. Its version 3.3 has no programs, and needs `--front`. Such a client waits through an outage, where it got 503, and its connection keeps a stopping HAProxy running. Through nginx, that ffmpeg hears of no refusal.
 
-**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up`, `haproxy_and_its_front_agree_on_a_keys_server`, `haproxy_repeats_no_signed_write_on_a_connection_that_it_has_passed_on`, and the expected failure `nginx_passes_on_any_clients_pipelined_writes`.
+**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up`, `haproxy_and_its_front_agree_on_a_keys_server`, `haproxy_repeats_no_signed_write_on_a_connection_that_it_has_passed_on`, `haproxy_keeps_pipelined_writes_for_a_front_that_is_still_starting` and `haproxy_carries_and_repeats_a_write_itself_if_its_front_does_not_start`.
+The expected failures are `nginx_passes_on_any_clients_pipelined_writes`, `haproxy_passes_on_pipelined_writes_while_its_front_is_down` and `haproxy_repeats_a_write_during_a_graceful_stop_while_its_front_is_down`.

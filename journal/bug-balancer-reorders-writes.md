@@ -6,7 +6,7 @@
 
 **Cause.** ffmpeg does not wait for answers. nginx reads a connection's next request only when the last has ended, so it cannot know of a pipelined put. And both programs move a frozen server's writes to others in any order.
 
-**Fix.** HAProxy passes ffmpeg's writes of anything but segments and playlists to its own front. A segment's delete can still pass its put there while a server fails: without `-http_persistent`, or after a reload, when the two reach different fronts.
+**Fix.** HAProxy passes ffmpeg's writes of anything but segments and playlists to its own front. A segment's delete can still pass its put there while a server fails: without `-http_persistent`, or after a reload that [replaces the front](bug-reload-makes-two-fronts.md).
 
 It is open for nginx, which can neither start a front nor pass some of a port's connections on. The servers order playlists by their write ids, but that takes two rows for a week, which is too much for every segment.
 

@@ -11,7 +11,7 @@ use shardwright_client::Client;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
-use super::{Balancer, LAST, Program, with_each_program};
+use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::aws::require;
 use crate::harness::{
     BUCKET, Clocks, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds, tls,
@@ -19,12 +19,15 @@ use crate::harness::{
 
 const SEGMENTS: usize = 40;
 
-with_each_program!(
-    ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
+in_each_way!(
     a_server_that_wakes_from_a_pause_undoes_no_later_write,
-    the_last_of_a_burst_of_playlists_is_the_one_that_stays,
     playlists_are_taken_after_the_balancers_clock_is_set_back,
     signed_requests_pass_unchanged_over_https,
+);
+
+with_each_program!(
+    ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
+    the_last_of_a_burst_of_playlists_is_the_one_that_stays,
     a_stranger_cannot_make_the_servers_look_dead,
 );
 
@@ -101,9 +104,9 @@ async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(p
 }
 
 /// The balancer sends a write elsewhere after a while. The first copy waits in the paused server's socket.
-async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program) {
+async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(way: Way) {
     let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
-    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    let balancer = Balancer::start(way, &up.site, 3, "").await;
     let token = format!(
         "Authorization: Bearer {}",
         up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await
@@ -125,12 +128,12 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(program: Program
         let before = deletes_there().await;
         up.signal(&[paused], Signal::STOP);
         let write_twice = async |number: usize| {
-            let request = Request::new(
+            let request = way.request(
                 ["PUT", "DELETE"][number % 2],
                 &balancer.url(&format!("/{BUCKET}/live/{number}")),
             );
             let (status, answer) =
-                request.header(&token).header(LAST).chunked(["first", ""][number % 2]).send().await;
+                request.header(&token).chunked(["first", ""][number % 2]).send().await;
             assert_eq!(status / 100, 2, "{answer}");
             client.put(BUCKET, &format!("live/{number}"), "second").await.unwrap();
         };
@@ -181,10 +184,10 @@ async fn the_last_of_a_burst_of_playlists_is_the_one_that_stays(program: Program
     }
 }
 
-async fn playlists_are_taken_after_the_balancers_clock_is_set_back(program: Program) {
+async fn playlists_are_taken_after_the_balancers_clock_is_set_back(way: Way) {
     let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
     let clocks = Clocks::new(&up.site).await;
-    let balancer = Balancer::start_with(program, &up.site, 3, "", Some(&clocks)).await;
+    let balancer = Balancer::start_with(way, &up.site, 3, "", Some(&clocks)).await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     let put = Request::new("PUT", &balancer.url(&format!("/{BUCKET}/live/index.m3u8")));
     let put = put.header(&format!("Authorization: Bearer {token}")).head(1) + "x";
@@ -202,18 +205,19 @@ async fn playlists_are_taken_after_the_balancers_clock_is_set_back(program: Prog
     succeed(&put).await.unwrap();
 
     clocks.set(0, -7200);
-    let other = put.replace("index", "other").replace("connection: close", "via: 1.1 proxy");
+    // HAProxy carries a proxy's writes itself too.
+    let not_last = if way.closes { "via: 1.1 proxy\r\n" } else { "" };
+    let other = put.replace("index", "other").replace("connection: close\r\n", not_last);
     succeed(&(other + &put)).await.unwrap();
 }
 
-async fn signed_requests_pass_unchanged_over_https(program: Program) {
+async fn signed_requests_pass_unchanged_over_https(way: Way) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
     assert!(fails(&mut up.command("cluster balancer nginx")).await.contains("--cert"));
     let read = |suffix| fs::read(up.site.path(&format!("tls/node-0-https.{suffix}"))).unwrap();
     let cert = up.site.path("balancer.pem");
     fs::write(&cert, [read("pem"), read("key")].concat()).unwrap();
-    let balancer =
-        Balancer::start(program, &up.site, 3, &format!("--cert {}", cert.display())).await;
+    let balancer = Balancer::start(way, &up.site, 3, &format!("--cert {}", cert.display())).await;
 
     // An encoder that closes its socket with a ticket unread loses the end of its segment.
     assert_eq!(tls::tickets_sent_by(&balancer.address, up.file.ca.as_ref().unwrap()).await, 0);
@@ -224,18 +228,8 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
         client.put(BUCKET, key, value.clone()).await.unwrap();
         assert!(client.get(BUCKET, key).await.unwrap().unwrap().bytes == value, "{key}");
     }
-    // An encoder's write takes another way through the balancer.
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
-    let url = format!("https://{}/{BUCKET}/live//a/./b%20c%252F", balancer.address);
-    let put = Request::new("PUT", &url).header(&format!("Authorization: Bearer {token}"));
-    let (status, body) =
-        put.header(LAST).chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
-    assert_eq!(status, 200, "{body}");
-    assert!(
-        client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap().bytes == vec![7; 9 * MIB]
-    );
-
-    if program == Program::Haproxy {
+    if way.has_own_front {
         // A persistent ffmpeg's connection goes to HAProxy's own front.
         let url = |path: &str| format!("https://{}/{path}", balancer.address);
         let mut curl = std::process::Command::new("curl");
@@ -253,6 +247,15 @@ async fn signed_requests_pass_unchanged_over_https(program: Program) {
         })
         .await;
     }
+
+    // An encoder's write takes another way through the balancer.
+    let url = format!("https://{}/{BUCKET}/live//a/./b%20c%252F", balancer.address);
+    let put = way.request("PUT", &url).header(&format!("Authorization: Bearer {token}"));
+    let (status, body) = put.chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
+    assert_eq!(status, 200, "{body}");
+    assert!(
+        client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap().bytes == vec![7; 9 * MIB]
+    );
 
     let url = format!("https://{}/{BUCKET}/empty", balancer.address);
     let put = Request::new("PUT", &url).header("x-amz-meta-under_score: kept").chunked("x");

@@ -9,7 +9,7 @@ use futures::future::join_all;
 use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
-use super::{Balancer, LAST, Program, with_each_program};
+use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::encoders::{Studio, ffmpeg};
 use crate::harness::front::{Front, send_to};
 use crate::harness::streams::{Broadcast, Viewer};
@@ -17,10 +17,9 @@ use crate::harness::{
     BUCKET, Cluster, MIB, Request, eventually, expect_failure, shardwright, succeeds,
 };
 
-with_each_program!(
-    ffmpeg_stores_what_it_would_write_to_a_disk,
-    odd_requests_do_what_they_say_and_harm_no_other_write,
-);
+in_each_way!(odd_requests_do_what_they_say_and_harm_no_other_write,);
+
+with_each_program!(ffmpeg_stores_what_it_would_write_to_a_disk,);
 
 /// Publishes HLS at full speed, and waits until the cluster has what ffmpeg writes to a directory.
 async fn publish(studio: &Studio, name: &str, options: &[&str]) {
@@ -94,9 +93,9 @@ pub async fn answer_to(address: &str, request: &str) -> String {
     answer
 }
 
-async fn odd_requests_do_what_they_say_and_harm_no_other_write(program: Program) {
+async fn odd_requests_do_what_they_say_and_harm_no_other_write(way: Way) {
     let (cluster, token) = small_cluster_of(1).await;
-    let balancer = Balancer::start(program, &cluster.site, 1, "").await;
+    let balancer = Balancer::start(way, &cluster.site, 1, "").await;
     let bearer = format!("Authorization: Bearer {token}");
     let url = |number: usize| balancer.url(&format!("/{BUCKET}/live/{number}.ts"));
     let stranger = async {
@@ -108,7 +107,7 @@ async fn odd_requests_do_what_they_say_and_harm_no_other_write(program: Program)
     };
     let encoders = join_all((0..4).map(async |number| {
         for _ in 0..5 {
-            let put = Request::new("PUT", &url(number)).header(&bearer).header(LAST);
+            let put = way.request("PUT", &url(number)).header(&bearer);
             assert_eq!(put.chunked(vec![7; 2 * MIB]).send().await.0, 200);
         }
     }));
@@ -161,13 +160,17 @@ async fn a_read_of_any_object_leaves_a_frozen_server() {
 async fn haproxy_takes_an_upload_that_lasts_over_a_minute() {
     let (cluster, token) = small_cluster_of(1).await;
     let balancer = Balancer::start(Program::Haproxy, &cluster.site, 1, "").await;
-    let mut upload =
-        Broadcast::begin(&balancer.address, &token, "live/show.ts", &format!("{LAST}\r\n")).await;
-    for _ in 0..63 {
-        upload.send(b"x").await;
-        sleep(Duration::from_secs(1)).await;
-    }
-    assert_eq!(upload.finish().await, 200);
-    let stored = cluster.client().get(BUCKET, "live/show.ts").await.unwrap().unwrap();
-    assert_eq!(stored.bytes.len(), 63);
+    balancer.until_own_front_is_used().await;
+    let record = async |way: Way| {
+        let key = format!("live/show-{}.ts", way.closes);
+        let mut upload = Broadcast::begin(&balancer.address, &token, &key, way.header_line()).await;
+        for _ in 0..63 {
+            upload.send(b"x").await;
+            sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(upload.finish().await, 200);
+        let stored = cluster.client().get(BUCKET, &key).await.unwrap().unwrap();
+        assert_eq!(stored.bytes.len(), 63);
+    };
+    join_all([Way::closing(Program::Haproxy), Way::kept_alive(Program::Haproxy)].map(record)).await;
 }

@@ -21,10 +21,7 @@ use self::repeats::PERSISTENT;
 use self::scripted::TOKEN;
 use crate::aws::require;
 use crate::harness::front::Front;
-use crate::harness::{Clocks, Process, Site, eventually, shardwright, succeeds};
-
-/// ffmpeg says this by default. HAProxy carries such a write itself, and leaves any other to its front.
-const LAST: &str = "Connection: close";
+use crate::harness::{Clocks, Process, Request, Site, eventually, shardwright, succeeds};
 
 #[derive(Clone, Copy, PartialEq)]
 enum Program {
@@ -32,6 +29,72 @@ enum Program {
     Nginx,
     Front,
 }
+
+/// How a token's write gets through a balancer.
+#[derive(Clone, Copy)]
+struct Way {
+    program: Program,
+    /// It says `Connection: close`, as ffmpeg does by default. HAProxy leaves any other to its own front.
+    closes: bool,
+    has_own_front: bool,
+}
+
+impl Way {
+    const fn closing(program: Program) -> Way {
+        Way { program, closes: true, has_own_front: matches!(program, Program::Haproxy) }
+    }
+
+    const fn kept_alive(program: Program) -> Way {
+        Way { closes: false, ..Way::closing(program) }
+    }
+
+    const HAPROXY_ALONE: Way = Way { has_own_front: false, ..Way::kept_alive(Program::Haproxy) };
+
+    fn reaches_a_front(self) -> bool {
+        self.program == Program::Front || self.has_own_front && !self.closes
+    }
+
+    fn header_line(self) -> &'static str {
+        if self.closes { "Connection: close\r\n" } else { "" }
+    }
+
+    fn request(self, method: &str, url: &str) -> Request {
+        self.header_line().lines().fold(Request::new(method, url), Request::header)
+    }
+}
+
+impl From<Program> for Way {
+    fn from(program: Program) -> Way {
+        Way::closing(program)
+    }
+}
+
+/// Makes a test of each of these functions for each way.
+macro_rules! in_each_way {
+    ($($name:ident),* $(,)?) => {$(
+        super::in_each_way!(@ $name:
+            haproxy = Way::closing(Program::Haproxy),
+            nginx = Way::closing(Program::Nginx),
+            front = Way::closing(Program::Front),
+            haproxy_kept_alive = Way::kept_alive(Program::Haproxy),
+            nginx_kept_alive = Way::kept_alive(Program::Nginx),
+            front_kept_alive = Way::kept_alive(Program::Front),
+            haproxy_alone = Way::HAPROXY_ALONE
+        );
+    )*};
+    (@ $name:ident: $($test:ident = $way:expr),*) => {
+        mod $name {
+            use crate::balancers::{Program, Way};
+            $(
+                #[tokio::test]
+                async fn $test() {
+                    super::$name($way).await
+                }
+            )*
+        }
+    };
+}
+use in_each_way;
 
 /// Makes a test of each of these functions for each program.
 macro_rules! with_each_program {
@@ -64,13 +127,13 @@ struct Balancer {
 
 impl Balancer {
     /// Starts one for the `cluster.json` in a site, on the port after those of its servers.
-    async fn start(program: Program, site: &Site, servers: usize, options: &str) -> Balancer {
-        Balancer::start_with(program, site, servers, options, None).await
+    async fn start(way: impl Into<Way>, site: &Site, servers: usize, options: &str) -> Balancer {
+        Balancer::start_with(way.into(), site, servers, options, None).await
     }
 
     /// The same, with the first of these clocks.
     async fn start_with(
-        program: Program,
+        way @ Way { program, .. }: Way,
         site: &Site,
         servers: usize,
         options: &str,
@@ -86,7 +149,15 @@ impl Balancer {
         let name = if program == Program::Haproxy { "haproxy" } else { "nginx" };
         let mut print = shardwright(&format!("cluster balancer {name} --listen {address}"));
         print.args(options.split_whitespace()).arg("--cluster").arg(site.dir());
-        Balancer::run(program, site, address, succeeds(&mut print).await, clocks).await
+        let mut config = succeeds(&mut print).await;
+        if !way.has_own_front {
+            config = config.replace("version_before(3.3)", "version_before(1.0)");
+        }
+        let balancer = Balancer::run(program, site, address, config, clocks).await;
+        if way.reaches_a_front() && !options.contains("--cert") {
+            balancer.until_own_front_is_used().await;
+        }
+        balancer
     }
 
     async fn run(

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 use shardwright_client::{LogLine, LogQuery};
+use tokio::io::AsyncWriteExt;
 use tokio::time::sleep;
 
 use super::encoders::small_cluster_of;
@@ -85,6 +87,44 @@ async fn a_delete_follows_its_pipelined_put(program: Program) {
     until_logged(&cluster, 0, KEYS + 1).await;
     let left = cluster.client().list_all(BUCKET, &format!("live/{KEYS}.ts")).await.unwrap();
     judge(program, none_is_overtaken(left.len()));
+}
+
+#[tokio::test]
+async fn writes_keep_their_order_across_a_reload_of_haproxy_in_an_outage() {
+    let (mut cluster, token, balancer) = start(Program::Haproxy).await;
+    let (names, versions) = (["a.m3u8", "a.jpg"], 30);
+    cluster.pause(&cluster.all());
+    let puts =
+        |version| names.map(|name| write("PUT", name, &token, &"x".repeat(version))).concat();
+    send_to(&balancer.address, String::from_iter((1..versions).map(puts)).as_bytes()).await;
+    balancer.until_master_takes_signals().await;
+    balancer.process.signal(Signal::USR2);
+    balancer.until_logged("front: stopping").await;
+    // A second front would have taken the port over by then.
+    sleep(Duration::from_secs(3)).await;
+    send_to(&balancer.address, puts(versions).as_bytes()).await;
+    cluster.resume(&cluster.all());
+    let lines = until_logged(&cluster, 0, names.len() * versions).await;
+    for key in names.map(|name| Some(format!("live/{name}"))) {
+        assert!(lines.iter().filter(|it| it.key == key).is_sorted_by_key(|it| it.size), "{key:?}");
+    }
+}
+
+/// HAProxy connects in the order of its clients, but may then send their requests in any order.
+#[tokio::test]
+async fn haproxys_front_takes_first_requests_in_the_order_of_their_connections() {
+    let (cluster, token, _balancer) = start(Program::Haproxy).await;
+    let config = std::fs::read_to_string(cluster.site.path("balancer.conf")).unwrap();
+    let front = config.split(' ').skip_while(|&word| word != "--listen").nth(1).unwrap();
+    let header = "PROXY UNKNOWN\r\n";
+    let _silent = send_to(front, header.as_bytes()).await;
+    let mut first = send_to(front, header.as_bytes()).await;
+    let second = header.to_owned() + &write("PUT", "a.m3u8", &token, "newer");
+    send_to(front, second.as_bytes()).await;
+    sleep(Duration::from_millis(50)).await;
+    first.write_all(write("PUT", "a.m3u8", &token, "older").as_bytes()).await.unwrap();
+    until_logged(&cluster, 0, 2).await;
+    assert_eq!(cluster.client().get(BUCKET, "live/a.m3u8").await.unwrap().unwrap().bytes, "newer");
 }
 
 fn none_is_overtaken(keys: usize) -> Result<()> {

@@ -10,10 +10,12 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
 use super::encoders::answer_to;
-use super::scripted::{SIGNATURE, Stage, TOKEN, begin_write, stop_gracefully};
-use super::{Program, with_each_program};
+use super::scripted::{SERVERS, SIGNATURE, Stage, TOKEN, begin_write, stop_gracefully};
+use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::harness::front::send_to;
-use crate::harness::{PATIENCE, Request, eventually, expect_failure, within};
+use crate::harness::{
+    Clocks, PATIENCE, Request, eventually, expect_failure, shardwright, succeeds, within,
+};
 
 const WRITES: usize = 20;
 /// What ffmpeg says with `-http_persistent`.
@@ -21,9 +23,10 @@ pub const PERSISTENT: &str = "User-Agent: Lavf/59\r\nConnection: keep-alive\r\nI
 /// How long an expected failure waits.
 const MOMENT: Duration = Duration::from_secs(3);
 
+in_each_way!(a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect,);
+
 with_each_program!(
     ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up,
-    a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect,
     ffmpeg_4_gets_the_answer_that_it_waits_for,
 );
 
@@ -66,6 +69,8 @@ async fn ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_
     }
     pipeline(&stage, "/b/fatal/pipelined", PERSISTENT).await;
     have_arrived(&stage, "/b/fatal/pipelined", WRITES + 1, PATIENCE).await.unwrap();
+    pipeline(&stage, "/b/version-9", &PERSISTENT.replace("Lavf/59", "Lavf/63.1.100")).await;
+    have_arrived(&stage, "/b/version-9", WRITES, PATIENCE).await.unwrap();
 }
 
 #[tokio::test]
@@ -107,7 +112,93 @@ async fn a_connection_that_outlasts_a_reload_of_haproxy_gets_the_new_files_serve
     })
     .await;
     drop(encoder);
+    stop_gracefully(&stage, Program::Haproxy).await;
     stage.balancer.until_logged("front: stopped").await;
+}
+
+#[tokio::test]
+async fn a_reload_of_haproxy_with_other_domains_replaces_its_front() {
+    let stage = Stage::new(Way::kept_alive(Program::Haproxy), &[]).await;
+    let path = stage.site.path("balancer.conf");
+    let file = fs::read_to_string(&path).unwrap();
+    fs::write(&path, file.replace("--domains ", "--domains example.test,")).unwrap();
+    stage.balancer.until_master_takes_signals().await;
+    stage.balancer.process.signal(Signal::USR2);
+    stage.balancer.until_logged("front: stopped").await;
+    stage.balancer.until_own_front_is_used().await;
+}
+
+/// An HAProxy that has only just started, and whose front waits for a file `go`.
+async fn with_late_front() -> (Stage, Balancer, Clocks) {
+    let stage = Stage::new(Program::Front, &[]).await;
+    let site = &stage.site;
+    let address = format!("127.0.0.1:{}", site.more_ports(2 * SERVERS + 1, 1));
+    let print =
+        format!("cluster balancer haproxy --largest-segment 0 --listen {address} --cluster");
+    let config = succeeds(shardwright(&print).arg(site.dir())).await;
+    let wait = format!("USR1; until [ -e {} ]; do sleep 0.05; done;", site.path("go").display());
+    let (config, clocks) = (config.replace("USR1;", &wait), Clocks::new(site).await);
+    // A rule that waits for this to pass then fails the test.
+    let config = config.replace("inspect-delay 20s", "inspect-delay 1h");
+    let balancer = Balancer::run(Program::Haproxy, site, address, config, Some(&clocks)).await;
+    clocks.set(0, -3600);
+    balancer.until_logged("own_front/front is DOWN").await;
+    (stage, balancer, clocks)
+}
+
+#[tokio::test]
+async fn haproxy_keeps_pipelined_writes_for_a_front_that_is_still_starting() {
+    let (stage, balancer, _clocks) = with_late_front().await;
+    send_to(&balancer.address, &puts("/b/early", PERSISTENT)).await;
+    sleep(Duration::from_millis(300)).await;
+    fs::write(stage.site.path("go"), "").unwrap();
+    have_arrived(&stage, "/b/early", WRITES, PATIENCE).await.unwrap();
+}
+
+#[tokio::test]
+async fn haproxy_carries_and_repeats_a_write_itself_if_its_front_does_not_start() {
+    let (stage, balancer, _clocks) = with_late_front().await;
+    let put = Request::new("PUT", &balancer.url("/b/fatal/early")).header(TOKEN).chunked("x");
+    assert_eq!(put.send().await.0, 200);
+    assert_eq!(stage.servers_of("/b/fatal/early").len(), 2);
+}
+
+#[tokio::test]
+async fn haproxy_passes_a_connection_on_at_once_when_it_has_run_for_long() {
+    let (stage, balancer, clocks) = with_late_front().await;
+    fs::write(stage.site.path("go"), "").unwrap();
+    clocks.set(0, 3600);
+    timeout(PATIENCE, balancer.until_own_front_is_used()).await.unwrap();
+}
+
+/// In a container, the front would be killed with HAProxy.
+#[tokio::test]
+async fn a_graceful_stop_of_haproxy_waits_for_what_its_front_has_not_stored() {
+    let mut stage = Stage::new(Way::kept_alive(Program::Haproxy), &[]).await;
+    stage.set_unhealthy(0..SERVERS);
+    pipeline(&stage, "/b/spooled", PERSISTENT).await;
+    have_arrived(&stage, "/b/spooled", 1, PATIENCE).await.unwrap();
+    stop_gracefully(&stage, Program::Haproxy).await;
+    sleep(MOMENT).await;
+    assert_eq!(stage.balancer.process.ended(), None);
+    stage.set_unhealthy(0..0);
+    eventually("HAProxy's end", async || stage.balancer.process.ended().context("it runs")).await;
+    assert!(stage.servers_of("/b/spooled").len() > WRITES);
+}
+
+#[tokio::test]
+async fn haproxy_passes_on_pipelined_writes_while_its_front_is_down() {
+    let stage = Stage::new(Way::HAPROXY_ALONE, &[]).await;
+    stage.balancer.until_logged("own_front/front is DOWN").await;
+    drops_pipelined_writes(&stage).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn haproxy_repeats_a_write_during_a_graceful_stop_while_its_front_is_down() {
+    let stage = Stage::new(Way::HAPROXY_ALONE, &[]).await;
+    stage.balancer.until_logged("own_front/front is DOWN").await;
+    let verdict = repeats_while_stopping(&stage, Program::Haproxy, MOMENT).await;
+    expect_failure("balancer-drops-pipelined-writes", "writes were sent", verdict);
 }
 
 #[tokio::test]
@@ -149,10 +240,13 @@ async fn pipelined_writes_are_passed_on_though_their_encoder_has_hung_up() {
 
 #[tokio::test]
 async fn nginx_passes_on_any_clients_pipelined_writes() {
-    let stage = Stage::new(Program::Nginx, &[]).await;
-    pipeline(&stage, "/b/pipelined", "").await;
-    have_arrived(&stage, "/b/pipelined", 1, PATIENCE).await.unwrap();
-    let verdict = have_arrived(&stage, "/b/pipelined", WRITES, MOMENT).await;
+    drops_pipelined_writes(&Stage::new(Program::Nginx, &[]).await).await;
+}
+
+async fn drops_pipelined_writes(stage: &Stage) {
+    pipeline(stage, "/b/pipelined", "").await;
+    have_arrived(stage, "/b/pipelined", 1, PATIENCE).await.unwrap();
+    let verdict = have_arrived(stage, "/b/pipelined", WRITES, MOMENT).await;
     expect_failure("balancer-drops-pipelined-writes", "have reached a server", verdict);
 }
 
@@ -213,21 +307,29 @@ async fn repeats_while_stopping(stage: &Stage, program: Program, time: Duration)
     .await
 }
 
-async fn a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect(program: Program) {
-    let stage = Stage::new(program, &[]).await;
+async fn a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect(way: Way) {
+    let stage = Stage::new(way, &[]).await;
     let put = async |path| stage.request("PUT", path).header(TOKEN).chunked("x").send().await.0;
     assert_eq!(put("/b/full").await, 507);
     // A front goes on until the write is settled, so that no later one can go first.
-    assert_eq!(put("/b/fatal/full").await, if program == Program::Front { 200 } else { 503 });
+    assert_eq!(put("/b/fatal/full").await, if way.reaches_a_front() { 200 } else { 503 });
 }
 
 #[tokio::test]
 async fn no_balancer_says_slow_down_while_an_earlier_attempt_may_take_effect() {
-    for program in [Program::Haproxy, Program::Nginx] {
-        let stage = Stage::new(program, &[]).await;
+    let nginx = [Way::closing(Program::Nginx), Way::kept_alive(Program::Nginx)];
+    for way in [[Way::closing(Program::Haproxy), Way::HAPROXY_ALONE], nginx].concat() {
+        let stage = Stage::new(way, &[]).await;
         let (status, body) =
             stage.request("PUT", "/b/fatal/busy").header(TOKEN).chunked("x").send().await;
         assert!(status >= 500 && !body.contains("SlowDown"), "{status} {body}");
         assert!(stage.servers_of("/b/fatal/busy").len() > 1);
+    }
+    // HAProxy's front gives no answer, and goes on trying.
+    let stage = Stage::new(Way::kept_alive(Program::Haproxy), &[]).await;
+    let put = stage.request("PUT", "/b/fatal/busy").header(TOKEN).chunked("x");
+    tokio::select! {
+        answer = put.send() => panic!("{answer:?}"),
+        attempts = have_arrived(&stage, "/b/fatal/busy", 12, PATIENCE) => attempts.unwrap(),
     }
 }

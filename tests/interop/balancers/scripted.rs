@@ -13,23 +13,24 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{Balancer, LAST, Program, with_each_program};
+use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::harness::{KIB, MIB, Request, Site, eventually};
 
-const SERVERS: usize = 5;
+pub const SERVERS: usize = 5;
 pub const TOKEN: &str = "Authorization: Bearer token";
 pub const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key/20270101/r/s3/aws4_request, \
     SignedHeaders=host, Signature=0";
 
-with_each_program!(
+in_each_way!(
     a_key_has_one_server_and_a_crowd_is_spread,
     only_reads_and_encoders_writes_are_sent_twice,
     a_segment_of_16_mib_is_sent_twice,
     a_write_that_is_cut_short_reaches_no_server_as_a_whole_one,
     a_write_that_no_server_has_received_goes_to_another,
-    a_write_that_is_arriving_outlasts_a_graceful_stop,
     a_server_that_cannot_serve_is_left_out,
 );
+
+with_each_program!(a_write_that_is_arriving_outlasts_a_graceful_stop,);
 
 #[derive(Default)]
 struct Record {
@@ -109,6 +110,7 @@ impl Record {
 
 pub struct Stage {
     pub balancer: Balancer,
+    way: Way,
     _front: Option<Balancer>,
     record: Arc<Mutex<Record>>,
     pub site: Site,
@@ -116,12 +118,13 @@ pub struct Stage {
 
 impl Stage {
     /// Hundreds of requests at once would take gigabytes of HAProxy's default buffers.
-    pub async fn new(program: Program, dead: &[usize]) -> Stage {
-        let options = if program == Program::Haproxy { "--largest-segment 2M" } else { "" };
-        Stage::with(program, dead, options).await
+    pub async fn new(way: impl Into<Way>, dead: &[usize]) -> Stage {
+        let way = way.into();
+        let options = if way.program == Program::Haproxy { "--largest-segment 2M" } else { "" };
+        Stage::with(way, dead, options).await
     }
 
-    async fn with(program: Program, dead: &[usize], options: &str) -> Stage {
+    async fn with(way: Way, dead: &[usize], options: &str) -> Stage {
         let (site, record) = (Site::new(SERVERS).await, Arc::<Mutex<Record>>::default());
         let mut nodes = Vec::new();
         for id in 0..SERVERS {
@@ -139,21 +142,26 @@ impl Stage {
         }
         let file = json!({ "access_key": "", "secret_key": "", "nodes": nodes });
         std::fs::write(site.path("cluster.json"), file.to_string()).unwrap();
-        let balancer = Balancer::start(program, &site, SERVERS, options).await;
-        Stage { balancer, _front: None, record, site }
+        let balancer = Balancer::start(way, &site, SERVERS, options).await;
+        Stage { balancer, way, _front: None, record, site }
     }
 
     pub async fn with_front(program: Program) -> Stage {
         let Stage { balancer: front, record, site, .. } = Stage::new(Program::Front, &[]).await;
         let options = format!("--largest-segment 0 --front {}", front.address);
         let balancer = Balancer::start(program, &site, SERVERS, &options).await;
-        Stage { balancer, _front: Some(front), record, site }
+        Stage { balancer, way: program.into(), _front: Some(front), record, site }
     }
 
     pub fn request(&self, method: &str, path: &str) -> Request {
-        let request = Request::new(method, &self.balancer.url(path));
-        let request = request.header("x-amz-date: 20270101T000000Z");
-        if method == "GET" { request } else { request.header(LAST) }
+        let url = self.balancer.url(path);
+        let request =
+            if method == "GET" { Request::get(&url) } else { self.way.request(method, &url) };
+        request.header("x-amz-date: 20270101T000000Z")
+    }
+
+    pub fn set_unhealthy(&self, servers: std::ops::Range<usize>) {
+        self.record.lock().unwrap().unhealthy = servers.collect();
     }
 
     pub fn servers_of(&self, path: &str) -> Vec<usize> {
@@ -161,8 +169,8 @@ impl Stage {
     }
 }
 
-async fn a_key_has_one_server_and_a_crowd_is_spread(program: Program) {
-    let stage = Stage::new(program, &[]).await;
+async fn a_key_has_one_server_and_a_crowd_is_spread(way: Way) {
+    let stage = Stage::new(way, &[]).await;
     let (mut used, mut kept_together) = (BTreeSet::new(), 0);
     for path in (0..100).map(|number| format!("/b/{number}.ts")) {
         let written = stage.request("PUT", &path).header(TOKEN).chunked("value").send().await;
@@ -198,10 +206,10 @@ async fn a_key_has_one_server_and_a_crowd_is_spread(program: Program) {
     assert!(last.ends_with(" 127.0.0.1"), "{head}");
 }
 
-async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
-    let stage = Stage::new(program, &[]).await;
+async fn only_reads_and_encoders_writes_are_sent_twice(way: Way) {
+    let stage = Stage::new(way, &[]).await;
     // The front gives an id to every write that the servers can tell the copies of.
-    let by_front = if program == Program::Front { 2 } else { 1 };
+    let by_front = if way.program == Program::Front { 2 } else { 1 };
     let cases = [
         ("PUT", &[SIGNATURE][..], by_front),
         ("DELETE", &[SIGNATURE], by_front),
@@ -276,7 +284,7 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
     // Like ffmpeg, these go at once, which HAProxy could take for an abort in a few cases of a hundred.
     // nginx would soon have left out every server.
     let mut hasty = Vec::new();
-    for number in 0..if program == Program::Haproxy { 200 } else { 1 } {
+    for number in 0..if way.program == Program::Haproxy { 200 } else { 1 } {
         let path = format!("/b/fatal/hasty-{number}");
         drop(send(&path).await);
         sleep(Duration::from_millis(2)).await;
@@ -287,8 +295,8 @@ async fn only_reads_and_encoders_writes_are_sent_twice(program: Program) {
     }
 }
 
-async fn a_segment_of_16_mib_is_sent_twice(program: Program) {
-    let stage = Stage::with(program, &[], "").await;
+async fn a_segment_of_16_mib_is_sent_twice(way: Way) {
+    let stage = Stage::with(way, &[], "").await;
     let post = stage.request("POST", "/b/fatal/large").header(TOKEN);
     assert_eq!(post.chunked(vec![b'x'; 16 * MIB]).send().await.0, 200);
     let ids = stage.record.lock().unwrap().write_ids_of("/b/fatal/large");
@@ -348,13 +356,14 @@ async fn haproxy_repeats_the_reads_that_are_connecting_when_a_frozen_server_dies
     }
 }
 
-async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Program) {
-    let stage = Stage::new(program, &[]).await;
+async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(way: Way) {
+    let stage = Stage::new(way, &[]).await;
     let head = format!("PUT /b/cut HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\n{TOKEN}");
     // The larger does not fit in HAProxy's buffer, so it is passed on before it has ended.
     for bytes in [KIB, 3000 * KIB].repeat(10) {
         let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
-        let start = format!("{head}\r\n{LAST}\r\n\r\n{bytes:x}\r\n{}\r\n", "x".repeat(bytes));
+        let start =
+            format!("{head}\r\n{}\r\n{bytes:x}\r\n{}\r\n", way.header_line(), "x".repeat(bytes));
         encoder.write_all(start.as_bytes()).await.unwrap();
         sleep(Duration::from_millis(50)).await;
         encoder.shutdown().await.unwrap();
@@ -404,8 +413,8 @@ async fn a_write_that_is_arriving_outlasts_a_graceful_stop(program: Program) {
     assert!(!stage.servers_of("/b/open").is_empty(), "{answers}");
 }
 
-async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
-    let stage = Stage::new(program, &[1, 2]).await;
+async fn a_write_that_no_server_has_received_goes_to_another(way: Way) {
+    let stage = Stage::new(way, &[1, 2]).await;
     for number in 0..40 {
         let (path, credential) = (format!("/b/{number}"), [SIGNATURE, TOKEN][number % 2]);
         let (status, _) = stage.request("PUT", &path).header(credential).chunked("x").send().await;
@@ -413,8 +422,8 @@ async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
     }
 }
 
-async fn a_server_that_cannot_serve_is_left_out(program: Program) {
-    let stage = Stage::new(program, &[]).await;
+async fn a_server_that_cannot_serve_is_left_out(way: Way) {
+    let stage = Stage::new(way, &[]).await;
     let (_, usual) = stage.request("GET", "/b/key").send().await;
     let is_asked = async |id: usize| {
         stage.record.lock().unwrap().requests.clear();

@@ -1,12 +1,13 @@
 //! Segments that are read while they are being put, with a balancer on both paths.
 
 use anyhow::Context;
+use shardwright_api::Refusal;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 
-use super::{Balancer, LAST, Program, with_each_program};
+use super::{Balancer, Program, Way, with_each_program};
 use crate::harness::front::{Front, ffmpegs_put, send_to};
 use crate::harness::streams::{Broadcast, Viewer};
-use crate::harness::{BUCKET, Cluster, Request, eventually, shardwright, succeeds};
+use crate::harness::{BUCKET, Clocks, Cluster, MIB, Request, eventually, shardwright, succeeds};
 
 with_each_program!(chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly);
 
@@ -91,10 +92,11 @@ async fn a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one() {
     for program in [Program::Haproxy, Program::Nginx] {
         for (options, place) in ["", &dead].into_iter().zip(&mut places) {
             let balancer = Balancer::start(program, &cluster.site, place, options).await;
-            for is_killed in [false, true] {
-                let key = format!("live/{}-{}-{is_killed}.m4s", program as u8, options.len());
+            let ways = [Way::closing(program), Way::kept_alive(program)];
+            for (way, is_killed) in ways.into_iter().flat_map(|way| [(way, false), (way, true)]) {
+                let key = format!("live/{place}-{}-{is_killed}.m4s", way.closes);
                 let mut put =
-                    Broadcast::begin(&balancer.address, token.trim(), &key, &format!("{LAST}\r\n"))
+                    Broadcast::begin(&balancer.address, token.trim(), &key, way.header_line())
                         .await;
                 put.send(b"one").await;
                 if is_killed {
@@ -127,4 +129,54 @@ async fn finds_a_server(balancer: &Balancer, path: &str) {
         Ok(())
     })
     .await;
+}
+
+/// The servers refuse a write id once they have forgotten a later one of the same balancer.
+#[tokio::test]
+async fn a_recording_is_stored_although_the_ids_of_later_segments_have_been_forgotten() {
+    let mut cluster = Cluster::formatted(1).await;
+    let clocks = Clocks::open(&mut cluster).await;
+    let dir = cluster.site.dir().to_owned();
+    let run = async |words: String| succeeds(shardwright(&words).arg("--cluster").arg(&dir)).await;
+    run(format!("bucket stream {BUCKET} live/show")).await;
+    run(format!("bucket open {BUCKET}")).await;
+    let token = run(format!("token create --bucket {BUCKET} --prefix live/")).await;
+    let front = Front::start(&cluster.site, "").await;
+    let segment = |address: &str| {
+        let put = Request::new("PUT", &format!("http://{address}/{BUCKET}/live/1.ts"));
+        let put = put.header(&format!("Authorization: Bearer {}", token.trim()));
+        put.header("Connection: close").chunked("x")
+    };
+    let (by_front, mut recordings, mut bytes) = (format!("--front {}", front.address), vec![], MIB);
+    for (program, options, place) in
+        [(Program::Haproxy, "--largest-segment 0", 3), (Program::Nginx, &by_front, 4)]
+    {
+        let (way, key) = (Way::closing(program), format!("live/show-{place}.ts"));
+        let balancer = Balancer::start(way, &cluster.site, place, options).await;
+        let mut recording =
+            Broadcast::begin(&balancer.address, token.trim(), &key, way.header_line()).await;
+        recording.send(&vec![b'x'; bytes]).await;
+        let url = format!("http://{}/{BUCKET}/{key}", cluster.endpoint(0));
+        Viewer::following(Request::get(&url)).await;
+        assert_eq!(segment(&balancer.address).send().await.0, 200);
+        recordings.push((recording, url, balancer));
+    }
+    // Ids age by at most ten seconds from one write to the next.
+    for step in 1.. {
+        let witness = segment(cluster.endpoint(0)).header("Shardwright-Write-Id: 1 witness 1");
+        if witness.send().await.1.contains(&Refusal::TooLate.to_string()) {
+            break;
+        }
+        assert!(step < 3000, "no id is forgotten");
+        clocks.set(0, 10 * step);
+        for (recording, ..) in &mut recordings {
+            recording.send(b"x").await;
+        }
+        bytes += 1;
+        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+    }
+    for (recording, url, _balancer) in recordings {
+        assert_eq!(recording.finish().await, 200, "{url}");
+        assert_eq!(Request::get(&url).send().await.1.len(), bytes);
+    }
 }

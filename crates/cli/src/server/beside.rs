@@ -2,10 +2,16 @@
 //!
 //! HAProxy's master runs a shell, which runs the front. A reload ends that shell and starts another, with the new
 //! file's servers. A graceful stop ends it too, but the worker may still have writes to hand over.
+//!
+//! Two fronts cannot keep one encoder's writes in order. So the first serves on, unless the next would differ from it.
 
+use std::env;
 use std::fs::{self, File};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{BufRead, BufReader};
 use std::net::SocketAddrV4;
+use std::os::unix::fs::MetadataExt;
+use std::os::unix::net::UnixListener;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -27,6 +33,20 @@ impl Beside {
     pub async fn until_dismissed(&self) {
         while is_running(self.shell) && is_running(self.master) {
             tokio::time::sleep(LOOK_PERIOD).await;
+        }
+    }
+
+    /// Waits for as long as an equal front of this HAProxy serves. What it returns makes later ones wait in turn.
+    pub async fn stand_by(&self, domains: &[String]) -> Option<UnixListener> {
+        let program = fs::metadata("/proc/self/exe").ok().map(|it| (it.dev(), it.ino()));
+        let authorities = env::var_os("AWS_CA_BUNDLE").and_then(|path| fs::read(path).ok());
+        let mut hash = DefaultHasher::new();
+        (self.master, &self.listen, program, domains, authorities).hash(&mut hash);
+        loop {
+            match claim(&format!("shardwright-front-{:x}", hash.finish())) {
+                None if self.count_listeners() > Some(0) => tokio::time::sleep(LOOK_PERIOD).await,
+                claim => return claim,
+            }
         }
     }
 
@@ -74,6 +94,18 @@ impl Beside {
             .filter(|&pid| parent_of(pid) == Some(self.master))
             .find_map(endpoints_of)
     }
+}
+
+/// Takes a name that no other process has, until this one ends at the latest.
+#[cfg(target_os = "linux")]
+fn claim(name: &str) -> Option<UnixListener> {
+    use std::os::linux::net::SocketAddrExt;
+    UnixListener::bind_addr(&std::os::unix::net::SocketAddr::from_abstract_name(name).ok()?).ok()
+}
+
+#[cfg(not(target_os = "linux"))]
+fn claim(_: &str) -> Option<UnixListener> {
+    None
 }
 
 fn is_running(pid: u32) -> bool {

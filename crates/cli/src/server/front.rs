@@ -94,6 +94,15 @@ async fn serve(
 ) -> Result<()> {
     let hang_up = process::catch_hang_up()?;
     let mut signals = process::StopSignals::catch()?;
+    let mut claim = None;
+    if let Some(haproxy) = &beside {
+        claim = tokio::select! {
+            biased;
+            claim = haproxy.stand_by(&options.domains) => claim,
+            () = haproxy.until_dismissed() => return Ok(()),
+            () = signals.next() => return Ok(()),
+        };
+    }
     let listener =
         ReservedPort::bind(listen, options.is_balancers).await.and_then(ReservedPort::open);
     let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
@@ -110,14 +119,15 @@ async fn serve(
             _ = has_panicked.changed() => None,
             Some(haproxy) = dismissal => Some(haproxy),
         };
-        info!("stopping once the spool is empty; a second signal abandons it");
         if let Some(haproxy) = dismissed_by {
+            info!("stopping once HAProxy has ended, or a different front has taken over");
             tokio::select! {
                 () = signals.next() => {}
                 () = haproxy.until_relieved() => {}
             }
         }
-        drop(stop);
+        info!("stopping once the spool is empty; a second signal abandons it");
+        drop((stop, claim));
         while signals.count() < 2 {
             signals.next().await;
         }
