@@ -6,9 +6,11 @@
 
 **Fix.** A list records when its file was created, and each id is also added to a file outside.
 
-**What remains.** After a snapshot of the whole device, every file is as in a cluster whose key was never revoked, so that needs `--new-key`. The same holds if an operator removes every trace of a fork, `era` too.
-A new key at every recovery would end the first, but it would lock out every client of a cluster in one directory, whose key we promise to keep.
+After a snapshot of the whole device, every file is as in a cluster whose key was never revoked. So each id is also added to a file in the machine's memory, and each list has a random line that is written there once.
+A list proves something only while that line is still in memory. After a boot the device may have gone back unseen, so the recovery makes a new key, unless `trust_disks_after_boot` is set.
 
-**Cost.** A copied directory gets a new admin key at its recovery.
+**What remains.** An operator who removes every trace of a fork, `era` too, leaves nothing to go by. Nor does a boot onto a snapshot from before this release first ran.
 
-**Test.** `lists_of_revocations_that_were_put_back_from_an_older_copy_prove_nothing`. `lists_of_revocations_that_go_back_with_their_device_prove_nothing` is expected to fail.
+**Cost.** A directory that has been copied, or whose machine has booted since it was made, gets a new admin key at its recovery, as any cluster on several machines does. A fork there must be settled by a recovery.
+
+**Test.** `lists_of_revocations_that_were_put_back_from_an_older_copy_prove_nothing` and `lists_of_revocations_that_go_back_with_their_device_prove_nothing`.

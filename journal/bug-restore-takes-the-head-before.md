@@ -2,13 +2,15 @@
 
 A model that read the documents for admitted gaps found this.
 
-**How it showed.** With the newest head's manifest and its receipt both gone, a restore warns, takes the head before, and exits with 0. This is still open.
+**How it showed.** With the newest head's manifest and its receipt both gone, a restore warned, took the head before, and exited with 0.
 
-**Cause.** The store then holds, byte for byte, what a run leaves that is killed just before its manifest.
+**Cause.** The store then held, byte for byte, what a run leaves that is killed just before its manifest.
 
-**Fix.** None is possible. A restore into a new cluster has only the store to go by, and must succeed after a killed run, which is how a disaster usually finds `run --every`.
-A third object would only move the question to the loss of three.
+**Fix.** A run writes a copy of the manifest into `spares/`. `restore` and `verify` then fail and name the manifest, and putting the copy in its place gives the head back.
 
-**Cost.** None.
+**What remains.** If all three are lost, the restore still only warns. It could refuse whenever it warns. But every run that is killed or still running looks so, and that is how a disaster usually finds `run --every`.
+The manual promises that any command may be killed and that several may run at once, so the printed restore would fail just when it is needed, and its operator would know no more than it does.
+
+**Cost.** One more write and one more listing for each head, and one more read in `verify`. An earlier release's prune leaves the copies behind.
 
 **Test.** `a_restore_fails_if_the_store_has_lost_every_trace_of_the_newest_manifest`.

@@ -62,6 +62,9 @@ impl Site {
     /// Removes what the voters of its cluster keep in the machine's memory, as a boot does.
     pub fn clear_bookmarks(&self) {
         (0..).map_while(|id| self.bookmark(id)).for_each(|file| _ = fs::remove_file(file));
+        if let Some((cluster, _)) = self.bookmark(0).as_ref().and_then(|it| it.rsplit_once("-0-")) {
+            _ = fs::remove_file(format!("{cluster}-revocations"));
+        }
     }
 
     pub fn bookmark(&self, id: usize) -> Option<String> {

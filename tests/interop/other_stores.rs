@@ -5,6 +5,7 @@ use std::process::Command;
 
 use futures::{StreamExt, stream};
 use md5::{Digest, Md5};
+use shardwright_api::Versioning;
 use shardwright_client::{Client, Condition, Config, Payload};
 
 use crate::aws::installed;
@@ -227,14 +228,88 @@ async fn a_copy_in_seaweedfs_is_complete_only_if_it_has_the_same_headers() {
     assert!(said.contains("cannot copy \"folder/\"") && !said.contains("bare/"), "{said}");
 
     client.delete(BUCKET, "folder/").await.unwrap();
-    put("a.html", ("content-type", "application/octet-stream")).await;
+    let plain = "application/octet-stream";
+    for key in ["a.html", "b", "c.unheardof"] {
+        client.put(BUCKET, key, "<html>").await.unwrap();
+    }
+    let upload = client.begin_upload(BUCKET, "d.html", None).await.unwrap();
+    let part = client.put_part(&upload, 1, "<html>").await.unwrap();
+    client.complete_upload(&upload, &[part], Condition::Always).await.unwrap();
+    // A new mirror finds no difference.
+    for _ in 0..2 {
+        succeeds(&mut other.mirror(&source, "--once")).await;
+        fs::remove_dir_all(source.site.path("mirror")).unwrap();
+    }
+    let new = empty_cluster().await;
+    succeeds(&mut other.mirror(&new, "--fill")).await;
+    for key in ["a.html", "b", "c.unheardof", "d.html"] {
+        let served = async |store: &Client| {
+            store.head(BUCKET, key).await.unwrap().unwrap().content_type.unwrap()
+        };
+        let copy = served(&other.client).await;
+        assert!(
+            copy == plain || key.ends_with("html") && copy.eq_ignore_ascii_case(plain),
+            "{key} is {copy}"
+        );
+        assert_eq!(served(&new.client()).await, plain, "{key}");
+    }
+}
+
+#[tokio::test]
+async fn a_fill_gets_the_keys_that_another_writer_has_hidden_in_minio() {
+    let cluster = Cluster::new(1).await;
+    let other = Other::minio(&cluster.site).await;
+    for key in ["show/1", "show"] {
+        other.client.put(BUCKET, key, "value").await.unwrap();
+    }
+    succeeds(&mut other.mirror(&cluster, "--fill")).await;
+    assert_eq!(text(&other.client, BUCKET, "show/1").await, "value");
+    let found = cluster.client().head(BUCKET, "show/1").await.unwrap();
+    let verdict = found.map(drop).ok_or_else(|| anyhow::anyhow!("the hidden key is left out"));
+    expect_failure("fill-misses-keys-that-minio-hides", "is left out", verdict);
+}
+
+#[tokio::test]
+async fn no_key_is_left_behind_a_delete_marker_in_minio() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::minio(&source.site).await);
+    other.client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    for key in ["show", "film/1"] {
+        client.put(BUCKET, key, "value").await.unwrap();
+    }
     succeeds(&mut other.mirror(&source, "--once")).await;
-    let (_, copy) = other.client.head_with_metadata(BUCKET, "a.html").await.unwrap().unwrap();
-    let verdict = match copy.get("content-type") {
-        Some("application/octet-stream") => Ok(()),
-        found => Err(anyhow::anyhow!("the copy's type is {found:?}")),
+    client.put(BUCKET, "film", "value").await.unwrap();
+    for key in ["show", "film"] {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    client.put(BUCKET, "show/1", "value").await.unwrap();
+    assert!(fails(&mut other.mirror(&source, "--once")).await.contains("cannot copy \"show/1\""));
+    for it in other.client.list_all_versions(BUCKET, "show").await.unwrap() {
+        other.client.delete_version(BUCKET, &it.key, &it.version_id, false).await.unwrap();
+    }
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    let new = empty_cluster().await;
+    succeeds(&mut other.mirror(&new, "--fill")).await;
+    assert_eq!(tags(&new.client(), BUCKET).await, tags(&client, BUCKET).await);
+}
+
+#[tokio::test]
+async fn a_fill_gets_every_folder_of_a_bucket_with_versions_in_seaweedfs() {
+    let cluster = Cluster::new(1).await;
+    let other = &Other::seaweed(&cluster.site).await;
+    other.client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    // The first page ends within a folder, in which some keys are deleted.
+    let keys = (0..1050).map(|n| format!("ch/{n:04}")).chain((0..20).map(|n| format!("ch-{n}")));
+    let put = async |key: String| {
+        eventually("a write", async || Ok(other.client.put(BUCKET, &key, "").await?)).await;
     };
-    expect_failure("seaweedfs-changes-headers", "text/html", verdict);
+    stream::iter(keys).for_each_concurrent(8, put).await;
+    for n in 0..5 {
+        other.client.delete(BUCKET, &format!("ch/{n:04}")).await.unwrap();
+    }
+    succeeds(&mut other.mirror(&cluster, "--fill")).await;
+    assert_eq!(tags(&cluster.client(), BUCKET).await.len(), 1065);
 }
 
 /// The same command, with the program of an earlier commit.

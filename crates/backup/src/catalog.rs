@@ -8,7 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
 use crate::format::{
-    DATA, Entry, FLOORS, FORMAT, FULLS, HEADS, HeadName, Manifest, RECEIPTS, Record, Slot, padded,
+    DATA, Entry, FLOORS, FORMAT, FULLS, HEADS, HeadName, Manifest, RECEIPTS, Record, SPARES, Slot,
+    padded,
 };
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
 
@@ -102,7 +103,7 @@ impl Catalog {
     /// it had begun to look for what to keep.
     async fn list_from(&mut self, number: u64) -> Result<()> {
         let mut found = Vec::new();
-        for folder in [HEADS, RECEIPTS] {
+        for folder in [HEADS, SPARES, RECEIPTS] {
             let after = format!("{folder}{}", padded(number));
             for listed in self.store.list(folder, Some(&after)).await? {
                 let name = HeadName::parse(&listed.key[folder.len()..]);
@@ -193,7 +194,7 @@ impl Catalog {
     }
 
     /// Warns if values were copied for a head after the newest. A run that was killed leaves just what is
-    /// left of a head whose manifest and receipt are both lost.
+    /// left of a head whose manifest, spare and receipt are all lost.
     pub async fn warn_of_later_run(&self) -> Result<()> {
         let next = self.newest().map_or(1, |head| head.number + 1);
         if !self.store.list(DATA, Some(&format!("{DATA}{}", padded(next)))).await?.is_empty() {

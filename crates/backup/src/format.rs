@@ -3,6 +3,7 @@
 //! | name | holds |
 //! |---|---|
 //! | `heads/NUMBER-BRANCH-POSITION-SERIAL-DIGEST` | a [`Manifest`] |
+//! | `spares/` and the same | a copy of the manifest, written before the receipt |
 //! | `receipts/` and the same | nothing: it is written after the manifest, so that the loss of that shows |
 //! | `full/` and the same | nothing: it says that every value was copied again for that head |
 //! | `floors/` and the same, then `-DIGEST` | the manifest of the oldest head that a prune has kept, with no parent |
@@ -26,6 +27,7 @@ use crate::progress::Amount;
 
 pub const FORMAT: u32 = 1;
 pub const HEADS: &str = "heads/";
+pub const SPARES: &str = "spares/";
 pub const RECEIPTS: &str = "receipts/";
 pub const FULLS: &str = "full/";
 pub const FLOORS: &str = "floors/";
@@ -113,6 +115,9 @@ pub struct Manifest {
     /// The buckets' [identities](shardwright_api::BucketOrigin::identity), as far as the cluster told them.
     #[serde(default)]
     pub(crate) identities: BTreeMap<String, Digest>,
+    /// Whether the head has a spare if it has a receipt. Earlier releases wrote none.
+    #[serde(default)]
+    pub(crate) has_spare: bool,
     /// The buckets whose public access or lifecycle rules were suspended.
     pub(crate) suspended: BTreeSet<String>,
     /// The credentials and revocations, without any secret.

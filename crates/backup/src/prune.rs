@@ -23,7 +23,7 @@ use shardwright_client::Listed;
 use crate::catalog::Catalog;
 use crate::copies::{self, Found, likeness};
 use crate::format::{
-    DATA, Entry, FLOORS, FULLS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, Slot,
+    DATA, Entry, FLOORS, FULLS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, SPARES, Slot,
     floor_pages, padded,
 };
 use crate::progress::{Amount, Progress};
@@ -110,7 +110,7 @@ async fn unwanted(store: &Store, catalog: &mut Catalog) -> Result<Vec<Listed>> {
     let mut unwanted = Vec::new();
     if let Some(floor) = catalog.floor() {
         let needed = needed(store, catalog, floor).await.context(UNSOUND)?;
-        for folder in [HEADS, RECEIPTS, FULLS, FLOORS, PAGES, DATA] {
+        for folder in [HEADS, RECEIPTS, SPARES, FULLS, FLOORS, PAGES, DATA] {
             // Another prune may go by another object for the same floor.
             let end = floor.number + u64::from(folder != FLOORS);
             let is_old = |name: &str| {
@@ -206,7 +206,7 @@ async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result
         }
     }
     let objects = seen.iter().flat_map(|&it| {
-        let marks = [RECEIPTS, FULLS, FLOORS].map(|folder| format!("{folder}{it}"));
+        let marks = [RECEIPTS, SPARES, FULLS, FLOORS].map(|folder| format!("{folder}{it}"));
         marks.into_iter().chain([catalog.object_of(it), floor_pages(it)])
     });
     let mut needed = BTreeSet::from_iter(objects);

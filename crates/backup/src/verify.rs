@@ -7,7 +7,7 @@ use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::catalog::Catalog;
-use crate::format::{HeadName, Piece, Record, Slot};
+use crate::format::{HeadName, Manifest, Piece, Record, SPARES, Slot};
 use crate::progress::{Amount, Progress};
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
 use crate::tasks::spawned;
@@ -56,17 +56,28 @@ async fn verify_listed(
     let mut need = |piece: Piece, slot| {
         objects.entry(piece.object.clone()).or_default().insert((piece, slot));
     };
-    let mut pages = Vec::new();
+    let (mut pages, mut spares) = (Vec::new(), Vec::new());
     // A parent sorts before its child, so no head is read twice.
     while let Some(name) = unread.pop_last() {
         if let Some(manifest) = verified.note(catalog.manifest_going_back(name).await)? {
             unread.extend(manifest.parent.filter(|_| !manifest.is_base));
+            if manifest.has_spare
+                && catalog.receipts.contains(&name)
+                && Some(name) > catalog.floor()
+            {
+                spares.push(format!("{SPARES}{name}"));
+            }
             pages.extend(manifest.pages.iter().cloned());
             manifest.attachments().for_each(|piece| need(piece.clone(), None));
             if Some(name) == last {
                 verified.lacking = manifest.lacking.iter().map(Slot::of).collect();
             }
         }
+    }
+    let spares = stream::iter(&spares).map(|spare| store.read_json::<Manifest>(spare));
+    let mut spares = spares.buffer_unordered(OBJECTS_IN_FLIGHT);
+    while let Some(spare) = spares.next().await {
+        verified.note(spare)?;
     }
 
     progress.begin("reading the index", pages.iter().map(|_| 0).sum());

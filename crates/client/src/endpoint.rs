@@ -16,7 +16,6 @@ use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use shardwright_api::MAX_STORED_HEADERS;
-use time::OffsetDateTime;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
@@ -25,6 +24,7 @@ use tokio::time::{Instant, timeout};
 use crate::answer::Answer;
 use crate::payload::Body;
 use crate::request::{Request, Route};
+use crate::short_lived::StoreClock;
 use crate::sign::Signer;
 use crate::{ClusterIdentity, Config, Error, Result, Trust};
 
@@ -46,6 +46,7 @@ struct Shared {
     address: String,
     timeout: Duration,
     signer: Signer,
+    clock: StoreClock,
     cluster: Option<ClusterIdentity>,
     level: Mutex<Option<u8>>,
     /// For HTTPS: the CAs, and the name that the server's certificate must have.
@@ -71,7 +72,10 @@ impl Route for Endpoint {
         if !(200..300).contains(&answer.status) {
             // The status decides the outcome, even if the error's body is cut short.
             let _ = answer.buffer().await;
-            let error = Error::from_answer(self.address(), answer.status, &answer.bytes);
+            let mut error = Error::from_answer(self.address(), answer.status, &answer.bytes);
+            if let Error::Refused(refusal) = &mut error {
+                refusal.is_marker = answer.header("x-amz-delete-marker") == Some(true);
+            }
             let reads_object = request.is_for_object && request.method == hyper::Method::GET;
             return Err(match answer.cluster() {
                 Some(_) => error,
@@ -113,6 +117,7 @@ impl Endpoint {
             tls: is_secure.then(secure).transpose()?,
             timeout: config.timeout,
             signer: Signer::new(config),
+            clock: StoreClock::default(),
             cluster: config.cluster,
             idle: Mutex::default(),
             level: Mutex::default(),
@@ -164,7 +169,11 @@ impl Endpoint {
         let (response, connection) =
             sent.map_err(|error| request.payload.failure().unwrap_or(error))?;
         let answer = Answer::new(response, connection, self.clone());
-        *self.0.level.lock() = Some(answer.header(shardwright_api::LEVEL_HEADER).unwrap_or(0));
+        let level = answer.header(shardwright_api::LEVEL_HEADER);
+        if level.is_none() {
+            self.0.clock.note(answer.header("date"));
+        }
+        *self.0.level.lock() = Some(level.unwrap_or(0));
         Ok(answer)
     }
 
@@ -197,7 +206,7 @@ impl Endpoint {
     fn sign(&self, request: &Request, sent_bytes: &Arc<AtomicU64>) -> Result<hyper::Request<Body>> {
         let mut message = hyper::Request::builder().method(&request.method).uri(request.uri());
         for (name, value) in
-            self.0.signer.headers(request, self.address(), OffsetDateTime::now_utc())
+            self.0.signer.headers(request, self.address(), self.0.clock.date_for(request))
         {
             message = message.header(name, value);
         }

@@ -50,6 +50,9 @@ pub struct Refusal {
     pub oldest: Option<Position>,
     /// With 410 for a position that a recovery has skipped: where its write has been replayed.
     pub position: Option<Position>,
+    /// With 404: whether the key has versions, of which the latest is a delete marker.
+    #[serde(skip)]
+    pub is_marker: bool,
 }
 
 impl Error {

@@ -58,6 +58,8 @@ pub struct Failover {
     routes_by_key: bool,
     /// The attempt at a restore that its writes belong to.
     pub(crate) restore: Option<shardwright_api::Fence>,
+    /// How soon its signatures are to end.
+    pub(crate) lifetime: Option<Duration>,
     retries: Retries,
 }
 
@@ -203,6 +205,7 @@ impl Failover {
             level: Arc::default(),
             routes_by_key: false,
             restore: None,
+            lifetime: None,
             retries,
         })
     }
@@ -301,6 +304,8 @@ impl Failover {
         request: &Request,
     ) -> Result<Answer> {
         let Server { endpoint, answered, .. } = &servers.all[index];
+        let brief = self.lifetime.map(|it| Box::new(request.clone().lasting(it)));
+        let request = brief.as_deref().unwrap_or(request);
         let fenced = self.restore.and_then(|fence| request.within(fence));
         let mut result = endpoint.exchange(fenced.as_ref().unwrap_or(request)).await;
         self.note_level(endpoint);

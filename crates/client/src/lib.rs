@@ -48,6 +48,7 @@ mod reverting;
 mod roster;
 mod routing;
 mod sets;
+mod short_lived;
 mod sign;
 mod tags;
 mod trust;
@@ -115,6 +116,14 @@ impl Client {
     /// A client that shares this one's connections, with another [`Retries::give_up_after`].
     pub fn giving_up_after(&self, time: Duration) -> Client {
         Client { route: self.route.giving_up_after(time) }
+    }
+
+    /// A client whose requests a store refuses unless they reach it within this time, if that store
+    /// takes a signature for 15 minutes, as S3 does. One that is stricter refuses them all.
+    pub fn short_lived(&self, lifetime: Duration) -> Client {
+        let mut client = self.clone();
+        client.route.lifetime = Some(lifetime);
+        client
     }
 
     /// Like [`Client::new`], with a say in how hard it tries.

@@ -46,6 +46,12 @@ impl Metadata {
         self.0.keys().all(|name| name == "content-type")
     }
 
+    /// The same headers, with this media type.
+    pub fn with_type(mut self, media_type: &str) -> Metadata {
+        self.0.insert("content-type".into(), vec![media_type.into()]);
+        self
+    }
+
     /// The same headers, but for the tags.
     pub fn without_tags(&self) -> Metadata {
         let mut rest = self.clone();

@@ -45,6 +45,8 @@ pub struct Request {
     /// Whether the caller streams the answer's body. If not, the body is read as part of the
     /// attempt.
     pub(crate) streamed: bool,
+    /// How soon its signature is to end.
+    pub(crate) lifetime: Option<std::time::Duration>,
 }
 
 impl Request {
@@ -58,6 +60,7 @@ impl Request {
             headers: Vec::new(),
             payload: Bytes::new().into(),
             streamed: false,
+            lifetime: None,
         }
     }
 
@@ -92,6 +95,10 @@ impl Request {
 
     pub(crate) fn payload(self, payload: Payload) -> Request {
         Request { payload, ..self }
+    }
+
+    pub(crate) fn lasting(self, lifetime: std::time::Duration) -> Request {
+        Request { lifetime: Some(lifetime), ..self }
     }
 
     pub(crate) fn effect(self, effect: Effect) -> Request {

@@ -88,6 +88,14 @@ impl<R: Route> Client<R> {
         answer.as_ref().map(describe).transpose()
     }
 
+    /// Whether a key's latest version is a delete marker.
+    pub async fn has_marker(&self, bucket: &str, key: &str) -> Result<bool> {
+        match self.route.exchange(&Request::object(Method::HEAD, bucket, key)?).await {
+            Err(Error::Refused(it)) if matches!(it.status, 400 | 404) => Ok(it.is_marker),
+            found => found.map(|_| false),
+        }
+    }
+
     /// Reads a version into memory.
     pub async fn get_version(&self, bucket: &str, key: &str, id: &str) -> Result<Option<Object>> {
         self.find(&version(Method::GET, bucket, key, id)?).await?.map(into_object).transpose()

@@ -2,7 +2,8 @@
 //!
 //! A write that got no answer may still take effect, after a later one. With a Shardwright cluster,
 //! each write is made under a [`Lease`], and if it gets no answer that is ended before its key is
-//! touched again. Other stores have no such thing, so the caller is told to look again later.
+//! touched again. Other stores have no such thing. So their writes get signatures that soon end, and the
+//! caller is told to look again after that.
 //!
 //! Retries happen here and not in the client, because every unanswered attempt counts, even if a
 //! later one succeeds.
@@ -15,7 +16,7 @@ use std::time::{Duration, Instant};
 use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use parking_lot::Mutex;
-use shardwright_client::{Client, Condition, Error, Lease, Metadata, Result, Retries};
+use shardwright_client::{Client, Condition, Lease, Metadata, Result, Retries};
 use tokio::time::sleep;
 use tracing::warn;
 
@@ -24,6 +25,8 @@ use crate::Store;
 /// How long a request is repeated, unless it is in a hurry. Giving up sooner would read the source
 /// again and again during an outage of the destination.
 pub const PATIENCE: Duration = Duration::from_secs(30);
+/// How long a write without a lease may be on its way. The mirror waits longer for an unanswered one.
+const WRITE_LIFETIME: Duration = Duration::from_secs(25);
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
 const LEASES_ENDED_AT_ONCE: usize = 32;
@@ -38,6 +41,8 @@ pub struct Leases {
     idle: Mutex<HashMap<String, Vec<Lease>>>,
     /// Those that must be ended, each with the bucket and the key of its unanswered write.
     doubtful: Mutex<Vec<(String, String, Lease)>>,
+    /// If none are offered: by bucket, whether the store takes a signature that is about to end.
+    takes_short_lived: Mutex<HashMap<String, bool>>,
 }
 
 impl Leases {
@@ -65,6 +70,7 @@ impl Leases {
 pub struct Destination {
     /// This client makes one attempt at each request, and turns to another server after a failure.
     pub client: Client,
+    short_lived: Client,
     pub patience: Duration,
     pub is_cluster: bool,
     /// How long the client waits for a silent server, and how many of the servers may have failed.
@@ -76,8 +82,10 @@ pub struct Destination {
 impl Destination {
     pub fn new(store: &Store, leases: &Arc<Leases>) -> Result<Destination> {
         let retries = Retries { give_up_after: Duration::ZERO, repeat_overwrites: true };
+        let client = Client::with_retries(&store.endpoints, &store.config, retries)?;
         Ok(Destination {
-            client: Client::with_retries(&store.endpoints, &store.config, retries)?,
+            short_lived: client.short_lived(WRITE_LIFETIME),
+            client,
             patience: PATIENCE,
             is_cluster: store.config.cluster.is_some(),
             silences: (store.config.timeout, store.endpoints.len() / 2),
@@ -111,10 +119,13 @@ impl Destination {
 
     /// Puts one of the mirror's own objects. A locked bucket demands an MD5 even of nothing.
     pub async fn put_empty(&self, bucket: &str, key: &str) -> Result<()> {
-        let metadata = Metadata::default();
+        self.put_empty_with(bucket, key, &Metadata::default()).await
+    }
+
+    pub async fn put_empty_with(&self, bucket: &str, key: &str, metadata: &Metadata) -> Result<()> {
         let put = || {
             let nothing = ("".into(), Md5::digest("").into());
-            self.client.put_with_metadata(bucket, key, nothing, &metadata, Condition::Always)
+            self.client.put_with_metadata(bucket, key, nothing, metadata, Condition::Always)
         };
         self.ask(put).await.map(drop)
     }
@@ -147,27 +158,52 @@ impl Destination {
         Ok(())
     }
 
-    /// Makes a request that changes what a key holds, under the condition that `attempt` is given.
-    pub async fn write<T, F: Future<Output = Result<T>>>(
-        &self,
+    /// Makes a request that changes what a key holds, with the client and the condition that `attempt` is given.
+    pub async fn write<'a, T, F: Future<Output = Result<T>>>(
+        &'a self,
         (bucket, key): (&str, &str),
-        attempt: impl Fn(Condition) -> F,
+        attempt: impl Fn(&'a Client, Condition) -> F,
     ) -> Result<T> {
         let attempt = &attempt;
         self.ask(|| async move {
             if self.leases.only_adds.load(Ordering::Relaxed) {
-                return attempt(Condition::Absent).await;
+                return attempt(&self.client, Condition::Absent).await;
             }
             if self.leases.are_offered() {
-                return self.write_under_lease((bucket, key), attempt).await;
+                return self.write_under_lease((bucket, key), |it| attempt(&self.client, it)).await;
             }
-            let outcome = attempt(Condition::Always).await;
-            if outcome.as_ref().is_err_and(Error::may_have_happened) {
-                self.has_unanswered_write.store(true, Ordering::Relaxed);
+            let mut is_short_lived = self.takes_short_lived(bucket).await?;
+            loop {
+                let client = if is_short_lived { &self.short_lived } else { &self.client };
+                match attempt(client, Condition::Always).await {
+                    // A proxy that collects the whole body first may make every such write late.
+                    Err(error) if is_short_lived && error.status() == Some(403) => {
+                        is_short_lived = false
+                    }
+                    Err(error) if error.may_have_happened() => {
+                        self.has_unanswered_write.store(true, Ordering::Relaxed);
+                        return Err(error);
+                    }
+                    outcome => return outcome,
+                }
             }
-            outcome
         })
         .await
+    }
+
+    /// It asks with no body, since a store may hang up on one that it refuses.
+    async fn takes_short_lived(&self, bucket: &str) -> Result<bool> {
+        if let Some(&is_taken) = self.leases.takes_short_lived.lock().get(bucket) {
+            return Ok(is_taken);
+        }
+        // This tells the store's time.
+        self.client.has_bucket(bucket).await?;
+        let is_taken = match self.short_lived.has_bucket(bucket).await {
+            Err(error) if error.is_transient() => return Err(error),
+            answer => answer.is_ok(),
+        };
+        self.leases.takes_short_lived.lock().insert(bucket.into(), is_taken);
+        Ok(is_taken)
     }
 
     async fn write_under_lease<T, F: Future<Output = Result<T>>>(
@@ -233,7 +269,7 @@ impl Destination {
 mod tests {
     use std::cell::Cell;
 
-    use shardwright_client::Config;
+    use shardwright_client::{Config, Error};
 
     use super::*;
 

@@ -209,10 +209,21 @@ impl<'a> Feed<'a> {
                 if Some(line.position) <= self.crash_reach {
                     self.mirror.state.known.lock().remember_unanswered(&key);
                 }
-                let keeps_value = line.op == LogOp::ChangeVersion || line.was_latest == Some(false);
+                let is_expiry = line.cause.as_deref() == Some("expiry");
+                let keeps_value = line.op == LogOp::ChangeVersion
+                    || line.was_latest == Some(false)
+                    || is_expiry && line.op == LogOp::DeleteVersion;
                 let approach = match keeps_value {
                     true if self.spares(bucket) => Approach::Amend,
                     true => Approach::Refresh,
+                    // What has expired may be a stale value, under a rule that had been removed.
+                    false
+                        if is_expiry
+                            && self.spares(bucket)
+                            && !self.mirror.options.delete_extra =>
+                    {
+                        Approach::Amend
+                    }
                     false => Approach::Replace,
                 };
                 keys.push((key, approach));

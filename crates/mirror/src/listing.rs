@@ -7,6 +7,9 @@ use shardwright_client::{Client, ListOptions, Listed, Listing, Result};
 use crate::schedule::Approach;
 use crate::{names, witness};
 
+/// SeaweedFS counts a page in 16 bits, and drops keys if asked for nearly as many as those hold.
+pub const LARGEST_PAGE: usize = 60_000;
+
 /// One page of a bucket's listing.
 pub struct Page {
     pub objects: Vec<Listed>,
@@ -42,9 +45,23 @@ impl Page {
     }
 }
 
-/// A page in the store's own order. Following [`Listing::next`] gives every key, whatever that order is.
+/// A page in the store's own order. Following [`Listing::next`] gives every key, whatever that order is,
+/// unless it [may skip some](may_skip_keys).
 pub async fn walk(client: &Client, bucket: &str, page: Option<String>) -> Result<Listing> {
-    list(client, bucket, &ListOptions { page, ..ListOptions::default() }).await
+    let options = ListOptions { page, ..ListOptions::default() };
+    match list(client, bucket, &options).await? {
+        listing if may_skip_keys(&listing) => {
+            list(client, bucket, &ListOptions { limit: Some(LARGEST_PAGE), ..options }).await
+        }
+        listing => Ok(listing),
+    }
+}
+
+/// In a bucket with versions, SeaweedFS goes on from the directory that holds a key's versions, and then
+/// leaves out whole folders. Only what it lists in one page is whole.
+pub fn may_skip_keys(listing: &Listing) -> bool {
+    listing.next.as_ref().is_some_and(|token| token.ends_with(".versions"))
+        && !listing.objects.iter().any(|it| it.key.ends_with(".versions"))
 }
 
 /// Those of `keys` that a cluster's bucket lacks.

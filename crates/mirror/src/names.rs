@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 
 use anyhow::{Context, Result};
-use shardwright_client::{Error, Listed};
+use shardwright_client::{Error, Listed, Metadata};
 use tokio::sync::Mutex;
 
 use crate::destination::Destination;
@@ -38,6 +38,8 @@ pub enum Form {
     FolderSuffix,
     #[error("both an object and keys under its name")]
     Nested,
+    #[error("keys under the name of a deleted object")]
+    UnderDeleted,
     #[error("a name both with and without a last slash")]
     Twins,
 }
@@ -73,10 +75,16 @@ impl Form {
             Form::Versions => &["a.versions/b"],
             Form::FolderSuffix => &["a__XLDIR__"],
             Form::Nested => &["a", "a/b"],
+            Form::UnderDeleted => &["a/b"],
             Form::Twins => &["a"],
         };
         let key = |name: &&str| format!("{PREFIX}{self:?}/{name}");
-        (names.iter().map(key).collect(), (self == Form::Twins).then(|| key(&"a/")))
+        let deleted = match self {
+            Form::Twins => Some("a/"),
+            Form::UnderDeleted => Some("a"),
+            _ => None,
+        };
+        (names.iter().map(key).collect(), deleted.as_ref().map(key))
     }
 }
 
@@ -99,6 +107,23 @@ impl Probes {
         known.insert(form, is_kept);
         Ok(is_kept)
     }
+
+    /// The type with which the store serves an object that has this extension, and was put with the `sent` one.
+    pub async fn type_served(
+        &self,
+        store: &Destination,
+        bucket: &str,
+        extension: &str,
+        sent: &str,
+    ) -> Result<Option<String>, Error> {
+        // Each probe removes all the others' objects.
+        let _turn = self.0.lock().await;
+        let key = format!("{PREFIX}type{extension}");
+        store.put_empty_with(bucket, &key, &Metadata::default().with_type(sent)).await?;
+        let found = store.ask(|| store.client.head(bucket, &key)).await;
+        tidy_up(store, bucket).await;
+        Ok(found?.and_then(|it| it.content_type))
+    }
 }
 
 async fn probe(store: &Destination, bucket: &str, form: Form) -> Result<bool, Error> {
@@ -108,6 +133,9 @@ async fn probe(store: &Destination, bucket: &str, form: Form) -> Result<bool, Er
             store.put_empty(bucket, key).await?;
         }
         if let Some(key) = &deleted {
+            if form == Form::UnderDeleted {
+                store.put_empty(bucket, key).await?;
+            }
             store.ask(|| client.delete(bucket, key)).await?;
         }
         let listed = leftovers(store, bucket).await?;

@@ -250,14 +250,19 @@ fn origin_key(cluster: ClusterIdentity) -> String {
     format!(".shardwright-copy-of-{cluster}")
 }
 
-pub async fn has_mark_of(copier: &Copier, name: &str, cluster: ClusterIdentity) -> Result<bool> {
+/// Whether a bucket is a copy of this cluster, if it has any mark.
+pub async fn is_copy_of(
+    copier: &Copier,
+    name: &str,
+    cluster: ClusterIdentity,
+) -> Result<Option<bool>> {
     let (store, key) = (&copier.destination, origin_key(cluster));
     let origins = unless_refused(store.ask(|| store.client.unfinished(name, &key)).await);
     if origins.context(LISTING)?.is_some_and(|it| !it.is_empty()) {
-        return Ok(true);
+        return Ok(Some(true));
     }
     let found = list(copier, name).await?;
-    Ok(found.iter().filter_map(|it| cluster_in(&it.key)).any(|it| it.id == cluster.id))
+    Ok(found.iter().filter_map(|it| cluster_in(&it.key)).map(|it| it.id == cluster.id).max())
 }
 
 /// Whether a mark that was put in the copy as an object has appeared in the source's bucket of that name.
@@ -356,6 +361,6 @@ async fn check_unchanged(
 }
 
 /// Uploads are dated in whole seconds, even where objects are not.
-fn second_of(date: &str) -> Option<&str> {
+pub fn second_of(date: &str) -> Option<&str> {
     date.split(['.', 'Z']).next()
 }

@@ -154,7 +154,14 @@ impl Dispatcher {
                 let reply = Box::pin(read).await?;
                 Ok(if stored == shown { reply } else { reply::at(shown, reply) })
             }
-            Operation::Read(name) => object::read(service, client, name, head, query).await,
+            Operation::Read(name) => match object::read(service, client, name, head, query).await {
+                Err(ref failure)
+                    if let Some(latest) = object::interim::instead(failure, &caller, request) =>
+                {
+                    Box::pin(object::read(service, client, latest, head, query)).await
+                }
+                outcome => outcome,
+            },
             Operation::Delete(key) => object::delete(service, key, request, &caller, payload).await,
             Operation::Attributes(key) => {
                 Box::pin(attributes::get(service, key, &head.headers, query)).await

@@ -387,6 +387,9 @@ impl Router {
             access::authorise_read_again(service, &caller, request, &keyring)?;
         } else if let Some(caller) = visitor {
             Box::pin(access::confirm_open(service, &caller, request, &outcome)).await?;
+            if request.key.is_empty() && outcome.is_ok() {
+                Box::pin(crate::object::interim::check_listing(service, request.bucket)).await?;
+            }
         }
         if let Some(once) = &payload.once {
             once.announce(&mut outcome);

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use super::curing::lose_all_values;
 use super::{objects, ok, refused};
 use crate::harness::Cluster;
 use crate::harness::backup::{PLACE, appends, empty_cluster};
@@ -60,4 +61,56 @@ async fn a_resumed_restore_sends_just_the_renumbered_appends_that_are_missing() 
     let report = ok(&new, &store, "restore --keep").await;
     assert_eq!(Vec::from_iter(appends(&new.client(), 1).await.into_values()), events);
     assert!(report.contains(&format!("wrote {missing} values")), "{report}");
+}
+
+async fn events(cluster: &Cluster) -> Vec<bytes::Bytes> {
+    appends(&cluster.client(), 1).await.into_values().collect()
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_later_head_mends_the_appends_that_an_earlier_one_has_renumbered() {
+    let (source, store, mut new) = (Cluster::new(1), Cluster::new(1), Cluster::new(3).await);
+    let (source, store) = (source.await, store.await);
+    put(&new, "a b c", "").await;
+    for event in ["first", "second"] {
+        source.client().append(event).await.unwrap();
+        ok(&source, &store, "run").await;
+        ok(&new, &store, "restore --keep").await;
+    }
+    assert_eq!(lose_all_values(&mut new).await, 2);
+    ok(&new, &store, "restore --keep").await;
+    assert_eq!(events(&new).await, ["first", "second"]);
+}
+
+#[tokio::test]
+async fn the_clusters_own_append_does_not_pass_for_an_equal_one_at_its_position() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
+    for (cluster, event) in [(&source, "tick"), (&source, "tock"), (&new, "tick")] {
+        cluster.client().append(event).await.unwrap();
+    }
+    ok(&source, &store, "run").await;
+    for _ in 0..2 {
+        ok(&new, &store, "restore --keep").await;
+        assert_eq!(events(&new).await, ["tick", "tick", "tock"]);
+    }
+}
+
+#[tokio::test]
+async fn an_append_that_was_damaged_comes_back_although_a_later_one_has_its_md5() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, Cluster::new(1).await);
+    put(&new, "a b c", "value").await;
+    let twins = ['A', 'E'].map(crate::harness::colliding);
+    for twin in twins.clone() {
+        source.client().append(twin).await.unwrap();
+        ok(&source, &store, "run").await;
+    }
+    for name in objects(&store, "data/0000000001").await {
+        store.client().delete(PLACE, &name).await.unwrap();
+    }
+    ok(&new, &store, "restore --keep --allow-missing").await;
+    ok(&source, &store, "run --full").await;
+    ok(&new, &store, "restore --keep").await;
+    assert_eq!(events(&new).await, [twins[1].clone(), twins[0].clone()]);
 }

@@ -163,10 +163,24 @@ async fn a_restore_fails_if_the_store_has_lost_every_trace_of_the_newest_manifes
         put(&source, "key", value).await;
         ok(&source, &store, "run").await;
     }
-    for folder in ["heads", "receipts"] {
+    let lose = async |folder: &str| {
         let name = objects(&store, &format!("{folder}/0000000002")).await.remove(0);
         store.client().delete(PLACE, &name).await.unwrap();
+        name
+    };
+    let manifest = lose("heads").await;
+    lose("receipts").await;
+    for verb in ["verify", "restore"] {
+        assert!(refused(&new, &store, verb).await.contains(&manifest));
     }
+    let spare = store.client().get(PLACE, &manifest.replace("heads", "spares")).await.unwrap();
+    store.client().put(PLACE, &manifest, spare.unwrap().bytes).await.unwrap();
+    ok(&new, &store, "restore").await;
+    assert_eq!(new.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "second");
+
+    lose("heads").await;
+    lose("spares").await;
+    let new = empty_cluster().await;
     let (status, _, stderr) = run(&mut command(&new, &store, "restore")).await;
     assert!(stderr.contains("head 2 was begun"), "{stderr}");
     let verdict = if status.success() { Err(anyhow!("it takes the head before")) } else { Ok(()) };

@@ -140,7 +140,7 @@ async fn a_restore_that_is_finished_with_another_head_keeps_the_clusters_own_val
     let (source, store) = with_own_value().await;
     let copy = format!("HEAD /{BUCKET}/key");
     drop(Stalled::by_source((&source, &store), "restore --head 2 --keep", &copy).await);
-    assert_eq!(values(&source, "key").await, ["stale", "own"]);
+    assert_holds(&source, "key=stale").await;
     ok(&source, &store, "restore --head 3 --keep").await;
     assert_holds(&source, "key=own other=value").await;
 }

@@ -268,7 +268,7 @@ async fn a_head_that_vanishes_with_its_receipt_is_not_passed_over_in_silence() {
         stderr.contains("was begun")
     };
     assert!(!warns("verify").await);
-    for folder in ["heads/", "receipts/"] {
+    for folder in ["heads/", "spares/", "receipts/"] {
         let newest = objects(&store, folder).await.pop().unwrap();
         store.client().delete(PLACE, &newest).await.unwrap();
     }

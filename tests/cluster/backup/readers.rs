@@ -122,6 +122,27 @@ async fn an_earlier_owners_objects_stay_out_of_a_restored_bucket_but_its_own_com
 }
 
 #[tokio::test]
+async fn a_key_that_waits_for_a_name_does_not_get_an_earlier_heads_bucket() {
+    let (source, store) = source_and_store(Versioning::Enabled).await;
+    let (client, new) = (source.client(), empty_cluster().await);
+    put(&source, "key", "first").await;
+    client.delete(BUCKET, "key").await.unwrap();
+    ok(&source, &store, "run").await;
+    for it in client.list_all_versions(BUCKET, "").await.unwrap() {
+        client.delete_version(BUCKET, "key", &it.version_id, false).await.unwrap();
+    }
+    client.delete_bucket(BUCKET).await.unwrap();
+    issue(&source).await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore").await;
+    assert!(refused(&new, &store, "restore --head 1").await.contains("waits for"));
+    ok(&new, &store, "restore --head 1 --keep").await;
+    assert!(!new.client().has_bucket(BUCKET).await.unwrap());
+    ok(&new, &store, "restore --head 1 --overwrite").await;
+    assert_eq!(new.client().list_all_versions(BUCKET, "").await.unwrap().len(), 2);
+}
+
+#[tokio::test]
 async fn a_key_keeps_the_bucket_that_it_has_made_again_since_the_head() {
     let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
     let grant = Grant { right: Right::Admin, buckets: Some([BUCKET.into()].into()), prefix: None };
@@ -239,6 +260,14 @@ async fn a_token_that_old_disks_have_forgotten_ends_with_its_bucket() {
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_version_from_while_a_bucket_was_closed_is_not_public_on_the_way() {
     let (mut source, store) = source_and_store(Versioning::Enabled).await;
+    let open = async |it: &Cluster| {
+        open(it).await;
+        let acl = Request::new("PUT", &format!("http://{}/{BUCKET}?acl", it.endpoint(0)));
+        assert_eq!(
+            acl.header("x-amz-acl: public-read").signed(&it.credentials()).send().await.0,
+            200
+        );
+    };
     open(&source).await;
     put(&source, "shown", "value").await;
     lose(&mut source, &store, async |it| {
@@ -261,12 +290,10 @@ async fn a_version_from_while_a_bucket_was_closed_is_not_public_on_the_way() {
     let proxy = refusing(&source, 403, |head| head.starts_with("DELETE")).await;
     refused(&source, &store, &format!("restore --endpoints {proxy}")).await;
     assert_eq!(seen().await, [503, 503, 200, 200]);
-    for (prefix, status) in [("se", 503), ("sh", 200)] {
-        let list = format!("http://{}/{BUCKET}?prefix={prefix}", source.endpoint(0));
-        assert_eq!(Request::get(&list).signed(&source.credentials()).send().await.0, status);
-    }
+    assert_eq!(public(&source, "").await, 503);
     ok(&source, &store, "restore").await;
     assert_eq!(seen().await, [404, 404, 200, 200]);
+    assert_eq!(public(&source, "").await, 200);
 }
 
 #[tokio::test]

@@ -94,3 +94,22 @@ async fn a_fill_does_not_succeed_without_a_value_if_the_cluster_goes_back_meanwh
     // On a slow machine it has given that write up, and makes it again.
     assert!(!fill.exit().await.success() || value(&source, "key").await.is_some());
 }
+
+#[tokio::test]
+async fn a_fill_with_no_state_and_no_mark_revives_nothing_in_the_source_but_fills_a_new_cluster() {
+    let (source, copy, new) = (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "key deleted", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    source.client().delete(BUCKET, "deleted").await.unwrap();
+    for mark in copy.client().unfinished(BUCKET, "").await.unwrap() {
+        copy.client().abort_upload(&mark.upload).await.unwrap();
+    }
+    for _ in 0..2 {
+        std::fs::remove_dir_all(source.site.path("mirror")).unwrap();
+        assert!(fails(&mut command(&source, &copy, "--fill")).await.contains("\"deleted\""));
+        assert_holds(&source, "key=value deleted").await;
+        source.client().trim(u64::MAX).await.unwrap();
+    }
+    succeeds(&mut command(&new, &copy, "--fill")).await;
+    assert_holds(&new, "key=value deleted=value").await;
+}

@@ -5,7 +5,7 @@ use std::convert::identity;
 use anyhow::ensure;
 use rustix::process::Signal;
 
-use super::proxy::{Withheld, disguised, serve, withholding};
+use super::proxy::{Withheld, disguised, refusal, serve, withholding};
 use super::{assert_complete_as_claimed, assert_copied, command, command_through, put, value};
 use crate::harness::mirror::{self, caught_up, progress, start};
 use crate::harness::{
@@ -52,7 +52,14 @@ async fn a_write_that_reaches_another_store_later_still_is_named_as_an_exception
     caught_up(&source).await;
     assert!(mirror.stop(Signal::TERM).await.success());
 
-    let land = async || assert!(request.send(copy.endpoint(0)).await.starts_with(b"HTTP/1.1 200"));
+    assert!(
+        request.send(copy.endpoint(0)).await.starts_with(b"HTTP/1.1 403"),
+        "it was held up on its way"
+    );
+    assert_eq!(value(&copy, "key").await, None);
+
+    // As if the store had checked its signature in time, and had then stalled.
+    let land = async || put(&copy, "key", "late").await;
     land().await;
     let verdict = async {
         ensure!(value(&copy, "key").await.is_none(), "the deleted key is back in the copy");
@@ -70,6 +77,29 @@ async fn a_write_that_reaches_another_store_later_still_is_named_as_an_exception
     caught_up(&source).await;
     land().await;
     holds(&copy, "newer").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_store_that_refuses_signatures_which_are_about_to_end_gets_its_copy_all_the_same() {
+    for methods in ["", "PUT"] {
+        let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        let first_date = std::sync::OnceLock::new();
+        let server = copy.endpoint(0).to_owned();
+        let proxy = serve(move |request| {
+            let minute = request.head.split_once("x-amz-date: ").unwrap().1[..13].to_owned();
+            let is_old = minute < *first_date.get_or_init(|| minute.clone());
+            let server = server.clone();
+            async move {
+                match is_old && request.head.starts_with(methods) {
+                    true => refusal(403),
+                    false => disguised(request.send(&server).await),
+                }
+            }
+        });
+        put(&source, "key", "value").await;
+        succeeds(&mut command_through(&source, (&proxy.await, &copy), "--once")).await;
+        assert_copied(&source, &copy).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

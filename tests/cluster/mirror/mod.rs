@@ -1,6 +1,7 @@
 //! `shardwright mirror`, from one cluster to another.
 
 mod bad_keys;
+mod expiry;
 mod filling;
 mod late_writes;
 mod odd_stores;

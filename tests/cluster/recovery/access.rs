@@ -7,9 +7,7 @@ use shardwright_client::{
 };
 
 use super::disaster::recover;
-use crate::harness::{
-    BUCKET, Cluster, Request, eventually, expect_failure, fails, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, shardwright, succeeds};
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
     succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
@@ -348,21 +346,26 @@ async fn lists_of_revocations_that_were_put_back_from_an_older_copy_prove_nothin
 /// Files that get their old bytes back are what a snapshot of their device would give.
 #[tokio::test]
 async fn lists_of_revocations_that_go_back_with_their_device_prove_nothing() {
-    let mut cluster = with_object().await;
-    let founder = cluster.credentials();
-    leave_behind(&mut cluster).await;
-    let mut lists = crate::harness::files::under(&cluster.site.path("revocations"));
-    lists.push(cluster.site.path("lists-begun"));
-    let snapshot = Vec::from_iter(lists.iter().map(|list| (list, std::fs::read(list).unwrap())));
-    admin_key(&cluster).await;
-    cluster.client().revoke_credential(&founder.access_key).await.unwrap();
-    snapshot.into_iter().for_each(|(list, bytes)| std::fs::write(list, bytes).unwrap());
+    for has_booted in [false, true] {
+        let mut cluster = with_object().await;
+        let founder = cluster.credentials();
+        leave_behind(&mut cluster).await;
+        let mut lists = crate::harness::files::under(&cluster.site.path("revocations"));
+        lists.push(cluster.site.path("lists-begun"));
+        let snapshot =
+            Vec::from_iter(lists.iter().map(|list| (list, std::fs::read(list).unwrap())));
+        admin_key(&cluster).await;
+        cluster.client().revoke_credential(&founder.access_key).await.unwrap();
+        snapshot.into_iter().for_each(|(list, bytes)| std::fs::write(list, bytes).unwrap());
+        if has_booted {
+            cluster.cut_power();
+        }
 
-    recover_from_the_first(&mut cluster, "--yes").await;
-    let file = ClusterFile::load(&cluster.site.path(ClusterFile::NAME)).unwrap();
-    let verdict = async {
-        ensure!(file.access_key != founder.access_key, "the revoked key is kept");
-        is_refused(&cluster, &founder).await
-    };
-    expect_failure("old-revocation-lists", "the revoked key is kept", verdict.await);
+        recover_from_the_first(&mut cluster, "--yes").await;
+        let file = ClusterFile::load(&cluster.site.path(ClusterFile::NAME)).unwrap();
+        assert_ne!(file.access_key, founder.access_key, "the revoked key is kept");
+        is_refused(&cluster, &founder).await.unwrap();
+        let new = Config::new(file.access_key, file.secret_key);
+        assert_eq!(status(&cluster, "GET", "", |it| it.signed(&new)).await, 200);
+    }
 }

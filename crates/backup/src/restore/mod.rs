@@ -6,6 +6,7 @@
 //! the [`credentials`]. Whatever is
 //! already as in the head needs nothing, so a restore that was interrupted is resumed by running it again.
 
+mod appends;
 mod archive;
 mod attempt;
 mod buckets;
@@ -246,15 +247,8 @@ impl Restore<'_> {
         let sizes = entries.chain(&plan.appends).chain(versions).map(|it| it.version.size);
         progress.begin("restoring", sizes.sum());
         let mut damaged = self.writer.write_all(plan.writes).await?;
-        let note = |old, new| {
-            if new < cluster.snapshot.trimmed_before {
-                plan.kept
-                    .add(&Slot::Append(old), "was restored before, and trimmed in the cluster");
-            }
-        };
-        damaged.extend(
-            self.writer.append_all(&plan.appends, self.options.allows_missing, note).await?,
-        );
+        damaged
+            .extend(self.renumber(cluster, (&plan.appends, plan.presumed), &mut plan.kept).await?);
         damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
         plan.kept.lines.extend(self.writer.remove_versions(&mut plan.archive, relation).await?);
         damaged.extend(self.writer.add_versions(&mut plan.archive).await?);

@@ -156,9 +156,14 @@ impl Writer {
                 && lost.contains(&own.position)
                 && own.position < held.snapshot.skipped_before
                 && own.etag == entry.version.etag;
+            // Two appends may have one position and the same bytes.
+            let is_other_append = own.key.is_none()
+                && own.position >= held.snapshot.skipped_before
+                && !relation.may_be_in_head(own.position);
             own.fingerprint == entry.version.fingerprint
                 || is_lost_append
-                || readings.get(&own.position).is_some_and(|it| it.equals(entry))
+                || !is_other_append
+                    && readings.get(&own.position).is_some_and(|it| it.equals(entry))
                 || stack.is_some_and(|it| it.counterparts.last() == Some(&Some(own.position)))
         };
         let same = values.iter().filter(is_same).map(|(slot, _)| slot.clone()).collect();

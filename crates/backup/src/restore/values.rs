@@ -257,12 +257,12 @@ impl Writer {
 
     /// Appends values in order, each once however often the restore is run. Unless it `goes_on`, it
     /// stops at a damaged one, which could otherwise never be put before the rest. `note` is told each
-    /// one's old and new position.
+    /// one's new position.
     pub async fn append_all(
         &self,
         entries: &[Entry],
         goes_on: bool,
-        mut note: impl FnMut(Position, Position),
+        mut note: impl FnMut(&Entry, Position),
     ) -> Result<Damaged> {
         let read = |entry: &Entry| {
             let (mut source, size) =
@@ -276,7 +276,7 @@ impl Writer {
                 let value = values.next().await.expect("there is one for each")?;
                 let once = format!("restore-{}", entry.version.fingerprint);
                 let new = self.client.append_with_metadata(&once, value, &entry.headers).await?;
-                note(entry.version.position, Position(new));
+                note(entry, Position(new));
                 Ok(())
             };
             damaged.extend(self.conclude(entry, appended.await)?);

@@ -6,7 +6,7 @@
 //!    list all values instead: the head is then a *base*.
 //! 3. [Copy](copy) the values that the backup does not have, and write their pages meanwhile. The pages
 //!    of an interrupted run tell the next what it need not copy.
-//! 4. Write the manifest, and once the store lists that, its receipt.
+//! 4. Write the manifest, and once the store lists that, its spare and its receipt.
 
 mod copy;
 mod gaps;
@@ -26,7 +26,9 @@ use self::gaps::Again;
 use self::parent::{Parent, Start};
 use self::values::Written;
 use crate::catalog::Catalog;
-use crate::format::{DATA, FORMAT, FULLS, HEADS, HeadName, Manifest, Piece, RECEIPTS, Slot};
+use crate::format::{
+    DATA, FORMAT, FULLS, HEADS, HeadName, Manifest, Piece, RECEIPTS, SPARES, Slot,
+};
 use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Wanted, holding};
 use crate::store::{Store, json, sound};
@@ -144,6 +146,10 @@ impl Runner {
         if floor.zip(head.parent).is_some_and(|(floor, parent)| floor.number > parent.number) {
             return Ok(false);
         }
+        let bytes = json(head);
+        if Digest::of(&bytes) == name.digest {
+            self.store.put(&format!("{SPARES}{name}"), bytes).await?;
+        }
         self.store.put(&format!("{RECEIPTS}{name}"), Bytes::new()).await.map(|()| true)
     }
 
@@ -248,6 +254,7 @@ impl Runner {
                 trimmed_before: snapshot.trimmed_before,
                 buckets: snapshot.buckets.clone(),
                 identities: origins.map(|(bucket, it)| (bucket, it.identity)).collect(),
+                has_spare: true,
                 suspended: snapshot.suspended.clone(),
                 access,
                 secrets,

@@ -36,13 +36,8 @@ impl SharedMemory {
         }
     }
 
-    /// Any user may create files there, so only a file of this one's is believed, or written.
     fn open(&self, flags: OFlags) -> io::Result<File> {
-        let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
-        let file = File::from(rustix::fs::open(&self.file, flags, Mode::RUSR | Mode::WUSR)?);
-        let found = file.metadata()?;
-        let is_own = found.uid() == rustix::process::geteuid().as_raw() && found.nlink() == 1;
-        if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
+        open_own(&self.file, flags)
     }
 
     fn write(&self, LogMark { incarnation, progress }: LogMark) -> io::Result<()> {
@@ -54,6 +49,15 @@ impl SharedMemory {
     fn description(&self) -> MutexGuard<'_, Vec<u8>> {
         self.description.lock().expect("nothing panics with the lock")
     }
+}
+
+/// Any user may create files in shared memory, so only a file of this one's is believed, or written.
+pub(super) fn open_own(path: &Path, flags: OFlags) -> io::Result<File> {
+    let flags = flags | OFlags::NOFOLLOW | OFlags::NONBLOCK | OFlags::CLOEXEC;
+    let file = File::from(rustix::fs::open(path, flags, Mode::RUSR | Mode::WUSR)?);
+    let found = file.metadata()?;
+    let is_own = found.uid() == rustix::process::geteuid().as_raw() && found.nlink() == 1;
+    if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
 /// Bytes that change when a data directory is copied, or its disk is mounted again.

@@ -6,16 +6,21 @@
 //!
 //! An older copy of a list must prove nothing. So a list says when its file was created, which no copy
 //! keeps, and each id is also added to a file outside, in case a copy is written into the list's own.
+//!
+//! No file shows that its whole device has gone back. So each id is added to the machine's memory too, and a
+//! list proves something only while that memory has lasted since the list was begun.
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, ensure};
+use rustix::fs::OFlags;
 use shardwright_core::model::ids::ServerId;
 use shardwright_env::Disk;
 use shardwright_node::vet_kept_history;
 
+use super::bookmark::open_own;
 use super::cluster::directory::Directory;
 use super::config::Config;
 use crate::files::{BIRTH, birth_line};
@@ -24,6 +29,7 @@ const LISTS: &str = "revocations";
 /// The file that names the servers which have begun a list, so that a deleted list is missed.
 const BEGUN: &str = "lists-begun";
 const INCOMPLETE: &str = "# An earlier list of this server's was deleted.";
+const REMEMBERED: &str = "# Also kept in memory, as";
 
 /// The cluster's directory, if it holds this server's data.
 fn home(config: &Config) -> Option<Directory> {
@@ -52,6 +58,21 @@ fn append(path: &Path, line: &str, may_create: bool) -> io::Result<()> {
     file.sync_all()
 }
 
+fn memory_path(config: &Config) -> PathBuf {
+    format!("/dev/shm/shardwright-{}-revocations", config.cluster).into()
+}
+
+/// Adds lines to the machine's memory. If it cannot, that must not go on proving anything.
+fn remember(config: &Config, lines: &str) {
+    let (path, flags) = (memory_path(config), OFlags::WRONLY | OFlags::APPEND | OFlags::CREATE);
+    if open_own(&path, flags)
+        .and_then(|mut it| it.write_all(format!("{lines}\n").as_bytes()))
+        .is_err()
+    {
+        _ = fs::remove_file(path);
+    }
+}
+
 /// Begins this server's list, if it has a place for one.
 pub fn begin(config: &Config) -> Result<()> {
     let Some(dir) = home(config) else { return Ok(()) };
@@ -69,6 +90,11 @@ pub fn begin(config: &Config) -> Result<()> {
     if let Some(line) = birth_line(&path).filter(|_| !list.contains(BIRTH)) {
         append(&path, &line, false)?;
     }
+    if !list.contains(REMEMBERED) {
+        let line = format!("{REMEMBERED} {:016x}", rand::random::<u64>());
+        remember(config, &line);
+        append(&path, &line, false)?;
+    }
     if !has_begun {
         append(&begun, &id, true)?;
     }
@@ -82,6 +108,7 @@ pub fn note(config: &Config, keys: &[String]) -> io::Result<()> {
     let lines = Vec::from_iter(keys.iter().map(|key| format!("{key:?}"))).join("\n");
     match append(&lists.join(config.id.to_string()), &lines, false) {
         Ok(()) => {
+            remember(config, &lines);
             append(&home.join(BEGUN), &lines, true)?;
             [&lists, home].into_iter().try_for_each(|dir| File::open(dir)?.sync_all())
         }
@@ -95,6 +122,9 @@ pub fn rule_out(any: &Config, key: &str) -> bool {
     let search = |dir: Directory| {
         let begun = fs::read_to_string(dir.path().join(BEGUN)).unwrap_or_default();
         ensure!(!has_line(&begun, &format!("{key:?}")));
+        let memory = open_own(&memory_path(any), OFlags::RDONLY).and_then(io::read_to_string);
+        let memory = memory.unwrap_or_default();
+        ensure!(!has_line(&memory, &format!("{key:?}")));
         let numbering = dir.numbering(any)?;
         let last_set = numbering.set_of(dir.last_server()?.unwrap_or_default());
         for id in (0..=u16::MAX).map(ServerId).take_while(|&id| numbering.set_of(id) <= last_set) {
@@ -103,6 +133,11 @@ pub fn rule_out(any: &Config, key: &str) -> bool {
             let is_original =
                 birth_line(&list_path(&dir, id)).is_some_and(|it| has_line(&list, &it));
             ensure!(is_original || !list.contains(BIRTH));
+            let mut remembered = list.lines().filter(|it| it.starts_with(REMEMBERED));
+            ensure!(
+                any.settings()?.trust_disks_after_boot
+                    || remembered.all(|it| has_line(&memory, it))
+            );
             if dir.config_path(id).exists() {
                 let config = Config::load(&dir.config_path(id))?;
                 ensure!(config.data_dir.parent() == any.data_dir.parent());

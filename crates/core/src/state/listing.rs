@@ -46,11 +46,7 @@ impl State {
                     continue 'scans;
                 }
                 last = Some(key.clone());
-                let info = rows::info_in(&row)?;
-                if self.is_interim(bucket, &key, info.position)? {
-                    return Ok(Err(Refusal::Restoring));
-                }
-                page.objects.push((key, info));
+                page.objects.push((key, rows::info_in(&row)?));
             }
             break;
         }

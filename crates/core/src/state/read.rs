@@ -48,9 +48,7 @@ impl State {
                 Ok(Err(Refusal::InDoubt))
             }
             Name::Key(key) => Ok(match self.get(&rows::object(key))? {
-                Some(it) if self.is_interim(&key.bucket, &key.key, it.info.position)? => {
-                    Err(Refusal::Restoring)
-                }
+                Some(it) if self.is_interim(key, it.info.position)? => Err(Refusal::Restoring),
                 found => found.ok_or(Refusal::NoSuchKey),
             }),
             Name::Versioned { key, id } => self.value_by_id(key, *id),
@@ -63,11 +61,11 @@ impl State {
     }
 
     /// Whether a key's latest version is an old one, which an unfinished restore has yet to cover.
-    pub(super) fn is_interim(&self, bucket: &str, key: &str, latest: Position) -> Result<bool> {
+    fn is_interim(&self, key: &Key, latest: Position) -> Result<bool> {
         if self.meta.backups.restoring.is_none() || latest < self.meta.backups.skipped.end {
             return Ok(false);
         }
-        let row = self.view.get(&interim(&Key { bucket: bucket.into(), key: key.into() }))?;
+        let row = self.view.get(&interim(key))?;
         Ok(row.as_deref().map(rows::decode).transpose()? == Some(latest.0))
     }
 

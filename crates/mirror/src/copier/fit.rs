@@ -29,7 +29,7 @@ pub enum Unfit {
 /// What the copiers know of the store's names.
 #[derive(Default)]
 pub struct Fit {
-    probes: Probes,
+    pub(super) probes: Probes,
     /// The store has shown that no key of its own is another's directory.
     is_flat: OnceCell<bool>,
     /// It has been seen not to list a key.
@@ -118,11 +118,38 @@ impl Copier {
                 );
             }
         }
+        if let Some(deleted) = self.marker_above(bucket, key).await? {
+            bail!(
+                "the store would hide it behind the old versions of {deleted:?}. Remove those from the copy"
+            );
+        }
         Ok(())
     }
 
-    /// Whether the store would take a delete of this key for one of another object.
-    pub(super) async fn would_delete_twin(&self, bucket: &str, key: &str) -> Result<bool> {
+    /// A deleted key whose marker hides this one, in a copy that keeps versions.
+    async fn marker_above<'a>(&self, bucket: &str, key: &'a str) -> Result<Option<&'a str>> {
+        let store = &self.destination;
+        for directory in directories(key) {
+            if store
+                .ask(|| store.client.has_marker(bucket, directory))
+                .await
+                .context("reading the copy")?
+                && !self.keeps(bucket, Form::UnderDeleted).await?
+            {
+                return Ok(Some(directory));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Whether a delete of this key would only harm others: the store takes it for another object's, or
+    /// leaves a marker that hides the keys below.
+    pub(super) async fn would_delete_others(&self, bucket: &str, key: &str) -> Result<bool> {
+        if !self.first(bucket, &format!("{key}/"), 2).await?.is_empty()
+            && self.listed(bucket, key).await?.is_none()
+        {
+            return Ok(true);
+        }
         Ok(self.listed(bucket, &twin(key)).await?.is_some()
             && !self.keeps(bucket, Form::Twins).await?)
     }
@@ -143,7 +170,8 @@ impl Copier {
     pub async fn is_hidden(&self, bucket: &str, key: &str) -> Result<bool> {
         // Asked for a single key, MinIO answers as it does a HEAD.
         let is_hidden = self.first(bucket, key, 2).await?.iter().all(|it| it.key != key)
-            || !self.objects_above(bucket, key).await?.is_empty();
+            || !self.objects_above(bucket, key).await?.is_empty()
+            || self.marker_above(bucket, key).await?.is_some();
         self.shared.fit.has_hidden.fetch_or(is_hidden, Ordering::Relaxed);
         Ok(is_hidden)
     }

@@ -5,6 +5,7 @@
 
 mod fit;
 mod parts;
+mod types;
 
 use std::collections::HashSet;
 use std::path::PathBuf;
@@ -60,6 +61,7 @@ pub struct Shared {
     /// Keys whose samples have had the same bytes, each with its ETags in the source and in the copy.
     pub same_bytes: Mutex<HashSet<(Key, String, String)>>,
     fit: Fit,
+    guesses: types::Guesses,
     large_transfers: Semaphore,
     spool_dir: PathBuf,
 }
@@ -73,6 +75,7 @@ impl Shared {
             witness: OnceLock::new(),
             same_bytes: Mutex::default(),
             fit: Fit::default(),
+            guesses: <_>::default(),
             large_transfers,
             spool_dir,
         })
@@ -187,7 +190,11 @@ impl Copier {
         loop {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
-            let (info, metadata) = (download.info.clone(), download.metadata());
+            let info = download.info.clone();
+            let metadata = match info.position {
+                Some(_) => self.forestall_guess(copy_bucket, &key.key, download.metadata()).await?,
+                None => types::as_meant(download.metadata()),
+            };
             self.check_directory(copy_bucket, &key.key, info.size == 0 && metadata.is_bare())
                 .await?;
             // A version may have become current long after it was written.
@@ -210,12 +217,19 @@ impl Copier {
                     continue;
                 }
             }
-            let ((value, md5), client) = (self.receive(download).await?, &self.destination.client);
+            let (value, md5) = self.receive(download).await?;
             check_etag(&info, &hex::encode(md5))?;
             confirm().await?;
-            let put = |condition| {
+            let put = |client, condition| {
                 let value = (value.clone(), md5);
-                client.put_with_metadata(copy_bucket, &key.key, value, &metadata, condition)
+                Client::put_with_metadata(
+                    client,
+                    copy_bucket,
+                    &key.key,
+                    value,
+                    &metadata,
+                    condition,
+                )
             };
             self.destination.write((copy_bucket, &key.key), put).await.context(DESTINATION)?;
             return Ok(Some(info.size));
@@ -251,11 +265,11 @@ impl Copier {
 
     async fn delete(&self, key: &Key, copy_bucket: &str, is_flat: bool) -> Result<Copied> {
         self.confirm(copy_bucket, None).await?;
-        if !is_flat && self.would_delete_twin(copy_bucket, &key.key).await? {
+        if !is_flat && self.would_delete_others(copy_bucket, &key.key).await? {
             return Ok(Copied::Nothing);
         }
         let delete =
-            |condition| self.destination.client.delete_if(copy_bucket, &key.key, condition);
+            |client, condition| Client::delete_if(client, copy_bucket, &key.key, condition);
         match self.destination.write((copy_bucket, &key.key), delete).await {
             // Some stores refuse to delete a key that is absent, or whose name they do not allow.
             Err(error)
@@ -299,7 +313,9 @@ impl Copier {
 
 /// Whether two stores hold the same object, with the same headers.
 pub fn is_same(one: &(Info, Metadata), other: &(Info, Metadata)) -> bool {
-    (&one.0.etag, one.0.size, &one.1) == (&other.0.etag, other.0.size, &other.1)
+    let [one, other] =
+        [one, other].map(|it| (&it.0.etag, it.0.size, types::as_meant(it.1.clone())));
+    one == other
 }
 
 async fn are_equal(mut one: Download, mut other: Download) -> shardwright_client::Result<bool> {

@@ -8,7 +8,7 @@ use std::ops::Range;
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
-use shardwright_client::{Download, Info, Metadata, Part, Payload, Span, Upload};
+use shardwright_client::{Client, Download, Info, Metadata, Part, Payload, Span, Upload};
 use tracing::warn;
 
 use super::{Copier, DESTINATION, MEMORY_BYTES, SOURCE, check_etag};
@@ -51,7 +51,8 @@ impl Copier {
                 let md5 = hex::encode(Md5::digest(sums.concat()));
                 check_etag(info, &format!("{md5}-{}", parts.len()))?;
             }
-            let complete = |condition| client.complete_upload(&upload, &parts, condition);
+            let complete =
+                |client, condition| Client::complete_upload(client, &upload, &parts, condition);
             destination.write((copy_bucket, &key.key), complete).await.context(DESTINATION)
         };
         let copied = copied.await;

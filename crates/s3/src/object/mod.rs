@@ -4,6 +4,7 @@ pub mod attributes;
 mod caching;
 pub mod conditions;
 pub mod deletion;
+pub mod interim;
 pub mod lock;
 pub mod provisional;
 pub mod stored;

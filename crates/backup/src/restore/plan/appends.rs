@@ -50,7 +50,7 @@ impl Planner<'_> {
                         .plan
                         .writes
                         .push((Entry { version: own.clone(), ..entry }, Guard::default())),
-                    Some(_) => {}
+                    Some(own) => _ = self.plan.presumed.insert(own.position, entry),
                     _ if relation.is_shared(position) || was_trimmed(position) => {
                         trimmed.push(position)
                     }

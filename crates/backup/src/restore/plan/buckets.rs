@@ -21,6 +21,8 @@ impl Planner<'_> {
         for (bucket, config) in &self.head.buckets {
             if snapshot.buckets.contains_key(bucket) {
                 self.plan_owner(bucket, written.contains(bucket), alike.contains(bucket));
+            } else if self.is_left_to_next_owner(bucket) {
+                continue;
             }
             match snapshot.buckets.get(bucket) {
                 Some(own) if own == config => {}

@@ -43,6 +43,8 @@ pub struct Plan {
     pub writes: Vec<(Entry, Guard)>,
     /// The appends that get new positions, in order.
     pub appends: Vec<Entry>,
+    /// The appends that the cluster is taken to have at these other positions, going by their ETags.
+    pub presumed: BTreeMap<Position, Entry>,
     pub deletes: Vec<(Key, Guard)>,
     pub old_buckets: Vec<String>,
     /// What stays as the cluster has it, although the head differs.

@@ -6,6 +6,21 @@
 use super::{Act, Changed, Cluster, Planner, Resolution, Standing, Subject};
 
 impl Planner<'_> {
+    /// Whether a bucket that the cluster lacks is left out. Another head may have brought a credential that
+    /// waits for the next bucket of its name.
+    pub(super) fn is_left_to_next_owner(&mut self, bucket: &String) -> bool {
+        let what = "may be another than the one that a key or token of the cluster waits for";
+        let is_left = self.cluster.relation.has_other_restore
+            && self.holders.own.contains(bucket)
+            && !self.replaces(Standing::Unknown, Subject::Bucket(bucket.clone()), what);
+        if is_left {
+            self.plan.new_buckets.remove(bucket);
+            self.plan.doubtful.insert(bucket.clone());
+            self.close(bucket);
+        }
+        is_left
+    }
+
     /// `has_heads_value` says that the cluster's bucket holds something of the head's.
     pub(super) fn plan_owner(
         &mut self,

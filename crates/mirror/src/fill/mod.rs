@@ -3,7 +3,9 @@
 //! A copy does not say how new its objects are, so it is never merged with a cluster's own history. This
 //! only adds objects, and refuses a cluster that has another value for any key of the copy.
 
-use std::collections::BTreeMap;
+mod deleted;
+
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -11,7 +13,9 @@ use shardwright_client::{Error, Listed};
 use tokio::time::timeout;
 use tracing::warn;
 
+use self::deleted::Deleted;
 use crate::copier::{Copied, Copier};
+use crate::destination::PATIENCE;
 use crate::names::Form;
 use crate::schedule::Key;
 use crate::stores::Stores;
@@ -23,6 +27,7 @@ struct Fill<'a> {
     copiers: Vec<Copier>,
     /// Each bucket of the cluster, and the name of its copy.
     buckets: BTreeMap<String, String>,
+    deleted: Deleted,
 }
 
 /// An object of the copy.
@@ -30,6 +35,7 @@ struct Object<'a> {
     key: Key,
     /// As the copy lists it.
     etag: String,
+    date: String,
     /// The cluster's bucket for it.
     bucket: &'a str,
     /// Whether that has its key.
@@ -60,13 +66,22 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
     }
     let forward = mirror.copier(&stores)?;
+    let mut are_all_marked = true;
     for name in buckets.values() {
+        let is_own = witness::is_copy_of(&forward, name, cluster).await?;
         ensure!(
-            !witness::has_mark_of(&forward, name, cluster).await?,
+            is_own != Some(true),
             "a copy can only fill a new cluster, and {name} is a copy of this one"
         );
+        are_all_marked &= is_own.is_some();
     }
-    let fill = Fill { mirror, copiers, buckets };
+    let deleted = match known.source_cluster.is_some() || are_all_marked {
+        true => Deleted::default(),
+        false => Deleted::read(&forward.source.giving_up_after(PATIENCE), &buckets)
+            .await
+            .context("reading the cluster's log")?,
+    };
+    let fill = Fill { mirror, copiers, buckets, deleted };
     let outcome = fill.all().await;
     let _ = timeout(STOP_TIMEOUT, fill.copiers[0].destination.tidy_up()).await;
     outcome?;
@@ -89,8 +104,9 @@ impl Fill<'_> {
         for bucket in self.buckets.keys() {
             cluster.prepare(bucket).await.with_context(|| format!("preparing {bucket}"))?;
         }
-        let add = async |copier: &Copier, Object { key, etag, bucket, is_held }: &Object| {
+        let add = async |copier: &Copier, Object { key, etag, date, bucket, is_held }: &Object| {
             if !is_held {
+                self.deleted.check(bucket, &key.key, date)?;
                 if Form::all_of(&key.key).next().is_some() {
                     let is_itself =
                         copier.head_original(key).await?.is_some_and(|it| it.0.etag == *etag);
@@ -119,12 +135,18 @@ impl Fill<'_> {
             true => Ok(()),
             false => bail!("the cluster has lost it again"),
         };
-        self.each(check).await.context("the cluster is not filled yet")
+        ensure!(
+            self.each(check).await.context("the cluster is not filled yet")?,
+            "the cluster has all that the store lists, but this store may leave keys out if a bucket with versions has over {}",
+            listing::LARGEST_PAGE
+        );
+        Ok(())
     }
 
-    /// Does `work` for every object of the copy, and then fails if that has failed for any.
-    async fn each(&self, work: impl AsyncFn(&Copier, &Object) -> Result<()>) -> Result<()> {
-        let copy = &self.copiers[0].source;
+    /// Does `work` for every object of the copy, and then fails if that has failed for any. Returns
+    /// whether the listing was sure to be whole.
+    async fn each(&self, work: impl AsyncFn(&Copier, &Object) -> Result<()>) -> Result<bool> {
+        let (copy, mut is_whole) = (&self.copiers[0].source, true);
         for (bucket, name) in &self.buckets {
             let attempt = async |(listed, copier): (Listed, &Copier)| {
                 let (key, cluster) =
@@ -134,6 +156,7 @@ impl Fill<'_> {
                 let object = Object {
                     key,
                     etag: listed.etag,
+                    date: listed.last_modified,
                     bucket,
                     is_held: held.context("reading the cluster")?.is_some(),
                 };
@@ -146,10 +169,12 @@ impl Fill<'_> {
                     outcome => outcome,
                 }
             };
-            let mut next = Some(None);
+            let (mut next, mut tokens) = (Some(None), BTreeSet::new());
             while let Some(page) = next {
                 let listing = listing::walk(copy, name, page).await.context("listing the copy")?;
-                next = listing.next.map(Some);
+                is_whole &= !listing::may_skip_keys(&listing);
+                // Such a store may also go round in circles.
+                next = listing.next.filter(|it| is_whole || tokens.insert(it.clone())).map(Some);
                 let objects = listing.objects.into_iter().zip(self.copiers.iter().cycle());
                 let attempts = stream::iter(objects).map(attempt);
                 attempts.buffer_unordered(self.copiers.len()).try_collect::<()>().await?;
@@ -157,6 +182,6 @@ impl Fill<'_> {
         }
         let failures = self.mirror.totals.lock().failures;
         ensure!(failures == 0, "{failures} keys have failed, as the warnings above say");
-        Ok(())
+        Ok(is_whole)
     }
 }

@@ -1,0 +1,54 @@
+//! What a cluster has deleted. If nothing says whose copy a bucket is, the cluster may be its source, and a
+//! fill must bring none of that back.
+
+use std::collections::{BTreeMap, HashSet};
+
+use anyhow::{Context, Result, ensure};
+use shardwright_client::{Client, Error, LogOp, LogQuery, LogScope, Refusal};
+
+#[derive(Default)]
+pub struct Deleted {
+    /// Each with its bucket.
+    keys: HashSet<(String, String)>,
+    /// If the log has been trimmed: the date of the oldest bucket, or nothing if there is none.
+    unknown_since: Option<String>,
+}
+
+impl Deleted {
+    pub async fn read(cluster: &Client, buckets: &BTreeMap<String, String>) -> Result<Deleted> {
+        let (mut deleted, mut from, mut is_trimmed) = (Deleted::default(), 1, false);
+        let end = cluster.history(None).await?.mark.position;
+        while from <= end {
+            let lines = match cluster.read_log_within(LogQuery::from(from), &LogScope::STORED).await
+            {
+                Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) if oldest > from => {
+                    (from, is_trimmed) = (oldest, true);
+                    continue;
+                }
+                lines => lines?,
+            };
+            from = lines.last().context("it has gone back")?.position + 1;
+            let deletes = lines
+                .into_iter()
+                .filter(|it| matches!(it.op, LogOp::Delete | LogOp::DeleteVersion));
+            let keys = deletes.filter_map(|it| it.bucket.zip(it.key));
+            deleted.keys.extend(keys.filter(|(bucket, _)| buckets.contains_key(bucket)));
+        }
+        if is_trimmed {
+            let dates = cluster.dated_buckets().await?.into_iter().filter_map(|(_, date)| date);
+            deleted.unknown_since = Some(dates.min().unwrap_or_default());
+        }
+        Ok(deleted)
+    }
+
+    /// Fails if the cluster may have had an object that was copied at this date. Only whole seconds count.
+    pub fn check(&self, bucket: &str, key: &str, copied: &str) -> Result<()> {
+        let second = crate::witness::second_of;
+        let is_unknown = self.unknown_since.as_ref().is_some_and(|it| second(it) <= second(copied));
+        ensure!(
+            !is_unknown && !self.keys.contains(&(bucket.into(), key.into())),
+            "this cluster may be the copy's source, and have deleted it. Fill a new cluster, or give the mirror's --state"
+        );
+        Ok(())
+    }
+}

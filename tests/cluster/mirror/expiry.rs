@@ -1,0 +1,31 @@
+//! What expires in the source takes nothing with it that only the copy has.
+
+use anyhow::ensure;
+use shardwright_client::Expiry;
+
+use super::{assert_holds, command, put};
+use crate::harness::{BUCKET, Cluster, eventually, fails, succeeds};
+
+async fn expired(source: &Cluster, key: &str) {
+    eventually("the expiry", async || {
+        ensure!(source.client().list_all_versions(BUCKET, key).await?.is_empty());
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn the_expiry_of_a_stale_value_leaves_the_newer_one_that_was_spared() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "film later", "draft").await;
+    put(&copy, "film", "final").await;
+    let mut mirror = command(&source, &copy, "--once");
+    assert!(fails(&mut mirror).await.contains("left as it is"));
+    for key in ["film", "later"] {
+        let rule = Expiry { prefix: key.into(), after_s: 1 };
+        source.client().set_expiries(BUCKET, &[rule]).await.unwrap();
+        expired(&source, key).await;
+        succeeds(&mut mirror).await;
+    }
+    assert_holds(&copy, "film=final later").await;
+}
