@@ -294,6 +294,10 @@ the README's [known issues](../README.md#known-issues).
 - [HAProxy drops a signal that comes just after it has started](bug-haproxy-drops-an-early-signal.md)
 - [A second run of a `souphttpclientsink` with one token can get 412](bug-rerun-sink-is-refused.md)
 - [GStreamer's `souphttpclientsink` drops its last buffer](bug-soup-sink-drops-its-end.md)
+- [A balancer lost a recording of over ten minutes](bug-balancers-id-grows-too-old.md)
+- [In a container, a graceful stop of HAProxy lost its front's spool](bug-haproxy-ends-before-its-front.md)
+- [HAProxy's front took a burst of one key's writes out of order](bug-haproxy-reorders-passed-connections.md)
+- [After a reload of HAProxy, an older playlist replaced a newer one](bug-reload-makes-two-fronts.md)
 
 ### Backups and disaster recovery
 
@@ -468,6 +472,11 @@ the README's [known issues](../README.md#known-issues).
 - [A restore that met damage made old versions current](bug-restore-uncovers-old-versions.md)
 - [A restore revokes a token that only shares a number with the head's](bug-restore-revokes-a-namesake-token.md)
 - [A restore shows old versions in a bucket that stays public](bug-restore-shows-old-versions.md)
+- [A fill from a SeaweedFS bucket with versions left out folders](bug-fill-trusts-seaweedfs-pages.md)
+- [A front did not repeat a write just under its limit](bug-front-counts-overhead-as-body.md)
+- [An expiry in the source deleted a newer value that the mirror had spared](bug-mirror-expires-a-spared-copy.md)
+- [A restore took one append for another, or did not know its own](bug-restore-mistakes-renumbered-appends.md)
+- [A key that waited for a name got an earlier head's bucket](bug-waiting-key-gets-restored-bucket.md)
 
 ### Wrong answers
 
@@ -573,6 +582,7 @@ the README's [known issues](../README.md#known-issues).
 - [A wrong share that keeps its CRC-32C is served](bug-share-with-same-crc-is-served.md)
 - [More servers are marked slow than the limit allows](bug-too-many-servers-are-slow.md)
 - [Some copies of a write got another answer than the first](bug-copies-get-other-answers.md)
+- [A completion that lost to another encoder was told that a part had been replaced](bug-losing-completion-blames-a-part.md)
 
 ### Security, and clients that harm others
 
@@ -732,6 +742,7 @@ the README's [known issues](../README.md#known-issues).
 - [`put` gave up on a part before its turn had come](bug-put-gives-up-before-its-turn.md)
 - [With a short request timeout, a merge was written and abandoned again and again](bug-short-timeout-abandons-moves.md)
 - [Flash that has just been emptied makes the cluster "full"](bug-emptied-flash-seems-full.md)
+- [A fast ffmpeg with persistent connections stalled at a server, and its deletes came before their puts](bug-persistent-ffmpeg-stalls.md)
 
 ### Low latency and redundant encoders
 
