@@ -7,7 +7,7 @@ A model gathered what other entries admit about outages and room, and another th
 | Many miscoded shares keep a value unreadable. | Reproduced with 37 servers. | [Fixed in part](bug-many-miscoded-shares-of-one-pack.md#larger-sets-and-upper-layers), and a known issue. |
 | No direct append was ever torn. | `torn_direct_appends_lose_no_acknowledged_value` tears one on every real server, sector by sector. | No loss. A device that destroys a whole sector as it loses power was not tried. |
 | A cluster took 138 s to settle, writing and dropping shares. | The same symptom was reproduced. | [A bug](bug-short-timeout-abandons-moves.md), fixed. |
-| Snapshot sources that fail after their first answer. | Reproduced. | [A known issue](bug-silent-source-stalls-majority.md). |
+| Snapshot sources that fail after their first answer. | Reproduced. | [Fixed later](bug-silent-source-stalls-majority.md#sources-that-fall-silent-later). |
 | Three or more sources that only ping. | `sources_that_only_ping_are_not_tried_one_after_another` has five. | Already fixed. |
 | With slow syncs, a read waits for seconds after a freeze. | Reproduced. | [A known issue](bug-slow-disks-elect-nobody.md#reads-after-a-freeze). |
 | A large tail, on 25 links that slow to 1 MB/s. | Three seeds, with bursts of 4 MB of keys. | Each served within 20 s. The scenario took minutes, and was not kept. A larger tail cannot: twelve copies of it must cross the links before anything commits. |

@@ -65,12 +65,12 @@ fn a_large_value_is_stored_in_time_after_a_restart_beside_twelve_sick_servers() 
     });
 }
 
-/// Each of F followers stops serving its snapshot just after its first answer, and goes on pinging.
+/// Each of F followers stops serving its snapshot just after its first answer or table, and goes on pinging.
 #[test]
 fn sources_that_fail_after_their_first_answer_hold_up_no_snapshot() {
-    expect_failure("silent-source-stalls-majority", "the copy has stalled", || {
+    for after_a_table in [false, true] {
         let settings = Settings { snapshot_bytes_per_s: 200_000, ..slow_copies() };
-        run_on_sizes(&[(9, 1)], settings, async |cluster: Arc<Cluster>| {
+        run_on_sizes(&[(5, 4), (9, 4), (25, 1)], settings, move |cluster| async move {
             let (majority, _) = majority_and_rest(&cluster).await;
             let (leader, behind) = (majority[0], majority[1]);
             cluster.stop(behind, End::Kill);
@@ -79,8 +79,11 @@ fn sources_that_fail_after_their_first_answer_hold_up_no_snapshot() {
             let (goal, began, mut failed) = (position(leader), cluster.world.now(), Vec::new());
             cluster.start(behind);
             while position(behind) < goal {
-                let source = progress(&cluster, behind).map(|copy| usize::from(copy.source));
-                if let Some(from) = source.filter(|it| !failed.contains(it) && failed.len() < 4) {
+                let copy =
+                    progress(&cluster, behind).filter(|it| it.copied_bytes > 0 || !after_a_table);
+                let may_fail = failed.len() < cluster.shape.faults().into();
+                let source = copy.map(|copy| usize::from(copy.source));
+                if let Some(from) = source.filter(|it| !failed.contains(it) && may_fail) {
                     cluster.network.cut(&[Link { from, to: behind, lane: Lane::Background }]);
                     failed.push(from);
                 }
@@ -89,7 +92,7 @@ fn sources_that_fail_after_their_first_answer_hold_up_no_snapshot() {
             }
             assert!(!failed.is_empty(), "the scenario does not go as scripted");
         })
-    });
+    }
 }
 
 #[test]

@@ -114,6 +114,8 @@ struct Source {
     server: ServerId,
     /// Its checkpoint must have reached this Raft index to be worth copying.
     least: u64,
+    /// When it was chosen, unless an earlier run did that.
+    chosen_at: Option<Moment>,
     /// When it was chosen, or last gave a table.
     useful_at: Moment,
     /// What the last whole pass fetched from it.
@@ -131,6 +133,7 @@ impl Source {
         Source {
             server,
             least,
+            chosen_at: None,
             useful_at: now,
             last_pass_bytes: None,
             corrupt_passes: 0,
@@ -152,12 +155,13 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> 
     while let Some(offer) = shared.unmet_offer() {
         let from = source.get_or_insert_with(|| {
             let server = choose_source(shared, offer.index, &failures, &silent);
-            Source::new(server, offer.index, env.now())
+            Source { chosen_at: Some(env.now()), ..Source::new(server, offer.index, env.now()) }
         });
         // A slow source is abandoned the first time. If the others do no better and it is chosen
         // again, it is kept.
         let abandons_slow_source = !failures.contains_key(&from.server);
         let mut pass = Pass::new(&**shared, &staged, from.server, abandons_slow_source);
+        pass.on_trial_since = from.chosen_at.filter(|_| abandons_slow_source);
         let began = env.now();
         let earlier = whole.take();
         let outcome = pass.run(from.least, earlier.as_ref(), || room_wait = None).await;
@@ -172,6 +176,7 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> 
             (from.useful_at, from.fitful_bytes) = (env.now(), 0);
         }
         let is_unanswered = matches!(outcome, Err(Failure::Source));
+        let is_silent = matches!(outcome, Err(Failure::Silent));
         let copied = |meta| Copied { source: from.server, meta, staged: staged.clone() };
         let min_timeout = match outcome {
             Ok(meta) => {
@@ -203,7 +208,7 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> 
                 from.least = least;
                 CHECKPOINT_WAIT
             }
-            Err(Failure::Source | Failure::Slow) => Duration::ZERO,
+            Err(Failure::Source | Failure::Silent | Failure::Slow) => Duration::ZERO,
             Err(Failure::Corrupt) => {
                 from.corrupt_passes += 1;
                 Duration::ZERO
@@ -240,14 +245,17 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> 
         let earned_bytes = held_bytes.saturating_sub(from.fitful_bytes);
         let timeout = snapshot::source_timeout(earned_bytes, settings.snapshot_bytes_per_s);
         let is_overdue = env.since(from.useful_at) >= timeout.max(min_timeout);
-        if is_overdue || from.corrupt_passes >= CORRUPT_PASSES {
+        if is_overdue || is_silent || from.corrupt_passes >= CORRUPT_PASSES {
             if held_bytes > 0 {
                 tracing::warn!(source = %from.server, held_bytes, "gave up on a snapshot's source");
             }
             *failures.entry(from.server).or_default() += 1;
             source = None;
             if is_unanswered {
-                silent = silent_sources(shared).await;
+                silent = silent_sources(shared, |_| true).await;
+            } else if is_silent {
+                let is_untried = |it: &ServerId| !failures.contains_key(it) && !silent.contains(it);
+                silent.extend(silent_sources(shared, is_untried).await);
             }
         }
         env.sleep(RETRY_WAIT).await;

@@ -33,6 +33,8 @@ const ATTEMPTS: u32 = 4;
 /// An untried source gets fewer for its first answer. Leaving it wastes nothing, and a majority may be
 /// waiting for this voter.
 const OPENING_ATTEMPTS: u32 = 2;
+/// A source on trial is asked for an echo when a reply has taken this long.
+const ECHO_DELAY: Duration = Duration::from_millis(200);
 /// A source is slow if its lag is over this, and this many times that of another voter.
 const SLOW_LAG: Duration = Duration::from_millis(250);
 const SLOW_FACTOR: u32 = 10;
@@ -45,6 +47,8 @@ const SHRINK: u64 = 8;
 pub(in crate::voter) enum Failure {
     /// The source is silent, or no longer has a table of the checkpoint.
     Source,
+    /// The source is on trial, and has been silent for longer than it had served.
+    Silent,
     /// The source is far slower than another voter.
     Slow,
     /// The source has sent a corrupt table, or an invalid reply.
@@ -100,6 +104,10 @@ pub(in crate::voter) struct Pass<'a> {
     source: ServerId,
     /// Whether to give up if the source is much slower than another voter.
     abandons_slow_source: bool,
+    /// When the source was chosen, if it is on trial: it has not failed, and gave no table before that.
+    pub(super) on_trial_since: Option<Moment>,
+    /// When the last reply came.
+    heard_at: Mutex<Moment>,
     id: u64,
     /// When the next chunk may be asked for.
     next_chunk_at: Mutex<Moment>,
@@ -122,6 +130,8 @@ impl<'a> Pass<'a> {
             staged,
             source,
             abandons_slow_source,
+            on_trial_since: None,
+            heard_at: Mutex::new(copier.context().env.now()),
             id,
             next_chunk_at: Mutex::default(),
             stored_bytes: 0,
@@ -300,8 +310,39 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Repeats a request until `accept` finds its reply valid.
     async fn ask<T>(
+        &self,
+        request: SnapshotRequest,
+        accept: impl Fn(Reply) -> Option<T>,
+    ) -> Result<T, Failure> {
+        let answer = tokio::select! {
+            biased;
+            answer = self.insist(request, accept) => answer?,
+            () = self.fails_its_trial() => return Err(Failure::Silent),
+        };
+        *self.heard_at.lock() = self.copier.context().env.now();
+        Ok(answer)
+    }
+
+    /// Returns if a source on trial sends neither a reply nor an echo for as long as it has served. To
+    /// begin again elsewhere then costs less than the wait so far, and up to F sources may be like that.
+    async fn fails_its_trial(&self) {
+        let Context { env, peers, .. } = self.copier.context();
+        let Some(chosen_at) = self.on_trial_since else { return std::future::pending().await };
+        loop {
+            let served = env.since(chosen_at);
+            env.sleep(ECHO_DELAY).await;
+            let heard_at = *self.heard_at.lock();
+            let patience = served.max(FIRST_WAIT) - ECHO_DELAY + 2 * peers.round_trip_to_majority();
+            let echo = env.timeout(patience, peers.flush(self.source, Lane::Background)).await;
+            if echo.is_none() && *self.heard_at.lock() == heard_at {
+                return;
+            }
+        }
+    }
+
+    /// Repeats a request until `accept` finds its reply valid.
+    async fn insist<T>(
         &self,
         request: SnapshotRequest,
         accept: impl Fn(Reply) -> Option<T>,
@@ -359,7 +400,10 @@ impl<'a> Pass<'a> {
 
 /// The voters that ping, but leave a request about a snapshot unanswered. All are asked at once, since
 /// up to F may be like that, and a majority may be waiting for this voter.
-pub(super) async fn silent_sources(shared: &Shared) -> BTreeSet<ServerId> {
+pub(super) async fn silent_sources(
+    shared: &Shared,
+    is_wanted: impl Fn(&ServerId) -> bool,
+) -> BTreeSet<ServerId> {
     let context = &shared.context;
     let ask = |peer| async move {
         // No such pass has begun, so there is nothing to release.
@@ -369,7 +413,7 @@ pub(super) async fn silent_sources(shared: &Shared) -> BTreeSet<ServerId> {
         context.env.timeout(FIRST_WAIT, reply).await.is_none().then_some(peer)
     };
     let alive = context.identity.peers().filter(|&it| context.peers.can_do(it, Work::Necessary));
-    join_all(Vec::from_iter(alive.map(ask))).await.into_iter().flatten().collect()
+    join_all(Vec::from_iter(alive.filter(is_wanted).map(ask))).await.into_iter().flatten().collect()
 }
 
 /// Whether a voter's disk or links are far slower than another's. It would answer every request in
