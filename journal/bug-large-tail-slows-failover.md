@@ -60,13 +60,37 @@ No message has changed. A sender learns that a connection is clear from `Request
 **Tests.** The first now plays 12 seeds. `a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links` is for the rationing alone: 3 of 4 seeds fail without it, and 60 pass with it.
 The bytes must still cross the link, so what is said above of 25 voters still holds.
 
-## Still open
+## The third fix
 
 A model that gave the test 300 new seeds found two, `9:1168` and `9:1296`, in which nine voters took no write for 20 s. The slowest of the others took 16.7 s. On 25 voters all 300 passed, within 17.6 s.
 
 In both runs pings wait behind the tails, so that voters take each other for dead and recover as after a restart. A new leader also counts as slow, and hands over after a second.
 The simulated link has one queue, and real servers have still not been tried.
 
-`megabytes_that_are_uncommitted_hold_up_none_of_many_failovers` plays 300 seeds and those two, and is expected to fail.
-
 **Tried, and failed.** A leader that does not hand over for slowness until it has committed in its term: 2 of 280 seeds still failed.
+
+The frames showed two more kinds of waste.
+
+1. A holder sent its tail to all seven members of a wide election, which is safe without it. Now a large tail that finds the links busy is kept back from a voter whose last question was a wide canvass.
+   That voter's 60 ms are over by then anyway. Any question with a deadline releases the tail at once, so [the earlier loss](bug-tail-put-off-loses-a-write.md) cannot return.
+2. A leader that fell before it committed had added one entry, for which every voter fetched the whole tail again. From level 12 the holder sends only the `Rest`, if that saves 128 KiB.
+   The receiver joins it to its own tail before the protocol sees it, or asks again at once if it cannot. The model's messages are therefore unchanged; a unit test tries the join on all triples of some small logs.
+
+| each row adds to the last | seeds | over 20 s | 10 to 20 s | under 1 s |
+|---|---|---|---|---|
+| `a4a20862` | 0 to 599 | 3 | 50 | 46% |
+| no copies for a wide election | 1000 to 2599 | 1 | 26 | 69% |
+| **only the rest of a tail** | 1000 to 2599 | 0 | 10 | 69% |
+
+The slowest took 19.2 s. There the client's server was the last of three that lacked 4 MB of committed entries, and the leader's link was busy throughout.
+
+**Cost.** A new message. A voter that is spared a tail gets it up to 2 s later, if it has no deadline.
+
+**Tests.** The first plays 100 seeds, and six that once failed. Of those, 206, 401 and 530 failed before both changes, and 1546 before the second.
+
+## Still open
+
+If three of nine hold the tail, the others are too few for a wide quorum. Each then fetches it from every holder, a tick apart, since it cannot tell a slow holder from a faulty one. Those copies fill the links for 7 s, and all voters recover as after a restart.
+Asking fewer holders would spend the deadline on which safety rests. Sending a tail in pieces would let pings pass, but each piece would end a candidacy. Neither was built.
+
+`a_large_tail_that_several_followers_hold_does_not_fill_the_links` is expected to fail. It plays the one seed of 200 that did, with the leader's window opened to 4 MiB.

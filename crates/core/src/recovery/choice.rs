@@ -70,6 +70,7 @@ impl Choice {
             | Message::Answer(_, findings) => findings.end,
             Message::Holds(end) | Message::Committed(end) => *end,
             Message::Tail(tail) => tail.end(),
+            Message::Rest(rest) => rest.end(),
             Message::Recover(..)
             | Message::Inquire { .. }
             | Message::Fetch(_)

@@ -43,7 +43,7 @@ use super::attendance::Silence;
 use super::canvass::{Bid, Canvass};
 use super::election::VoteCheck;
 use super::inquiry::Inquiry;
-use super::tail::{LogEnd, Tail};
+use super::tail::{LogEnd, Rest, Tail};
 use super::{Run, Stage};
 use crate::flaws::Flaw;
 use crate::model::ids::{COUNTER_LIMIT, ServerId};
@@ -98,6 +98,8 @@ pub enum Message {
     Agrees(Bid, Option<RaftId>),
     /// The sender does not agree, since it had heard of this other bid, in that term or a later one.
     Rival(Bid),
+    /// From level 12, a short form of [`Message::Tail`]. The caller turns it back into that.
+    Rest(Rest),
 }
 
 /// Why a voter must recover.
@@ -147,6 +149,7 @@ impl Message {
                 bid.term < COUNTER_LIMIT
             }
             Message::Tail(tail) => tail.is_well_formed(),
+            Message::Rest(rest) => rest.is_well_formed(),
             Message::Committed(end) => Tail::empty(*end).is_well_formed(),
             _ => true,
         }
@@ -472,6 +475,7 @@ impl Recovery {
                 return actions;
             }
             Message::Fetch(_)
+            | Message::Rest(_)
             | Message::Committed(_)
             | Message::CheckVote(_)
             | Message::VoteStands(_) => {}

@@ -47,7 +47,60 @@ pub struct Tail {
     pub entries: Vec<Entry>,
 }
 
+/// A tail without the entries that its receiver already has.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Rest {
+    /// The last entry that the sender knew to be committed.
+    committed: LogEnd,
+    /// The entries after the receiver's last, which stands in the place of the committed one.
+    later: Tail,
+}
+
+impl Rest {
+    /// The end of the log that this was taken from.
+    pub fn end(&self) -> LogEnd {
+        self.later.end()
+    }
+
+    /// The size of its entries.
+    pub fn bytes(&self) -> usize {
+        self.later.bytes()
+    }
+
+    /// Whether a log could have ended like this.
+    pub fn is_well_formed(&self) -> bool {
+        self.later.is_well_formed() && self.committed <= self.later.committed
+    }
+
+    /// The sender's tail, from the later of the two voters' commits. Two logs with one entry in common
+    /// agree on all before it. The result is `None` if the receiver's `own` tail has none any more.
+    pub fn joined_to(&self, own: &Tail) -> Option<Tail> {
+        let Some(shared) = own.count_through(self.later.committed) else {
+            return self.later.after(own.committed);
+        };
+        let entries = [&own.entries[..shared], &self.later.entries].concat();
+        let whole = Tail { committed: own.committed, entries };
+        Some(whole.after(self.committed).unwrap_or(whole))
+    }
+}
+
 impl Tail {
+    /// What a log that ends at `held` lacks of this tail, if that is one of its entries.
+    pub fn rest(&self, held: LogEnd) -> Option<Rest> {
+        Some(Rest { committed: self.committed, later: self.after(held)? })
+    }
+
+    fn after(&self, end: LogEnd) -> Option<Tail> {
+        Some(Tail { committed: end, entries: self.entries[self.count_through(end)?..].to_vec() })
+    }
+
+    /// How many entries it has up to this one, if it has that or begins after it.
+    fn count_through(&self, end: LogEnd) -> Option<usize> {
+        let count = usize::try_from(end.index.checked_sub(self.committed.index)?).ok()?;
+        let term = self.entries.get(..count)?.last().map_or(self.committed.term, |it| it.term);
+        (term == end.term).then_some(count)
+    }
+
     /// The tail of a log that ends with this committed entry.
     pub fn empty(committed: LogEnd) -> Tail {
         Tail { committed, entries: Vec::new() }
@@ -122,6 +175,30 @@ mod tests {
         assert_eq!(continuation(&tail, &[1, 1, 1, 2], 3), Some((3, 2)));
         assert_eq!(continuation(&tail, &[1, 1, 1, 2], 4), None);
         assert_eq!(continuation(&tail, &[1; 6], 6), None);
+    }
+
+    #[test]
+    fn the_rest_of_a_tail_gives_the_senders_log_or_nothing() {
+        // Each term has one leader, so these agree on all before an entry that they share.
+        let logs: [&[u64]; 4] = [&[1, 1, 1, 1], &[1, 1, 2, 2], &[1, 1, 2, 4, 4], &[1, 3, 3]];
+        let logs = Vec::from_iter(logs.iter().flat_map(|it| (1..=it.len()).map(|len| &it[..len])));
+        let of =
+            |log: &[u64], commit: usize| tail((log[commit - 1], commit as u64), &log[commit..]);
+        let states =
+            || logs.iter().flat_map(|&log| (1..=log.len()).map(move |commit| (log, commit)));
+        for (sent, sent_commit) in states() {
+            for asked in &logs {
+                let rest = of(sent, sent_commit).rest(of(asked, 1).end());
+                assert_eq!(rest.is_some(), sent.starts_with(asked) && asked.len() >= sent_commit);
+                let Some(rest) = rest else { continue };
+                assert!(rest.is_well_formed());
+                for (own, commit) in states() {
+                    let fits = own.starts_with(asked) && sent.starts_with(&own[..commit]);
+                    let expected = fits.then(|| of(sent, sent_commit.max(commit)));
+                    assert_eq!(rest.joined_to(&of(own, commit)), expected);
+                }
+            }
+        }
     }
 
     #[test]

@@ -25,15 +25,34 @@ const DOUBTS: &str = "server: this voter has been out of contact, and recovers a
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    run_on_sizes(&[(9, 12), (25, 8)], Settings::default(), fail_over_with_megabytes);
+    also_on(&[206, 401, 530, 1168, 1296, 1546]);
+    run_on_sizes(&[(9, 100)], Settings::default(), fail_over_with_megabytes);
 }
 
-/// About one seed in 150 shows the bug.
 #[test]
-fn megabytes_that_are_uncommitted_hold_up_none_of_many_failovers() {
-    also_on(&[1168, 1296]);
-    let scenario = || run_on_sizes(&[(9, 300)], Settings::default(), fail_over_with_megabytes);
-    super::expect_failure("large-tail-slows-failover", "took no write for 20s", scenario);
+fn megabytes_that_are_uncommitted_hold_up_no_failover_of_a_large_set() {
+    run_on_sizes(&[(25, 8)], Settings::default(), fail_over_with_megabytes);
+}
+
+/// In about one seed of 200, such as this one, three followers end up with the tail, and
+/// each of the other five fetches it from all three.
+#[test]
+fn a_large_tail_that_several_followers_hold_does_not_fill_the_links() {
+    also_on(&[131]);
+    super::expect_failure("large-tail-slows-failover", "took no write for 20s", || {
+        let settings = Settings { uncommitted_bytes: 4 << 20, ..Settings::default() };
+        run_on_sizes(&[(9, 0)], settings, async |cluster: Arc<Cluster>| {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            let leader = cluster.leader().expect("a leader");
+            let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
+            cluster.network.cut(&one_way(&[leader], &behind));
+            delete_long_keys(&cluster, leader, 3000).await;
+            cluster.stop(leader, End::Kill);
+            cluster.network.limit_links(1_000_000);
+            check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
+        })
+    });
 }
 
 /// Three followers lack 1 MB each, all of it committed.

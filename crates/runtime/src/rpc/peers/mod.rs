@@ -131,6 +131,8 @@ pub struct Peers {
     flying_tails: Mutex<BTreeSet<(ServerId, Lane)>>,
     /// Held by one of the largest of those.
     tail_turn: tokio::sync::Mutex<()>,
+    /// The voters whose last question was for a wide quorum, and when that came.
+    wide_askers: Watch<BTreeMap<ServerId, Moment>>,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
     /// What this voter says in its pings of an operator's choice between two histories.
@@ -208,6 +210,7 @@ impl Peers {
             loaded_tail: Mutex::new(None),
             flying_tails: Mutex::default(),
             tail_turn: Default::default(),
+            wide_askers: Watch::new(BTreeMap::new()),
             divergence: Watch::new(None),
             choice: Mutex::new(None),
             halted_peer: Mutex::new(None),
@@ -316,6 +319,9 @@ impl Peers {
     }
 
     fn dispatch(self: &Arc<Self>, from: ServerId, lane: Lane, body: Body) {
+        if let Body::Notice(Notice::Recovery(message, _)) = &body {
+            self.note_question(from, message);
+        }
         match body {
             Body::Request(id, request) => self.request(from, lane, id, request),
             Body::Notice(Notice::Recovery(asked, _)) if self.handler().is_none() => {

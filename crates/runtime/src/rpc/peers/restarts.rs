@@ -7,7 +7,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
-use shardwright_core::recovery::restart::{self, Message};
+use shardwright_core::model::quorum::Quorum;
+use shardwright_core::recovery::restart::{self, FETCH_INTERVAL, Message};
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::timers::PROMISE;
 use shardwright_env::Lane;
@@ -24,11 +25,17 @@ const LARGE_TAIL_BYTES: usize = 256 << 10;
 const SMALL_TAIL_BYTES: usize = 32 << 10;
 /// A large tail waits for clear links for at most this time and two round trips.
 const PROMPT: Duration = Duration::from_millis(100);
+/// A voter that has asked nothing for this long is no longer taken to be electing a wide quorum.
+const WIDE_ELECTION: Duration = Duration::from_secs(2);
 
 impl Peers {
     /// Sends a message about a restart, with as much of this voter's history as the receiver needs.
     pub fn send_recovery(self: &Arc<Self>, to: ServerId, message: Message, history: Lineage) {
-        let bytes = if let Message::Tail(tail) = &message { tail.bytes() } else { 0 };
+        let bytes = match &message {
+            Message::Tail(tail) => tail.bytes(),
+            Message::Rest(rest) => rest.bytes(),
+            _ => 0,
+        };
         // Only the ordering lane has detours.
         let is_large = bytes > LARGE_TAIL_BYTES && self.detour(to).is_none();
         let lane = if is_large { Lane::Read } else { Lane::Order };
@@ -40,9 +47,32 @@ impl Peers {
         }
     }
 
+    /// Notes whether a voter needs this one's tail by a deadline. If so, it asks again in every tick.
+    pub(super) fn note_question(&self, from: ServerId, message: &Message) {
+        match message {
+            Message::Canvass(bid) if bid.quorum == Quorum::Wide => {
+                self.wide_askers.update(|askers| _ = askers.insert(from, self.env.now()))
+            }
+            Message::Canvass(_) | Message::Inquire { .. } | Message::Recover(..) => {
+                self.wide_askers.update(|askers| _ = askers.remove(&from))
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a voter does without a large tail until its next request. A wide quorum is safe without
+    /// this voter, and copies for all its members would fill their links and keep them from electing.
+    /// Any other question ends the wait at once.
+    async fn can_be_spared(&self, asker: ServerId) -> bool {
+        let asked_at = self.wide_askers.peek(|askers| askers.get(&asker).copied());
+        let asks_otherwise = self.wide_askers.wait(|it| (!it.contains_key(&asker)).then_some(()));
+        asked_at.is_some_and(|at| self.env.since(at) < WIDE_ELECTION)
+            && self.env.timeout(FETCH_INTERVAL * 3 / 2, asks_otherwise).await.is_none()
+    }
+
     /// A voter asks every holder for a tail every second, since it cannot tell a lost one from a slow
     /// one. All those copies would fill a slow link for good. So a request is ignored while the last
-    /// copy is on its way. No other may be: at its deadline, the asker goes on without the tail.
+    /// copy is on its way. No other may be, if its asker would go on without the tail at a deadline.
     async fn send_tail(self: Arc<Self>, to: ServerId, lane: Lane, tail: Body) {
         if !self.flying_tails.lock().insert((to, lane)) {
             return;
@@ -52,10 +82,16 @@ impl Peers {
             self.flush(to, lane).await;
             turn
         };
-        let _turn = match lane {
+        let turn = match lane {
             Lane::Order => None,
             _ => self.env.timeout(PROMPT + 2 * self.least_round_trip(), turn).await,
         };
+        if lane != Lane::Order && turn.is_none() {
+            self.flying_tails.lock().remove(&(to, lane));
+            if self.can_be_spared(to).await || !self.flying_tails.lock().insert((to, lane)) {
+                return;
+            }
+        }
         // The link queue drops this when it is done with the tail.
         let (queued, dequeued) = oneshot::channel::<()>();
         self.send_ranked(to, lane, None, tail, move || drop(queued));
