@@ -12,7 +12,7 @@
 | `a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes` | With the flaw `ReadWithWrites` planted, it still passed. | It also bounds reads at the leader, and catches that flaw. Over 24 seeds, for the three intervals, they took at most 5.1, 11.1 and 18.2 ms, and with the flaw at least 6.1, 14.3 and 26.2. |
 | `a_source_releases_its_tables_when_the_receiver_dies` | A power cut could waste more of a snapshot. | It also demands that no finished table is sent again, unless the source has replaced it. |
 | `confirming_reads_with_old_answers_is_caught` | Only a script found that stale read, and not the check of random runs' histories. | The schedule `DeposedLeader` finds it in its first seed. It is in the usual mix too. |
-| `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` | Twelve seeds hid that [the bug is still open](bug-large-tail-slows-failover.md#still-open), and 25 voters had no test. | It plays 25 voters too. An expected failure plays 300 seeds on nine. |
+| `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` | Twelve seeds hid that [the bug was still open](bug-large-tail-slows-failover.md), and 25 voters had no test. | 100 seeds on nine must pass, with six that once failed. Another test plays 25 voters. |
 | `a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader` | It had lost its checks that it goes as scripted. | They are back, with the one term and the 5 s that naming a bare majority takes. With the flaw planted they are the original ones. |
 | `no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed` | Its election was scripted. | It also samples the unscripted one. A full search of that did not end in five minutes. |
 | the tests under attack | Their syncs were a sleep. | `on_a_real_disk_stalled_segments_get_nobody_else_refused` has real ones, and runs alone. |
@@ -26,7 +26,7 @@
 **One change was right.** `an_early_fetch_of_a_replaced_value_gives_up_its_memory_before_the_right_one_is_fetched` went from three servers to five. On three, holding up the reader's link makes the write wait 1.1 s for an election.
 The reader has been cut off by then, and rightly refuses, so it never fetches early.
 
-**Left as they were.** The other tests under attack still sync in memory, and the requests that the checker's video generator gives up are counted but not judged.
+**Left as they were.** The other tests under attack still sync in memory. The suite draws no fresh seeds, since it must not fail by chance.
 
 **Cost.** The suite builds two more programs, and takes about five minutes longer.
 
@@ -38,13 +38,29 @@ Each of 311 scenarios was played with `SCENARIO_SEEDS=1000..1040`, at each of it
 |---|---|---|---|
 | `a_choice_of_shares_that_matches_the_checksum_by_chance_is_not_served_or_written` | 9:1021 | [An audit trusted a checksum.](bug-audit-trusts-a-checksum.md) | Fixed. |
 | `a_killed_leader_holds_no_write_for_long_whoever_lacks_its_last_entries` | 9:1033 | Simulated voters learned of a refused port only at their next frame. The real network dials again by itself. | So does the simulated one. 300 seeds pass. |
-| two that use `settle_without_one` | 5:1015, 5:1038 | The voter that should halt had no reason to. It is killed 100 ms after its election, and a disk can stall for 500. | The set-up waits a second. |
-| `waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys` | 5:1003 | A subscriber left a late relay, and rightly sent its keys again. | The disks do not stall there. |
+| two that use `settle_without_one` | 5:1015, 5:1038 | The voter that should halt had no reason to. It is killed 100 ms after its election, and a disk can stall for 500. | [See below.](#a-second-reading) |
+| `waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys` | 5:1003 | A subscriber left a late relay, and rightly sent its keys again. | [See below.](#a-second-reading) |
 | two of snapshots | 5:1008, 5:1028 | They demanded a whole copy of the first checkpoint, but compaction had made the last one smaller. | They demand a whole copy of the last. |
-| `a_source_releases_its_tables_when_the_receiver_dies` | 5:1031 | 1.49 copies. It allowed for replaced tables only if they were over half of the index, and then for up to 2.1 copies. | The limit is always 1.4, without the finished tables that were replaced. |
+| `a_source_releases_its_tables_when_the_receiver_dies` | 5:1031 | 1.49 copies. It allowed for replaced tables only if they were over half of the index, and then for up to 2.1 copies. | [See below.](#a-second-reading) |
 | `a_source_whose_disk_is_slow_at_moments_far_apart_is_kept` | 5:1006, 5:1038 | The copy ended before the second slow moment, so the set-up failed. | **Nothing.** At 2,000 bytes a second those two pass, but run 5:1 gives its source up, and we did not find out why. |
 | `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index` | 3:1034 | The voter just fitted an old checkpoint, and then stayed 488 bytes short of the next. We did not find out why. | **Nothing.** The run passes since other changes, which may only have given it another course. |
 
 The test of a released snapshot had once failed its run 5:3. Its assertion then looked for replaced tables before the source had deleted them. Computed that way again, it fails one of the ten usual runs, which the present one passes. We did not rebuild that commit.
 
 **Random runs.** 1200 new seeds from 9,100,000 passed. Of 300 from 9,000,000, two failed in the new operator, which did not say to go on after a recovery and now does. The 50,000 that were planned were not run.
+
+## A second reading
+
+Another model read those changes, and found these weaker than before, or not done.
+
+| test | what it forgave | now |
+|---|---|---|
+| the simulator's `expect_failure` | One seed with the symptom hid any other seed's failure. | Every run that fails must show the symptom. |
+| `waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys` | Its disks no longer stalled. | They do. The subscriber may send its keys' hashes once for each change of relay that it counts. |
+| `a_source_releases_its_tables_when_the_receiver_dies` | It left out the finished tables that were replaced. | It plays both limits, the old one on all bytes too. Run 5:1031 passes both, since other changes gave it another course. A run in which just under half of the index is rewritten can still exceed 1.4. |
+| the two that use `settle_without_one` | The leader was killed only after a second. | It is killed once its entry is durable, after 100 ms, and after a second. If the entry is on its disk it must halt, and otherwise it must serve the kept history. |
+| `a_burst_is_served_oldest_first_and_no_share_is_sent_twice` | It waited until nobody was slow. | It also plays without that wait. If the gateway spares a server, the 7% are measured from the bytes of that level. |
+| the replay of versions, and a disowned segment | They ran only at level 11. | Both run at level 12, under its rules. |
+| the checker's `survives` | It counted the requests that were given up. | The video's generator repeats a request for 40 s, and may give up none. A sound server that has resumed may shed, or leave to time out, a quarter of its requests. |
+| `a_new_leader_inherits_a_long_uncommitted_tail` | Only the long form had the limit of 2 s. | Both have. |
+| tests with real servers | Under faults, each server had two threads. | Those of `faults::threads` have the default. |

@@ -9,6 +9,7 @@ import drill_checks
 import drive_checks
 import encoder_checks
 import feature_checks
+import given_up_checks
 import linearize
 import live_checks
 import origin_checks
@@ -109,6 +110,10 @@ def survives(history, finding):
         for request in (r for r in requests if r["begin"] > resumed.get(r["endpoint"], end) and not _lost_its_source(history, r)):
             reason = "refused with at most F down"
             finding.expect("answers with F down and service resumed", not _is_unavailable(request), reason, request)
+        for endpoint in sound:
+            asked = [r for r in history.requests if r["endpoint"] == endpoint and resumed.get(endpoint, end) < r["begin"] and r["end"] < end]
+            given_up_checks.few_of(asked, finding, {"begin": begin, "end": end, "endpoint": endpoint})
+    given_up_checks.none_of_the_video(history, finding)
 
 
 def _lost_its_source(history, request):

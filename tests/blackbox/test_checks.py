@@ -238,6 +238,16 @@ class Checks(unittest.TestCase):
             story["get"].update(story.seen(seen), begin=31, end=32)
             self.assertEqual(story.verdicts()["linearizable"], PASSED)
 
+    def test_a_server_that_serves_only_a_trickle_does_not_survive(self):
+        for status, error in ((503, "SlowDown"), (None, "TimeoutError")):
+            for count, verdict in ((10, PASSED), (11, VIOLATED)):
+                story = Story()
+                when = {name: story["get"][name] for name in ("begin", "end", "endpoint")}
+                next(n for n in story.notes if n["note"] == "steady-begin").update(sound=[when["endpoint"]])
+                for number in range(count):
+                    story.add(f"given up {number}", "get", key="a", status=status, error=error, **when)
+                self.assertEqual(story.verdicts()["survives"], verdict)
+
     def test_without_faults_their_promises_are_not_exercised(self):
         story = Story()
         story.notes.clear()

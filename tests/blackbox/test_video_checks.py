@@ -8,7 +8,7 @@ import unittest
 from pathlib import Path
 from typing import Any
 
-from finding import PASSED
+from finding import PASSED, VIOLATED
 from recorder import VIDEO_BUCKET, write_meta
 from report import INCOMPLETE, report
 from test_checks import DOCTORINGS, EXPIRY, Story, assert_each_is_caught
@@ -29,9 +29,20 @@ class Video(unittest.TestCase):
     def test_its_lines_change_no_other_verdict(self) -> None:
         self.assertEqual(WithVideo().verdicts(), {**Story().verdicts(), "video": PASSED})
 
+    def test_only_a_long_outage_in_its_round_excuses_a_request_that_is_given_up(self) -> None:
+        for outage_s, began_s, verdict in ((21, 5, PASSED), (19, 5, VIOLATED), (21, 30, VIOLATED)):
+            story = WithVideo()
+            story.figures.update(failed=1)
+            story.notes[-1].update(began=began_s * 10**9, at=80 * 10**9)
+            story.notes += [{"note": "no-majority-begin", "at": 10**9}, {"note": "no-majority-end", "at": (1 + outage_s) * 10**9}]
+            self.assertEqual(story.verdicts()["survives"], verdict)
+
     def test_each_doctoring_is_caught(self) -> None:
         doctorings = {
             "wrong_answer": ("video", lambda s: s.figures.update(wrong=1)),
+            "request_given_up": ("survives", lambda s: s.figures.update(failed=1)),
+            "read_back_given_up": ("survives", lambda s: s.figures.update(unreadable=1)),
+            "deletes_given_up": ("survives", lambda s: s.note("video", status=1, said=["error: cannot delete: x"], figures=None)),
             "segment_not_logged": ("video", lambda s: s.figures["classes"]["put"].update(requests=2)),
             "generator_hung": ("video", lambda s: s.note("video", status=None, said=[], figures=None)),
             "lines_without_video": ("video", lambda s: s.notes.pop()),

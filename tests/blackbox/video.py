@@ -17,8 +17,11 @@ from typing import Any
 import background
 from cluster import Cluster
 from recorder import VIDEO_BUCKET, note
+from restarts import SERVICE_S
 
 ROUND_S = 16
+PATIENCE_S = 2 * SERVICE_S
+"""A request is repeated for this long: through a short outage, and the time in which service must resume."""
 ENDING_S = 120
 """For a round to finish its requests, read back and delete."""
 
@@ -30,6 +33,7 @@ class Bench:
         where = ["--endpoints", ",".join(target.endpoints), "--bucket", VIDEO_BUCKET]
         self.output: Path = cluster.logs / f"{name}.log"
         self.output.unlink(missing_ok=True)
+        self.began = time.monotonic_ns()
         self.process = cluster.spawn(name, "bench", *workload, *where, "--quiet", env=env)
 
     def result(self) -> dict[str, Any]:
@@ -60,7 +64,7 @@ def playing(cluster: Cluster, directory: Path, mb_per_s: float) -> contextlib.Ab
     def await_end(bench: Bench) -> None:
         with contextlib.suppress(subprocess.TimeoutExpired):
             bench.process.wait(ROUND_S + ENDING_S)
-        note(directory, "video", offered=mb_per_s, **bench.result())
+        note(directory, "video", offered=mb_per_s, began=bench.began, **bench.result())
         bench.process.kill()
 
     def play() -> None:
@@ -68,7 +72,8 @@ def playing(cluster: Cluster, directory: Path, mb_per_s: float) -> contextlib.Ab
         with ThreadPoolExecutor(ENDING_S // ROUND_S + 2) as pool:
             while not stop.is_set():
                 due = time.monotonic() + ROUND_S
-                bench = Bench(cluster, f"video-{len(rounds)}", "live", "--rate", mb_per_s, "--warmup", 0, "--duration", ROUND_S)
+                times = ("--warmup", 0, "--duration", ROUND_S, "--give-up-after", PATIENCE_S)
+                bench = Bench(cluster, f"video-{len(rounds)}", "live", "--rate", mb_per_s, *times)
                 rounds.append(pool.submit(await_end, bench))
                 # One that starts in an outage may give up at once.
                 while not stop.wait(0.2) and time.monotonic() < due and not rounds[-1].done():

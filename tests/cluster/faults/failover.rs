@@ -34,7 +34,7 @@ const BACKGROUND: Mix = Mix {
 async fn a_new_leader_inherits_a_long_uncommitted_tail() {
     for &writes in if is_long() { &[100, 1000, 10_000][..] } else { &[5000] } {
         let outage = fail_over(writes).await;
-        assert!(!is_long() || outage <= LIMIT, "no new write was acknowledged for {outage:?}");
+        assert!(outage <= LIMIT, "no new write was acknowledged for {outage:?}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Twenty-five servers fail under load, while every request and answer is recorded and checked.
 //!
-//! The short forms run by default, and depend on no machine's speed. `SHARDWRIGHT_LONG=1` selects
-//! the long forms, which also judge times and so want a quiet machine. To see the figures:
+//! The short forms run by default, and only the failover's judges a time. `SHARDWRIGHT_LONG=1` selects
+//! the long forms, which want a quiet machine. To see the figures:
 //!
 //! ```text
 //! SHARDWRIGHT_LONG=1 cargo test --release --test cluster faults -- --nocapture --test-threads 1
@@ -14,6 +14,7 @@ mod merging;
 pub mod proxy;
 mod pruning;
 pub mod raft_log;
+mod threads;
 mod volumes;
 mod zones;
 

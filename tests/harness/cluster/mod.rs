@@ -19,6 +19,8 @@ pub struct Cluster {
     servers: Vec<Server>,
     set_size: usize,
     file: ClusterFile,
+    /// Whether servers that start from now on have a thread for each core, as they do for users, and not two.
+    pub has_default_threads: bool,
     /// This field is last, so that the servers are dead before their directories are removed.
     pub site: Site,
 }
@@ -70,7 +72,8 @@ impl Cluster {
         let init = format!("cluster init --hosts {hosts} --nodes {set_size} --port {port}");
         succeeds(shardwright(&init).arg("--dir").arg(site.dir())).await;
         let file = ClusterFile::load(&site.path(ClusterFile::NAME)).unwrap();
-        let mut cluster = Cluster { servers: Vec::new(), set_size, file, site };
+        let mut cluster =
+            Cluster { servers: Vec::new(), set_size, file, has_default_threads: false, site };
         cluster.format_new_servers().await;
         cluster
     }
@@ -277,8 +280,10 @@ impl Cluster {
     /// `shardwright VERB --config …` for one server.
     pub fn command(&self, verb: &str, id: usize) -> Command {
         let mut command = shardwright(verb);
-        // Otherwise every server would start a worker thread for each core.
         command.arg("--config").arg(self.config(id)).env("TOKIO_WORKER_THREADS", "2");
+        if self.has_default_threads {
+            command.env_remove("TOKIO_WORKER_THREADS");
+        }
         command
     }
 }

@@ -136,6 +136,43 @@ fn an_uncounted_segment_is_replaced_only_if_its_own_input_alone_disowns_it() {
     }
 }
 
+/// The same cases, now that an input disowns its copy by measuring it as short.
+#[test]
+fn from_level_12_an_uncounted_segment_is_replaced_only_if_it_alone_is_measured_as_short() {
+    let key = Key { bucket: "b".into(), key: "live/1".into() };
+    let segment = |input, content| from(input, content, put("live/1"));
+    for (disowners, standing, winner) in [
+        (&[A][..], Standing::Stub, B),
+        (&[A, 3, A], Standing::Stub, B),
+        (&[B], Standing::Unconfirmed, A),
+        (&[B, A], Standing::Settled, A),
+    ] {
+        let mut story = redundant(Format::V12);
+        let own = |input| put_if("live/1", input as u8, Condition::Always);
+        let copy = |input| from(input, Content::Unknown, own(input));
+        let held = |story: &Story| story.state.value(&Name::Key(key.clone())).unwrap().unwrap();
+        let measure = |input| {
+            let is_short = disowners.contains(&input);
+            let duration_ms = if is_short { 400 } else { 2000 };
+            Command::Measure { key: key.clone(), duration_ms, is_short, ends_stream: false }
+                .by(Some(Grantee::Token(input)))
+        };
+        let position = story.write([copy(A), copy(B)])[0].unwrap();
+        story.write(disowners.iter().copied().map(measure));
+        assert_eq!(story.state.meta.position, position, "it takes no position");
+        let contest = held(&story).contest.unwrap();
+        assert_eq!([0, 61_000].map(|age| contest.standing(age)), [standing, Standing::Settled]);
+
+        story.write([A, B].map(measure));
+        if let Some((input, spare)) = held(&story).contest.unwrap().longer_spare() {
+            story.write([from(input, Content::Spare(spare), own(input))])[0].unwrap();
+        }
+        let late = story.write([copy(A), segment(B, Content::Frames(0)), copy(B), copy(A)]);
+        assert!(late.iter().all(Result::is_err), "{late:?}");
+        assert_eq!(held(&story).info.attributes.etag, Etag::of([winner as u8; 16]));
+    }
+}
+
 #[test]
 fn a_condition_is_checked_first_and_lets_only_the_winner_amend() {
     for mut story in LEVELS.map(redundant) {

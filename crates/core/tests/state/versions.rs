@@ -162,26 +162,46 @@ fn a_marker_counts_as_nothing_for_a_put_and_as_a_mismatch_for_a_delete() {
     assert_eq!(results, [Err(Refusal::ConditionFailed), Err(Refusal::NoSuchKey), Ok(Position(4))]);
 }
 
-#[test]
-fn a_recovery_replays_each_version_of_its_tail_and_their_old_ids_still_hold() {
-    let mut story = Story::at(Format::V11);
+/// Recovers with a tail that puts three versions and deletes the second. Returns their old ids.
+fn recover_versions(level: Format) -> (Story, Position, [VersionId; 3]) {
+    let mut story = Story::at(level);
     story.set_versioning(Versioning::Enabled);
     story.machine.doubt_further_entries();
-    let [first, second, third] =
-        [(); 3].map(|()| VersionId::Value(story.write([put("k")])[0].unwrap()));
-    story.write([delete_version("k", second, false)])[0].unwrap();
+    let ids = [(); 3].map(|()| VersionId::Value(story.write([put("k")])[0].unwrap()));
+    story.write([delete_version("k", ids[1], false)])[0].unwrap();
     story.set_versioning(Versioning::Suspended);
     let recovery = story.recover();
-    assert_eq!(
-        story.write([put("k"), delete_version("k", first, false)]),
-        [Err(Refusal::InDoubt); 2]
-    );
-    assert_eq!(story.position_of("k", Some(first)), Err(Refusal::InDoubt));
+    (story, recovery, ids)
+}
+
+#[test]
+fn a_recovery_replays_each_version_of_its_tail_and_their_old_ids_still_hold() {
+    for level in [Format::V11, Format::V12] {
+        let (mut story, recovery, ids @ [first, ..]) = recover_versions(level);
+        if level == Format::V11 {
+            let writes = [put("k"), delete_version("k", first, false)];
+            assert_eq!(story.write(writes), [Err(Refusal::InDoubt); 2]);
+        }
+        assert_eq!(story.write([put_if("k", 1, Condition::Absent)]), [Err(Refusal::InDoubt)]);
+        assert_eq!(story.position_of("k", Some(first)), Err(Refusal::InDoubt));
+
+        story.settle(&[]);
+        let found = ids.map(|id| story.position_of("k", Some(id)));
+        assert_eq!(found, [Ok(recovery + 1), Err(Refusal::NoSuchVersion), Ok(recovery + 3)]);
+        assert_eq!(story.version_ids(), [3, 1].map(|later| VersionId::Value(recovery + later)));
+    }
+}
+
+#[test]
+fn from_level_12_a_plain_write_follows_those_versions_and_their_old_ids_still_hold() {
+    let (mut story, recovery, ids @ [first, ..]) = recover_versions(Format::V12);
+    let writes = [put("k"), delete_version("k", first, false)];
+    assert_eq!(story.write(writes), [Ok(recovery + 5), Ok(recovery + 6)]);
 
     story.settle(&[]);
-    let found = [first, second, third].map(|id| story.position_of("k", Some(id)));
-    assert_eq!(found, [Ok(recovery + 1), Err(Refusal::NoSuchVersion), Ok(recovery + 3)]);
-    assert_eq!(story.version_ids(), [3, 1].map(|later| VersionId::Value(recovery + later)));
+    let (found, gone) = (ids.map(|id| story.position_of("k", Some(id))), Refusal::NoSuchVersion);
+    assert_eq!(found, [Err(gone), Err(gone), Ok(recovery + 3)]);
+    assert_eq!(story.version_ids(), [VersionId::Null, VersionId::Value(recovery + 3)]);
 }
 
 #[test]

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Key, Name};
+use shardwright_env::MemoryDisk;
 use shardwright_node::{Settings, abandon_history};
+use shardwright_store::RaftLog;
 
 use super::lasting::run_on_sizes;
 use super::old_disks::{last_answer, write};
@@ -12,7 +14,7 @@ use super::seeds::also_on;
 use super::until;
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
-use crate::cluster::{Cluster, End};
+use crate::cluster::{Cluster, End, owner};
 use crate::history::{Answer, Request};
 use crate::network::both_ways;
 
@@ -183,10 +185,21 @@ fn has_halted(cluster: &Cluster, id: usize) -> bool {
     cluster.disk(id).contents("diverged").is_some()
 }
 
+/// When a new leader that is cut off is killed.
+#[derive(Clone, Copy)]
+enum Kill {
+    /// As soon as its first entry is on its disk.
+    OnceDurable,
+    /// Its disk may stall for longer than 100 ms, and it then has nothing of either history.
+    AfterMs(u64),
+}
+
+const KILLS: [Kill; 3] = [Kill::OnceDurable, Kill::AfterMs(100), Kill::AfterMs(1000)];
+
 /// Forks five voters, and lets one return after the runbook, with only uncommitted entries of the side
 /// that was given up. Returns the others: one that has abandoned its history, and the three that were
 /// kept, of which the last has not been started yet.
-async fn settle_without_one(cluster: &Arc<Cluster>) -> Vec<usize> {
+async fn settle_without_one(cluster: &Arc<Cluster>, kill: Kill) -> Vec<usize> {
     check::recovers(cluster).await;
     cluster.oracle.lock().is_forked = true;
     cluster.sleep(Duration::from_secs(5)).await;
@@ -202,9 +215,23 @@ async fn settle_without_one(cluster: &Arc<Cluster>) -> Vec<usize> {
     let (helper, kept) = (others[0], &others[1..]);
     let cut = both_ways(&[away], &others);
     cluster.network.cut(&cut);
-    // Its first entry must reach its disk, which may stall for half a second.
-    cluster.sleep(Duration::from_secs(1)).await;
+    let term = cluster.term(away);
+    let has_first_entry = |disk: MemoryDisk| {
+        let (_, log) = RaftLog::open(disk.shared(), owner(away)).expect("a log");
+        log.entries.last().is_some_and(|entry| entry.term == term)
+    };
+    match kill {
+        Kill::OnceDurable => {
+            until(cluster, || has_first_entry(cluster.disk(away).durable_copy())).await
+        }
+        Kill::AfterMs(ms) => cluster.sleep(Duration::from_millis(ms)).await,
+    }
     cluster.stop(away, End::Kill);
+    let must_halt = has_first_entry(cluster.disk(away).copy());
+    assert!(
+        must_halt || matches!(kill, Kill::AfterMs(100)),
+        "the scenario does not go as scripted"
+    );
     cluster.network.heal(&cut);
     write(cluster, helper, "given up").await;
     cluster.sleep(Duration::from_secs(5)).await;
@@ -223,7 +250,13 @@ async fn settle_without_one(cluster: &Arc<Cluster>) -> Vec<usize> {
     write(cluster, kept[0], "later").await;
     cluster.sleep(Duration::from_secs(1)).await;
     cluster.start(away);
-    until(cluster, || has_halted(cluster, away)).await;
+    if must_halt {
+        until(cluster, || has_halted(cluster, away)).await;
+    } else {
+        for (name, is_kept) in [("kept", true), ("later", true), ("given up", false)] {
+            assert_eq!(has_key(cluster, away, name).await, is_kept, "whether it serves `{name}`");
+        }
+    }
     cluster.sleep(Duration::from_secs(2)).await;
     others
 }
@@ -231,20 +264,24 @@ async fn settle_without_one(cluster: &Arc<Cluster>) -> Vec<usize> {
 #[test]
 fn a_voter_with_only_uncommitted_entries_of_a_history_that_was_given_up_halts_alone() {
     also_on(&[1015, 1038]);
-    run_on_sizes(&[(5, 4)], Settings::default(), |cluster| async move {
-        let others = settle_without_one(&cluster).await;
-        assert!(!others.iter().any(|&id| has_halted(&cluster, id)), "another has halted again");
-        write(&cluster, others[0], "last").await;
-    });
+    for kill in KILLS {
+        run_on_sizes(&[(5, 4)], Settings::default(), move |cluster| async move {
+            let others = settle_without_one(&cluster, kill).await;
+            assert!(!others.iter().any(|&id| has_halted(&cluster, id)), "another has halted again");
+            write(&cluster, others[0], "last").await;
+        });
+    }
 }
 
 #[test]
 fn a_kept_voter_that_hears_a_given_up_one_before_the_others_does_not_halt() {
-    run_on_sizes(&[(5, 2)], Settings::default(), |cluster| async move {
-        let others = settle_without_one(&cluster).await;
-        cluster.network.cut(&both_ways(&others[3..], &others[..3]));
-        cluster.start(others[3]);
-        cluster.sleep(Duration::from_secs(5)).await;
-        assert!(!has_halted(&cluster, others[3]), "the kept voter has halted again");
-    });
+    for kill in KILLS {
+        run_on_sizes(&[(5, 2)], Settings::default(), move |cluster| async move {
+            let others = settle_without_one(&cluster, kill).await;
+            cluster.network.cut(&both_ways(&others[3..], &others[..3]));
+            cluster.start(others[3]);
+            cluster.sleep(Duration::from_secs(5)).await;
+            assert!(!has_halted(&cluster, others[3]), "the kept voter has halted again");
+        });
+    }
 }

@@ -76,31 +76,39 @@ fn servers_find_out_the_rate_of_their_links() {
 /// The burst takes the gateway's link for a third of a second, far longer than a straggler is waited for.
 #[test]
 fn a_burst_is_served_oldest_first_and_no_share_is_sent_twice() {
-    run_on_sizes(&[(9, 40)], paced(), |cluster| async move {
-        end_disk_stalls(&cluster);
-        check::recovers(&cluster).await;
-        // One whose disk stalled as it started is spared, and the others' shares are larger meanwhile.
-        let knows_of_none = |id| {
-            !cluster.process(id).expect("it runs").1.status().nodes.iter().any(|node| node.slow)
-        };
-        super::until(&cluster, || cluster.ids().all(knows_of_none)).await;
-        cluster.network.limit_links(LINK_BYTES_PER_S);
-        let values: Vec<_> = (0..6).map(|seed| Value { seed, size: PACK_BYTES }).collect();
-        let (started, sent_bytes) = (cluster.world.now(), cluster.network.sent_bytes());
-        let put_in_turn = async |value: &Value| {
-            cluster.sleep(Duration::from_millis(value.seed)).await;
-            put(&cluster, 0, *value).await - started
-        };
-        let times = join_all(values.iter().map(put_in_turn)).await;
-        assert!(times.is_sorted() && times[0] < times[5] / 3, "they took {times:?}");
+    run_on_sizes(&[(9, 40)], paced(), |cluster| serve_a_burst(cluster, false));
+    run_on_sizes(&[(9, 40)], paced(), |cluster| serve_a_burst(cluster, true));
+}
 
-        assert_eq!(total(&cluster, "late_covers_total"), 0);
-        // Eight shares of level 1 are a quarter of a value each.
-        let least_bytes = 6 * PACK_BYTES * 2;
-        let sent_bytes = (cluster.network.sent_bytes() - sent_bytes) as u64;
-        assert!(sent_bytes < least_bytes * 107 / 100, "{sent_bytes} bytes for {least_bytes}");
-        join_all(values.iter().map(|&value| read_back(&cluster, 1, value))).await;
-    });
+/// A server whose disk stalled as it started counts as slow for a while, and is spared.
+async fn serve_a_burst(cluster: Arc<Cluster>, once_none_is_slow: bool) {
+    end_disk_stalls(&cluster);
+    check::recovers(&cluster).await;
+    let nodes = |id| cluster.process(id).expect("it runs").1.status().nodes;
+    let is_none_slow = || cluster.ids().flat_map(nodes).all(|node| !node.slow);
+    super::until(&cluster, || !once_none_is_slow || is_none_slow()).await;
+    let spared = Vec::from_iter(nodes(0).iter().filter(|it| it.slow).map(|it| it.id));
+    cluster.network.limit_links(LINK_BYTES_PER_S);
+    let values: Vec<_> = (0..6).map(|seed| Value { seed, size: PACK_BYTES }).collect();
+    let (started, sent_bytes) = (cluster.world.now(), cluster.network.sent_bytes());
+    let put_in_turn = async |value: &Value| {
+        cluster.sleep(Duration::from_millis(value.seed)).await;
+        put(&cluster, 0, *value).await - started
+    };
+    let times = join_all(values.iter().map(put_in_turn)).await;
+    assert!(times.is_sorted() && times[0] < times[5] / 3, "they took {times:?}");
+
+    assert_eq!(total(&cluster, "late_covers_total"), 0);
+    // A share of level 1 is a quarter of a value, and one of level 2 is a third.
+    let least_bytes = match spared[..] {
+        [] => 6 * PACK_BYTES * 8 / 4,
+        [0] => 6 * PACK_BYTES * 8 / 3,
+        [_] => 6 * PACK_BYTES * 7 / 3,
+        _ => panic!("{spared:?} are all slow"),
+    };
+    let sent_bytes = (cluster.network.sent_bytes() - sent_bytes) as u64;
+    assert!(sent_bytes < least_bytes * 107 / 100, "{sent_bytes} bytes for {least_bytes}");
+    join_all(values.iter().map(|&value| read_back(&cluster, 1, value))).await;
 }
 
 /// The reads take the reader's inbound link for a sixth of a second. If it asked for all their fragments at

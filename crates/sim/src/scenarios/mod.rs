@@ -75,7 +75,7 @@ use shardwright_api::{Command, Name, Service};
 use shardwright_env::{DiskImage, Lane};
 use shardwright_erasure::Shape;
 
-use self::seeds::{each_seed, passes};
+use self::seeds::{all_show, each_seed, passes};
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::faults::{fill_voters, lose_voters_and_recover, replace_disk};
@@ -113,18 +113,27 @@ fn fails_with(flaw: crate::Flaw, complaint: &str, scenario: fn()) {
     assert!(said.contains(complaint), "{flaw:?} fails in another way: {said}");
 }
 
-/// Reports on a scenario that shows an open bug, by failing with this `symptom`.
+/// Reports on a scenario that shows an open bug, by failing with this `symptom` in each run that fails.
 #[allow(dead_code, reason = "there may be no known issue")]
 fn expect_failure(name: &str, symptom: &str, scenario: fn()) {
     let outcome = match panic::catch_unwind(scenario) {
         Ok(()) => "UNEXPECTED PASS",
-        Err(why) if why.downcast_ref::<String>().is_some_and(|why| why.contains(symptom)) => {
+        Err(why) if why.downcast_ref::<String>().is_some_and(|why| all_show(why, symptom)) => {
             "expected failure"
         }
         Err(other) => panic::resume_unwind(other),
     };
     // Unlike `eprintln!`, this is shown although the test passes.
     writeln!(std::io::stderr(), "{outcome}, journal/bug-{name}.md").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "another bug")]
+fn a_known_failure_of_one_seed_hides_no_other() {
+    let name = "that-is-no-known-issue";
+    expect_failure(name, "the known bug", || {
+        seeds::assert_none(&["SCENARIO=0 the known bug".into(), "SCENARIO=1 another bug".into()]);
+    });
 }
 
 async fn until(cluster: &Cluster, condition: impl Fn() -> bool) {

@@ -61,6 +61,13 @@ pub(super) fn assert_none(failures: &[String]) {
     assert!(failures.is_empty(), "{} runs fail:\n{}", failures.len(), failures.join("\n"));
 }
 
+/// Whether each run that [`assert_none`] has listed shows the symptom. Any other message is one run's.
+pub(super) fn all_show(message: &str, symptom: &str) -> bool {
+    const NEXT_RUN: &str = "\nSCENARIO=";
+    let runs = message.split_once(NEXT_RUN).map_or(message, |(_, runs)| runs);
+    runs.split(NEXT_RUN).all(|run| run.contains(symptom))
+}
+
 /// Sees that `play` passes on every seed.
 pub(super) fn each_seed(usual: u64, play: impl FnMut(u64)) {
     assert_none(&failures("", usual, play));

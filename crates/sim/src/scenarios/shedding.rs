@@ -155,8 +155,9 @@ async fn outlast_a_crowd_of(
     let stored = stored.into_inner();
     let is_steady = stored[steady_from..].iter().all(|&count: &u64| count * 4 >= possible);
     assert!(is_steady, "the crowd causes a collapse: {stored:?} of a possible {possible}");
-    assert!(cluster.leader() == leader, "the leader was not kept");
+    let is_kept = cluster.leader() == leader;
     check::writes_within(&cluster, &running, MAJORITY_LIMIT).await;
+    assert!(is_kept, "the leader was not kept");
 }
 
 #[test]

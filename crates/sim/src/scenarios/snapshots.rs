@@ -293,33 +293,40 @@ fn a_receiver_whose_disk_fills_waits_and_says_why() {
 #[test]
 fn a_source_releases_its_tables_when_the_receiver_dies() {
     also_on(&[1031]);
-    lasting::run(5, slow_copies(), |cluster| async move {
-        copy(&cluster, Limit::Always(1.4), async |Halfway { receiver, source, .. }| {
-            let finished = progress(&cluster, receiver).expect("it is copying").copied_bytes;
-            let offered = tables(&cluster, source);
-            let bytes = stop_receiver(&cluster, receiver);
-            let released = "server: released a snapshot whose receiver has fallen silent";
-            until(&cluster, || counted(released) == 1).await;
-            cluster.start(receiver);
-            let deadline = cluster.world.now() + Duration::from_secs(60);
-            let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
-            until(&cluster, || held() > 0).await;
-            let kept = held();
-            // By then the source has deleted the tables that it no longer offers.
-            until(&cluster, || counted(INSTALLS) == 1).await;
-            let now = tables(&cluster, source);
-            let replaced: u64 = offered.iter().filter(|it| !now.contains(it)).map(|it| it.1).sum();
-            assert!(
-                kept + replaced >= finished,
-                "it kept {kept} of {finished}, and {replaced} were replaced"
-            );
-            until(&cluster, || is_up(&cluster, receiver)).await;
-            assert!(cluster.world.now() < deadline, "it took over a minute to come up");
-            // The finished tables that were replaced meanwhile are no waste.
-            bytes - finished.saturating_sub(kept) as i64
-        })
-        .await;
-    });
+    lasting::run(5, slow_copies(), |it| outlast_the_source(it, Limit::UnlessRewritten(1.4)));
+    lasting::run(5, slow_copies(), |it| outlast_the_source(it, Limit::Always(1.4)));
+}
+
+/// The receiver stays down until its source has released the snapshot.
+async fn outlast_the_source(cluster: Arc<Cluster>, limit: Limit) {
+    copy(&cluster, limit, async |Halfway { receiver, source, .. }| {
+        let finished = progress(&cluster, receiver).expect("it is copying").copied_bytes;
+        let offered = tables(&cluster, source);
+        let bytes = stop_receiver(&cluster, receiver);
+        let released = "server: released a snapshot whose receiver has fallen silent";
+        until(&cluster, || counted(released) == 1).await;
+        cluster.start(receiver);
+        let deadline = cluster.world.now() + Duration::from_secs(60);
+        let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
+        until(&cluster, || held() > 0).await;
+        let kept = held();
+        // By then the source has deleted the tables that it no longer offers.
+        until(&cluster, || counted(INSTALLS) == 1).await;
+        let now = tables(&cluster, source);
+        let replaced: u64 = offered.iter().filter(|it| !now.contains(it)).map(|it| it.1).sum();
+        assert!(
+            kept + replaced >= finished,
+            "it kept {kept} of {finished}, and {replaced} were replaced"
+        );
+        until(&cluster, || is_up(&cluster, receiver)).await;
+        assert!(cluster.world.now() < deadline, "it took over a minute to come up");
+        match limit {
+            Limit::UnlessRewritten(_) => bytes,
+            // This leaves out the finished tables that were replaced, however many those are.
+            Limit::Always(_) => bytes - finished.saturating_sub(kept) as i64,
+        }
+    })
+    .await;
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use shardwright_api::{Key, Position, Service};
 use shardwright_node::Settings;
 
-use super::lasting::{end_disk_stalls, run_on_sets};
+use super::lasting::run_on_sets;
 use super::seeds::also_on;
 use super::snapshots::put;
 use super::until;
@@ -61,21 +61,25 @@ fn every_server_of_a_quiet_cluster_wakes_its_waiter_as_soon_as_a_read_could() {
 fn waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys() {
     also_on(&[1003]);
     run_on_sets(2, SERVERS, Settings::default(), |cluster| async move {
-        // A subscriber leaves a relay whose disk stalls, and must then send the next one its keys.
-        end_disk_stalls(&cluster);
+        const KEYS: usize = 2000;
+        const HASH_BYTES: usize = 10;
+        let relay_changes = || cluster.counter(SERVERS, "relay_changes_total") as usize;
         let (mut waiters, leader) = wait_everywhere(&cluster).await;
         let bytes_for_puts = async || {
             cluster.sleep(QUIET).await;
             let (before, end) = (cluster.network.sent_bytes(), cluster.world.now() + QUIET * 5);
+            let changes = relay_changes();
             for number in 0..100 {
                 put_through(&cluster, leader, &format!("other/{number}")).await;
             }
             cluster.sleep(end - cluster.world.now()).await;
-            cluster.network.sent_bytes() - before
+            (cluster.network.sent_bytes() - before, relay_changes() - changes)
         };
-        let with_few = bytes_for_puts().await;
-        (0..2000).for_each(|number| waiters.start(&cluster, SERVERS, &format!("never/{number}")));
-        let with_many = bytes_for_puts().await;
+        let (with_few, _) = bytes_for_puts().await;
+        (0..KEYS).for_each(|number| waiters.start(&cluster, SERVERS, &format!("never/{number}")));
+        let (sent, changes) = bytes_for_puts().await;
+        // A subscriber leaves a relay whose disk stalls, and must send the next one its keys once.
+        let with_many = sent - changes * KEYS * HASH_BYTES;
         assert!(with_many < with_few + with_few / 20, "{with_few} bytes became {with_many}");
     });
 }
