@@ -26,9 +26,12 @@ A model that had not written the fixes recorded clients' requests on real server
 
 ## A verdict for every promise
 
-Six more models, none of which had written the code, then divided all 736 promises among them. [Their verdicts](verdicts-of-level-12.tsv) are model-labelled, and each names its build: **661 held, 38 broken, and 37 unchecked,** each with its reason.
+Six more models, none of which had written the code, then divided all 736 promises among them. They judged 661 held, 38 broken, and 37 unchecked. [The latest verdict on each](verdicts-of-level-12.tsv) is model-labelled, and names its build and its reason.
 Most come from short probes, and many that held were tried only for their main case. The core's come from nine recorded runs with 414,195 requests, one of them on 25 servers with 12 down. Those showed one wrong answer: a merged playlist's copy told another outcome.
 
 The verdicts were given before the fixes that they led to. Of the broken ones, BC5 and SC11 are now as in S3, and FR22 is [GStreamer's doing](bug-soup-sink-drops-its-end.md). The others are fixed, or among the README's known issues.
+
+Three more models judged about 160 of the promises again on `a4a20862`, one of them by a record that included 25 servers with 12 down. That made it 689 held, 23 broken and 24 unchecked, again before the fixes of their 18 finds.
+The record flipped no bits in memory, so its "held" does not clear the known issues about those. Its checker was loosened in four places: for the expiry of lone markers, a 507 for one key of a bulk delete, a merged playlist that equals another encoder's, and a marker's ETag at level 11.
 
 The checker's power cuts had left [the bookmarks](bookmarks.md) in memory. Without those, 50 of its 54 drills passed on `aa6ef53e`. In the other four only a bare majority has its disks after the cut, and that waits by default. They now set `trust_disks_after_boot`, and pass. A new one tests the default.
