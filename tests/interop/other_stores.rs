@@ -209,6 +209,7 @@ async fn no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others() {
         ["d/d", "d/"],
         ["b", ".uploads/b"],
         ["c", "c.versions/1"],
+        ["e", ".uploads"],
     ];
     is_complete_only_if_a_fill_finds_all(&source, Other::seaweed(&source.site).await, &pairs).await;
 }

@@ -30,7 +30,7 @@ pub enum Form {
     Dots,
     #[error("a name with `..;` after a slash")]
     DotsWithParameter,
-    #[error("a name under `.uploads/`")]
+    #[error("`.uploads`, or a name under that")]
     Uploads,
     #[error("a name under `.versions/`")]
     Versions,
@@ -55,7 +55,10 @@ impl Form {
             (Form::Dot, has(|segment| segment == ".")),
             (Form::Dots, has(|segment| segment == "..")),
             (Form::DotsWithParameter, has(|segment| segment.starts_with("..;"))),
-            (Form::Uploads, key.starts_with(".uploads/") || key.contains("/.uploads/")),
+            (
+                Form::Uploads,
+                key.split('/').next() == Some(".uploads") || key.contains("/.uploads/"),
+            ),
             (Form::Versions, key.contains(".versions/")),
             (Form::FolderSuffix, key.contains("__XLDIR__")),
         ];

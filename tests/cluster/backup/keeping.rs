@@ -12,7 +12,7 @@ use super::{command, ok, refused};
 use crate::harness::backup::appends;
 use crate::harness::{BUCKET, Cluster, KIB, Request, Value, fails};
 use crate::mirror::proxy::refusing;
-use crate::mirror::{assert_holds, go_back, keep_disk, put};
+use crate::mirror::{assert_holds, go_back, keep_disk, put, recover};
 
 /// Makes a head, then `lost` changes and another head, and takes the cluster back to the first.
 pub async fn lose(source: &mut Cluster, store: &Cluster, lost: impl AsyncFnOnce(&Cluster)) {
@@ -182,4 +182,27 @@ async fn a_current_value_that_is_written_once_more_is_locked_too() {
     ok(&source, &store, "restore --overwrite").await;
     assert_eq!(values(&source, "key").await, ["held", "old", "held"]);
     assert_eq!(client.head(BUCKET, "key").await.unwrap().unwrap().lock.legal_hold, Some(true));
+}
+
+#[tokio::test]
+async fn an_object_that_a_trimmed_history_may_have_deleted_is_a_conflict_after_a_recovery() {
+    let (mut source, store) = with_one_object().await;
+    ok(&source, &store, "run").await;
+    put(&source, "gone", "value").await;
+    keep_disk(&mut source).await;
+    source.client().delete(BUCKET, "gone").await.unwrap();
+    // A trim spares the last 1,024 points.
+    for _ in 0..11 {
+        source.client().trim(u64::MAX).await.unwrap();
+        for _ in 0..100 {
+            put(&source, "later", "").await;
+        }
+    }
+    ok(&source, &store, "run").await;
+    go_back(&mut source).await;
+    recover(&mut source).await;
+    put(&source, "own", "value").await;
+    assert_conflicts(&source, &store, "", "gone").await;
+    ok(&source, &store, "restore --keep").await;
+    assert_holds(&source, "gone=value own=value later=").await;
 }

@@ -11,7 +11,8 @@ use shardwright_client::{Client, Config, LogOp, LogQuery};
 use shardwright_store::{OsDisk, note};
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, expect_failure, files, refusal,
+    BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, files, refusal, shardwright,
+    succeeds,
 };
 use crate::lost_values::forge;
 
@@ -285,10 +286,10 @@ async fn a_name_that_was_reused_in_format_10_is_closed_to_its_former_owner() {
         })
         .await
     };
-    assert_eq!(status("present").await, 200);
-    let verdict = match status("former").await {
-        403 => Ok(()),
-        status => Err(anyhow::anyhow!("the former owner got {status}")),
-    };
-    expect_failure("name-reused-in-format-10", "got 200", verdict);
+    let run = async |words| succeeds(shardwright(words).arg(cluster.site.dir())).await;
+    let said = run("cluster upgrade --cluster").await;
+    assert_eq!([status("former").await, status("present").await], [403, 200]);
+    assert!(said.contains("former is suspended"), "{said}");
+    run("key confirm former --cluster").await;
+    assert_eq!(status("former").await, 200);
 }

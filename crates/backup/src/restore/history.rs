@@ -60,6 +60,8 @@ pub struct Relation {
     head: Point,
     /// The last point that both histories are known to share.
     pub fork: Option<Point>,
+    /// The head lacks the points from there up to this position, so they may share more.
+    untraced_until: Position,
     /// Whether the cluster has been through the head, so that every difference is its own doing.
     pub includes_head: bool,
     /// Whether it is another cluster, into which nothing has been restored yet.
@@ -124,12 +126,13 @@ impl Relation {
             ..Relation::default()
         };
         let mut next = Some(name);
-        let (mut passed, mut shared_head) = (Vec::new(), None);
+        let (mut passed, mut shared_head, mut first_unshared) = (Vec::new(), None, head.point);
         while let Some(name) = next.filter(|_| relation.fork.is_none())
             && let Ok(manifest) = sound(catalog.manifest_going_back(name).await)?
             && manifest.cluster.id == held.cluster.id
         {
-            relation.fork = last_shared(client, store, &ancestry, &manifest).await?;
+            relation.fork =
+                last_shared(client, store, &ancestry, &manifest, &mut first_unshared).await?;
             next = manifest.parent.filter(|_| !manifest.is_after_restore);
             shared_head =
                 relation.fork.and_then(|it| if it == manifest.point { Some(name) } else { next });
@@ -137,6 +140,9 @@ impl Relation {
         }
         if relation.fork == Some(head.point) || has_descendant(catalog, name, &ancestry).await? {
             (relation.fork, relation.includes_head) = (Some(head.point), true);
+        }
+        if relation.fork.is_some_and(|it| it.serial + 1 < first_unshared.serial) {
+            relation.untraced_until = first_unshared.position;
         }
         let mut from = relation
             .fork
@@ -327,6 +333,11 @@ impl Relation {
         self.is_known(position) || self.fork.is_none() && self.has_heads
     }
 
+    /// Whether a trim hides if the head's history had the cluster's write at this position.
+    pub fn is_untraced(&self, position: Position) -> bool {
+        !self.is_known(position) && position <= self.untraced_until
+    }
+
     /// Where the head's history has the cluster's write at this position.
     pub fn origin(&self, position: Position) -> Option<Position> {
         self.is_known(position).then(|| self.replays.get(&position).copied().unwrap_or(position))
@@ -358,12 +369,13 @@ async fn has_descendant(catalog: &mut Catalog, head: HeadName, own: &Ancestry) -
     Ok(ancestors.contains(&head))
 }
 
-/// The last of a head's points through which the cluster has passed.
+/// The last of a head's points through which the cluster has passed. It notes the first after that.
 async fn last_shared(
     client: &Client,
     store: &Store,
     ancestry: &Ancestry,
     manifest: &Manifest,
+    first_unshared: &mut Point,
 ) -> Result<Option<Point>> {
     let mut points = vec![manifest.point];
     let mut earlier = manifest.points.iter().rev();
@@ -372,8 +384,11 @@ async fn last_shared(
             let own = snapshot::points(client, first.serial..last.serial + 1).await?;
             let own =
                 BTreeSet::from_iter(own.iter().chain(&ancestry.landmarks).map(|it| it.digest));
-            if let Some(shared) = points.iter().rfind(|point| own.contains(&point.digest)) {
-                return Ok(Some(*shared));
+            for point in points.iter().rev() {
+                if own.contains(&point.digest) {
+                    return Ok(Some(*point));
+                }
+                *first_unshared = *point;
             }
         }
         let Some(piece) = earlier.next() else { return Ok(None) };

@@ -252,7 +252,7 @@ fn appended(row: &[u8]) -> Result<(Op, Option<Stamp>)> {
 }
 
 /// The lines in a row of history.
-fn written(row: &[u8]) -> Result<Vec<(Op, Option<Stamp>)>> {
+pub(super) fn written(row: &[u8]) -> Result<Vec<(Op, Option<Stamp>)>> {
     let (ops, rest) = stored::take::<Vec<Op>>(row)?;
     let (time, writers) = stamps::read(rest, ops.len()).unwrap_or_default();
     let mut writers = writers.into_iter();

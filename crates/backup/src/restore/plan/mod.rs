@@ -131,7 +131,9 @@ impl Planner<'_> {
             return true;
         }
         let what = "is only in the cluster";
-        match self.options.resolution.is_some() || self.own_change() == Standing::Ahead {
+        let is_ahead = self.own_change() == Standing::Ahead
+            && !self.cluster.relation.is_untraced(self.cluster.values[slot].position);
+        match self.options.resolution.is_some() || is_ahead {
             _ if !self.is_whole => self.plan.kept.add(slot, "may be in the head's damaged part"),
             true => self.plan.kept.add(slot, what),
             false => self.plan.conflicts.push(format!("{slot} {what}")),

@@ -33,6 +33,7 @@ mod quotas;
 mod repeats;
 mod replays;
 mod restores;
+mod reused_names;
 mod round;
 mod senders;
 mod sessions;

@@ -9,7 +9,7 @@ use crate::model::stored::Format;
 use crate::policy::upgrade;
 
 /// The most lines of history that are searched. All writes wait meanwhile.
-const SEARCHED_LINES: u64 = 2_000_000;
+pub(super) const SEARCHED_LINES: u64 = 2_000_000;
 /// Likewise, the most rows of unfinished uploads and their parts.
 const COUNTED_ROWS: usize = 1_000_000;
 
@@ -25,6 +25,7 @@ impl Machine {
         }
         if before < Format::V12 && format >= Format::V12 {
             self.list_old_tokens()?;
+            self.suspend_former_owners()?;
         }
         Ok(())
     }
