@@ -64,3 +64,7 @@ Another model read those changes, and found these weaker than before, or not don
 | the checker's `survives` | It counted the requests that were given up. | The video's generator repeats a request for 40 s, and may give up none. A sound server that has resumed may shed, or leave to time out, a quarter of its requests. |
 | `a_new_leader_inherits_a_long_uncommitted_tail` | Only the long form had the limit of 2 s. | Both have. |
 | tests with real servers | Under faults, each server had two threads. | Those of `faults::threads` have the default. |
+| the large models | The suite ran none. | It runs five, which take 620 processor seconds in all. |
+
+**Still outside the suite.** Six other searches did not end in 75 s on four cores, and one had taken 20 GB by then. Four models are sampled.
+The long forms of churn, relays, gateways, orphans and pruning repeat the short forms' rounds with fresh random faults, for up to ten minutes each. That of outages has 75 servers.

@@ -53,7 +53,7 @@ The times are from a machine of 32 cores with a load average of 60 to 100. Those
 | five servers, from a vote that is forgotten | 2 | safety | 153,874 | 1 s |
 | five servers, from an acknowledgement that is forgotten | 3 | safety | 1,119 | |
 
-The larger searches run only with the feature `large-models`, here on ten threads.
+The larger searches ran on ten threads. [Most need](bug-tests-that-forgave.md#a-second-reading) the feature `large-models`.
 
 | scenario | last term | checks | states | time |
 |---|---|---|---|---|

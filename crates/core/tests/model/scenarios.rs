@@ -235,9 +235,8 @@ fn a_few_random_runs_with_every_kind_of_fault() {
     sample(Bounds { victims: &[0, 1, 2], ..THREE }, 100_000);
 }
 
-/// Each of these takes up to a minute of ten cores, and several GB.
-#[cfg(feature = "large-models")]
-mod large {
+/// Each of these takes up to 2.3 GB.
+mod medium {
     use super::*;
 
     #[test]
@@ -246,14 +245,26 @@ mod large {
     }
 
     #[test]
-    fn an_old_disk_with_a_write_and_a_late_message() {
-        holds(Scenario::new(Bounds { writes: 1, roll_backs: 1, late: 1, victims: &[1], ..THREE }));
-    }
-
-    #[test]
     fn an_old_disk_with_a_write_and_two_more_terms() {
         let bounds = Bounds { term: 3, writes: 1, roll_backs: 1, victims: &[1], ..THREE };
         holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
+    }
+
+    #[test]
+    fn progress_with_two_hidden_directories() {
+        let bounds = Bounds { hidings: 2, victims: &[1, 2], ..hidden_directory().bounds };
+        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
+    }
+}
+
+/// These take minutes, and one needs over 20 GB.
+#[cfg(feature = "large-models")]
+mod large {
+    use super::*;
+
+    #[test]
+    fn an_old_disk_with_a_write_and_a_late_message() {
+        holds(Scenario::new(Bounds { writes: 1, roll_backs: 1, late: 1, victims: &[1], ..THREE }));
     }
 
     #[test]
@@ -274,12 +285,6 @@ mod large {
             Scenario::new(Bounds { crashes: 1, keeps_findings: true, ..THREE })
                 .despite(Ailment::ALL),
         );
-    }
-
-    #[test]
-    fn progress_with_two_hidden_directories() {
-        let bounds = Bounds { hidings: 2, victims: &[1, 2], ..hidden_directory().bounds };
-        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
     }
 
     #[test]

@@ -113,11 +113,9 @@ fn a_few_random_runs_with_an_unnoticed_resumption() {
     }
 }
 
-#[cfg(feature = "large-models")]
-mod large {
+/// Each of these takes up to 2.3 GB.
+mod medium {
     use super::*;
-
-    const FIVE: Bounds = Bounds { servers: 5, candidates: &[0, 3, 4], ..UNNOTICED };
 
     #[test]
     fn an_unnoticed_resumption_with_a_write_and_two_candidates() {
@@ -128,6 +126,13 @@ mod large {
     fn a_candidate_that_goes_back_at_any_moment() {
         holds(Scenario::new(Bounds { writes: 2, victims: &[0], ..UNNOTICED }).after([Stand(0)]));
     }
+}
+
+#[cfg(feature = "large-models")]
+mod large {
+    use super::*;
+
+    const FIVE: Bounds = Bounds { servers: 5, candidates: &[0, 3, 4], ..UNNOTICED };
 
     #[test]
     fn random_runs_with_one_voter_that_goes_back() {
