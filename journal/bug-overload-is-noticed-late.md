@@ -14,19 +14,21 @@
 
 **What is left.** The simulator has no processor time, and its links carry no client's body. [Servers with few cores](bug-overload-on-few-cores.md) have a fix of their own. These cases remain:
 
-- An attempt to send a small value on a new connection costs a good part of what storing it does, so attempts alone can fill the cores. `servers_on_one_core_serve_a_crowd_with_small_values_steadily` is expected to fail.
+- Attempts alone can fill the cores. [The porch](bug-attempts-fill-the-cores.md) prevents that for signed uploads over plain HTTP. It cannot see whose a connection is before its TLS handshake, which is the costly part. It also leaves alone tokens, since an encoder repeats nothing,
+  and presigned URLs, since one's holder must not get the others refused. `servers_on_one_core_serve_a_crowd_steadily_over_https` is expected to fail.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
 - [Repeated bodies may fill the links](swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. That has no test either.
 
 ## Small values
 
-Values of up to 16 KiB did not wait at the turnstile, so that playlists would not queue behind segments. They now have a turnstile of their own, which is used only while clients are abandoning uploads (`node/src/admission/departures.rs`).
+Values of up to 16 KiB did not wait at the turnstile, so that playlists would not queue behind segments. They now have a turnstile of their own, which was at first used only while clients are abandoning uploads (`node/src/admission/departures.rs`).
 So patient clients are refused as promptly as before. `so_is_a_crowd_with_small_values` tests that on slow links, where nothing was stored from the third second on, of a possible 228 a second. The cost is that for 10 s after 32 uploads were abandoned, a small write's `SlowDown` may take 3 s too.
 
-With one of three down, 3 of 20 seeds still lost their leader, and a fourth was for a time unavailable. We guess that the first packs, of megabytes, hold up the pings in the simulated link's one queue.
-`a_bare_majority_serves_such_a_crowd_and_keeps_its_leader` is expected to fail.
+With one of three down, 3 of 20 seeds still lost their leader: before any client had given up, megabytes had gone into one pack, and pings waited behind it in the simulated link's one queue.
+So small values also use their turnstile whenever the gateway holds more than its paced link carries in time, and the link then sizes that window too.
+`a_bare_majority_serves_such_a_crowd_and_keeps_its_leader` then passed on 30 seeds, and both scenarios are now judged from their second second, not their seventh. The cost is that on a full link a small write may wait behind other small ones.
 
-It is no cure for few cores. Nine servers on one core of a crowded machine stored about 1,800 values of 4 KiB a second for 512 clients. These are single runs, with clients that leave after a second:
+That turnstile is no cure for few cores. Nine servers on one core of a crowded machine stored about 1,800 values of 4 KiB a second for 512 clients. These are single runs, with clients that leave after a second:
 
 | stored in each second, from the fourth | 5,000 clients | 8,000 |
 |---|---|---|
@@ -34,7 +36,5 @@ It is no cure for few cores. Nine servers on one core of a crowded machine store
 | with their turnstile | 0 to 820, mostly about 100 | 0 |
 | and [a porch](overload-porch.patch) | | 13 to 683, mostly under 200 |
 
-The porch left a crowd's new connections unread, served the newest, and closed those that had been hung up. Accepting and closing them still took the core, so it was not kept.
+The porch left a crowd's new connections unread, served the newest, and closed those that had been hung up. Accepting and closing them still took the core, so it was not kept. [A second was](bug-attempts-fill-the-cores.md).
 What is left to try is a short queue in the kernel, so that it drops the crowd's handshakes. That would keep bodies off the links too, but it cannot tell the crowd from a health check or an encoder.
-
-A bare majority on one core can collapse with values of 128 KiB too. In one of three runs of the suite it stored 1,304, 902, 394 and 247 in successive periods, of 2,048. So its test is now an expected failure.

@@ -35,13 +35,7 @@ PROMPT = (
 # No election can end while these stall a majority's disks, so no server may be starved into starting one.
 # The tests of overload measure a core first, so no other may take it from them afterwards.
 # One attack is made with real syncs, which other tests would hold up.
-# One test compares the pace of large and small writes, which a lack of cores slows unequally.
-ALONE = (
-    "exhaustion::fairness::on_a_real_disk_",
-    "faults::failover::",
-    "overload::",
-    "write_classes::segments_that_come_back_to_back",
-)
+ALONE = ("exhaustion::fairness::on_a_real_disk_", "faults::failover::", "overload::")
 # A test that takes less time than this, and less processor time, is not recorded.
 COSTLY_S = 5
 

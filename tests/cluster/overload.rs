@@ -6,16 +6,22 @@
 
 use std::cell::Cell;
 use std::process::Command;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
 use shardwright_client::{Config, SingleClient};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
-use crate::harness::{BUCKET, Cluster, KIB, Shim, Value, eventually, expect_failure, within};
+use crate::harness::{
+    BUCKET, Cluster, KIB, PATIENCE, Request, Shim, Site, Up, Value, eventually, expect_failure,
+    within,
+};
 
 const CALM_CLIENTS: u32 = 64;
 const CALM_ROUNDS: u32 = 16;
@@ -81,7 +87,10 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> 
             tokio::task::yield_now().await;
         }
     };
-    let crowd = join_all(clients(cluster, (EXCESS * capacity(patience)) as usize).map(insist));
+    // A client's last socket may still be open when it makes the next.
+    let most = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2 - 100);
+    let crowd =
+        join_all(clients(cluster, most.min((EXCESS * capacity(patience)) as usize)).map(insist));
     let (period, mut counts) = (4 * patience, Vec::new());
     let count = async {
         for _ in 0..4 {
@@ -99,14 +108,18 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> 
     // The whole crowd connects in the first period.
     let is_steady = counts[1..].iter().all(|&count| f64::from(count) >= LEAST_SHARE * possible);
     ensure!(is_steady, "only {report}");
-    ensure!(elected > 0 && elections(cluster) == elected, "the leader was not kept");
+    ensure!(elected > 0 && elections(cluster) == elected, "the leader was not kept while {report}");
     Ok(())
 }
 
-async fn overload(down: usize, bytes: usize) -> Result<()> {
+fn allow_many_sockets() {
     let most = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
-    let mut cluster = Cluster::formatted(9).await;
+}
+
+async fn overload(down: usize, bytes: usize, options: &str) -> Result<()> {
+    allow_many_sockets();
+    let mut cluster = Cluster::formatted_with(9, options).await;
     Shim::open_with_steady_syncs(&mut cluster).await;
     let leader = cluster.leader().await;
     cluster.kill(&cluster.all_but(&[leader])[..down]);
@@ -127,15 +140,93 @@ async fn overload(down: usize, bytes: usize) -> Result<()> {
 
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_steadily() {
-    overload(0, 64 * KIB).await.unwrap();
+    overload(0, 64 * KIB, "").await.unwrap();
 }
 
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
-    expect_failure("overload-is-noticed-late", "were stored, of", overload(4, 128 * KIB).await);
+    overload(4, 128 * KIB, "").await.unwrap();
 }
 
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_with_small_values_steadily() {
-    expect_failure("overload-is-noticed-late", "were stored, of", overload(0, 16 * KIB).await);
+    overload(0, 16 * KIB, "").await.unwrap();
+}
+
+#[tokio::test]
+async fn servers_on_one_core_serve_a_crowd_steadily_over_https() {
+    expect_failure(
+        "overload-is-noticed-late",
+        "were stored, of",
+        overload(0, 16 * KIB, "--https").await,
+    );
+}
+
+async fn send(address: &str, request: &str) -> TcpStream {
+    let mut stream = TcpStream::connect(address).await.unwrap();
+    stream.write_all(request.as_bytes()).await.unwrap();
+    stream
+}
+
+/// Begins an upload, and hangs up if its body is asked for. Returns any other answer.
+async fn abandon(address: &str, head: &str) -> Option<String> {
+    let (mut stream, mut answer) = (send(address, head).await, vec![0; "HTTP/1.1 100".len()]);
+    stream.read_exact(&mut answer).await.unwrap();
+    if answer == b"HTTP/1.1 100" {
+        return None;
+    }
+    stream.read_to_end(&mut answer).await.unwrap();
+    Some(String::from_utf8(answer).unwrap())
+}
+
+/// This crowd is too small to fill any limit, so only its waste can get it refused.
+#[tokio::test]
+async fn a_crowd_that_abandons_its_uploads_is_refused_unread_and_nobody_else_is() {
+    allow_many_sockets();
+    let site = Arc::new(Site::new(3).await);
+    let up = Up::start(&site, site.dir(), &format!("--nodes 3 --port {}", site.port())).await;
+    let (address, founder) = (&up.file.nodes[0].endpoint, &up.founding_key());
+    let server = SingleClient::single(address, founder).unwrap();
+    server.create_bucket(BUCKET).await.unwrap();
+    let other = &up.create_key("--right write").await;
+    let bearer =
+        format!("authorization: Bearer {}", up.create_token("--bucket test --prefix live/").await);
+    let put = |key: &str| Request::new("PUT", &format!("http://{address}/{BUCKET}/{key}"));
+    let head = &put("crowd").header("expect: 100-continue").signed(founder).head(KIB);
+
+    let (refusals, mut refused) = tokio::sync::mpsc::unbounded_channel();
+    let crowd = join_all((0..1000).map(async |_| {
+        loop {
+            abandon(address, head).await.into_iter().for_each(|it| refusals.send(it).unwrap());
+        }
+    }));
+    let others = async {
+        let refusal =
+            timeout(PATIENCE / 2, refused.recv()).await.expect("none is refused").unwrap();
+        for part in ["HTTP/1.1 503", "<Code>SlowDown<", "x-amz-request-id: ", "\r\ndate: "] {
+            assert!(refusal.contains(part), "{refusal}");
+        }
+        let write = async |number| {
+            let key = &format!("live/{number}.bin");
+            drop(send(address, &(put(key).header(&bearer).head(4) + "four")).await);
+            let signed = put(&format!("other/{number}")).signed(other).chunked("four");
+            assert_eq!(signed.send().await.0, 200);
+            eventually("the encoder's write", async || {
+                server.head(BUCKET, key).await?.context("it is missing")
+            })
+            .await;
+        };
+        join_all((0..100).map(write)).await;
+    };
+    tokio::select! {
+        _ = crowd => unreachable!("the crowd never ends"),
+        () = others => {}
+    }
+
+    let write = async |_| put("after").signed(founder).chunked("four").send().await.0;
+    let all_are_served = async || {
+        ensure!(join_all((0..200).map(write)).await == [200; 200], "some are still refused");
+        Ok(())
+    };
+    within(Duration::from_secs(20), all_are_served).await.unwrap();
 }

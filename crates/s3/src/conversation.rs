@@ -21,12 +21,14 @@ use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::arrivals::Arrivals;
+use crate::budget::porch::{APPEND_PATH, Verdict};
 use crate::connections::{CloseSignal, Connection};
 use crate::encoder::{self, DetachedWrite};
-use crate::host::{Host, Link};
+use crate::host::{Host, Link, Reception};
 use crate::reply::Reply;
 use crate::router::{Answered, Router};
 use crate::silence::{Silence, Silenced};
@@ -54,6 +56,16 @@ impl Host for Router {
 
     fn count_connection(&self) -> Box<dyn Send> {
         Box::new(self.requests.connected())
+    }
+
+    async fn receive(&self, read: &[u8], stream: &TcpStream) -> Reception {
+        match self.budgets.porch.wait(read, stream).await {
+            Verdict::Serve => Reception::Serve,
+            Verdict::HasLeft => Reception::Close,
+            Verdict::Refuse { is_append } => {
+                Reception::Answer(self.refuse_unread(if is_append { APPEND_PATH } else { "/" }))
+            }
+        }
     }
 
     fn begin_closing(&self) {

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
 
 use crate::arrivals::{Arrival, Arrivals};
 use crate::connections::{CloseSignal, Connection};
@@ -36,6 +37,11 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
+    /// Keeps a new plain connection waiting, if need be. Some of its bytes may have been `read` already.
+    fn receive(&self, _read: &[u8], _stream: &TcpStream) -> impl Future<Output = Reception> + Send {
+        async { Reception::Serve }
+    }
+
     /// Notes that the port is about to close.
     fn begin_closing(&self);
 
@@ -48,6 +54,14 @@ pub trait Host: Send + Sync + 'static {
     ) -> impl Future<Output = io::Result<()>> + Send
     where
         S: AsyncRead + AsyncWrite + Send + Unpin;
+}
+
+/// What becomes of a new connection.
+pub enum Reception {
+    Serve,
+    Close,
+    /// It is closed after these bytes, with its request unread.
+    Answer(Vec<u8>),
 }
 
 /// What a connection's requests share with the socket beneath them.

@@ -15,7 +15,9 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
-use shardwright_api::{CALL_OFF_HEADER, ClusterIdentity, Key, LEVEL_HEADER, Right, Service, Time};
+use shardwright_api::{
+    CALL_OFF_HEADER, ClusterIdentity, Error, Key, LEVEL_HEADER, Right, Service, Time,
+};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -39,6 +41,7 @@ use crate::limits::Limits;
 use crate::object::provisional;
 use crate::options::Options;
 use crate::proxies::TrustedProxies;
+use crate::reply::error::from_service;
 use crate::reply::{self, Finding, Reply};
 use crate::request::Request;
 use crate::second_reading::Target;
@@ -250,23 +253,11 @@ impl Router {
             reply
         });
         config::annotate(&*self.service, &head, &path, &mut reply);
-        // Caches judge an answer's age by this, and clients send it back in conditions. But the earlier
-        // bound stands still on a server that hears nobody, and SDKs set their clocks by its 503.
-        let Time { earliest_ms, latest_ms } = self.service.time();
-        let date_ms = if reply.status().is_server_error() { latest_ms } else { earliest_ms };
-        reply.headers_mut().insert(DATE, reply::date(date_ms));
-        let new_id = || reply::text(reply::new_request_id());
-        reply.headers_mut().entry(reply::REQUEST_ID).or_insert_with(new_id);
         // SDKs find a bucket's region with an unsigned HEAD, and take it from the refusal.
         if let (Some(region), (_, "")) = (&self.region, head::split(&path)) {
             reply.headers_mut().insert("x-amz-bucket-region", region.clone());
         }
-        // Asked last, so that an answer from after a recovery never has the earlier generation.
-        let cluster = reply::text(self.service.cluster_identity().to_string());
-        reply.headers_mut().insert(ClusterIdentity::HEADER, cluster);
-        reply.headers_mut().insert(LEVEL_HEADER, u16::from(self.service.level()).into());
-        // A browser that guessed the type could run an upload as a script or a style sheet.
-        reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+        self.add_common_headers(&mut reply);
         counted.answered(&reply, raw_body.sent_bytes());
         entry.answered(&mut reply, raw_body.sent_bytes());
         let is_reusable = match head.extensions.get::<Challenged>() {
@@ -279,6 +270,35 @@ impl Router {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply
+    }
+
+    fn add_common_headers(&self, reply: &mut Reply) {
+        // Caches judge an answer's age by this, and clients send it back in conditions. But the earlier
+        // bound stands still on a server that hears nobody, and SDKs set their clocks by its 503.
+        let Time { earliest_ms, latest_ms } = self.service.time();
+        let date_ms = if reply.status().is_server_error() { latest_ms } else { earliest_ms };
+        reply.headers_mut().insert(DATE, reply::date(date_ms));
+        let new_id = || reply::text(reply::new_request_id());
+        reply.headers_mut().entry(reply::REQUEST_ID).or_insert_with(new_id);
+        // Asked last, so that an answer from after a recovery never has the earlier generation.
+        let cluster = reply::text(self.service.cluster_identity().to_string());
+        reply.headers_mut().insert(ClusterIdentity::HEADER, cluster);
+        reply.headers_mut().insert(LEVEL_HEADER, u16::from(self.service.level()).into());
+        // A browser that guessed the type could run an upload as a script or a style sheet.
+        reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
+    }
+
+    /// A whole `SlowDown` for an upload that is left unread, in the format of the routes below `path`.
+    pub fn refuse_unread(&self, path: &str) -> Vec<u8> {
+        let (head, failure) =
+            (hyper::Request::new(()).into_parts().0, from_service(Error::Overloaded));
+        let mut counted = self.requests.begin(self.service.meter(), Instant::now());
+        counted.kind = Kind::Put;
+        counted.refused(&failure);
+        let mut reply = failure::answer(&head, path, failure);
+        self.add_common_headers(&mut reply);
+        counted.answered(&reply, 0);
+        reply::as_last_bytes(&reply)
     }
 
     fn decoded_path(&self, head: &mut Parts) -> S3Result<String> {
@@ -365,7 +385,9 @@ impl Router {
         let input = Contender::input_of(&operation, &payload);
         let spares = &self.dispatcher.playlists.spares;
         let contender = Contender::enter(&self.service, spares, &operation, request, &mut payload)?;
+        let visit = self.budgets.porch.visit(head);
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
+        visit.end(&outcome);
         if let Some(contender) =
             contender.or_else(|| Contender::unforeseen(input?, request, &outcome))
         {

@@ -71,6 +71,18 @@ pub fn peek(stream: &TcpStream) -> io::Result<usize> {
     SockRef::from(stream).peek(&mut [MaybeUninit::uninit()])
 }
 
+/// Waits until the client has closed its end, though its bytes lie unread. The socket is not watched for
+/// urgent data, so that is all that this interest can report.
+#[cfg(target_os = "linux")]
+pub async fn hang_up(stream: &TcpStream) {
+    _ = stream.ready(tokio::io::Interest::PRIORITY).await;
+}
+
+#[cfg(not(target_os = "linux"))]
+pub async fn hang_up(_: &TcpStream) {
+    std::future::pending().await
+}
+
 impl<'a> Socket<'a> {
     pub fn new(
         stream: &'a mut TcpStream,

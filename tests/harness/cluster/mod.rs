@@ -57,19 +57,25 @@ impl Cluster {
 
     /// The same with several sets, of `set_size` servers each.
     pub async fn formatted_sets(sets: usize, set_size: usize) -> Cluster {
-        Cluster::formatted_on(Site::new(sets * set_size).await, sets, set_size).await
+        Cluster::formatted_on(Site::new(sets * set_size).await, sets, set_size, "").await
+    }
+
+    /// The same with one set, and these options of `cluster init`.
+    pub async fn formatted_with(servers: usize, options: &str) -> Cluster {
+        Cluster::formatted_on(Site::new(servers).await, 1, servers, options).await
     }
 
     /// Starts a cluster that will grow to so many servers in all.
     pub async fn with_room_for(servers: usize, later: usize) -> Cluster {
-        let mut cluster = Cluster::formatted_on(Site::new(later).await, 1, servers).await;
+        let mut cluster = Cluster::formatted_on(Site::new(later).await, 1, servers, "").await;
         cluster.open().await;
         cluster
     }
 
-    async fn formatted_on(site: Site, sets: usize, set_size: usize) -> Cluster {
+    async fn formatted_on(site: Site, sets: usize, set_size: usize, options: &str) -> Cluster {
         let (hosts, port) = (vec!["127.0.0.1"; sets * set_size].join(","), site.port());
-        let init = format!("cluster init --hosts {hosts} --nodes {set_size} --port {port}");
+        let init =
+            format!("cluster init --hosts {hosts} --nodes {set_size} --port {port} {options}");
         succeeds(shardwright(&init).arg("--dir").arg(site.dir())).await;
         let file = ClusterFile::load(&site.path(ClusterFile::NAME)).unwrap();
         let mut cluster =

@@ -8,7 +8,7 @@
 //! - Bulk writes go last in the link queue. Where they fill other queues, such as a disk's, while
 //!   the set has live writes, they [back off](backoff).
 //! - Where links or processors are too slow for that, live writes also wait at a [`turnstile`].
-//!   Small values have one of their own, while their clients are [giving up](departures).
+//!   Small values have one of their own, while the link is full or their clients are [giving up](departures).
 //! - A [`Buffer`] applies all this to one value as it arrives.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
@@ -129,7 +129,9 @@ impl WriteAdmission {
         if bytes > SMALL_BYTES {
             return Some((&self.turnstile, bytes));
         }
-        self.departures.are_many().then(|| (&self.small_turnstile, limiter::weight(bytes as usize)))
+        let fills_link = self.turnstile.link_window().is_some_and(|it| self.memory_bytes() > it);
+        (fills_link || self.departures.are_many())
+            .then(|| (&self.small_turnstile, limiter::weight(bytes as usize)))
     }
 
     pub(crate) fn memory_bytes(&self) -> u64 {
@@ -141,13 +143,17 @@ impl WriteAdmission {
     /// are spread over all the links, and the gateways that have writes divide those.
     pub(crate) fn fit_cost(&self, cost: f64, links: usize) {
         let Context { peers, settings, .. } = &*self.context;
+        let network_time = limiter::ROUND_TRIPS * peers.least_round_trip();
         let window_bytes = |rate| {
             let gateways = || peers.write_classes().iter().filter(|it| it.live).count().max(1);
             let own_links = if cost > USUAL_COST { links as f64 / gateways() as f64 } else { 1.0 };
-            let time = settings.queue_delay() + limiter::ROUND_TRIPS * peers.least_round_trip();
+            let time = settings.queue_delay() + network_time;
             (rate as f64 * time.as_secs_f64() * own_links / cost) as u64
         };
-        self.turnstile.set_link_window(peers.outbound.bytes_per_s().map(window_bytes));
+        let window_bytes = peers.outbound.bytes_per_s().map(window_bytes);
+        self.turnstile.fit_network(window_bytes, network_time);
+        // A small value weighs at least twice its bytes.
+        self.small_turnstile.fit_network(window_bytes.map(|bytes| 2 * bytes), network_time);
     }
 
     /// The classes of write that this gateway has had lately.

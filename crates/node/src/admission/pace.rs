@@ -8,8 +8,9 @@
 
 use std::time::Duration;
 
-/// Every gateway of a set may have this much in flight, and one more value.
-const MIN_BYTES: u64 = 32 << 10;
+/// Every gateway of a set may have this much in flight, and one more value. A smaller pack costs the
+/// processors nearly as much, so a smaller window would store less, and be no quicker.
+const MIN_BYTES: u64 = 256 << 10;
 
 pub(super) struct Pace {
     target: Duration,
@@ -19,16 +20,29 @@ pub(super) struct Pace {
     delivered_bytes: u64,
     /// The shortest time that a write has taken, from the last one that was nearly alone.
     unloaded: Duration,
+    /// The round trips of a write, which are known before any has been alone.
+    network_time: Duration,
 }
 
 impl Pace {
     pub(super) fn new(target: Duration, max_bytes: u64) -> Pace {
         let (max_bytes, unloaded) = (max_bytes.max(MIN_BYTES), Duration::ZERO);
-        Pace { target, window_bytes: max_bytes, max_bytes, delivered_bytes: 0, unloaded }
+        Pace {
+            target,
+            window_bytes: max_bytes,
+            max_bytes,
+            delivered_bytes: 0,
+            unloaded,
+            network_time: Duration::ZERO,
+        }
     }
 
     pub(super) fn window_bytes(&self) -> u64 {
         self.window_bytes
+    }
+
+    pub(super) fn set_network_time(&mut self, time: Duration) {
+        self.network_time = time;
     }
 
     pub(super) fn narrow(&mut self, bytes: u64) {
@@ -51,11 +65,15 @@ impl Pace {
         self.delivered_bytes += bytes;
         let was_alone = passed_bytes + other_bytes <= 2 * MIN_BYTES;
         self.unloaded = if was_alone { latency } else { self.unloaded.min(latency) };
-        let lateness = latency.div_duration_f64(self.target + self.unloaded);
+        let lateness = latency.div_duration_f64(self.target + self.unloaded.max(self.network_time));
         // The writes of one batch end together, and the first of them has seen none pass.
         let concurrent_bytes = bytes + passed_bytes.max(other_bytes);
         let window_bytes = next_bound(self.window_bytes, bytes, concurrent_bytes, lateness);
-        self.window_bytes = window_bytes.clamp(MIN_BYTES, self.max_bytes);
+        // One more value goes in than fits. Unless that is taken off, a window of a few values stops
+        // falling, and no write is ever alone to show that it could rise.
+        let overfill_bytes = if lateness > 1.0 { bytes } else { 0 };
+        self.window_bytes =
+            window_bytes.saturating_sub(overfill_bytes).clamp(MIN_BYTES, self.max_bytes);
     }
 }
 
@@ -99,13 +117,48 @@ mod tests {
     #[test]
     fn the_window_falls_to_what_is_stored_in_time_and_rises_again() {
         let mut pace = pace();
-        assert_eq!(store(&mut pace, 2, 1000, |count| 20 * count), 13);
+        assert_eq!(store(&mut pace, 2, 1000, |count| 20 * count), 12);
         assert_eq!(store(&mut pace, 10, 1000, |_| 10), 1000);
     }
 
     #[test]
     fn writes_that_are_slow_under_any_load_get_their_window_back() {
         assert_eq!(store(&mut pace(), 40, 100, |_| 600), 100);
+    }
+
+    const SEGMENT_BYTES: u64 = 1_000_000;
+
+    /// Offers four segments at a time, which take 400 ms however many they are. Returns how many were let in.
+    fn store_segments(pace: &mut Pace) -> u64 {
+        let count = 4.min(pace.window_bytes() / SEGMENT_BYTES + 1);
+        let (latency, before) = (Duration::from_millis(400), pace.delivered_bytes());
+        for left in (0..count).rev() {
+            pace.note(SEGMENT_BYTES, latency, before, left * SEGMENT_BYTES);
+        }
+        count
+    }
+
+    #[test]
+    fn a_few_large_writes_that_are_always_a_little_late_get_their_window_back() {
+        let mut pace = pace();
+        let counts = Vec::from_iter((0..20).map(|_| store_segments(&mut pace)));
+        assert_eq!(counts[10..], [4; 10]);
+    }
+
+    #[test]
+    fn a_long_network_does_not_narrow_the_window() {
+        let mut pace = pace();
+        pace.set_network_time(Duration::from_millis(400));
+        assert!((0..20).all(|_| store_segments(&mut pace) == 4));
+    }
+
+    /// One quick batch is remembered, and then other work delays every batch alike.
+    #[test]
+    fn a_delay_that_no_window_shortens_never_leaves_one_value_in_a_pack() {
+        let mut pace = pace();
+        store(&mut pace, 1, 100, |_| 10);
+        let counts = Vec::from_iter((0..20).map(|_| store(&mut pace, 1, 100, |_| 600)));
+        assert!(counts.iter().all(|&count| count > 4), "{counts:?}");
     }
 
     #[test]

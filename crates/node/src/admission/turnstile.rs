@@ -85,11 +85,17 @@ impl Turnstile {
         Arc::new(Turnstile { env: env.clone(), state: Mutex::new(state) })
     }
 
-    pub(super) fn set_link_window(&self, bytes: Option<u64>) {
+    /// Takes in the link's window, and the time of a write's round trips.
+    pub(super) fn fit_network(&self, bytes: Option<u64>, time: Duration) {
         let mut state = self.state.lock();
+        state.pace.set_network_time(time);
         if std::mem::replace(&mut state.link_window_bytes, bytes) != bytes {
             state.advance(self.env.now());
         }
+    }
+
+    pub(super) fn link_window(&self) -> Option<u64> {
+        self.state.lock().link_window_bytes
     }
 
     pub(super) fn has_line(&self) -> bool {

@@ -8,6 +8,7 @@
 mod brake;
 pub mod documents;
 pub mod pool;
+pub mod porch;
 pub mod slow_uploads;
 mod stalls;
 
@@ -15,6 +16,7 @@ use std::sync::Arc;
 
 use self::brake::Brake;
 use self::pool::Pool;
+use self::porch::Porch;
 use self::stalls::Stalls;
 use crate::limits::Limits;
 
@@ -37,6 +39,7 @@ pub struct Budgets {
     pub slow_uploads: Arc<Pool>,
     pub stalls: Stalls,
     pub brake: Brake,
+    pub porch: Porch,
 }
 
 impl Budgets {
@@ -49,6 +52,7 @@ impl Budgets {
             slow_uploads: Pool::new(limits.write_memory_bytes),
             stalls: Stalls::new(limits),
             brake: Brake::default(),
+            porch: Porch::default(),
         }
     }
 }

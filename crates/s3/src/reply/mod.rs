@@ -125,3 +125,15 @@ pub fn time(since_1970_ms: u64) -> SystemTime {
     const END_OF_9999_S: u64 = 253_402_300_799;
     UNIX_EPOCH + Duration::from_secs((since_1970_ms / 1000).min(END_OF_9999_S))
 }
+
+/// A reply whose body is in memory, as the last bytes of a connection.
+pub fn as_last_bytes(reply: &Reply) -> Vec<u8> {
+    let (status, body) = (reply.status(), reply.body().bytes().unwrap_or_default());
+    let start = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}", body.len());
+    let mut parts = vec![start.as_bytes()];
+    for (name, value) in reply.headers() {
+        parts.extend([b"\r\n", name.as_str().as_bytes(), b": ", value.as_bytes()]);
+    }
+    parts.extend([b"\r\n\r\n", &body[..]]);
+    parts.concat()
+}

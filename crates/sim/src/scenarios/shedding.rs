@@ -111,17 +111,11 @@ fn a_flood_on_a_slow_link_is_served_from_its_first_seconds() {
 /// Each client sends again as soon as it is refused, or has waited for a second. Together they offer
 /// about five times what the links carry with all servers up.
 async fn outlast_a_crowd(cluster: Arc<Cluster>, down: usize) {
-    outlast_a_crowd_of(cluster, down, 100, 64 << 10, 1).await
+    outlast_a_crowd_of(cluster, down, 100, 64 << 10).await
 }
 
-/// There are so many `clients` for each server. The first seconds, until `steady_from`, are not judged.
-async fn outlast_a_crowd_of(
-    cluster: Arc<Cluster>,
-    down: usize,
-    clients: u64,
-    value_bytes: u64,
-    steady_from: usize,
-) {
+/// There are so many `clients` for each server. The first second is not judged.
+async fn outlast_a_crowd_of(cluster: Arc<Cluster>, down: usize, clients: u64, value_bytes: u64) {
     const SECONDS: usize = 12;
     slow_disks(&cluster, 0).await;
     let running = Vec::from_iter(cluster.ids().skip(down));
@@ -153,7 +147,7 @@ async fn outlast_a_crowd_of(
     let (links, faults) = (running.len() as u64, u64::from(cluster.shape.faults()));
     let possible = links * link_bytes_per_s * (links - faults) / (links - 1) / value_bytes;
     let stored = stored.into_inner();
-    let is_steady = stored[steady_from..].iter().all(|&count: &u64| count * 4 >= possible);
+    let is_steady = stored[1..].iter().all(|&count: &u64| count * 4 >= possible);
     assert!(is_steady, "the crowd causes a collapse: {stored:?} of a possible {possible}");
     let is_kept = cluster.leader() == leader;
     check::writes_within(&cluster, &running, MAJORITY_LIMIT).await;
@@ -168,19 +162,14 @@ fn a_crowd_that_repeats_at_once_is_served_steadily_on_slow_links() {
     run_on_sizes(&[(5, 1)], settings, |cluster| outlast_a_crowd(cluster, 2));
 }
 
-/// Small values wait in line only once their clients have begun to give up, which takes a few seconds.
 #[test]
 fn so_is_a_crowd_with_small_values() {
     let settings = Settings { link_mbit: 10, ..Settings::default() };
-    run_on_sizes(&[(3, 2)], settings, |cluster| outlast_a_crowd_of(cluster, 0, 300, 16 << 10, 6));
+    run_on_sizes(&[(3, 2)], settings, |cluster| outlast_a_crowd_of(cluster, 0, 300, 16 << 10));
 }
 
 #[test]
 fn a_bare_majority_serves_such_a_crowd_and_keeps_its_leader() {
-    super::expect_failure("overload-is-noticed-late", "the leader was not kept", || {
-        let settings = Settings { link_mbit: 10, ..Settings::default() };
-        run_on_sizes(&[(3, 3)], settings, |cluster| {
-            outlast_a_crowd_of(cluster, 1, 300, 16 << 10, 6)
-        });
-    });
+    let settings = Settings { link_mbit: 10, ..Settings::default() };
+    run_on_sizes(&[(3, 3)], settings, |cluster| outlast_a_crowd_of(cluster, 1, 300, 16 << 10));
 }
