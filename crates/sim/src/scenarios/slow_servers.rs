@@ -133,23 +133,18 @@ fn a_slow_leader_does_not_hand_over_to_a_server_whose_log_is_stuck() {
 
 /// Two of nine fall behind together. Each knows only the other's last report, whose lag is less.
 #[test]
-fn no_more_servers_than_the_limit_declare_themselves_slow_together() {
-    use shardwright_core::policy::slowness::{SlowDetector, max_slow_servers};
-
-    super::expect_failure("too-many-servers-are-slow", "2 servers are slow", || {
-        let shape = shardwright_erasure::Shape::new(9).unwrap();
-        let mut detectors = [SlowDetector::default(), SlowDetector::default()];
-        let well = (Duration::from_millis(1), false);
-        let mut reports = [well; 2];
-        for second in 1..60 {
-            let (now, lag) = (Duration::from_secs(second), Duration::from_millis(200 + second));
-            reports = [0, 1].map(|me| {
-                let peers = [&[well; 7][..], &[reports[1 - me]]].concat();
-                (lag, detectors[me].judge(shape, now, lag, &peers))
-            });
-            let slow = reports.iter().filter(|report| report.1).count();
-            assert!(slow <= max_slow_servers(shape), "{slow} servers are slow");
+fn no_more_servers_than_the_limit_count_as_slow_together() {
+    run(SERVERS, Settings::default(), |cluster| async move {
+        let pair = after(cluster.leader().unwrap(), 2);
+        for &id in &pair {
+            cluster.server(id).timing.lock().disk_delay = Duration::from_secs(2);
         }
-        assert!(reports.iter().any(|report| report.1), "neither is spared");
+        let mut most = 0;
+        for _ in 0..400 {
+            cluster.sleep(Duration::from_millis(50)).await;
+            let slow_to = |to| pair.iter().filter(|&&id| seems_slow(&cluster, id, to)).count();
+            most = cluster.ids().map(slow_to).fold(most, usize::max);
+        }
+        assert_eq!(most, 1, "so many servers are slow at once");
     });
 }

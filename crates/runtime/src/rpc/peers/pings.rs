@@ -13,6 +13,7 @@ use shardwright_api::{NodeState, RoomFor};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::health::{PeerHealth, SetHealth, Work};
 use shardwright_core::policy::room::Purpose;
+use shardwright_core::policy::slowness::max_slow_servers;
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_env::{Lane, Moment};
 
@@ -143,14 +144,28 @@ impl Peers {
 
     /// A server's last report, and whether it seems to be alive.
     pub fn report_of(&self, server: ServerId) -> (Report, bool) {
-        self.with_report(server, |report, alive| (report.clone(), alive)).unwrap_or_default()
+        let (mut report, alive) =
+            self.with_report(server, |report, alive| (report.clone(), alive)).unwrap_or_default();
+        report.status.slow = report.status.slow && self.may_count_as_slow(server);
+        (report, alive)
+    }
+
+    /// Servers that fall behind together may all declare themselves slow before they hear of each other.
+    /// Only the first few of them count as that.
+    fn may_count_as_slow(&self, server: ServerId) -> bool {
+        let is_slow = |report: &Report, alive: bool| alive && report.status.slow;
+        let before = self.identity.servers().take_while(|&other| other != server);
+        let slow = before.filter(|&other| self.with_report(other, is_slow) == Some(true));
+        slow.count() < max_slow_servers(self.identity.shape)
     }
 
     /// What a server of this set can be asked to do.
     pub(crate) fn health(&self, server: ServerId) -> PeerHealth {
+        let is_slow = self.with_report(server, |report, _| report.status.slow) == Some(true)
+            && self.may_count_as_slow(server);
         let health = |report: &Report, alive: bool| PeerHealth {
             is_serving: alive && report.serving,
-            is_slow_or_leaving: report.status.slow || report.leaving,
+            is_slow_or_leaving: is_slow || report.leaving,
             is_lagging: report.is_lagging,
             is_stranded: report.status.waits_for_room == Some(RoomFor::Snapshot),
             has_refused: report.has_refused,
