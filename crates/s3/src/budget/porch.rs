@@ -97,9 +97,12 @@ impl Porch {
         }
         let upload = peek_upload(read, stream).filter(|(key, _)| !self.lets_in(key, began));
         let Some((key, is_append)) = upload else { return Verdict::Serve };
+        let first_end = self.end_of_crowd(&key, began);
         while let Some(end) = self.end_of_crowd(&key, Instant::now()) {
             if began.elapsed() >= WAIT {
-                return Verdict::Refuse { is_append };
+                // Waste that has not gone on, as from a client that was killed, gets nobody refused.
+                let goes_on = Some(end) > first_end;
+                return if goes_on { Verdict::Refuse { is_append } } else { Verdict::Serve };
             }
             if timeout_at(end.min(began + WAIT), hang_up(stream)).await.is_ok() {
                 return Verdict::HasLeft;
@@ -158,8 +161,9 @@ impl Account {
 
 impl Visit<'_> {
     pub fn end<T>(mut self, outcome: &S3Result<T>) {
-        let is_refused = outcome.as_ref().is_err_and(|it| *it.code() == S3ErrorCode::SlowDown);
-        if let Some((porch, key)) = self.0.take_if(|_| !is_refused) {
+        let waste = [S3ErrorCode::SlowDown, S3ErrorCode::IncompleteBody];
+        let is_wasted = outcome.as_ref().is_err_and(|it| waste.contains(it.code()));
+        if let Some((porch, key)) = self.0.take_if(|_| !is_wasted) {
             porch.note_served(key);
         }
     }
