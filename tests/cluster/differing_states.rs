@@ -1,6 +1,7 @@
 //! The voters compare their states. One that differs stops and keeps its files, and a sound one never does.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -10,7 +11,8 @@ use shardwright_core::model::index::Index;
 use shardwright_core::model::rows;
 use shardwright_store::{IndexSizes, LsmIndex, OsDisk};
 
-use crate::harness::{BUCKET, Cluster, KIB, Values, eventually};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Shim, Values, eventually, long_key, succeeds};
+use crate::sets::growth::command;
 
 /// Gives a stopped voter a row that no record has written.
 fn plant_row(cluster: &Cluster, id: usize) {
@@ -97,6 +99,84 @@ async fn writes_stop_if_no_majority_agrees() {
     says(&mut cluster, 1, "no majority has this server's").await;
     let sound = cluster.client_of(&[0, 2]);
     Values::write(&sound, [KIB]).await.check(&sound).await;
+}
+
+/// Server 2 is dead and empty. A small disk keeps little of its log, so it will need a snapshot.
+async fn with_a_voter_to_refill() -> (Cluster, Shim) {
+    let (mut cluster, shim) = Shim::small_disks(3, 128 * MIB).await;
+    let mut values = Values::write(&cluster.client(), [KIB]).await;
+    let keys = (0..5000).map(|number| (format!("{number:04}{}", long_key(1000)), 0));
+    values.overwrite(&cluster.client(), keys).await;
+    cluster.recovered().await;
+    cluster.kill(&[2]);
+    cluster.wipe(&[2]);
+    (cluster, shim)
+}
+
+#[tokio::test]
+async fn a_copy_that_has_been_compared_whole_helps_to_outvote() {
+    let (mut cluster, shim) = with_a_voter_to_refill().await;
+    let leader = cluster.leader().await;
+    shim.start_server(&mut cluster, 2);
+    cluster.printed(&[2], "installed a snapshot").await;
+    let note = cluster.data_dir(2).join("copied-from");
+    cluster.until(2, "the copy to be confirmed", |_| !note.exists()).await;
+    cluster.recovered().await;
+    // A follower is preferred as the source.
+    cluster.kill(&[leader]);
+    plant_row(&cluster, leader);
+    shim.start_server(&mut cluster, leader);
+    says(&mut cluster, 2, &format!("has stopped server {leader};")).await;
+    let sound = cluster.client_of(&[1 - leader, 2]);
+    Values::write(&sound, [KIB]).await.check(&sound).await;
+}
+
+#[tokio::test]
+async fn a_voter_that_copies_one_side_of_a_tie_does_not_decide_it() {
+    let (mut cluster, shim) = with_a_voter_to_refill().await;
+    cluster.tune(&[2], &[("snapshot_bytes_per_s", 64 * KIB)]);
+    shim.start_server(&mut cluster, 2);
+    cluster.until(2, "a copy", |it| it.nodes.iter().any(|node| node.snapshot.is_some())).await;
+    cluster.kill(&[1, 2]);
+    plant_row(&cluster, 1);
+    cluster.tune(&[2], &[("snapshot_bytes_per_s", 64 * MIB)]);
+    shim.start_server(&mut cluster, 1);
+    shim.start_server(&mut cluster, 2);
+    cluster.printed(&[2], "installed a snapshot").await;
+    cluster.kill(&[2]);
+    shim.start_server(&mut cluster, 2);
+    for id in cluster.all() {
+        says(&mut cluster, id, "no majority has this server's").await;
+    }
+}
+
+#[tokio::test]
+async fn the_voters_move_only_once_an_outvoted_one_has_been_replaced() {
+    let mut cluster = Cluster::with_room_for(3, 6).await;
+    let values = Values::write(&cluster.client(), [KIB, 100 * KIB]).await;
+    let added = cluster.add_set_of(3).await;
+    cluster.start(&added);
+    cluster.settled().await;
+    cluster.kill(&[1]);
+    plant_row(&cluster, 1);
+    cluster.start(&[1]);
+    for id in [0, 2, 3] {
+        says(&mut cluster, id, "has stopped server 1;").await;
+    }
+    let said = succeeds(&mut command(&cluster, "move-voters --to-set 1 --no-wait")).await;
+    // Time for a hand-over, and for what the old voters have said to lapse.
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    let status = cluster.at(3).status().await.unwrap();
+    assert!(status.problem.is_some(), "the outvoted voter is forgotten");
+    assert_eq!(status.voting_set, 0);
+    assert!(said.contains("states differ"), "{said}");
+
+    cluster.kill(&[1]);
+    cluster.wipe(&[1]);
+    cluster.start(&[1]);
+    cluster.until(3, "the move", |it| it.voting_set == 1 && it.problem.is_none()).await;
+    cluster.serving().await;
+    values.check(&cluster.client_of(&added)).await;
 }
 
 #[tokio::test]

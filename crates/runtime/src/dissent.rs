@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use shardwright_core::model::ids::{Generation, ServerId};
 use shardwright_core::recovery::disaster::predates;
-use shardwright_core::voting::comparison::Comparison;
+use shardwright_core::voting::comparison::{Comparison, Copied};
 
-use crate::context::Context;
+use crate::context::{Context, on_disk};
 use crate::notes;
 use crate::rpc::peers::{Dispute, Dissent};
 use crate::stop::Stop;
@@ -23,6 +23,8 @@ const OUTVOTED: &str = "outvoted";
 const DISPUTED: &str = "disputed";
 /// The file in which a voter keeps a tie.
 const TIE: &str = "tie";
+/// The file that says whose index this server has copied.
+const COPIED: &str = "copied-from";
 /// How often the other servers are told.
 const INTERVAL: Duration = Duration::from_secs(1);
 const ADVICE: &str = "see \"The voters' states differ\" in docs/runbooks/damage.md";
@@ -45,6 +47,7 @@ pub fn recall(context: &Context) -> Result<bool, Stop> {
     {
         context.peers.tie.set(tie);
     }
+    context.peers.copied.set(notes::recall(context, COPIED)?);
     let dissent = notes::recall::<Dissent>(context, OUTVOTED)?
         .filter(|dissent| !predates(dissent.comparison.index, context.peers.generation()));
     let Some(dissent) = dissent else { return Ok(false) };
@@ -95,6 +98,23 @@ pub async fn remember_ties(context: Arc<Context>) -> Result<(), Stop> {
             false => context.env.sleep(INTERVAL).await,
         }
     }
+}
+
+/// Notes the source of an index that is about to be installed. On a full disk, only this run knows it.
+pub async fn note_copy(context: &Arc<Context>, copied: Copied) -> Result<(), Stop> {
+    context.peers.copied.set(Some(copied));
+    notes::save_note(context, COPIED, copied).await.map(drop)
+}
+
+/// Makes this server a witness of its own, if that is still the copy that it has.
+pub async fn confirm_copy(context: &Arc<Context>, copied: Copied) {
+    let forget = move |context: &Context| {
+        let mut is_current = false;
+        context.peers.copied.update(|own| is_current = own.take_if(|it| *it == copied).is_some());
+        // A note that stays is confirmed again after the next start.
+        _ = is_current.then(|| context.disk.remove(COPIED));
+    };
+    on_disk(context, forget).await
 }
 
 /// Says so if this server, or a voter that it hears, has been outvoted.

@@ -7,7 +7,7 @@ use super::{MIX, Scene};
 use crate::harness::{Cluster, KIB, Values, fails, shardwright, succeeds};
 use crate::history::Mix;
 
-pub(super) fn command(cluster: &Cluster, arguments: &str) -> std::process::Command {
+pub fn command(cluster: &Cluster, arguments: &str) -> std::process::Command {
     let mut command = shardwright(&format!("cluster {arguments} --dir"));
     command.arg(cluster.site.dir());
     command

@@ -6,7 +6,7 @@
 mod closing;
 mod connections;
 mod disks;
-mod growth;
+pub mod growth;
 mod moves;
 mod namespace;
 mod orphans;

@@ -13,7 +13,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::stored::Format;
 use shardwright_core::state::query::Reach;
 use shardwright_core::state::read::State;
-use shardwright_core::voting::comparison::{Comparison, Finding, Question, Slice};
+use shardwright_core::voting::comparison::{Comparison, Copies, Finding, Question, Slice};
 use shardwright_env::Lane;
 use shardwright_runtime::dissent;
 use shardwright_runtime::rpc::message::{Notice, Reply, Request};
@@ -42,9 +42,10 @@ impl Voter {
     }
 
     async fn digest(&self, question: Question) -> Option<Reply> {
-        let Question { index, slice, is_tied } = question;
+        let Question { index, slice, is_tied, confirmed } = question;
+        let context = &self.shared.context;
         if let Some(is_tied) = is_tied {
-            self.shared.context.peers.tie.set(is_tied.then(|| slice.clone()));
+            context.peers.tie.set(is_tied.then(|| slice.clone()));
         }
         let comparing = &self.shared.comparing;
         let (sender, state) = oneshot::channel();
@@ -56,16 +57,19 @@ impl Voter {
         let hash = move |state: &State| Ok(state.digest(&slice).ok());
         let (digest, next) = self.query(Reach::Listing, None, state, hash).await.ok()??;
         *comparing.given.lock() = Some((index, digest));
-        Some(Reply::Digest { digest, next })
+        if let Some(&copied) = confirmed.get(&context.identity.me) {
+            dissent::confirm_copy(context, copied).await;
+        }
+        Some(Reply::Digest { digest, next, copied: context.peers.copied.get().map(Box::new) })
     }
 
     /// Stops serving, if the digest that this voter has just given is outvoted.
-    pub fn take_comparison(&self, comparison: Comparison) {
+    pub fn take_comparison(&self, comparison: Comparison, copies: &Copies) {
         let context = &self.shared.context;
         let me = context.identity.me;
         let own = comparison.digests.get(&me).map(|&digest| (comparison.index, digest));
         if own == *self.shared.comparing.given.lock()
-            && let Finding::Outvoted(voters) = comparison.finding(context.identity.shape)
+            && let Finding::Outvoted(voters) = comparison.finding(context.identity.shape, copies)
             && voters.contains(&me)
         {
             dissent::halt(context, comparison, self.servers_of_all_sets());
@@ -82,9 +86,14 @@ impl Voter {
         let context = &self.shared.context;
         let mut suspects: Vec<ServerId> = Vec::new();
         let (mut logged_bytes, mut has_agreed) = (0, false);
+        // The copies that have been borne out in each slice of this pass, and of the last whole one.
+        let (mut borne_out, mut confirmed) = (Copies::new(), Copies::new());
+        let mut is_confirming = false;
         loop {
-            let is_urgent =
-                !suspects.is_empty() || context.peers.is_undecided() || logged_bytes >= BUSY_BYTES;
+            let is_urgent = std::mem::take(&mut is_confirming)
+                || !suspects.is_empty()
+                || context.peers.is_undecided()
+                || logged_bytes >= BUSY_BYTES;
             context.env.sleep(if is_urgent { LEAD_TIME } else { INTERVAL }).await;
             // A slice that has shown a difference is asked for again as it was.
             if suspects.is_empty() {
@@ -93,6 +102,8 @@ impl Voter {
             if !self.is_leader() || context.peers.is_halted() || context.peers.level() < Format::V12
             {
                 suspects.clear();
+                borne_out.clear();
+                confirmed.clear();
                 has_agreed = false;
                 continue;
             }
@@ -100,18 +111,30 @@ impl Voter {
             let is_tied = (tie.is_some() || has_agreed).then_some(tie.is_some());
             let from = self.shared.comparing.from.lock().clone();
             let slice = tie.unwrap_or(Slice { from, least_bytes: GAIN * logged_bytes });
-            let question = Question { index: self.coming_index().await, slice, is_tied };
-            let (comparison, next) = self.gather_digests(&question).await;
-            let dissenters = match comparison.finding(context.identity.shape) {
-                Finding::Outvoted(voters) => voters,
-                Finding::Nothing if is_tied != Some(true) => continue,
-                Finding::Nothing | Finding::Undecided => {
+            let index = self.coming_index().await;
+            let question =
+                Question { index, slice, is_tied, confirmed: std::mem::take(&mut confirmed) };
+            let (comparison, copies, next) = self.gather_digests(&question).await;
+            let is_conclusive = comparison.is_conclusive(context.identity.shape, &copies);
+            let stays_tied = is_tied == Some(true) && !is_conclusive;
+            let dissenters = match comparison.finding(context.identity.shape, &copies) {
+                Finding::Outvoted(voters) if !voters.is_empty() || !stays_tied => voters,
+                Finding::Nothing if !stays_tied => continue,
+                _ => {
                     context.peers.tie.set(Some(question.slice));
                     context.peers.show_undecided(&self.servers_of_all_sets());
                     continue;
                 }
             };
             if dissenters.is_empty() {
+                if question.slice.from.is_empty() {
+                    borne_out.clone_from(&copies);
+                }
+                borne_out.retain(|voter, copy| is_conclusive && copies.get(voter) == Some(copy));
+                if next.is_empty() {
+                    confirmed = std::mem::take(&mut borne_out);
+                }
+                is_confirming = is_conclusive && !copies.is_empty();
                 context.counters.compared_indexes.inc_by(next.is_empty().into());
                 *self.shared.comparing.from.lock() = next;
                 context.peers.tie.set(None);
@@ -121,7 +144,8 @@ impl Voter {
             // Once this voter has halted it can tell nobody, so it comes last.
             suspects.sort_by_key(|&voter| voter == context.identity.me);
             for &voter in suspects.iter().filter(|voter| dissenters.contains(voter)) {
-                context.peers.notify(voter, Notice::Outvoted(comparison.clone()));
+                let evidence = Box::new((comparison.clone(), copies.clone()));
+                context.peers.notify(voter, Notice::Outvoted(evidence));
             }
             suspects = dissenters;
         }
@@ -134,7 +158,7 @@ impl Voter {
     }
 
     /// Also returns where the next slice begins.
-    async fn gather_digests(&self, question: &Question) -> (Comparison, Vec<u8>) {
+    async fn gather_digests(&self, question: &Question) -> (Comparison, Copies, Vec<u8>) {
         let context = &self.shared.context;
         let (index, mut from) = (question.index, question.slice.from.clone());
         let ask = |voter| {
@@ -143,12 +167,14 @@ impl Voter {
         };
         let replies = join_all(context.identity.servers().map(ask)).await;
         let mut comparison = Comparison { index, digests: Default::default() };
+        let mut copies = Copies::new();
         for (voter, reply) in context.identity.servers().zip(replies) {
-            if let Some(Reply::Digest { digest, next }) = reply {
+            if let Some(Reply::Digest { digest, next, copied }) = reply {
+                copies.extend(copied.map(|copied| (voter, *copied)));
                 comparison.digests.insert(voter, digest);
                 from = next;
             }
         }
-        (comparison, from)
+        (comparison, copies, from)
     }
 }

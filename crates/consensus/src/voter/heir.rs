@@ -14,8 +14,10 @@ use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::snapshot::Offer;
 use shardwright_core::state::machine::{Committed, Machine};
+use shardwright_core::voting::comparison::Copied;
 use shardwright_env::Lane;
 use shardwright_runtime::context::{Context, on_disk};
+use shardwright_runtime::dissent;
 use shardwright_runtime::rpc::message::{Bequest, Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
 use shardwright_runtime::stop::Stop;
@@ -242,7 +244,7 @@ impl Follower<'_> {
             match Pass::new(self, &staged, source, false).run(least, None, || ()).await {
                 Ok(meta) => match self.ask(source, &meta, TIMEOUT * 4).await {
                     Some(Bequest::CopyFirst(later)) => least = later,
-                    _ => break Ok(()),
+                    _ => break Ok(Copied { source, index: meta.applied }),
                 },
                 Err(failure) => break Err(failure),
             }
@@ -250,7 +252,10 @@ impl Follower<'_> {
         self.heir.copying.set(None);
         let index = self.index.clone();
         match outcome {
-            Ok(()) => env.blocking(move || staged.install()).await?,
+            Ok(copied) => {
+                dissent::note_copy(&self.heir.context, copied).await?;
+                env.blocking(move || staged.install()).await?;
+            }
             Err(Failure::NoRoom { .. }) => return Err(Stop::Full),
             Err(Failure::Corrupt) => {
                 drop(staged);

@@ -3,6 +3,9 @@
 //! Equal logs do not prove equal states: a bug or a flipped bit can make one voter apply an entry
 //! differently. Only a majority with equal digests goes on. While absent voters could still make one,
 //! all wait for them.
+//!
+//! A copy of an index has its source's errors. So the two are one witness, until the copy has been
+//! compared whole.
 
 use std::collections::BTreeMap;
 
@@ -24,6 +27,18 @@ pub struct Slice {
     pub least_bytes: u64,
 }
 
+/// Where a voter's index has come from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Copied {
+    /// The voter that gave it.
+    pub source: ServerId,
+    /// The last Raft entry that it had then.
+    pub index: u64,
+}
+
+/// The voters whose indexes are copies that have yet to be compared whole.
+pub type Copies = BTreeMap<ServerId, Copied>;
+
 /// What the leader asks each voter to hash.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Question {
@@ -33,6 +48,8 @@ pub struct Question {
     pub slice: Slice,
     /// Whether the voters are tied. A leader that has yet to learn either says nothing.
     pub is_tied: Option<bool>,
+    /// The copies that have just been compared whole.
+    pub confirmed: Copies,
 }
 
 /// What the voters have answered about the same slice of their states.
@@ -57,21 +74,48 @@ pub enum Finding {
 
 impl Comparison {
     /// Counts the digests.
-    pub fn finding(&self, shape: Shape) -> Finding {
+    pub fn finding(&self, shape: Shape, copies: &Copies) -> Finding {
         let groups = self.digests.values().sorted().dedup_with_count();
         let Some((most, commonest)) = groups.max() else { return Finding::Nothing };
-        let silent = shape.servers().saturating_sub(self.digests.len());
-        if most >= shape.threshold() {
+        let silent = self.silent(shape);
+        if most == self.digests.len() {
+            if most >= shape.threshold() { Finding::Outvoted(Vec::new()) } else { Finding::Nothing }
+        } else if self.bears_out(commonest, shape, copies) {
             let others = self.digests.iter().filter(|&(_, digest)| digest != commonest);
             Finding::Outvoted(others.map(|(&voter, _)| voter).collect())
-        } else if most == self.digests.len() {
-            Finding::Nothing
-        } else if most + silent >= shape.threshold() {
+        } else if silent > 0 && most + silent >= shape.threshold() {
             Finding::Undecided
         } else {
             Finding::Outvoted(self.digests.keys().copied().collect())
         }
     }
+
+    /// Whether all who answered agree, and would outvote the silent voters.
+    pub fn is_conclusive(&self, shape: Shape, copies: &Copies) -> bool {
+        self.digests.values().all_equal_value().is_ok_and(|it| self.bears_out(it, shape, copies))
+    }
+
+    /// Whether this digest has a majority both of the voters and of the witnesses. One that is on both
+    /// sides counts for the digest, since that difference arose after the copying.
+    fn bears_out(&self, digest: &Digest, shape: Shape, copies: &Copies) -> bool {
+        let alike = || self.digests.keys().filter(|voter| self.digests[voter] == *digest);
+        let witness = |&voter: &ServerId| witness(copies, voter);
+        let all = self.digests.keys().map(witness).unique().count() + self.silent(shape);
+        alike().count() >= shape.threshold() && 2 * alike().map(witness).unique().count() > all
+    }
+
+    fn silent(&self, shape: Shape) -> usize {
+        shape.servers().saturating_sub(self.digests.len())
+    }
+}
+
+/// The voter that computed this one's state.
+fn witness(copies: &Copies, voter: ServerId) -> ServerId {
+    let earlier = |copy: &&Copied| copies.get(&copy.source).filter(|it| it.index <= copy.index);
+    let chain = std::iter::successors(copies.get(&voter), earlier);
+    // Voters that have copied each other at one index form a cycle, which its first member stands for.
+    let sources = Vec::from_iter(chain.take(2 * copies.len()).map(|copy| copy.source));
+    *sources.iter().skip(copies.len()).min().or(sources.last()).unwrap_or(&voter)
 }
 
 #[cfg(test)]
@@ -79,16 +123,71 @@ mod tests {
     use super::*;
 
     /// Each letter is a voter's digest, and a dash is silence.
-    fn finding(answers: &str) -> Finding {
+    fn comparison(answers: &str) -> Comparison {
         let answered = (0..).zip(answers.bytes()).filter(|&(_, letter)| letter != b'-');
         let digests = answered.map(|(id, letter)| (ServerId(id), [letter; 32])).collect();
-        Comparison { index: 1, digests }.finding(Shape::new(5).unwrap())
+        Comparison { index: 1, digests }
+    }
+
+    fn finding(answers: &str) -> Finding {
+        after_copying(&[], answers)
+    }
+
+    /// Each pair is a voter and its source, in the order of the copying.
+    fn copies(pairs: &[(u16, u16)]) -> Copies {
+        let copy = |(&(to, from), index)| (ServerId(to), Copied { source: ServerId(from), index });
+        pairs.iter().zip(1..).map(copy).collect()
+    }
+
+    fn after_copying(pairs: &[(u16, u16)], answers: &str) -> Finding {
+        comparison(answers).finding(Shape::new(answers.len()).unwrap(), &copies(pairs))
+    }
+
+    fn outvoted(ids: &[u16]) -> Finding {
+        Finding::Outvoted(ids.iter().map(|&id| ServerId(id)).collect())
+    }
+
+    #[test]
+    fn a_copy_and_its_source_are_one_witness() {
+        assert_eq!(after_copying(&[(2, 0)], "aba"), outvoted(&[0, 1, 2]));
+        assert_eq!(after_copying(&[(2, 0)], "abb"), outvoted(&[0]));
+        assert_eq!(after_copying(&[(2, 0)], "a-a"), outvoted(&[]));
+        assert_eq!(after_copying(&[(2, 0), (0, 2)], "aba"), outvoted(&[0, 1, 2]));
+        assert_eq!(after_copying(&[(2, 0), (0, 1)], "bba"), outvoted(&[0, 1, 2]));
+        assert_eq!(after_copying(&[(1, 0)], "aaaab"), outvoted(&[4]));
+        assert_eq!(after_copying(&[(1, 0), (2, 1)], "aaab-"), Finding::Undecided);
+        // After a recovery, and after a move from three voters.
+        assert_eq!(after_copying(&[(1, 0), (2, 0)], "aab"), outvoted(&[2]));
+        let moved = [(0, 7), (1, 8), (2, 9), (3, 7), (4, 8)];
+        assert_eq!(after_copying(&moved, "baaba"), outvoted(&[0, 3]));
+    }
+
+    #[test]
+    fn a_copy_is_not_confirmed_by_its_source_while_another_witness_is_silent() {
+        let is_conclusive =
+            |answers| comparison(answers).is_conclusive(Shape::new(3).unwrap(), &copies(&[(2, 0)]));
+        assert_eq!(["aaa", "-aa", "a-a", "aab"].map(is_conclusive), [true, true, false, false]);
+    }
+
+    #[test]
+    fn no_two_copies_let_one_voters_error_outvote_a_sound_voter() {
+        for size in [3, 5] {
+            let pairs = || (0..size).cartesian_product(0..size).filter(|(to, from)| to != from);
+            for (first, second) in pairs().cartesian_product(pairs()) {
+                let mut states = vec!['a'; size.into()];
+                states[0] = 'b';
+                for (to, from) in [first, second] {
+                    states[usize::from(to)] = states[usize::from(from)];
+                }
+                let sound = Vec::from_iter((0..size).filter(|&it| states[usize::from(it)] == 'a'));
+                let found = after_copying(&[first, second], &String::from_iter(states));
+                assert!(sound.is_empty() || found != outvoted(&sound), "{first:?}, {second:?}");
+            }
+        }
     }
 
     #[test]
     fn only_a_majority_outvotes_and_the_silent_are_awaited() {
-        let outvoted =
-            |ids: &[u16]| Finding::Outvoted(ids.iter().map(|&id| ServerId(id)).collect());
         assert_eq!(finding("aa-aa"), outvoted(&[]));
         assert_eq!(finding("abaab"), outvoted(&[1, 4]));
         assert_eq!(finding("aabbc"), outvoted(&[0, 1, 2, 3, 4]));

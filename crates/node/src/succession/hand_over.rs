@@ -2,6 +2,9 @@
 //!
 //! Nothing is served from the hand-over until the heirs have elected a leader. So it waits until every
 //! one of them keeps up. That only keeps the pause short: safety does not rest on it.
+//!
+//! It also waits while the voters' states differ. The heirs would know nothing of that, and would free
+//! the shares of writes that only a stopped voter has.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,6 +14,7 @@ use shardwright_consensus::voter::Voter;
 use shardwright_core::model::record::Record;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::divergence;
 use shardwright_runtime::rpc::message::{Reply, Request};
 
 const INTERVAL: Duration = Duration::from_millis(500);
@@ -32,7 +36,9 @@ pub(super) async fn run(context: Arc<Context>, voter: Arc<Voter>) {
         };
         let answers = join_all(peers.span(heir).servers().map(is_ready));
         let answers = env.timeout(MOST_LAG + 3 * peers.round_trip(), answers).await;
-        if answers.is_some_and(|answers| !answers.contains(&false)) {
+        if answers.is_some_and(|answers| !answers.contains(&false))
+            && !divergence::is_known(&context)
+        {
             voter.propose_once(Record::HandOver(voting.named_at));
         }
     }

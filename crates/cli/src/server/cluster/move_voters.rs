@@ -45,6 +45,9 @@ pub async fn run(Args { to_set: set, shrink, no_wait, connect }: Args) -> Result
     );
     let moved = connect.client()?.move_voters(set).await.map_err(write_failed);
     moved.with_context(|| format!("cannot move the voters to set {set}"))?;
+    if let Some(problem) = before.problem.as_ref().filter(|_| set != before.voting_set) {
+        say!("The move may have to wait until this is put right: {problem}");
+    }
     if no_wait && set != before.voting_set {
         say!("Set {set} is preparing to vote. Run this again without --no-wait, to finish.");
         return Ok(());
@@ -90,7 +93,11 @@ async fn follow(set: u16, look: impl AsyncFn() -> Result<Status>) -> Result<Stat
                 .find(|it| it.state == NodeState::Down || it.full || it.waits_for_room.is_some());
             let problem =
                 status.sets.iter().find(|it| it.id == set).and_then(|it| it.problem.clone());
-            let why = problem.or(unready.map(|it| format!("server {} is down or full", it.id)));
+            let why = status
+                .problem
+                .clone()
+                .or(problem)
+                .or(unready.map(|it| format!("server {} is down or full", it.id)));
             bar.set_message(why.map(|why| format!("(held up: {why})")).unwrap_or_default());
         }
         ensure!(

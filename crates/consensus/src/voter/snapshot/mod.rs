@@ -27,7 +27,9 @@ use shardwright_core::model::index::Staged;
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::snapshot::{self, Offer};
+use shardwright_core::voting::comparison;
 use shardwright_env::Moment;
+use shardwright_runtime::dissent;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::Base;
 use tokio::sync::oneshot;
@@ -79,6 +81,8 @@ pub(super) async fn run(shared: Arc<Shared>, reads: Arc<Reads>) -> Result<(), St
             continue;
         };
         let Copied { source, meta, staged } = &copied;
+        let origin = comparison::Copied { source: *source, index: meta.applied };
+        dissent::note_copy(&shared.context, origin).await?;
         let (source, history, staged) = (*source, meta.lineage.clone(), staged.clone());
         // The next pass waits for Raft's decision, so that a declined snapshot's tables are free
         // for it to reuse.

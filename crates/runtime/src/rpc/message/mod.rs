@@ -39,7 +39,7 @@ use shardwright_core::recovery::continuity::{Greeting, Origin};
 use shardwright_core::recovery::loss::LostPack;
 use shardwright_core::recovery::snapshot::Summary;
 use shardwright_core::recovery::{Run, Stage, restart};
-use shardwright_core::voting::comparison::{Comparison, Digest, Question};
+use shardwright_core::voting::comparison::{Comparison, Copied, Copies, Digest, Question};
 use shardwright_core::voting::disk_budget::IndexRoom;
 use shardwright_core::voting::poll::Standing;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
@@ -267,7 +267,7 @@ pub enum Notice {
     /// That answer. Unlike a reply, it is dropped after a break in contact, as Raft's messages are.
     Polled(u64, Standing),
     /// The receiver's state has differed from the others' in two comparisons, of which this is the second.
-    Outvoted(Comparison),
+    Outvoted(Box<(Comparison, Copies)>),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
@@ -599,6 +599,7 @@ pub enum Reply {
     Digest {
         digest: Digest,
         next: Vec<u8>,
+        copied: Option<Box<Copied>>,
     },
 }
 

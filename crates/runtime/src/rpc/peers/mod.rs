@@ -53,7 +53,7 @@ use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::{Run, Stage};
-use shardwright_core::voting::comparison::Slice;
+use shardwright_core::voting::comparison::{Copied, Slice};
 use shardwright_env::{Env, Frame, Lane, LinkQueue, Moment, Network, Rank};
 
 use self::calls::Calls;
@@ -150,6 +150,8 @@ pub struct Peers {
     agreed_index: Mutex<u64>,
     /// The slice over which the voters are tied.
     pub tie: Watch<Option<Slice>>,
+    /// Where this server's index has come from, until it has been compared whole.
+    pub copied: Watch<Option<Copied>>,
     is_shut_down: AtomicBool,
     generation: AtomicU32,
     /// A later generation that a peer has told this server of.
@@ -219,6 +221,7 @@ impl Peers {
             undecided_at: Mutex::default(),
             dispute: Watch::new(Default::default()),
             agreed_index: Mutex::default(),
+            copied: Watch::new(None),
             tie: Watch::new(None),
             is_shut_down: AtomicBool::new(false),
             generation: AtomicU32::new(0),
