@@ -10,6 +10,7 @@ pub mod ballast;
 pub mod drive;
 mod error;
 pub mod frame;
+pub mod frozen;
 mod index;
 pub mod note;
 mod os_disk;

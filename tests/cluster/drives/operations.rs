@@ -13,8 +13,8 @@ use shardwright_client::{DriveStatus, Status};
 use super::still::Still;
 use super::{DRIVES, SEGMENT_BYTES, Scene, VICTIM, add, mount, states_of, unmount};
 use crate::harness::{
-    BUCKET, Cluster, DriveFault, Shim, Value, Values, eventually, expect_failure, fails, files,
-    shardwright, succeeds,
+    BUCKET, Cluster, DriveFault, Shim, Value, Values, eventually, fails, files, shardwright,
+    succeeds,
 };
 
 async fn run(scene: &Scene, verb: &str, number: usize) {
@@ -218,18 +218,14 @@ async fn nothing_is_freed_on_an_old_copy_of_a_drive_until_it_is_added() {
     still.cluster.start(&[0]);
     still.with_drives(0, &[Up]).await;
     for key in &keys {
+        assert!(still.cluster.client().get(BUCKET, key).await.unwrap().is_some());
         still.cluster.client().delete(BUCKET, key).await.unwrap();
     }
     still.cluster.until(0, "the packs to die", |status| status.sets[0].packs == 0).await;
     // A current drive frees them in less time.
     tokio::time::sleep(Duration::from_secs(8)).await;
     assert!(segments.iter().all(|segment| segment.exists()), "a segment has been deleted");
-    let is_unchanged = (files::contents(&drive) == before).then_some(());
-    expect_failure(
-        "old-copy-of-drive-is-written",
-        "changed",
-        is_unchanged.context("files changed"),
-    );
+    assert!(files::contents(&drive) == before, "files have changed");
 
     add(&still.cluster, 0, 0).await;
     still.cluster.until(0, "the drive to be freed", |status| !is_filled(status)).await;

@@ -14,6 +14,7 @@ use shardwright_core::policy::room::Limit;
 use shardwright_env::{Disk, Env, Moment};
 use shardwright_runtime::watch::Watch;
 use shardwright_store::ShareStore;
+use shardwright_store::frozen::FrozenDisk;
 use tokio::sync::Semaphore;
 
 use super::queue::Queue;
@@ -39,6 +40,8 @@ pub(super) enum Call {
 pub(super) struct Opened {
     pub(super) disk: Arc<dyn Disk>,
     pub(super) shares: ShareStore,
+    /// The store's view of a drive that was opened as an old copy.
+    pub(super) frozen: Option<Arc<FrozenDisk>>,
 }
 
 pub(super) struct Drive {
@@ -126,6 +129,13 @@ impl Drive {
 
     pub(super) fn is_outdated(&self) -> bool {
         self.is_outdated.load(Ordering::Relaxed)
+    }
+
+    /// Makes an old copy the current drive. It may wait for the drive.
+    pub(super) fn thaw(&self) -> std::io::Result<()> {
+        self.opened.iter().flat_map(|opened| &opened.frozen).try_for_each(|disk| disk.thaw())?;
+        self.is_outdated.store(false, Ordering::Relaxed);
+        Ok(())
     }
 
     /// Whether it has no share that the store knows of, not even a quarantined one.
@@ -238,7 +248,7 @@ impl Drop for Drive {
     fn drop(&mut self) {
         let opened = self.opened.take();
         self.env.spawn_blocking(Box::new(move || {
-            if let Some(Opened { disk, shares }) = opened {
+            if let Some(Opened { disk, shares, .. }) = opened {
                 drop(shares);
                 disk.save_unsaved_files();
             }

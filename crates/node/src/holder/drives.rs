@@ -267,7 +267,7 @@ async fn use_drive(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Result<(
 
 async fn open_and_run(bay: &Bay<'_>, disk: Arc<dyn Disk>, label: Label) -> Result<(), String> {
     let (holder, path) = (bay.holder, bay.path);
-    let disk = bay.test(disk).await?;
+    let disk = bay.test(disk, label.id).await?;
     holder.mounts.set(path, State::Opening);
     let drive = bay.open(disk, label).await?;
     holder.shares.attach(&drive);
@@ -318,7 +318,7 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
             }
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
             if drive.is_outdated() && drives.renew(drive.disk(), drive.id) {
-                drive.is_outdated.store(false, Ordering::Relaxed);
+                drive.thaw().map_err(|error| error.to_string())?;
             }
             measure_drive(&context, drive).map_err(explain)
         };

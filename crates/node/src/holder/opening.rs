@@ -8,6 +8,7 @@ use shardwright_env::Disk;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::surroundings::Drives;
 use shardwright_store::drive::{self as label, Label};
+use shardwright_store::frozen::FrozenDisk;
 use shardwright_store::{ShareOptions, ShareStore, StoreError};
 use tokio::sync::Semaphore;
 
@@ -53,10 +54,13 @@ impl<'a> Bay<'a> {
         self.probe(mount).await
     }
 
-    /// Gives the disk back if it can be written to.
-    pub(super) async fn test(&self, disk: Arc<dyn Disk>) -> Result<Arc<dyn Disk>, String> {
-        let owner = self.holder.context.identity.owner();
-        let test = move |_: &dyn Fn()| label::test_write(&*disk, owner).map(|()| disk);
+    /// Gives the disk back if it can be written to, or is an old copy, which is only read.
+    pub(super) async fn test(&self, disk: Arc<dyn Disk>, id: u64) -> Result<Arc<dyn Disk>, String> {
+        let (owner, drives) = (self.holder.context.identity.owner(), self.drives.clone());
+        let test = move |_: &dyn Fn()| match drives.is_outdated(&*disk, id) {
+            true => Ok(disk),
+            false => label::test_write(&*disk, owner).map(|()| disk),
+        };
         self.probe(move |step| test(step).map_err(|error| error.to_string())).await
     }
 
@@ -69,18 +73,22 @@ impl<'a> Bay<'a> {
         let drives = self.drives.clone();
         let open = move |step: &dyn Fn()| {
             let owner = context.identity.owner();
-            label::refuse_alias(&*disk, &*context.disk, context.env.random())?;
+            let frozen =
+                drives.is_outdated(&*disk, label.id).then(|| FrozenDisk::new(disk.clone()));
+            let view = frozen.clone().map_or(disk.clone(), |frozen| frozen);
+            label::refuse_alias(&*view, &*context.disk, context.env.random())?;
             let sizes = context.settings.share_options(measure(&context, &*disk, 0)?.total_bytes);
             let options =
                 ShareOptions { open_files: OPEN_FILES, drive_id: Some(label.id), ..sizes };
             let run = context.env.random();
-            let shares = ShareStore::open_in_steps(disk.clone(), owner, run, options, step)?;
-            let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares });
+            let shares = ShareStore::open_in_steps(view, owner, run, options, step)?;
+            let is_outdated = frozen.is_some() || !drives.renew(&*disk, label.id);
+            let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares, frozen });
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
             // `drive remove` changes the list and then tries the lock, so this looks in the other order.
             drives.reload();
             drive.is_unlisted.store(!drives.paths().contains(&path), Ordering::Relaxed);
-            drive.is_outdated.store(!drives.renew(drive.disk(), label.id), Ordering::Relaxed);
+            drive.is_outdated.store(is_outdated, Ordering::Relaxed);
             measure_drive(&context, &drive)?;
             Ok(drive)
         };
