@@ -11,11 +11,20 @@ Within seconds the servers had deleted every volume that was written since the c
 **Fix.** A drive has a note, `history`, which is written before shares are, whenever the leader has changed or a second has passed. Nothing on the drive is pruned until the server has seen a committed state that continues the note.
 If the current state does not, the drive is still used, but stays unpruned, and `status` says why. A history that an operator has given up, by a recovery or by choosing a side, does not count.
 
-We did not halt the voters. A wrong verdict now costs only space.
+At first the old history was still served beside such shares, as a model that gathered the journal's admissions pointed out: newer keys got 404, and writes were acknowledged and then lost.
+Now a server takes no request until its stores have been judged, and answers 503 while one of them has a stamp that the history lacks. Only `status` and `cluster reopen` pass.
 
-**What is left.** This only limits the harm of more than F failures. The old history still serves, and what it acknowledges is lost when the right directories return.
+| way | verdict |
+|---|---|
+| The voters halt, or a whole set refuses, at one server's word. | One stray disk would stop the cluster, even after `cluster reopen` had given that history up. |
+| A server that refuses also fails its health check. | Tried. Clients ask for health before a write, and `cluster up` waits for it, so nobody could reopen the set. |
+| Each server goes by its own stores. | Chosen. Every store that has had a share keeps its mark current, so nearly all servers know. |
+
+A server that was away during `cluster reopen` needs the command again. The test is `servers_with_newer_shares_serve_an_old_history_only_at_an_operators_word`.
+
+**What is left.** This only limits the harm of more than F failures. A server with no newer stamp still serves the old history, and what it acknowledges is lost when the right directories return.
 `shares/` has [a note of its own](bug-restored-around-shares.md). A backup that is newer than a drive's note goes unnoticed, which puts the last second of that drive's writes at risk.
-If no newer share is in sight, no fix is possible: every server is as it would be after a power cut at the time of the copy. Where some are, the voters could wait instead, but any one server could then stop the cluster with its shares.
+If no newer share is in sight, no fix is possible: every server is as it would be after a power cut at the time of the copy.
 `voters_that_are_all_on_old_directories_deny_no_newer_key` is expected to fail.
 
 **Cost.** A new note on each drive; a drive that has none is trusted. Two syncs a second on a drive that is being written to. After a start, a drive is pruned only once its server has seen a state that continues the note, and its index is walked twice.

@@ -59,9 +59,7 @@ async fn on_old_directories() -> (Cluster, Values) {
 async fn run_and_go_back(cluster: &mut Cluster, tells: fn(&Status) -> bool) -> Status {
     // A session's id is an index. So the old history takes the real one's shares for orphans only
     // once it has gone beyond their sessions, and has closed its own with those ids.
-    for _ in 0..64 {
-        Values::write(&cluster.client(), [KIB]).await;
-    }
+    cluster.lengthen_history(64).await;
     restart(cluster, |_, _| {}).await;
     let has_decided = |status: &Status| status.settled || tells(status);
     let status = cluster.until(0, "a verdict", has_decided).await;
@@ -145,9 +143,7 @@ async fn shares_that_a_backup_lacks_are_freed_once_their_set_is_reopened() {
     cluster.until(0, "the problem", tells).await;
     cluster.reopen(0).await;
     // The orphans are dropped when the history has gone beyond their sessions, and closed those.
-    for _ in 0..64 {
-        Values::write(&cluster.client(), [KIB]).await;
-    }
+    cluster.lengthen_history(64).await;
     restart(&mut cluster, |_, _| {}).await;
     assert_eq!(cluster.settled().await.sets[0].problem, None);
 }
@@ -176,9 +172,34 @@ async fn a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_sta
 }
 
 #[tokio::test]
+async fn servers_with_newer_shares_serve_an_old_history_only_at_an_operators_word() {
+    let (mut cluster, values) = on_old_directories().await;
+    let (all, key) = (cluster.all(), values.keys().next().unwrap());
+    cluster.kill(&all);
+    cluster.start(&all);
+    for id in all {
+        eventually("a refusal", async || {
+            let read = cluster.at(id).get(BUCKET, key).await.unwrap_err();
+            let write = cluster.at(id).put(BUCKET, "new", "").await.unwrap_err();
+            for error in [read, write] {
+                anyhow::ensure!(error.to_string().contains("the cluster lacks"), error);
+            }
+            Ok(())
+        })
+        .await;
+    }
+    cluster.reopen(0).await;
+    cluster.serving().await;
+    Values::write(&cluster.client(), [KIB]).await.check(&cluster.client()).await;
+}
+
+#[tokio::test]
 async fn voters_that_are_all_on_old_directories_deny_no_newer_key() {
-    let (cluster, values) = on_old_directories().await;
-    let verdict = match cluster.at(0).get(BUCKET, values.keys().next().unwrap()).await {
+    let mut cluster = Cluster::new(3).await;
+    restart(&mut cluster, Cluster::back_up).await;
+    cluster.client().put(BUCKET, "key", "value").await.unwrap();
+    restart(&mut cluster, Cluster::restore).await;
+    let verdict = match cluster.client().get(BUCKET, "key").await {
         Ok(None) => Err(anyhow::anyhow!("the key is denied")),
         _ => Ok(()),
     };

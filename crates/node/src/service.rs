@@ -39,8 +39,20 @@ const TOO_FEW_FRAGMENTS: &str = "the value exists, but too few of its fragments 
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
-    /// Does `work` on the running server, or says why it was not done in time.
+    /// Does `work` on the running server, unless that knows the history to be an old one.
     async fn serve<T, F>(&self, work: impl FnOnce(Arc<Server>) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.serve_any_history(async |server| {
+            server.holder.check_history(&server.order).await?;
+            work(server).await
+        })
+        .await
+    }
+
+    /// Does `work` on the running server, or says why it was not done in time.
+    async fn serve_any_history<T, F>(&self, work: impl FnOnce(Arc<Server>) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
@@ -55,7 +67,11 @@ impl Node {
 
     /// Commits an administrator's action, and brings this server's catalog up to date with it.
     async fn commit_and_catch_up(&self, action: Action) -> Result<Position> {
-        self.serve(async |server| {
+        let reopens = |change: &Change| matches!(change.plain(), Change::Reopen { .. });
+        self.serve_any_history(async |server| {
+            if !matches!(&action, Action::Change(_, change) if reopens(change)) {
+                server.holder.check_history(&server.order).await?;
+            }
             let position = server.gateway.administer(action).await?;
             self.keyring_cache.adopt(&server.order.current().await.catalog.keyring);
             Ok(position)
@@ -167,11 +183,11 @@ impl Service for Node {
     }
 
     async fn current_keyring(&self) -> Result<Arc<Keyring>> {
-        self.serve(async |_| Ok(self.keyring_cache.current().await)).await
+        self.serve_any_history(async |_| Ok(self.keyring_cache.current().await)).await
     }
 
     async fn keyring_at(&self, position: Position) -> Result<Arc<Keyring>> {
-        self.serve(async |server| {
+        self.serve_any_history(async |server| {
             let mut set_view = server.order.set_view();
             if set_view.position < position {
                 set_view = server.order.current().await;

@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use super::still::Still;
 use super::{DRIVES, SERVERS, Scene, VICTIM, formatted, mount, states_of, unmount};
-use crate::harness::{BUCKET, KIB, MIB, Shim, Values, eventually, files, succeeds};
+use crate::harness::{BUCKET, KIB, MIB, Shim, eventually, files, succeeds};
 
 fn swap(one: &Path, other: &Path) {
     let [one_away, other_away] = [one, other].map(unmount);
@@ -162,9 +162,7 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
     // settles, only once it has gone beyond their sessions, and has closed its own with those ids.
     let mut patience = Duration::from_secs(10);
     let problem = loop {
-        for _ in 0..64 {
-            Values::write(&still.cluster.client(), [KIB]).await;
-        }
+        still.cluster.lengthen_history(64).await;
         still.cluster.kill(&[0]);
         still.cluster.start(&[0]);
         still.cluster.serving().await;

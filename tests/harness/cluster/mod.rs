@@ -127,6 +127,14 @@ impl Cluster {
         succeeds(reopen.arg(self.site.path(ClusterFile::NAME))).await;
     }
 
+    /// Adds so many entries to the Raft log, by the one request that is taken on an old history too.
+    pub async fn lengthen_history(&self, entries: usize) {
+        for _ in 0..entries {
+            let refusal = self.client().reopen_set(999).await.unwrap_err();
+            assert!(!refusal.is_transient(), "{refusal}");
+        }
+    }
+
     /// Changes settings, from these servers' next start.
     pub fn tune(&self, ids: &[usize], tuning: &[(&str, usize)]) {
         let entries = tuning.iter().map(|&(name, value)| (name.into(), (value as i64).into()));

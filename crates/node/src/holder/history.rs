@@ -8,11 +8,14 @@
 //!
 //! While `shares/` is in doubt the server prunes none of its stores. Nor does it while a peer's is
 //! known to be of another history, since that peer may have heard of the last commits sooner.
+//!
+//! A server with such a store knows that the history is old, so it also serves no clients. It goes by
+//! its own stores alone in that, so that one stray disk cannot stop a cluster.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use shardwright_api::Mark;
+use shardwright_api::{Error, Mark};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::point::{Fate, HistoryPoint};
@@ -31,6 +34,8 @@ const DOUBT_POLL: Duration = Duration::from_millis(20);
 const LACKED: &str = "it has been used in a history that the cluster lacks, so nothing on it is \
     freed; the data directories are probably old ones, so stop all servers and put the right ones \
     back, or else run `shardwright cluster reopen` for its set";
+const REFUSAL: &str = "this server has shares of a history that the cluster lacks, so its answers \
+    would probably be out of date; `shardwright status` says what to do";
 
 /// What holds up the pruning of all of a server's stores.
 #[derive(Default)]
@@ -43,6 +48,10 @@ pub(super) struct Hold {
     has_passed_over: AtomicBool,
     /// The mark of `shares/` has been dealt with up to this Raft index, and no walk is under way.
     idle_at: AtomicU64,
+    /// The stores that were open at the start have been judged, so requests no longer wait for that.
+    lets_serve: AtomicBool,
+    /// How many stores, drives included, have a stamp that the history lacks.
+    lacked_stores: AtomicU64,
 }
 
 impl Hold {
@@ -66,6 +75,43 @@ impl Hold {
         self.is_lifted(flash)
             && !self.has_passed_over.load(Ordering::Relaxed)
             && self.idle_at.load(Ordering::Relaxed) >= index
+    }
+}
+
+impl Holder {
+    /// Waits until this server's stores are known to fit the cluster's history. It fails if one does not.
+    pub(crate) async fn check_history(&self, order: &Order) -> Result<(), Error> {
+        let hold = &self.shares.hold;
+        let is_unjudged = |store: &Store| {
+            let fate = store.shares().history_in_doubt().map(|it| own_verdict(self, order, it));
+            matches!(fate, Some(Fate::Lacked | Fate::Unknown))
+        };
+        while hold.lacked_stores.load(Ordering::Relaxed) == 0 {
+            if hold.lets_serve.load(Ordering::Relaxed) {
+                return Ok(());
+            } else if self.shares.all().into_iter().any(|store| is_unjudged(&store)) {
+                self.env().sleep(DOUBT_POLL).await;
+            } else {
+                hold.lets_serve.store(true, Ordering::Relaxed);
+            }
+        }
+        Err(Error::Unavailable(REFUSAL.into()))
+    }
+}
+
+/// Counts a store as lacked, until that ends or its drive is taken out of use.
+struct Lack<'a>(&'a Hold);
+
+impl Lack<'_> {
+    fn begin(hold: &Hold) -> Lack<'_> {
+        hold.lacked_stores.fetch_add(1, Ordering::Relaxed);
+        Lack(hold)
+    }
+}
+
+impl Drop for Lack<'_> {
+    fn drop(&mut self) {
+        self.0.lacked_stores.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -160,6 +206,7 @@ async fn judge(holder: &Holder, order: &Order, store: &Store, point: HistoryPoin
     };
     let fate = await_fate(holder, order, store, point).await;
     if fate == Fate::Lacked {
+        let lack = Lack::begin(&holder.shares.hold);
         match store {
             Store::Flash(_) => {
                 tracing::error!(event = "shares_of_other_history", "shares/: {LACKED}")
@@ -177,6 +224,7 @@ async fn judge(holder: &Holder, order: &Order, store: &Store, point: HistoryPoin
         while own_verdict(holder, order, point) != Fate::GivenUp && reopened_at() == before {
             holder.env().tick(IDLE_POLL).await;
         }
+        drop(lack);
         report(false);
     }
     let successor = HistoryPoint::of(&order.set_view().lineage());

@@ -6,14 +6,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_api::{Change, Error, Service};
 use shardwright_env::MemoryDisk;
 use shardwright_node::Settings;
 
 use super::lasting::run_on_sizes;
 use super::late_mounts::assert_reads;
 use super::old_disks::write;
-use crate::check;
 use crate::cluster::{Cluster, End};
+use crate::{check, operator};
 
 /// Restarts all servers on these directories, with the segments that they have now and no marks of
 /// their history. Returns the directories that they had.
@@ -45,8 +46,18 @@ async fn keeps_the_newer_shares(cluster: Arc<Cluster>) {
     }
     cluster.oracle.lock().is_forked = true;
     let right = swap(&cluster, backups);
+    // A server that has noticed takes no writes. One that has not must still free nothing.
+    cluster.sleep(Duration::from_secs(30)).await;
+    let has_noticed = |&id: &usize| cluster.own_status(id).is_some_and(|it| it.keeps_other_history);
+    let unaware = cluster.ids().find(|id| !has_noticed(id));
     for _ in 0..20 {
-        write(&cluster, 0, "meanwhile").await;
+        if let Some(id) = unaware {
+            write(&cluster, id, "meanwhile").await;
+        } else {
+            let node = cluster.process(0).expect("it runs").1;
+            let refused = node.change(operator::author(), Change::Reopen { set: 999 }).await;
+            assert!(matches!(refused, Err(Error::Refused(_))), "it is not ordered: {refused:?}");
+        }
     }
     cluster.sleep(Duration::from_secs(30)).await;
     swap(&cluster, right);
