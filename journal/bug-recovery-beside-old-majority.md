@@ -12,3 +12,4 @@ Asking for `--fenced` always would be simpler. But it would break the scripts of
 **Cost.** Up to 5 s, if a voter does not answer.
 
 **Test.** `a_recovery_refuses_while_an_old_majority_serves_and_asks_if_one_may`.
+Its last check is expected to fail: voters that were only frozen acknowledge a write after `--fenced`.

@@ -11,3 +11,4 @@
 **Cost.** A `stat` four times a second. A server whose label is replaced by a copy is `recovering` for about half a second.
 
 **Test.** `new_values_avoid_the_originals_of_shares_that_were_moved_while_their_servers_ran`.
+`new_values_avoid_the_originals_of_shares_that_were_moved_just_before_a_crash` is expected to fail. It also checks that the values are readable again once the originals are back.

@@ -2,14 +2,15 @@
 
 use std::cell::RefCell;
 
-use anyhow::{bail, ensure};
+use anyhow::{anyhow, bail, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use shardwright_client::{Error, NodeStatus, Status};
+use shardwright_client::{ClusterFile, Error, NodeStatus, Status};
 
 use crate::faults::allow_open_files;
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, RAFT_LOG, Shim, Value, Values, eventually, files, long_key, refusal,
+    BUCKET, Cluster, KIB, MIB, RAFT_LOG, Shim, Value, Values, eventually, expect_failure, files,
+    long_key, refusal, run, shardwright, succeeds,
 };
 
 const DISK_BYTES: usize = 32 * MIB;
@@ -105,6 +106,33 @@ async fn keys_whose_values_go_to_another_set_are_refused_in_time() {
     let (mut cluster, _shim) = Shim::open(cluster, &[], Some(DISK_BYTES)).await;
     let values = fill_with_keys(&mut cluster, 4, 10).await;
     values.check(&cluster.client()).await;
+    recover_by_deletes(&mut cluster, values).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_of_full_voters_ends_once_their_old_indexes_are_moved_as_the_status_says() {
+    let (mut cluster, shim) = Shim::small_disks(3, DISK_BYTES).await;
+    let mut values = Values::default();
+    let keys = (0..DISK_BYTES / 2 / KEY_BYTES).map(|_| (long_key(KEY_BYTES), 0));
+    values.overwrite(&cluster.client(), keys).await;
+    cluster.settled().await;
+    cluster.kill(&cluster.all());
+    succeeds(shardwright("cluster recover --from 0 --yes --dir").arg(cluster.site.dir())).await;
+    (0..3).for_each(|id| shim.start_server(&mut cluster, id));
+    let file = cluster.site.path(ClusterFile::NAME);
+    let verdict = eventually("a write, or advice", async || {
+        let (_, said, _) = run(shardwright("status --cluster").arg(&file)).await;
+        if said.contains("move its `index.generation-*`") {
+            return Ok(Err(anyhow!("a voter waits for room")));
+        }
+        cluster.at(1).delete(BUCKET, "none").await?;
+        Ok(Ok(()))
+    })
+    .await;
+    expect_failure("no-room-for-a-second-index", "waits for room", verdict);
+
+    (1..3).for_each(|id| files::remove(cluster.data_dir(id).join("index.generation-0")));
+    cluster.serving().await;
     recover_by_deletes(&mut cluster, values).await;
 }
 

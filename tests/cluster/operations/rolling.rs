@@ -5,12 +5,15 @@ use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_client::{ClusterFile, NodeState, NodeStatus};
 use shardwright_core::model::stored::Format;
 
-use crate::harness::{Cluster, KIB, UNCACHED, Values, eventually, fails, files, run, shardwright};
+use crate::harness::{
+    BUCKET, Cluster, KIB, UNCACHED, Values, eventually, expect_failure, fails, files, run,
+    shardwright, succeeds,
+};
 
 const OLD: u8 = Format::BASE.0;
 const NEW: u8 = Format::CURRENT.0;
@@ -135,4 +138,26 @@ async fn each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_faile
     assert!(complaint.contains(&format!("is in format version {NEW}")), "{complaint}");
     assert!(files::contents(cluster.data_dir(0)) == before);
     values.check(&cluster.client()).await;
+}
+
+/// The last release leaves nothing in the machine's memory to show that a disk is current.
+#[tokio::test]
+async fn a_voter_is_upgraded_while_another_is_dead() {
+    let mut cluster = Cluster::formatted(3).await;
+    for id in cluster.all() {
+        cluster.start_with(id, &mut node(&cluster, id, OLD));
+    }
+    cluster.recovered().await;
+    cluster.client().create_bucket(BUCKET).await.unwrap();
+    cluster.kill(&[1, 2]);
+    cluster.site.clear_bookmarks();
+    cluster.start(&[1]);
+    cluster.until(1, "the port to open", |_| true).await;
+    let put = cluster.client_of(&[0, 1]).put(BUCKET, "key", "value").await;
+    let verdict = put.map(drop).context("no write is taken");
+    expect_failure("upgrade-beside-dead-voters-waits", "no write", verdict);
+
+    succeeds(&mut cluster.command("cluster go-on --yes", 1)).await;
+    cluster.serving().await;
+    cluster.client_of(&[0, 1]).put(BUCKET, "key", "value").await.unwrap();
 }

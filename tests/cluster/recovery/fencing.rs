@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::disaster::recover;
-use crate::harness::{Cluster, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, expect_failure, fails, succeeds};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_recovery_refuses_while_an_old_majority_serves_and_asks_if_one_may() {
@@ -31,4 +31,11 @@ async fn a_recovery_refuses_while_an_old_majority_serves_and_asks_if_one_may() {
 
     succeeds(&mut compare(&cluster, "--yes --fenced")).await;
     assert!(plan.exists());
+
+    cluster.resume(&[1, 2]);
+    let verdict = match cluster.client_of(&[1, 2]).put(BUCKET, "key", "value").await {
+        Ok(_) => Err(anyhow::anyhow!("the old voters acknowledge a write")),
+        Err(_) => Ok(()),
+    };
+    expect_failure("recovery-beside-old-majority", "acknowledge a write", verdict);
 }

@@ -11,7 +11,7 @@ use shardwright_client::Status;
 use tokio::time::{sleep, timeout};
 
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
-use crate::harness::{BUCKET, Cluster, KIB, Values, eventually, files};
+use crate::harness::{BUCKET, Cluster, KIB, Values, eventually, expect_failure, files};
 
 /// A directory that is a disk of its own, and is not mounted.
 struct Unmounted {
@@ -182,6 +182,35 @@ async fn new_values_avoid_the_originals_of_shares_that_were_moved_while_their_se
     cluster.start(&all);
     cluster.until(0, "the set to close", is_closed).await;
     assert_refuses_values(&cluster, 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn new_values_avoid_the_originals_of_shares_that_were_moved_just_before_a_crash() {
+    let mut cluster = Cluster::uncached(3).await;
+    cluster.settled().await;
+    let all = cluster.all();
+    cluster.pause(&all);
+    let disks = Vec::from_iter(all.iter().map(|&id| Unmounted::copied(&cluster, id, "shares")));
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.kill(&all);
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&all);
+    cluster.recovered().await;
+    let values = Values::write(&cluster.client(), [100 * KIB]).await;
+    cluster.settled().await;
+
+    cluster.kill(&all);
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&all);
+    cluster.until(0, "the set to close", is_closed).await;
+    let read = cluster.at(0).get(BUCKET, values.keys().next().unwrap()).await;
+    expect_failure("shares-moved-while-running", "hidden", read.map(drop).context("it is hidden"));
+
+    cluster.kill(&all);
+    disks.iter().for_each(Unmounted::toggle);
+    cluster.start(&all);
+    cluster.serving().await;
+    values.check(&cluster.client()).await;
 }
 
 /// The voters beneath the mount points have old states too, in which their labels are the newest.

@@ -3,6 +3,8 @@
 //! Here leaders keep to their quorums. The messages of sound servers may be lost or late throughout a
 //! wide election and throughout a notice. They only arrive within the silence limit.
 
+use std::io::Write as _;
+
 use crate::scenario::{Bounds, Scenario};
 use crate::scenarios::{THREE, holds, sample};
 use crate::search::Step::{self, *};
@@ -104,6 +106,30 @@ fn no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed() {
     holds(lost_acknowledgement());
     // With the election unscripted, there are too many states to search them all.
     forget_an_acknowledgement().sample(100_000).unwrap_or_else(|story| panic!("\n{story}"));
+}
+
+/// For a bug that is still open, as CONTRIBUTING.md describes.
+#[allow(clippy::explicit_write, reason = "unlike `eprintln!`, it is shown although the test passes")]
+fn expect_failure(name: &str, symptom: &str, verdict: Result<(), String>) {
+    let outcome = match verdict {
+        Ok(()) => "UNEXPECTED PASS",
+        Err(story) if story.contains(symptom) => "expected failure",
+        Err(story) => panic!("\n{story}"),
+    };
+    writeln!(std::io::stderr(), "{outcome}, journal/bug-{name}.md").unwrap();
+}
+
+/// They are two of five. The other holders of their write are sound, but late for the canvass.
+#[test]
+fn a_leader_and_a_follower_that_are_resumed_together_unnoticed() {
+    let bounds =
+        Bounds { servers: 5, roll_backs: 0, victims: &[0, 1], candidates: &[4], ..UNNOTICED };
+    let write = [1, 2, 3].map(|follower| Replicate { leader: 0, follower, last: 2 });
+    let votes = [0, 1].map(|voter| RequestVote { candidate: 4, voter });
+    let scenario = Scenario::new(bounds).after([Snapshot(0), Snapshot(1), Write(0)]).after(write);
+    let scenario = scenario.after([Resume(1), Resume(0), Stand(4)]).after(votes);
+    let scenario = scenario.after([EndCanvass(4)]).after([4, 0, 1].map(GiveNotice));
+    expect_failure("voters-resumed-together", "CommittedEntryLost", scenario.check());
 }
 
 #[test]

@@ -45,7 +45,7 @@ pub struct State {
     /// The copy of a disk that the next roll-back will put back.
     copy: Option<Disk>,
     /// The same, with the server's memory.
-    snapshot: Option<Box<Server>>,
+    snapshots: Vec<Server>,
     /// How many more of each event there may be.
     pub writes: u8,
     pub crashes: u8,
@@ -71,7 +71,7 @@ impl State {
             late: Vec::new(),
             inquiries: BTreeSet::new(),
             copy: None,
-            snapshot: None,
+            snapshots: Vec::new(),
             writes: 0,
             crashes: 0,
             roll_backs: 0,
@@ -248,7 +248,7 @@ impl State {
         let machine = self.world.machine(me);
         let may_roll_back = self.roll_backs > 0 && bounds.victims.contains(&me);
         if may_roll_back && bounds.resumes {
-            match &self.snapshot {
+            match self.snapshots.last() {
                 None if bounds.is_prompt && machine.server.leads() => {}
                 None => steps.push(Step::Snapshot(me)),
                 Some(snapshot) if snapshot.me() == me && snapshot.disk != machine.server.disk => {

@@ -91,13 +91,13 @@ impl Unfinished<'_> {
                 machine.damage.is_old = true;
                 self.restart(me);
             }
-            Step::Snapshot(me) => state.snapshot = Some(world.machine(me).server.clone().into()),
+            Step::Snapshot(me) => state.snapshots.push(world.machine(me).server.clone()),
             Step::Resume(me) => {
                 state.roll_backs = state.roll_backs.saturating_sub(1);
                 state.inquiries.retain(|&(inquirer, asker)| inquirer != me && asker != me);
                 let machine = world.machine_mut(me);
                 let later_run = machine.server.run;
-                machine.server = *state.snapshot.take().expect("a snapshot has been taken");
+                machine.server = state.snapshots.pop().expect("a snapshot has been taken");
                 machine.damage.is_old = true;
                 machine.has_been_resumed = self.bounds.is_unnoticed;
                 if !self.bounds.is_unnoticed && resuming::is_noticed(machine.server.servers) {

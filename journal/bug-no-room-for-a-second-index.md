@@ -1,0 +1,19 @@
+# A voter with no room for a second index waits for an operator
+
+**Found by** a model that followed the runbooks on full disks. It is open.
+
+**How it shows.** Three voters' disks were over half full of keys. After `cluster recover --from 0`, the other two had no room to copy the recovered index, so nothing was served. A single such voter that needs a snapshot [stays out in the same way](full-voters.md#what-is-left).
+
+**Cause.** A voter keeps its index until a copy is whole. After a recovery it keeps that for good, as `index.generation-0`.
+
+**What was done.** `status` says which directories to move, or how much room to add, and the voter then goes on by itself.
+
+**Why it stays.** Each way to do without the room risks a loss to end a delay, so none was built:
+
+| way | why not |
+|---|---|
+| Delete the old index. | After a fork, or where the states differ, it alone has acknowledged writes. For a voter that is merely behind, that was [tried and removed](full-voters.md#a-voter-keeps-its-index). |
+| Delete it if the recovered history continues it. | The source's disk is then the only one with any index, until the copy ends. |
+| Let such a voter go on from its own index. | Equal logs do not prove equal rows, and a recovery is the cure for voters that differ. |
+
+**Test.** `a_recovery_of_full_voters_ends_once_their_old_indexes_are_moved_as_the_status_says` is expected to fail, and checks the advice and the remedy.
