@@ -109,7 +109,10 @@ fn no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed() {
 }
 
 /// For a bug that is still open, as CONTRIBUTING.md describes.
-#[allow(clippy::explicit_write, reason = "unlike `eprintln!`, it is shown although the test passes")]
+#[allow(
+    clippy::explicit_write,
+    reason = "unlike `eprintln!`, it is shown although the test passes"
+)]
 fn expect_failure(name: &str, symptom: &str, verdict: Result<(), String>) {
     let outcome = match verdict {
         Ok(()) => "UNEXPECTED PASS",
