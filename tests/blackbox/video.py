@@ -72,7 +72,7 @@ def playing(cluster: Cluster, directory: Path, mb_per_s: float) -> contextlib.Ab
         with ThreadPoolExecutor(ENDING_S // ROUND_S + 2) as pool:
             while not stop.is_set():
                 due = time.monotonic() + ROUND_S
-                times = ("--warmup", 0, "--duration", ROUND_S, "--give-up-after", PATIENCE_S)
+                times = ("--warmup", 0, "--duration", ROUND_S, "--patience", PATIENCE_S)
                 bench = Bench(cluster, f"video-{len(rounds)}", "live", "--rate", mb_per_s, *times)
                 rounds.append(pool.submit(await_end, bench))
                 # One that starts in an outage may give up at once.
