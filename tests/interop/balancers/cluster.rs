@@ -23,6 +23,7 @@ in_each_way!(
     a_server_that_wakes_from_a_pause_undoes_no_later_write,
     playlists_are_taken_after_the_balancers_clock_is_set_back,
     signed_requests_pass_unchanged_over_https,
+    short_writes_over_https_are_stored_though_their_encoder_has_hung_up,
 );
 
 with_each_program!(
@@ -214,10 +215,7 @@ async fn playlists_are_taken_after_the_balancers_clock_is_set_back(way: Way) {
 async fn signed_requests_pass_unchanged_over_https(way: Way) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
     assert!(fails(&mut up.command("cluster balancer nginx")).await.contains("--cert"));
-    let read = |suffix| fs::read(up.site.path(&format!("tls/node-0-https.{suffix}"))).unwrap();
-    let cert = up.site.path("balancer.pem");
-    fs::write(&cert, [read("pem"), read("key")].concat()).unwrap();
-    let balancer = Balancer::start(way, &up.site, 3, &format!("--cert {}", cert.display())).await;
+    let balancer = with_certificate(way, &up).await;
 
     // An encoder that closes its socket with a ticket unread loses the end of its segment.
     assert_eq!(tls::tickets_sent_by(&balancer.address, up.file.ca.as_ref().unwrap()).await, 0);
@@ -273,6 +271,39 @@ async fn signed_requests_pass_unchanged_over_https(way: Way) {
     let position = client.append("first").await.unwrap();
     let mut tail = client.tail(position, false);
     assert_eq!(tail.next().await.unwrap().position, position);
+}
+
+async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way: Way) {
+    let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
+    let balancer = with_certificate(way, &up).await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    for number in 0..SEGMENTS {
+        let put = format!(
+            "PUT /{BUCKET}/live/{number}.m3u8 HTTP/1.1\r\nHost: h\r\n{}\
+             Authorization: Bearer {token}\r\nContent-Length: 1\r\n\r\nx",
+            way.header_line()
+        );
+        let stream = TcpStream::connect(&balancer.address).await.unwrap();
+        let trust = tls::trusting(up.file.ca.as_ref().unwrap());
+        let mut secured = tls::handshake(stream, trust, "127.0.0.1").await.unwrap();
+        // It leaves in one packet with the end of the session.
+        std::io::Write::write_all(&mut secured.get_mut().1.writer(), put.as_bytes()).unwrap();
+        secured.shutdown().await.unwrap();
+    }
+    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
+    eventually("every playlist", async || {
+        let stored = client.list_all(BUCKET, "live/").await?.len();
+        ensure!(stored == SEGMENTS, "{stored} are stored");
+        Ok(())
+    })
+    .await;
+}
+
+async fn with_certificate(way: Way, up: &Up) -> Balancer {
+    let read = |suffix| fs::read(up.site.path(&format!("tls/node-0-https.{suffix}"))).unwrap();
+    let cert = up.site.path("balancer.pem");
+    fs::write(&cert, [read("pem"), read("key")].concat()).unwrap();
+    Balancer::start(way, &up.site, 3, &format!("--cert {}", cert.display())).await
 }
 
 /// A request whose method is `PROXY` begins like a header of the PROXY protocol. If a server hung up

@@ -175,8 +175,11 @@ async fn haproxy_passes_a_connection_on_at_once_when_it_has_run_for_long() {
 #[tokio::test]
 async fn a_graceful_stop_of_haproxy_waits_for_what_its_front_has_not_stored() {
     let mut stage = Stage::new(Way::kept_alive(Program::Haproxy), &[]).await;
+    let mut encoder = pipeline(&stage, "/b/stored", PERSISTENT).await;
+    have_arrived(&stage, "/b/stored", WRITES, PATIENCE).await.unwrap();
     stage.set_unhealthy(0..SERVERS);
-    pipeline(&stage, "/b/spooled", PERSISTENT).await;
+    encoder.write_all(&puts("/b/spooled", PERSISTENT)).await.unwrap();
+    encoder.shutdown().await.unwrap();
     have_arrived(&stage, "/b/spooled", 1, PATIENCE).await.unwrap();
     stop_gracefully(&stage, Program::Haproxy).await;
     sleep(MOMENT).await;

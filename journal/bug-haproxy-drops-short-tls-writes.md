@@ -1,0 +1,14 @@
+# With TLS, HAProxy dropped most of ffmpeg's playlists
+
+**Found by** a model that tested live video. No release had this.
+
+**How it showed.** Of 24 streams over HTTPS, 14 to 23 had no playlist, or an early one.
+
+**Cause.** To [pass connections on](bug-balancer-drops-pipelined-writes.md), HAProxy takes each as TCP, and then switches to HTTP. That drops a request whose client is already known to have gone.
+A plain socket's first read does not see the hang-up, but TLS reads on until it does.
+
+**Fix.** With TLS, a connection that begins with a token's write is never switched. It goes to HAProxy's front, or else in plain text to HAProxy itself. That listener now also takes a connection only once it has bytes.
+
+**Cost.** One more hop. Such a client waits through an outage, where it got 503. While the front is down, the servers see it as 127.0.0.1, and a process that is stopping can still drop its write.
+
+**Test.** `short_writes_over_https_are_stored_though_their_encoder_has_hung_up`.
