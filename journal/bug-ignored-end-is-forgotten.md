@@ -2,10 +2,13 @@
 
 **Open.** A model that tested redundant encoders found it, on `00796559`.
 
-**How it shows.** An encoder's last playlist gets 200 `duplicate`, because the other may still run, or a backlog may still be arriving. Then the server that took it dies, or the other encoder is stopped while it is behind. The stream ends without the segments that only that playlist listed. They are stored.
+**How it shows.** An encoder's last playlist gets 200 `duplicate`, because the other may still run, or a backlog may still be arriving. Then the server that took it dies. The stream ends without the segments that only that playlist listed. They are stored.
 The wait for a backlog is new, so a lone encoder meets this too, if it ends soon after an outage. That wait stays, since without it a stream ends while an encoder runs.
 
 **Cause.** The text of an ignored end is only in its server's memory. Every other end is added to the stored playlist.
+
+**What is mended.** The same happened with no failure, if the other encoder was stopped while it was behind. The server now keeps the text until the stored playlist has got as far, for a minute at most,
+and puts it over a shorter end within half a second. That costs two lookups a second meanwhile. The test is `a_lagging_rivals_end_is_completed_by_the_one_that_was_ignored`.
 
 **What was tried.** The server at once added the end's segments to the stored playlist, but for a last one that looked short. Two older tests showed that to list stubs: one that is the playlist's only segment, and one whose playlist gives it the full length.
 The text would have to be stored beside the playlist, as a spare segment is, and be weighed when the last encoder has gone.

@@ -12,5 +12,6 @@ These still succeed, so that a proper restart stops no encoder: a retry, a put w
 **Cost.** Four bytes for each input in a segment's row. It begins at level 12.
 
 An input that has not put the name, such as one with a new token, still gets `duplicate`. Its requests are just those of a spare that lags, and so are its timestamps.
+Refusing by the stored copy's age would fail a spare whose front sends a backlog. So that case is open, and `a_restart_from_0_with_a_new_token_is_stored_or_refused` is expected to fail.
 
 **Test.** `an_encoder_that_starts_again_from_0_is_refused_until_the_name_is_free` and `an_encoder_may_restart_within_a_segment_and_with_another_init_segment`.

@@ -18,15 +18,11 @@
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
-use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::task::{Poll, ready};
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
 use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Uri};
 use parking_lot::Mutex;
@@ -407,35 +403,5 @@ impl Encoders {
             .unzip();
         *write.awaited.lock() = numbers;
         Some(ends)
-    }
-}
-
-/// Owns an encoder's write outside `hyper`, so that the write goes on if the connection closes.
-#[derive(Default)]
-pub struct DetachedWrite<'a>(Mutex<Option<BoxFuture<'a, Reply>>>);
-
-impl<'a> DetachedWrite<'a> {
-    /// Stores the write. This must happen before the first poll: if the sender has already closed
-    /// the connection, `hyper` never polls the request.
-    pub fn hold(&self, work: BoxFuture<'a, Reply>) {
-        *self.0.lock() = Some(work);
-    }
-
-    /// Runs the write. If this future is dropped, [`DetachedWrite::finish`] runs the rest.
-    pub async fn drive(&self) -> Reply {
-        poll_fn(|cx| {
-            let mut held = self.0.lock();
-            let reply = ready!(held.as_mut().expect("it is not done").poll_unpin(cx));
-            *held = None;
-            Poll::Ready(reply)
-        })
-        .await
-    }
-
-    pub async fn finish(&self) {
-        let work = self.0.lock().take();
-        if let Some(work) = work {
-            work.await;
-        }
     }
 }

@@ -30,6 +30,7 @@ mod connections;
 mod conversation;
 mod copy;
 mod date;
+mod detached;
 mod dispatch;
 mod document;
 mod download;

@@ -1,10 +1,13 @@
 //! What becomes of an end that is ignored.
 
-use anyhow::ensure;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio::time::sleep;
 
 use super::redundant::Encoder;
-use super::{ENDLIST, get, playlist, up_to};
-use crate::harness::{Cluster, expect_failure};
+use super::{ENDLIST, get, playlist, send, to, up_to};
+use crate::harness::{Cluster, eventually, expect_failure};
 
 #[tokio::test]
 async fn an_ignored_ends_whole_segments_outlast_its_server_and_a_lagging_rivals_end() {
@@ -44,4 +47,79 @@ async fn vod_encoders_that_are_restarted_in_turn_do_not_end_the_stream() {
     a.put("4.ts", "segment").await;
     assert!(run(&b, 1, 5, 0.4).await.ends_with("4.ts\n"));
     assert!(run(&a, 5, 8, 2.0).await.ends_with(&format!("8.ts\n{ENDLIST}")));
+}
+
+#[tokio::test]
+async fn a_lagging_rivals_end_is_completed_by_the_one_that_was_ignored() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    a.put("a.m3u8", playlist(0..5, "")).await;
+    b.put("a.m3u8", playlist(0..3, "")).await;
+    assert_eq!(a.put("a.m3u8", playlist(0..6, ENDLIST)).await, "duplicate");
+    b.put("a.m3u8", playlist(0..4, ENDLIST)).await;
+    eventually("the last segment", async || {
+        ensure!(get(&a.address, "a.m3u8").await.text() == playlist(0..6, ENDLIST));
+        Ok(())
+    })
+    .await;
+}
+
+/// Whether the stream is open until an encoder that has run all along puts this playlist.
+async fn stays_open_for(encoder: &Encoder, next: String) -> Result<()> {
+    let is_open = async || !get(&encoder.address, "a.m3u8").await.text().contains(ENDLIST);
+    let was_open = is_open().await;
+    encoder.put("a.m3u8", next).await;
+    assert!(is_open().await);
+    ensure!(was_open, "the stream was ended");
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_encoder_that_stops_in_the_first_segment_does_not_end_the_stream() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    b.put("init.mp4", "init").await;
+    a.put("0.ts", "stub").await;
+    a.put("a.m3u8", up_to(0, 0.4, ENDLIST)).await;
+    b.put("0.ts", "whole").await;
+    let verdict = stays_open_for(&b, playlist(0..2, "")).await;
+    expect_failure("unseen-encoder-is-ended", "was ended", verdict);
+}
+
+#[tokio::test]
+async fn a_restart_that_is_hidden_in_a_slow_backlog_does_not_end_the_stream() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let listing =
+        |segments, tail| playlist(segments, tail).replace(":600", ":1").replace(":2,", ":1,");
+    // A's link fails for two seconds, and is then no faster than the stream.
+    for second in 1..=30 {
+        b.put("a.m3u8", listing(0..second, "")).await;
+        match second {
+            1 => _ = a.put("a.m3u8", listing(0..1, "")).await,
+            4.. => _ = a.put("a.m3u8", listing(0..second - 2, "")).await,
+            _ => {}
+        }
+        sleep(Duration::from_secs(1)).await;
+    }
+    a.put("a.m3u8", listing(0..29, ENDLIST)).await;
+    b.put("a.m3u8", listing(0..31, ENDLIST)).await;
+    let verdict = stays_open_for(&a, listing(29..32, "")).await;
+    expect_failure("unseen-encoder-is-ended", "was ended", verdict);
+}
+
+#[tokio::test]
+async fn a_restart_from_0_with_a_new_token_is_stored_or_refused() {
+    let cluster = &Cluster::new(1).await;
+    let [old, new] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    old.put("0.ts", "the first show").await;
+    old.put("a.m3u8", playlist(0..1, ENDLIST)).await;
+    let put = to(&new.address, "PUT", "0.ts").header(&new.authorization);
+    let status = send(put, "the second show").await.status;
+    let verdict = async {
+        let is_stored = get(&new.address, "0.ts").await.text() == "the second show";
+        ensure!(is_stored || status == 409, "it gets {status}, and is discarded");
+        Ok(())
+    };
+    expect_failure("restart-from-0-is-discarded", "gets 200, and is discarded", verdict.await);
 }

@@ -13,18 +13,22 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use shardwright_api::{
-    Client, Condition, Download, Error, IgnoredEnd, Info, Key, Name, Result, Service,
+    Client, Condition, Download, Error, IgnoredEnd, Info, Key, Name, Result, Service, Window,
 };
 use tokio::sync::Semaphore;
 
 use super::MAX_PLAYLIST_BYTES;
 use super::merge::{self, Merged};
 use super::rivals::Trail;
+use super::spares::unless_refused;
+use super::summary::window_of;
 use crate::object::stored;
 
 const LOOK_EVERY_MS: u64 = 500;
 /// A server that lacks the encoder's text leaves the one that has it this long to be first.
 const DEFERENCE_MS: u64 = 1000;
+/// No encoder that is locked to another lags by this much.
+const LONGEST_LAG_MS: u64 = 60_000;
 const OFFERS: usize = 3;
 /// All buckets share this. An end whose text does not fit is watched without it.
 const MEMORY_BYTES: usize = 32 << 20;
@@ -87,6 +91,9 @@ impl Endings {
                         break;
                     }
                 }
+                if let Some(last) = &last {
+                    endings.complete_rivals_end(&entry.0, end, last).await;
+                }
                 endings.watched.lock().remove(&entry);
             });
         }
@@ -131,6 +138,46 @@ impl Endings {
         let held = read(&*self.service, key, MAX_PLAYLIST_BYTES as u64).await.ok();
         let Download { info, body, .. } = held.filter(|held| held.ignored_end == Some(end))?;
         let held = body.map_ok(Vec::from).try_concat().await.ok()?;
+        self.replace(key, (info, held), end, last).await
+    }
+
+    /// Offers an end again if a rival that was behind it ends the stream before it has caught up.
+    async fn complete_rivals_end(
+        &self,
+        key: &Key,
+        end: IgnoredEnd,
+        last: &LastPlaylist,
+    ) -> Option<()> {
+        let (own, mut seen) = (window_of(&last.text)?, None);
+        for _ in 0..LONGEST_LAG_MS / LOOK_EVERY_MS {
+            let found = unless_refused(read(&*self.service, key, 0).await).transpose()?;
+            if found.is_ok_and(|it| seen != Some(it.info.position))
+                && let _turn = self.turns.acquire().await
+                && let Ok(Download { info, body, inputs, .. }) =
+                    read(&*self.service, key, MAX_PLAYLIST_BYTES as u64).await
+                && let Ok(text) = body.map_ok(Vec::from).try_concat().await
+            {
+                let is_behind = |held: &Window| held.edge.segment < own.edge.segment;
+                let held =
+                    window_of(&text).filter(|it| is_behind(it) && inputs.contains(&end.input))?;
+                if !held.has_ended {
+                    seen = Some(info.position);
+                } else if self.replace(key, (info, text), end, Some(last)).await.is_some() {
+                    break;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(LOOK_EVERY_MS)).await;
+        }
+        Some(())
+    }
+
+    async fn replace(
+        &self,
+        key: &Key,
+        (info, held): (Info, Vec<u8>),
+        end: IgnoredEnd,
+        last: Option<&LastPlaylist>,
+    ) -> Option<()> {
         let (text, headers) = match last {
             Some(last) => (merge::merged(&last.text, &held, end.at_ms)?, last.headers.clone()),
             None => {
