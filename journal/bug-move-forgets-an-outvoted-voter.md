@@ -8,7 +8,8 @@
 
 **Fix.** The leader does not hand over while a difference is known. The command prints the problem, and the move ends by itself once that voter has been replaced.
 Passing the report on would not do: the runbook recovers a copy of the cluster from the stopped server, which must be a voter for that.
+A drained set is not removed meanwhile either, since those shares would go with its disks.
 
 **Cost.** The runbook comes before the move. A difference that has not been found by the hand-over passes to the heirs that copied it, [which count as one witness](bug-copy-outvotes-a-sound-voter.md).
 
-**Test.** `the_voters_move_only_once_an_outvoted_one_has_been_replaced`.
+**Test.** `a_move_and_a_removal_wait_until_an_outvoted_voter_has_been_replaced`.

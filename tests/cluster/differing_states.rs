@@ -151,11 +151,13 @@ async fn a_voter_that_copies_one_side_of_a_tie_does_not_decide_it() {
 }
 
 #[tokio::test]
-async fn the_voters_move_only_once_an_outvoted_one_has_been_replaced() {
-    let mut cluster = Cluster::with_room_for(3, 6).await;
+async fn a_move_and_a_removal_wait_until_an_outvoted_voter_has_been_replaced() {
+    let mut cluster = Cluster::with_room_for(3, 7).await;
     let values = Values::write(&cluster.client(), [KIB, 100 * KIB]).await;
     let added = cluster.add_set_of(3).await;
     cluster.start(&added);
+    let leaving = cluster.add_set_of(1).await;
+    cluster.start(&leaving);
     cluster.settled().await;
     cluster.kill(&[1]);
     plant_row(&cluster, 1);
@@ -164,17 +166,20 @@ async fn the_voters_move_only_once_an_outvoted_one_has_been_replaced() {
         says(&mut cluster, id, "has stopped server 1;").await;
     }
     let said = succeeds(&mut command(&cluster, "move-voters --to-set 1 --no-wait")).await;
-    // Time for a hand-over, and for what the old voters have said to lapse.
+    let mut leaving = cluster.release(&leaving).remove(0);
+    cluster.client_of(&[0, 2]).drain_set(2).await.unwrap();
+    // Time for a hand-over and a removal, and for what the old voters have said to lapse.
     tokio::time::sleep(Duration::from_secs(10)).await;
     let status = cluster.at(3).status().await.unwrap();
     assert!(status.problem.is_some(), "the outvoted voter is forgotten");
-    assert_eq!(status.voting_set, 0);
+    assert_eq!((status.voting_set, leaving.ended()), (0, None));
     assert!(said.contains("states differ"), "{said}");
 
     cluster.kill(&[1]);
     cluster.wipe(&[1]);
     cluster.start(&[1]);
     cluster.until(3, "the move", |it| it.voting_set == 1 && it.problem.is_none()).await;
+    assert!(leaving.exit().await.success());
     cluster.serving().await;
     values.check(&cluster.client_of(&added)).await;
 }

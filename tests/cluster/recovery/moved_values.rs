@@ -10,9 +10,13 @@ use shardwright_client::{Condition, Status};
 use shardwright_core::model::seal::checksum;
 
 use super::SIZES;
-use super::disaster::with_dedicated_voters;
+use super::disaster::{recover, with_dedicated_voters};
 use super::doubtful_writes::recover_from;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually};
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, files, run, shardwright,
+    succeeds,
+};
+use crate::sets::growth::command;
 
 /// Kills voter 0 as soon as it has logged a last put, which it may not know to be committed.
 async fn kill_source(cluster: &mut Cluster) -> Bytes {
@@ -137,4 +141,54 @@ async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_
     assert!(cluster.client().value_at(position).await.unwrap() == appended);
     assert!(read(&cluster, "parts").await == [first, second].concat());
     assert!(read(&cluster, "last").await == last);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_does_not_wait_for_a_set_that_the_lost_history_removed() {
+    let (mut cluster, values) = with_dedicated_voters(3).await;
+    let client = cluster.client_of(&cluster.set(0));
+    client.put(BUCKET, "deleted", Value::fresh(90 * KIB).bytes()).await.unwrap();
+    kill_source(&mut cluster).await;
+    for key in ["deleted", "last"] {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut command(&cluster, "drain 0 --cancel")).await;
+    let leaving = cluster.release(&cluster.set(1));
+    succeeds(&mut command(&cluster, "drain 1")).await;
+    drop(leaving);
+
+    cluster.kill(&[1, 2]);
+    for id in [1, 2] {
+        files::remove(cluster.data_dir(id).join("raft"));
+        files::remove(cluster.data_dir(id).join("index"));
+    }
+    succeeds(&mut recover(&cluster, "--yes")).await;
+    cluster.start(&cluster.set(0));
+    cluster.serving().await;
+    // The first cancellation is lost too, and the values need a set to go to.
+    succeeds(&mut command(&cluster, "drain 0 --cancel")).await;
+    give_up(&cluster).await;
+    values.check(&client).await;
+    for key in ["deleted", "last"] {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut command(&cluster, "drain 1")).await;
+    values.check(&client).await;
+}
+
+#[tokio::test]
+async fn the_status_says_that_a_recovered_cluster_waits_for_its_source() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.settled().await;
+    cluster.kill(&cluster.all());
+    cluster.wipe(&[1, 2]);
+    succeeds(&mut recover(&cluster, "--yes --new-key")).await;
+    cluster.start(&[1, 2]);
+    eventually("the reason", async || {
+        let (_, out, errors) = run(shardwright("status --cluster").arg(cluster.site.dir())).await;
+        let said = out + &errors;
+        anyhow::ensure!(said.contains("waits for server 0"), said);
+        Ok(())
+    })
+    .await;
 }

@@ -7,15 +7,17 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use rand::seq::IndexedRandom;
-use shardwright_client::{Client, Config, Links, Status};
+use shardwright_client::{Client, Config, Error, Links, Status};
 use tokio::time::timeout;
 
 /// A healthy server waits only briefly for other sets, so it answers well within this time.
 const TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(20);
+const HEALTH_TIMEOUT: Duration = Duration::from_millis(500);
 const STAGGER: Duration = Duration::from_millis(100);
 /// This many of the first servers are asked, since voters know the most, and then as many others at
 /// random.
@@ -79,7 +81,21 @@ async fn first_status<'a>(endpoints: &'a [String], config: &Config) -> Result<(&
             Ok(None) => break,
         }
     }
-    fallback.context("the cluster has no servers")?.context("no server gave its status")
+    match fallback.context("the cluster has no servers")? {
+        Err(error @ Error::Unknown(_)) => {
+            Err(why_unhealthy(endpoints, &config).await.unwrap_or(error))
+        }
+        answer => answer,
+    }
+    .context("no server gave its status")
+}
+
+/// A server needs a leader to judge a key that it does not know, but tells anybody why it has none.
+async fn why_unhealthy(endpoints: &[String], config: &Config) -> Option<Error> {
+    let config = &config.clone().with_timeout(HEALTH_TIMEOUT);
+    let ask = async |address: &String| Client::single(address, config)?.health().await;
+    let answers = join_all(sample(endpoints).into_iter().map(ask)).await;
+    answers.into_iter().filter_map(|it| it.err()).find(|error| error.to_string().contains("(503 "))
 }
 
 fn sample(endpoints: &[String]) -> Vec<&String> {

@@ -228,6 +228,13 @@ impl ClusterMeta {
         self.catalog.recoveries.last().map_or(Generation(0), |recovery| recovery.generation)
     }
 
+    /// Whether the last recovery was told that this set had been removed, and none of its servers has
+    /// rejoined since. The recovery dates such members to the index before its own, which no entry has.
+    pub fn was_removed_in_lost_history(&self, set: SetId) -> bool {
+        let is_marked = |member: &Member| member.since + 1 == self.losses.recovered_at;
+        self.sets.get(&set).is_some_and(|set| set.members.iter().all(is_marked))
+    }
+
     /// Whether this is the state with which `cluster recover` began a generation, before any Raft
     /// entry.
     pub fn is_start_of(&self, generation: Generation) -> bool {

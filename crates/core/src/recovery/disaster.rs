@@ -262,6 +262,9 @@ pub struct Plan {
     /// added some, and moved values there.
     #[serde(default)]
     pub sets: Vec<Numbering>,
+    /// The sets that have been removed, by that directory. The source may not know.
+    #[serde(default)]
+    pub removed_sets: Vec<SetId>,
     /// If the history has diverged, the first position that both sides may have given out.
     #[serde(default)]
     pub disputed_from: Option<Position>,
@@ -327,6 +330,7 @@ impl Plan {
             source_index: history.index,
             access: access(&history.admins),
             sets: Vec::new(),
+            removed_sets: Vec::new(),
             disputed_from: history.disputed_from(reports),
         })
     }

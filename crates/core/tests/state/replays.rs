@@ -29,6 +29,7 @@ impl Story {
         let incarnation = Incarnation(generation.0 + 1);
         let plan = Plan {
             sets: Vec::new(),
+            removed_sets: Vec::new(),
             disputed_from: None,
             cluster: 1,
             generation,

@@ -203,7 +203,10 @@ impl LossSearch {
             match self.ask_set(set, LossQuery::Among(chunk.to_vec())).await {
                 Some(answer) => lost.extend(answer.packs),
                 None => {
-                    let silent = LostPack { loss: Loss::Unreachable, rows: Vec::new() };
+                    let meta = self.order.voter().map(|voter| voter.state().meta);
+                    let is_gone = meta.is_some_and(|meta| meta.was_removed_in_lost_history(set));
+                    let loss = if is_gone { Loss::Gone } else { Loss::Unreachable };
+                    let silent = LostPack { loss, rows: Vec::new() };
                     return packs.iter().map(|&pack| (pack, silent.clone())).collect();
                 }
             }

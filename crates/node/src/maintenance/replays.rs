@@ -80,7 +80,8 @@ async fn look_for<W>(
     let loss_of =
         |extent: &Extent| lost.get(&extent.pack)?.loss_of(meta.numbering.shape(extent.set), extent);
     let judge = |extents: &[Extent]| {
-        let gone = extents.iter().filter(|it| loss_of(it) == Some(Loss::Gone)).map(|it| it.pack);
+        let gone =
+            extents.iter().filter(|it| loss_of(it) == Some(Loss::Gone)).map(|it| (it.set, it.pack));
         match extents.iter().filter_map(loss_of).max() {
             None => Finding::Readable,
             Some(Loss::Unreachable) => Finding::Unreachable,

@@ -17,6 +17,7 @@ use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::disk_budget::Limits;
 use shardwright_runtime::context::Context;
+use shardwright_runtime::divergence;
 
 use crate::closing::Closings;
 
@@ -108,7 +109,8 @@ pub(crate) async fn trim(context: Arc<Context>, voter: Arc<Voter>) {
         let meta = voter.state().meta;
         closings.retain(|server| meta.catalog.is_leaving(meta.numbering.set_of(server)));
         for set in drained.due(&meta) {
-            if closings.are_over(&context, set).await {
+            // Its disks may have the shares of writes that only an outvoted voter knows.
+            if !divergence::is_known(&context) && closings.are_over(&context, set).await {
                 voter.propose_once(Record::RemoveSet(set));
             }
         }

@@ -52,6 +52,9 @@ impl Machine {
                     let incarnation = plan.incarnation;
                     let since = meta.applied;
                     *member = Member { incarnation, since, ..Member::default() };
+                } else if plan.removed_sets.contains(&id) {
+                    // See `ClusterMeta::was_removed_in_lost_history`.
+                    member.since = meta.applied - 1;
                 }
             }
         }

@@ -68,7 +68,11 @@ struct Missing {
 
 impl Missing {
     fn includes(&self, extent: &Extent) -> bool {
-        self.packs.contains(&extent.pack) || self.silent.contains(&extent.set)
+        self.has(extent.set, extent.pack)
+    }
+
+    fn has(&self, set: SetId, pack: PackId) -> bool {
+        self.packs.contains(&pack) || self.silent.contains(&set)
     }
 
     fn is_all_gone(&self) -> bool {
@@ -86,6 +90,8 @@ impl Missing {
 struct Circumstances {
     fallbacks: u64,
     members: BTreeMap<SetId, Vec<Incarnation>>,
+    /// The sets that the lost history has emptied and removed. They are not waited for.
+    removed: BTreeSet<SetId>,
 }
 
 impl Circumstances {
@@ -93,7 +99,12 @@ impl Circumstances {
         let sets = meta.sets.iter().filter(|&(&id, _)| !meta.catalog.is(id, Phase::Removed));
         let members =
             sets.map(|(&id, set)| (id, set.members.iter().map(|it| it.incarnation).collect()));
-        Circumstances { fallbacks: meta.losses.fallbacks, members: members.collect() }
+        let removed = meta.sets.keys().copied().filter(|&id| meta.was_removed_in_lost_history(id));
+        Circumstances {
+            fallbacks: meta.losses.fallbacks,
+            members: members.collect(),
+            removed: removed.collect(),
+        }
     }
 }
 
@@ -107,11 +118,11 @@ pub(super) struct Searched {
 impl Searched {
     /// Whether the values that are now in these packs are not to be found. A search sees only what is in
     /// the index, so it says nothing of the value that a write which has since been undone had replaced.
-    pub(super) fn rules_out(&self, packs: &[PackId], meta: &ClusterMeta) -> bool {
+    pub(super) fn rules_out(&self, packs: &[(SetId, PackId)], meta: &ClusterMeta) -> bool {
         // Earlier builds could give up the kept packs while writes were still in doubt.
         meta.losses.recovered_at == 0
             || self.circumstances == Circumstances::of(meta)
-                && packs.iter().all(|pack| self.missing.packs.contains(pack))
+                && packs.iter().all(|&(set, pack)| self.missing.has(set, pack))
     }
 }
 
@@ -209,7 +220,8 @@ impl Rescue {
         if !memory.is_needed {
             return Some(Outcome::Needless);
         }
-        let sets = Vec::from_iter(memory.circumstances.members.keys().copied());
+        let mut sets = Vec::from_iter(memory.circumstances.members.keys().copied());
+        sets.retain(|set| !memory.circumstances.removed.contains(set));
         let stock = Stock::take(context, sets).await;
         let unread = stock.changed_since(&memory.stock);
         if stock.is_whole && memory.stock.is_whole && unread.is_empty() {
@@ -376,7 +388,7 @@ mod tests {
 
     use super::*;
 
-    const GONE: [PackId; 1] = [PackId::FIRST];
+    const GONE: [(SetId, PackId); 1] = [(SetId::FIRST, PackId::FIRST)];
 
     fn meta(recovered_at: u64, fallbacks: u64) -> ClusterMeta {
         let mut meta = ClusterMeta::genesis(Shape::new(3).unwrap());
@@ -387,10 +399,10 @@ mod tests {
 
     #[test]
     fn a_search_says_nothing_of_a_value_that_an_undone_write_has_uncovered() {
-        let missing = Arc::new(Missing { packs: GONE.into(), ..Missing::default() });
+        let missing = Arc::new(Missing { packs: [PackId::FIRST].into(), ..Missing::default() });
         let searched = Searched { missing, circumstances: Circumstances::of(&meta(9, 2)) };
         assert!(searched.rules_out(&GONE, &meta(9, 2)));
-        assert!(!searched.rules_out(&[PackId::END], &meta(9, 2)));
+        assert!(!searched.rules_out(&[(SetId::FIRST, PackId::END)], &meta(9, 2)));
         assert!(!searched.rules_out(&GONE, &meta(9, 1)));
     }
 

@@ -23,7 +23,7 @@ use shardwright_core::recovery::disaster::{Access, Admin, Admins, DiskReport, No
 use shardwright_node::Stop;
 
 use super::directory::Directory;
-use super::roster::RosterLock;
+use super::roster::{Roster, RosterLock};
 use super::terminal::{program, say};
 use crate::files::{read_text, write_private};
 use crate::server::config::Config;
@@ -128,6 +128,7 @@ fn recover_cluster(args: &Args) -> Result<()> {
     let access = |admins: &Admins| access::choose(&dir, &configs, admins, args.new_key);
     let Some(mut plan) = choose(&reports, known, wanted, access)? else { return Ok(()) };
     plan.sets = listed_sets(&dir, &first)?;
+    plan.removed_sets = Vec::from_iter(Roster::read(dir.path())?.removed);
     if !is_local {
         plan = earlier_plan(&dir, known, &reports, &plan).unwrap_or(plan);
     }
