@@ -219,6 +219,8 @@ async fn voters_that_are_installed_afresh_found_no_second_cluster() {
     cluster.until(0, "an explanation", says("cluster recover --from")).await;
     cluster.kill(&cluster.all());
     succeeds(&mut command(&cluster, "recover --from 2 --yes")).await;
+    // After a boot, the recovery makes a new admin key.
+    cluster.reload();
     cluster.start(&cluster.all());
     cluster.client().put(BUCKET, "key", "again").await.unwrap();
 }
