@@ -128,7 +128,7 @@ async fn servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good(
     let id = client.put(BUCKET, "k", Value::fresh(KIB).bytes()).await.unwrap().version_id.unwrap();
     cluster.settled().await;
     lose_shares(&mut cluster, &[0, 1]);
-    cluster.reopen(0).await;
+    cluster.serving().await;
     listed_as_gone(&cluster).await;
     assert_eq!(refusal(client.delete_version(BUCKET, "k", &id, true).await), 403);
 
