@@ -171,7 +171,7 @@ Paths are under `crates/`.
 
 Every voter stores every key, so the voters can fill while other sets are empty. Each reports its room in its pings, and
 relays pass on what a majority has (`core/src/voting/disk_budget.rs`). With three quarters of the reserve left, every gateway refuses
-the writes that add rows, and the leader turns those under way into refusals. Deletes go on. So that they free room, history stops growing, and the index compacts in steps
+the writes that add rows, and the leader turns those under way into refusals. Deletes go on. So that they free room, history and [write ids](bug-write-ids-fill-the-reserve.md) stop growing, and the index compacts in steps
 that fit what is free. The leader lets its log run no further ahead of any voter than there is room for (`core/src/voting/pacing.rs`).
 If something else fills a disk, the Raft log takes its room from a ballast file. Deletes are refused
 once half of that is spent, and the last third is released only for elections, since reads need a leader.

@@ -41,12 +41,23 @@ pub struct Once {
 impl Once {
     /// The id of one of several writes of the request.
     pub fn nth(&self, number: usize) -> Once {
-        let derive = |digest: [u8; 16]| {
-            let hash = Sha256::new_with_prefix(digest).chain_update((number as u64).to_be_bytes());
-            *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
-        };
+        let derive = |digest| derived(digest, &(number as u64).to_be_bytes());
         let id = WriteId { digest: derive(self.id.digest), ..self.id };
         Once { id, former: self.former.map(derive), ..self.clone() }
+    }
+
+    /// Before level 12 the log keeps no seal, and would take another document for a copy. So each has an
+    /// id of its own then.
+    pub fn with_document(mut self, service: &dyn Service, document: &[u8]) -> Once {
+        if self.is_own || document.is_empty() {
+            return self;
+        }
+        let digest = derived(self.former.unwrap_or(self.id.digest), document);
+        match settles(service) {
+            true => self.former = Some(digest),
+            false => self.id.digest = digest,
+        }
+        self
     }
 
     /// Says so in the answer, if that is the log's.
@@ -58,6 +69,11 @@ impl Once {
             Err(error) => error.set_headers(HeaderMap::from_iter(settled)),
         }
     }
+}
+
+fn derived(digest: [u8; 16], more: &[u8]) -> [u8; 16] {
+    let hash = Sha256::new_with_prefix(digest).chain_update(more);
+    *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
 }
 
 /// Whether the cluster has reached [`SETTLING_LEVEL`].

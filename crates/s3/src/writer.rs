@@ -36,6 +36,11 @@ impl Writer {
         Writer { once: self.once.as_ref().map(|once| once.nth(number)), ..self.clone() }
     }
 
+    /// The writer for a request whose `document` says what to write.
+    pub fn with_document(self, service: &dyn Service, document: &[u8]) -> Writer {
+        Writer { once: self.once.map(|once| once.with_document(service, document)), ..self }
+    }
+
     /// Makes a write that has no value.
     pub async fn commit(&self, service: &dyn Service, command: Command) -> Result<Receipt> {
         self.order(service, command, |it| service.commit(it.by(self.sender.clone()))).await
@@ -62,13 +67,14 @@ impl Writer {
         let identify = |(number, command)| self.nth(number).identify(command);
         let commands =
             commands.into_iter().enumerate().map(identify).map(|it| it.by(self.sender.clone()));
-        match (service.commit_all(commands.collect()).await, stand_ins) {
+        let results = match (service.commit_all(commands.collect()).await, stand_ins) {
             (Err(Error::IndexFull), Some(stand_ins)) => {
                 let refusals = stand_ins.into_iter().map(|it| it.refuse(Refusal::IndexFull));
                 service.commit_all(refusals.enumerate().map(identify).collect()).await
             }
             (results, _) => results,
-        }
+        };
+        self.left_open(service, results)
     }
 
     /// Ties the id of a request with several writes to its body, before any of them is made. Their own
@@ -81,7 +87,7 @@ impl Writer {
         let command = StandIn { key, ..StandIn::default() }.refuse(Refusal::CalledOff);
         match service.commit(self.identify(command)).await {
             Err(Error::Refused(Refusal::CalledOff)) => Ok(()),
-            result => result.map(drop),
+            result => self.left_open(service, result).map(drop),
         }
     }
 
@@ -103,7 +109,7 @@ impl Writer {
         refusal: Refusal,
     ) -> Result<Receipt> {
         let command = StandIn { key, ..StandIn::default() }.refuse(refusal);
-        self.noted(service.commit(self.identify(command)).await)
+        self.noted(self.left_open(service, service.commit(self.identify(command)).await))
     }
 
     /// Refuses this write for a reason that may not have held when another copy was made.
@@ -128,7 +134,7 @@ impl Writer {
         let etag = self.seal.map(|_| Etag::default());
         let command =
             StandIn { key: Some(key), etag, idempotency_key: None }.refuse(Refusal::CalledOff);
-        self.noted(service.commit(self.identify(command)).await).map(drop)
+        self.noted(self.left_open(service, service.commit(self.identify(command)).await)).map(drop)
     }
 
     async fn order<F: Future<Output = Result<Receipt>>>(
@@ -173,6 +179,18 @@ impl Writer {
             etag: command.etag(),
             idempotency_key: idempotency_key.map(Into::into),
         })
+    }
+
+    /// If there was no room even to ask the log, another copy may have taken effect.
+    fn left_open<T>(&self, service: &dyn Service, result: Result<T>) -> Result<T> {
+        match result {
+            Err(error @ (Error::LogFull | Error::TooManyDeletes))
+                if may_have_copies(service, self.once.as_ref(), false) =>
+            {
+                Err(Error::Unavailable(error.to_string()))
+            }
+            result => result,
+        }
     }
 
     /// Notes whether the log remembers this result for all copies.
@@ -258,7 +276,7 @@ impl Admin {
             }
             None => change,
         };
-        self.writer.noted(service.change(self.author, change).await)
+        self.writer.noted(self.writer.left_open(service, service.change(self.author, change).await))
     }
 }
 

@@ -4,7 +4,9 @@ mod answers;
 mod commands;
 mod copies;
 mod lines;
+mod room;
 
+use std::fmt::Display;
 use std::time::UNIX_EPOCH;
 
 use http_body_util::BodyExt;
@@ -46,23 +48,33 @@ impl Answer {
 /// Sends a request such as `PUT B/key` until it has a definite answer. `B` stands for the bucket. It is
 /// signed, unless one of its headers is a token.
 async fn ask(cluster: &Cluster, line: &str, headers: &[&str], body: impl AsRef<[u8]>) -> Answer {
-    let (method, target) = line.split_once(' ').unwrap();
-    let target = target.strip_prefix('B').map_or(target.into(), |rest| format!("{BUCKET}{rest}"));
     eventually("an answer", async || {
-        let request = Request::new(method, &format!("http://{}/{target}", cluster.endpoint(0)));
-        let mut request = headers.iter().fold(request, |it, line| it.header(line));
-        if ["PUT", "POST"].contains(&method) {
-            request = request.chunked(body.as_ref().to_vec());
-        }
-        if !headers.iter().any(|line| line.starts_with("Authorization")) {
-            request = request.signed(&cluster.credentials());
-        }
-        let (head, body) = request.begin().await.into_parts();
-        let text = String::from_utf8_lossy(&body.collect().await?.to_bytes()).into_owned();
-        anyhow::ensure!(head.status != 503, "{text}");
-        Ok(Answer { status: head.status.as_u16(), headers: head.headers, text })
+        let answer = ask_once(cluster, line, headers, body.as_ref()).await?;
+        anyhow::ensure!(answer.status != 503, "{}", answer.text);
+        Ok(answer)
     })
     .await
+}
+
+async fn ask_once(
+    cluster: &Cluster,
+    line: &str,
+    headers: &[&str],
+    body: impl AsRef<[u8]>,
+) -> anyhow::Result<Answer> {
+    let (method, target) = line.split_once(' ').unwrap();
+    let target = target.strip_prefix('B').map_or(target.into(), |rest| format!("{BUCKET}{rest}"));
+    let request = Request::new(method, &format!("http://{}/{target}", cluster.endpoint(0)));
+    let mut request = headers.iter().fold(request, |it, line| it.header(line));
+    if ["PUT", "POST"].contains(&method) {
+        request = request.chunked(body.as_ref().to_vec());
+    }
+    if !headers.iter().any(|line| line.starts_with("Authorization")) {
+        request = request.signed(&cluster.credentials());
+    }
+    let (head, body) = request.begin().await.into_parts();
+    let text = String::from_utf8_lossy(&body.collect().await?.to_bytes()).into_owned();
+    Ok(Answer { status: head.status.as_u16(), headers: head.headers, text })
 }
 
 async fn ok(cluster: &Cluster, line: &str, headers: &[&str], body: impl AsRef<[u8]>) -> Answer {
@@ -79,6 +91,12 @@ fn new_id() -> String {
 
 fn tagging(state: &str) -> String {
     format!("<Tagging><TagSet><Tag><Key>state</Key><Value>{state}</Value></Tag></TagSet></Tagging>")
+}
+
+/// The body of a DeleteObjects.
+fn deletion(keys: impl IntoIterator<Item = impl Display>) -> String {
+    let objects = keys.into_iter().map(|key| format!("<Object><Key>{key}</Key></Object>"));
+    format!("<Delete>{}</Delete>", String::from_iter(objects))
 }
 
 /// In the arguments, `B` stands for the bucket.

@@ -117,6 +117,8 @@ pub enum Record {
     Found(Format),
     /// Bounds the age of what was dated while the time was in doubt.
     Ceiling(Ceiling),
+    /// Forgets some of the write ids whose numbers are below this, since the voters lack room for them.
+    ForgetIds(u64),
 }
 
 /// The writes that reached one gateway together.

@@ -10,7 +10,7 @@
 //! | room | free space | what changes |
 //! |---|---|---|
 //! | `Tight` | twice the reserve, or 1.5 times the index | The leader [paces](super::pacing) its log. |
-//! | `Reserve` | three quarters of the reserve | Writes that add rows are refused, and history stops growing. |
+//! | `Reserve` | three quarters of the reserve | Writes that add rows are refused, and history and write ids stop growing. |
 //! | `None` | none, and half the ballast is spent | Deletes are refused too. |
 //!
 //! Values are refused sooner, [at the whole reserve](crate::policy::room). So a first set that is
@@ -51,6 +51,9 @@ const MIN_CHECKPOINT_BYTES: u64 = 512;
 const LEAST_SEGMENTS: u64 = 4;
 /// When history stops growing, it may still have 1/16 of the reserve.
 const LEAST_HISTORY_DIVISOR: u64 = 16;
+/// And the write ids may still have 1/8 of it. Each takes up to about `ID_BYTES`.
+const LEAST_IDS_DIVISOR: u64 = 8;
+const ID_BYTES: u64 = 128;
 /// The ballast takes at most 1/32 of the reserve.
 const BALLAST_DIVISOR: u64 = 32;
 /// The last 1/3 of the ballast is released only during an election.
@@ -220,6 +223,8 @@ pub struct Limits {
     pub caps: Caps,
     /// History may grow to this size even while the voters are down to their reserve.
     pub least_history_bytes: u64,
+    /// The write ids may grow to this number even then.
+    pub least_write_ids: u64,
     /// How much of the Raft log is kept in memory, and in `raft/`.
     pub log_bytes: u64,
     /// While room is scarce, a checkpoint is due when the log has grown by this much.
@@ -237,6 +242,7 @@ impl Limits {
         Limits {
             caps: Caps { history_bytes: caps.history_bytes.min(fraction(HISTORY_DIVISOR)), ..caps },
             least_history_bytes: reserve_bytes / LEAST_HISTORY_DIVISOR,
+            least_write_ids: reserve_bytes / LEAST_IDS_DIVISOR / ID_BYTES,
             log_bytes: log_bytes.min(fraction(LOG_DIVISOR)),
             checkpoint_log_bytes: (reserve_bytes / CHECKPOINT_DIVISOR)
                 .max(MIN_CHECKPOINT_BYTES)

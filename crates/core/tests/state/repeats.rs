@@ -1,6 +1,7 @@
 //! Writes that a load balancer has sent twice.
 
 use shardwright_api::{Command, Condition, Refusal, Sent, Time, WriteId};
+use shardwright_core::model::record::Record;
 
 use crate::story::{Story, append, delete, put, put_if};
 use crate::tokens::issue;
@@ -45,6 +46,23 @@ fn a_copy_that_is_older_than_the_ids_kept_is_refused_and_no_other_token_suffers(
     assert_eq!(story.write_dated(later, once(put("k"), token, 7)), Err(Refusal::TooLate));
     assert!(story.write_dated(later, once(put("k"), token, 8)).is_ok());
     assert_eq!(story.write_dated(later, append(1, Some("x"))), appended);
+}
+
+#[test]
+fn ids_that_are_forgotten_for_lack_of_room_let_no_copy_through() {
+    let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
+    let token = issue(&mut story, 0, None);
+    let write = |story: &mut Story, ms| story.write_dated(now, once(put("k"), token, ms));
+    let firsts = Vec::from_iter((0..40).map(|ms| write(&mut story, ms)));
+    for _ in 0..2 {
+        story.apply(Record::ForgetIds(32));
+    }
+    for (ms, first) in (0..).zip(firsts) {
+        assert_eq!(write(&mut story, ms), if ms < 32 { Err(Refusal::TooLate) } else { first });
+    }
+    story.apply(Record::ForgetIds(u64::MAX));
+    assert_eq!(story.rows_in(b"lqr"), 0);
+    assert!(write(&mut story, 40).is_ok());
 }
 
 #[test]

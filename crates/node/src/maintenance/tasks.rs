@@ -2,6 +2,7 @@
 //! gateways, remove drained sets, end dead backups' snapshots, and trim history.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use shardwright_core::model::ids::{SessionId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::disk_budget::Limits;
@@ -184,6 +186,29 @@ pub(crate) async fn hold_history(context: Arc<Context>, voter: Arc<Voter>) {
                 let Limits { mut caps, least_history_bytes, .. } = voter.disk_budget().limits();
                 caps.history_bytes = caps.history_bytes.min(held_bytes.max(least_history_bytes));
                 env.timeout(INTERVAL, trim_to(&voter, caps)).await;
+            }
+            env.sleep(HOLD_INTERVAL).await;
+        }
+    }
+}
+
+/// Does the same for write ids. Even a write that is refused, or deletes nothing, leaves one.
+pub(crate) async fn hold_write_ids(context: Arc<Context>, voter: Arc<Voter>) {
+    let (env, budget) = (&context.env, voter.disk_budget());
+    loop {
+        budget.room_down_to(Room::Reserve).await;
+        let mut held = None;
+        while budget.room() >= Room::Reserve {
+            if voter.is_leader() && context.peers.level() >= Format::V12 {
+                let Range { start, end } = voter.state().meta.write_ids;
+                let count = end - start;
+                let cap = count.min(held.unwrap_or(count)).max(budget.limits().least_write_ids);
+                held = Some(cap);
+                if count > cap {
+                    let moved = |meta: &ClusterMeta| (meta.write_ids.start > start).then_some(());
+                    env.timeout(INTERVAL, voter.propose(&Record::ForgetIds(end - cap), moved))
+                        .await;
+                }
             }
             env.sleep(HOLD_INTERVAL).await;
         }

@@ -293,6 +293,7 @@ impl Machine {
             Record::Abandon(id, renewed_at) => self.abandon_snapshot(id, renewed_at),
             Record::Lead(_) => self.end_term_of_token_key()?,
             Record::Ceiling(ceiling) => self.change_doubts(|doubts| doubts.add(ceiling))?,
+            Record::ForgetIds(before) => self.forget_ids_before(before)?,
             Record::Found(level) => _ = self.raise(level)?,
             Record::HandOver(named_at) => self.hand_over(named_at),
             Record::Damaged(name, extent) => self.note_damage(&name, extent)?,

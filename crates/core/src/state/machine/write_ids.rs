@@ -32,6 +32,8 @@ const BULK_DIVISOR: u64 = 1024;
 const BULK_MS: u64 = 2000;
 /// Forgetting an id takes about as long as applying this much of the log.
 const ID_WEIGHT_BYTES: usize = 160;
+/// About the most ids that one record forgets for lack of room.
+const IDS_PER_RECORD: u64 = 1 << 16;
 /// How many ids a lane loads at a time.
 const LOADED_IDS: usize = 1 << 16;
 /// How many old pages it decodes at a time.
@@ -201,7 +203,24 @@ impl Machine {
 
     /// Forgets some of the ids that are too old or too many, before a batch of this many writes.
     pub(super) fn forget_write_ids(&mut self, writes: usize) -> Result<()> {
-        let forgotten = self.remove_old_pages(writes)?;
+        let (first, now_ms) = (self.meta.write_ids.start, self.id_clock()?.at(self.meta.passed_ms));
+        self.forget_pages(|machine, ordered_ms| {
+            let (age_ms, Range { start, end }) =
+                (now_ms.abs_diff(ordered_ms), &machine.meta.write_ids);
+            ((start - first) as usize)
+                < machine.ids_to_forget(age_ms, end - start, writes, *start > first)
+        })
+    }
+
+    /// Forgets some of the ids below this number, however new they are.
+    pub(super) fn forget_ids_before(&mut self, number: u64) -> Result<()> {
+        let number = number.min(self.meta.write_ids.start + IDS_PER_RECORD);
+        self.forget_pages(|machine, _| machine.meta.write_ids.start < number)
+    }
+
+    /// Forgets the first page for as long as that `is_due`, given its time.
+    fn forget_pages(&mut self, is_due: impl Fn(&Machine, u64) -> bool) -> Result<()> {
+        let forgotten = self.remove_pages(is_due)?;
         let Some(latest_ms) = forgotten.iter().map(|id| id.sent.ms).max() else { return Ok(()) };
         self.meta.forgotten_ms = self.meta.forgotten_ms.max(latest_ms);
         if let Some(table) = self.write_ids.table_mut() {
@@ -224,14 +243,8 @@ impl Machine {
     }
 
     /// Returns the ids that they had.
-    fn remove_old_pages(&mut self, writes: usize) -> Result<Vec<WriteId>> {
+    fn remove_pages(&mut self, is_due: impl Fn(&Machine, u64) -> bool) -> Result<Vec<WriteId>> {
         let Range { start: first, end } = self.meta.write_ids;
-        let now_ms = self.id_clock()?.at(self.meta.passed_ms);
-        let is_due = |machine: &Machine, ordered_ms: u64| {
-            let (age_ms, start) = (now_ms.abs_diff(ordered_ms), machine.meta.write_ids.start);
-            ((start - first) as usize)
-                < machine.ids_to_forget(age_ms, end - start, writes, start > first)
-        };
         if !self.oldest_id_ms()?.is_some_and(|oldest_ms| is_due(self, oldest_ms)) {
             return Ok(Vec::new());
         }
