@@ -186,3 +186,17 @@ async fn a_keys_or_a_tokens_class_holds_for_all_its_writes_and_outlasts_a_restar
     assert_eq!(admitted_by(cluster, put_part(&encoder, 5 * MIB)).await, [5 * MIB, 0]);
     assert_eq!(admitted_by(cluster, stream(cluster, token, 20 * MIB)).await, [20 * MIB, 0]);
 }
+
+#[tokio::test]
+async fn a_copied_part_is_bulk_however_small() {
+    let cluster = &Cluster::new(1).await;
+    cluster.client().put(BUCKET, "segment", vec![7; 10_000]).await.unwrap();
+    let upload = cluster.client().begin_upload(BUCKET, "film", None).await.unwrap().upload_id;
+    let copy = async {
+        let part = request(cluster, &format!("film?partNumber=1&uploadId={upload}"));
+        let copy = part.header(&format!("x-amz-copy-source: {BUCKET}/segment"));
+        let (status, answer) = copy.signed(&cluster.credentials()).send().await;
+        assert!(status == 200 && answer.contains("<CopyPartResult"), "{answer}");
+    };
+    assert_eq!(admitted_by(cluster, copy).await, [0, 10_000]);
+}

@@ -273,7 +273,8 @@ async fn transfer(
         Target::Part(slot) => slot.algorithm,
     };
     let size = range.end - range.start;
-    let class = caller.class().or((size >= BULK_COPY_BYTES).then_some(WriteClass::Bulk));
+    let is_bulk = size >= BULK_COPY_BYTES || matches!(target, Target::Part(_));
+    let class = caller.class().or(is_bulk.then_some(WriteClass::Bulk));
     let mut may_repeat = true;
     let (upload, checksums) = loop {
         let mut checksums = Checksums::default();

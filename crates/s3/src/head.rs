@@ -60,13 +60,16 @@ pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> S3Result<Option<&'a str
     }
 }
 
+pub fn is_list(name: &str) -> bool {
+    LISTS.contains(&name) || name.starts_with("x-amz-meta-")
+}
+
 /// Joins the lines of each header that is a list with commas, which to HTTP and to a signature means
 /// the same. S3 does that to metadata too.
 pub fn join_lists(headers: &mut HeaderMap) {
     if headers.len() == headers.keys_len() {
         return;
     }
-    let is_list = |name: &str| LISTS.contains(&name) || name.starts_with("x-amz-meta-");
     for name in Vec::from_iter(headers.keys().filter(|name| is_list(name.as_str())).cloned()) {
         let lines = Vec::from_iter(headers.get_all(&name).iter().map(HeaderValue::as_bytes));
         let joined = lines.join(&b',').try_into().expect("each line is a valid value");

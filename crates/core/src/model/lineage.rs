@@ -164,6 +164,15 @@ impl Lineage {
         self.earlier.iter().filter(|epoch| epoch.term > 0 || epoch.id == 0).chain([&self.current])
     }
 
+    /// The epochs that a client is told: the first and the last of those from this index on.
+    pub fn told_since(&self, index: u64) -> Vec<Epoch> {
+        let mut epochs = Vec::from_iter(self.since(index).epochs().copied());
+        if epochs.len() > 2 * SUMMARY_EPOCHS {
+            epochs.drain(SUMMARY_EPOCHS..epochs.len() - SUMMARY_EPOCHS);
+        }
+        epochs
+    }
+
     /// A summary that stands for this history, once it is known not to continue `other`. It conflicts
     /// with every history that has reached the last epoch of `other`, however short that is.
     pub fn as_rival_of(&self, other: &Lineage) -> Lineage {
@@ -307,6 +316,15 @@ mod tests {
                 assert_eq!(rival.compare(&summary), Relation::Diverged(fork));
                 assert_eq!(common.compare(&summary), Relation::Consistent);
             }
+        }
+    }
+
+    #[test]
+    fn a_client_is_told_the_first_and_last_512_epochs() {
+        for count in [1024, 1025, 1026, 3000] {
+            let lineage = led(&Lineage::default(), 1..count, 1);
+            let all = Vec::from_iter(lineage.epochs().copied());
+            assert_eq!(lineage.told_since(0), [&all[..512], &all[all.len() - 512..]].concat());
         }
     }
 

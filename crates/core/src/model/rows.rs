@@ -3,6 +3,8 @@
 //! | key | value |
 //! |---|---|
 //! | `B` | the tables of [backups](super::backups) |
+//! | `J` | the slot for the next completion of an upload, from level 12 on |
+//! | `J` slot | a completion's idempotency key. The slots are used in turn. |
 //! | `N`, `O` | the [versions](super::versions) of keys, other than their current values |
 //! | `T` bucket, 0, serial number | nothing: the tokens that name a bucket, from level 12 on |
 //! | `U` bucket | its [`UploadUsage`], if it has any unfinished uploads |
@@ -72,6 +74,7 @@ pub fn new_reader(key_id: &str, random: u64) -> u64 {
     u64::from(checksum(key_id.as_bytes())) << READER_BITS | random >> (u64::BITS - READER_BITS)
 }
 
+pub(crate) const NEXT_COMPLETION: &[u8] = b"J";
 pub(crate) const DOUBTS: &[u8] = b"Wa";
 pub(crate) const ID_CLOCK: &[u8] = b"Wc";
 
@@ -309,6 +312,10 @@ pub(crate) fn abridged(key: &str) -> Option<String> {
 
 pub(crate) fn idempotency(key: &str) -> Vec<u8> {
     [b"i", key.as_bytes()].concat()
+}
+
+pub(crate) fn completion(slot: u64) -> Vec<u8> {
+    [b"J", &slot.to_be_bytes()[..]].concat()
 }
 
 /// The tables whose rows are keyed by a bucket and a key.

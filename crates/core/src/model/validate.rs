@@ -50,6 +50,8 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
             (b'v', 1..) => exactly::<Value>(row),
             _ => None,
         },
+        b'J' if name.is_empty() => exactly::<u64>(row),
+        b'J' if is_number => exactly::<String>(row),
         b'N' if name.contains(&0) => exactly::<Anchors>(row),
         b'O' if rows::name_in(key).is_ok() => exactly::<Value>(row),
         b'T' if name.len() > size_of::<u64>() => exactly::<()>(row),

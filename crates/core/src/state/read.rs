@@ -150,11 +150,11 @@ impl State {
     pub fn history(&self, from: Option<Mark>) -> Result<History> {
         let ClusterMeta { lineage, position, .. } = &*self.meta;
         let (index, epoch) = (lineage.last_index(), lineage.current().id());
-        let since = lineage.since(from.map_or(0, |mark| mark.index));
+        let epochs = lineage.told_since(from.map_or(0, |mark| mark.index));
         Ok(History {
             mark: Mark { position: position.0, index, epoch, reader: None },
             continues: from.map_or(Ok(None), |mark| self.has(mark))?,
-            epochs: since.epochs().map(ToString::to_string).collect(),
+            epochs: epochs.iter().map(ToString::to_string).collect(),
         })
     }
 

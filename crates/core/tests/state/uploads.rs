@@ -4,10 +4,13 @@ use shardwright_api::{
     Attributes, Command, Condition, Etag, Layout, ListRequest, LogRequest, Name,
     ObjectPartsRequest, Op, PartsRequest, Position, Refusal, Step, UploadId, UploadsRequest,
 };
+use shardwright_core::model::index::Index;
 use shardwright_core::model::record::{Action, Record};
 use shardwright_core::model::retained::Caps;
+use shardwright_core::model::stored::{self, Format};
+use shardwright_core::state::machine::Machine;
 
-use crate::story::{Story, VALUE_BYTES, delete, key, put};
+use crate::story::{Story, VALUE_BYTES, append, delete, key, put};
 
 const PART_BYTES: u64 = VALUE_BYTES as u64;
 const ROOMY: Caps = Caps { history_bytes: u64::MAX, idempotency_keys: u64::MAX };
@@ -33,6 +36,11 @@ fn complete_if(upload: UploadId, numbers: &[u16], replaced: u64, condition: Cond
 
 pub fn complete(upload: UploadId, numbers: &[u16]) -> Command {
     complete_if(upload, numbers, 0, Condition::Always)
+}
+
+/// The tables that have rows once every upload and object is gone, if some upload was completed.
+fn after_completions() -> String {
+    if crate::LEVEL < Format::V12 { "hijz" } else { "Jhiz" }.into()
 }
 
 impl Story {
@@ -87,6 +95,34 @@ fn only_completing_takes_a_position_and_it_is_one_put() {
 }
 
 #[test]
+fn completions_and_the_keys_of_appends_do_not_push_each_other_out() {
+    let mut story = Story::at(Format::V12);
+    let trim = Record::Trim(Caps { idempotency_keys: 1, ..ROOMY });
+    let appended = story.one(append(1, Some("a")));
+    let upload = story.upload([1]);
+    let completed = story.one(complete(upload, &[1]));
+    story.apply(trim.clone());
+    assert_eq!(story.one(append(1, Some("a"))), appended);
+    story.one(append(1, Some("b"))).unwrap();
+    story.apply(trim);
+    assert_eq!(story.one(complete(upload, &[1])), Ok(completed.unwrap()));
+}
+
+#[test]
+fn a_completion_is_forgotten_after_a_million_more() {
+    let mut story = Story::at(Format::V12);
+    let [first, millionth, next] = [(); 3].map(|()| complete(story.upload([1]), &[1]));
+    let position = story.one(first.clone()).unwrap();
+    story.machine.checkpoint();
+    story.index.write(vec![(b"J".into(), Some(stored::encode(&999_999u64)))]);
+    story.machine = Machine::open(story.index.clone(), story.set_view().span.shape).unwrap();
+    story.one(millionth).unwrap();
+    assert_eq!(story.one(first.clone()), Ok(position));
+    story.one(next).unwrap();
+    assert_eq!((story.one(first), story.rows_in(b"i")), (Err(Refusal::NoSuchUpload), 2));
+}
+
+#[test]
 fn parts_are_freed_however_they_come_to_be_unwanted() {
     let mut story = Story::new();
     let upload = story.upload([1, 2, 3]);
@@ -111,7 +147,7 @@ fn parts_are_freed_however_they_come_to_be_unwanted() {
     story.one(Command::DeleteBucket { bucket: bucket() }).unwrap();
     story.one(Command::CreateBucket { bucket: bucket(), is_public: false }).unwrap();
     assert_eq!(story.one(complete(upload, &[1])), Err(Refusal::NoSuchUpload));
-    assert_eq!((story.trimmed(), story.tables()), (0, "hijz".into()), "gone with the bucket");
+    assert_eq!((story.trimmed(), story.tables()), (0, after_completions()), "gone with the bucket");
 }
 
 #[test]
@@ -157,7 +193,7 @@ fn no_record_frees_more_than_a_thousand_or_so_of_ten_thousand_parts() {
         assert!((1..=1024).contains(&freed), "{freed}");
         left -= freed;
     }
-    assert_eq!((story.trimmed(), story.tables()), (0, "hijz".into()));
+    assert_eq!((story.trimmed(), story.tables()), (0, after_completions()));
 }
 
 #[test]

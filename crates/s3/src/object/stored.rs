@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Attributes, MAX_STORED_HEADERS};
 
 use crate::checksum::{Algorithm, Checksum, Verified};
+use crate::head;
 
 const VERSION: u8 = 1;
 pub const METADATA_PREFIX: &str = "x-amz-meta-";
@@ -101,7 +102,11 @@ pub fn decode(stored: &[u8], headers: &mut HeaderMap) -> S3Result<()> {
     for_each_field(stored, |field| {
         if !matches!(field, Field::Checksum { .. } | Field::Composite { .. }) {
             let (name, value) = field.header()?;
-            headers.append(name, value);
+            // A request may have had several lines of a header that can have only one value.
+            match head::is_list(name.as_str()) {
+                true => _ = headers.append(name, value),
+                false => _ = headers.insert(name, value),
+            }
         }
         Some(())
     })?;
@@ -222,6 +227,16 @@ mod tests {
         let mut decoded = HeaderMap::new();
         decode(stored, &mut decoded).unwrap();
         assert_eq!(decoded, kept);
+    }
+
+    #[test]
+    fn a_header_that_is_no_list_is_served_with_its_last_value_alone() {
+        for name in ["content-type", "content-disposition", "expires"] {
+            let stored = encode(&headers(&[(name, "a/a"), (name, "a/b"), (name, "a/b")])).unwrap();
+            let mut decoded = HeaderMap::new();
+            decode(&stored, &mut decoded).unwrap();
+            assert_eq!(Vec::from_iter(decoded.get_all(name)), ["a/b"]);
+        }
     }
 
     #[test]

@@ -27,6 +27,8 @@ const MOST_ABORTED: usize = 1024;
 /// A value with at most this many extents is always freed at once, since queueing it would cost as
 /// much.
 const FEW_EXTENTS: usize = 4;
+/// How many completions are remembered.
+const COMPLETIONS: u64 = 1_000_000;
 const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);
 const OVER_QUOTA: Verdict = Verdict::Refused(Refusal::QuotaExceeded);
 
@@ -162,8 +164,25 @@ impl Machine {
         self.buffer.remove(upload_row);
         self.count_upload(&key.bucket, &mut pending, None)?;
         let version = incoming.version.filter(|_| self.meta.format >= Format::V12);
-        self.record_idempotency_key(receipt + suffix_for(version), etag);
+        self.remember_completion(receipt + suffix_for(version), etag)?;
         Ok(Verdict::New(Op::Put { key, size, etag }))
+    }
+
+    /// Gives a key to the completion that is about to get the next position. From format 12 on it takes
+    /// the place of the oldest completion's, and never of an append's.
+    fn remember_completion(&mut self, key: String, etag: Etag) -> Result<()> {
+        if self.meta.format < Format::V12 {
+            self.record_idempotency_key(key, etag);
+            return Ok(());
+        }
+        let slot = self.buffer.get::<u64>(rows::NEXT_COMPLETION)?.unwrap_or(0) % COMPLETIONS;
+        if let Some(oldest) = self.buffer.get::<String>(&rows::completion(slot))? {
+            self.buffer.remove(rows::idempotency(&oldest));
+        }
+        self.buffer.put(rows::idempotency(&key), &(self.meta.position + 1, etag));
+        self.buffer.put(rows::completion(slot), &key);
+        self.buffer.put(rows::NEXT_COMPLETION, &(slot + 1));
+        Ok(())
     }
 
     /// Gives the answer of the completion that has ended an upload, if that had the same parts.
