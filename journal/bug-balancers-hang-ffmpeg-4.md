@@ -6,8 +6,8 @@
 
 **Cause.** [A first fix](bug-balancer-drops-pipelined-writes.md) kept all answers from a persistent ffmpeg. Version 4.4 waits for those to HLS.
 
-**Fix.** HAProxy passes such a connection to a front, which answers until its client pipelines. nginx keeps silent only for versions 5 to 9. The last was added after a model that tested live video saw it lose segments while a server was paused.
+**Fix.** HAProxy passes such a connection to a front, which answers until its client pipelines. nginx keeps silent only from version 5 on. That rule ended at 8, until a model that tested live video saw version 9 lose segments while a server was paused.
 
-**Cost.** Through nginx, another version, or one with its own `-user_agent`, can lose pipelined writes.
+**Cost.** Through nginx, an older version, or one with its own `-user_agent`, can lose pipelined writes. A future one that waited for answers would hang.
 
 **Test.** `ffmpeg_4_gets_the_answer_that_it_waits_for`, and `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up` for version 9.
