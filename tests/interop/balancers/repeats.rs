@@ -133,8 +133,9 @@ async fn with_late_front() -> (Stage, Balancer, Clocks) {
     let stage = Stage::new(Program::Front, &[]).await;
     let site = &stage.site;
     let address = format!("127.0.0.1:{}", site.more_ports(2 * SERVERS + 1, 1));
+    let wildcard = address.replace("127.0.0.1", "0.0.0.0");
     let print =
-        format!("cluster balancer haproxy --largest-segment 0 --listen {address} --cluster");
+        format!("cluster balancer haproxy --largest-segment 0 --listen {wildcard} --cluster");
     let config = succeeds(shardwright(&print).arg(site.dir())).await;
     let wait = format!("USR1; until [ -e {} ]; do sleep 0.05; done;", site.path("go").display());
     let (config, clocks) = (config.replace("USR1;", &wait), Clocks::new(site).await);

@@ -157,8 +157,7 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
         .replace("{carrier}", &carrier.to_string())
         .replace("{read_carrier}", &read_carrier.to_string())
         .replace("{bypass}", &bypass.to_string())
-        .replace("{own_front}", &carrier_address(bypass).to_string())
-        .replace("{own_front_host}", &carrier_address(bypass).ip().to_string())
+        .replace("{own_front}", &own_front_address(bypass).to_string())
         .replace("{subresources}", SUBRESOURCES)
         .replace("{buffer_bytes}", &buffer_bytes.to_string())
         .replace("{media}", MEDIA_SUFFIXES)
@@ -172,6 +171,13 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
 fn carrier_address(listen: SocketAddr) -> SocketAddr {
     let [a, b, c, _] = checksum(listen.to_string().as_bytes()).to_be_bytes();
     (Ipv4Addr::new(127, a | 128, b, c.clamp(1, 254)), listen.port()).into()
+}
+
+/// It has a port of its own, above those that Linux gives out. On the balancer's port, a wildcard address
+/// would take its connections while it is down.
+fn own_front_address(bypass: SocketAddr) -> SocketAddr {
+    let port = 61_000 + checksum(bypass.to_string().as_bytes()) % 4000;
+    (carrier_address(bypass).ip(), port as u16).into()
 }
 
 fn repeat_for_servers(template: &str, servers: &[ClusterNode]) -> String {
