@@ -82,7 +82,7 @@ The frames showed two more kinds of waste.
 | no copies for a wide election | 1000 to 2599 | 1 | 26 | 69% |
 | **only the rest of a tail** | 1000 to 2599 | 0 | 10 | 69% |
 
-The slowest took 19.2 s. There the client's server was the last of three that lacked 4 MB of committed entries, and the leader's link was busy throughout.
+Seeds 3000 to 4999 passed too. The slowest of all took 19.2 s. There the client's server was the last of three that lacked 4 MB of committed entries, and the leader's link was busy throughout.
 
 **Cost.** A new message. A voter that is spared a tail gets it up to 2 s later, if it has no deadline.
 

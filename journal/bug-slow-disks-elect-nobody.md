@@ -28,4 +28,6 @@ On real servers, a write and a read after the freeze take up to 8 s with syncs o
 
 With 400 ms for every disk operation, a read that begins as F followers freeze took 3.1 to 3.9 s in six seeds, where the manual says 1.5. By reading, a bare majority first [names its quorum](quorums.md) in a new term.
 Votes and an entry are synced one after another before a read is confirmed. `16c6663` named no quorum, and so could lose writes to one old disk. We know no safe way around those syncs, and tried none.
+A trace of run 3:0 has 0.3 s until the leader stands again, 1.6 s for the votes and the notice, and 1.2 s from then to the answer.
+To fit 1.5 s, the two votes' syncs would have to overlap each other and the notice, and a leader would have to confirm reads before it has committed in its term. Each changes a rule that safety rests on, and none was built.
 `reads_go_on_when_followers_freeze_beside_slow_disks` is expected to fail.

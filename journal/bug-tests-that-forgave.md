@@ -62,8 +62,9 @@ Another model read those changes, and found these weaker than before, or not don
 | `a_burst_is_served_oldest_first_and_no_share_is_sent_twice` | It waited until nobody was slow. | It also plays without that wait. If the gateway spares a server, the 7% are measured from the bytes of that level. |
 | the replay of versions, and a disowned segment | They ran only at level 11. | Both run at level 12, under its rules. |
 | the checker's `survives` | It counted the requests that were given up. | The video's generator repeats a request for 40 s, and may give up none. A sound server that has resumed may shed, or leave to time out, a quarter of its requests. |
-| `a_new_leader_inherits_a_long_uncommitted_tail` | Only the long form had the limit of 2 s. | Both have. |
+| `a_new_leader_inherits_a_long_uncommitted_tail` | Only the long form had the limit of 2 s. | Both have, and the short one also plays a tail of 100. It raises the election timeout to 5 s, so a round that waits one out is judged with the default's 0.6 s in its place, and a second must then keep the limit outright. |
 | tests with real servers | Under faults, each server had two threads. | Those of `faults::threads` have the default. |
+| the drain of a set under load | Only its long form had 2,000 values to move. | It always has. |
 | the large models | The suite ran none. | It runs five, which take 620 processor seconds in all. |
 
 **Still outside the suite.** Six other searches did not end in 75 s on four cores, and one had taken 20 GB by then. Four models are sampled.

@@ -14,6 +14,7 @@ use anyhow::ensure;
 use futures::future::select_all;
 use shardwright_api::Command;
 use shardwright_client::{Condition, Position};
+use shardwright_core::recovery::timers::ELECTION_TIMEOUT;
 use tokio::task::JoinSet;
 
 use super::{FAULTS, SERVERS, allow_open_files, conclude, is_long, raft_log, wait_ms};
@@ -21,6 +22,7 @@ use crate::harness::{Cluster, KIB, MIB, PATIENCE, RAFT_LOG, Shim, UNCACHED, even
 use crate::history::{Answer, Mix, Name, Recorder, Traffic};
 
 const LIMIT: Duration = Duration::from_secs(2);
+const RAISED_TIMEOUT: Duration = Duration::from_secs(5);
 const TAIL_VALUE_BYTES: usize = 4 * KIB;
 const BACKGROUND: Mix = Mix {
     clients: 16,
@@ -32,8 +34,14 @@ const BACKGROUND: Mix = Mix {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_leader_inherits_a_long_uncommitted_tail() {
-    for &writes in if is_long() { &[100, 1000, 10_000][..] } else { &[5000] } {
-        let outage = fail_over(writes).await;
+    for &writes in if is_long() { &[100, 1000, 10_000][..] } else { &[100, 5000] } {
+        let mut outage = fail_over(writes).await;
+        // A split vote costs one election timeout, which the short form has raised. Such a round must
+        // keep the limit with the default in its place, and another must keep it outright.
+        if !is_long() && outage >= RAISED_TIMEOUT {
+            let by_default = outage - RAISED_TIMEOUT + ELECTION_TIMEOUT;
+            outage = by_default.max(fail_over(writes).await);
+        }
         assert!(outage <= LIMIT, "no new write was acknowledged for {outage:?}");
     }
 }
@@ -48,7 +56,8 @@ async fn fail_over(writes: usize) -> Duration {
     if !is_long() {
         // No election could finish during the stall, so a busy machine must not start one by
         // accident.
-        cluster.tune(&cluster.all(), &[("election_timeout_ms", 5000)]);
+        cluster
+            .tune(&cluster.all(), &[("election_timeout_ms", RAISED_TIMEOUT.as_millis() as usize)]);
     }
     let (shim, all) = (Shim::new(&cluster).await, cluster.all());
     shim.start_stallable(&mut cluster, &all);

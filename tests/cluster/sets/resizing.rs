@@ -8,7 +8,7 @@ use md5::{Digest, Md5};
 use shardwright_client::{Download, Phase, Status};
 
 use super::{FAULTS, MIX, SERVERS, Scene};
-use crate::faults::{is_long, some_of, wait_ms};
+use crate::faults::{some_of, wait_ms};
 use crate::harness::{BUCKET, Cluster, KIB, MIB, UNCACHED, eventually, files};
 use crate::history::Name;
 
@@ -58,7 +58,7 @@ async fn a_set_is_drained_under_load_crashes_and_long_downloads_and_its_servers_
     scene.cluster.settled().await;
     let leaving = scene.cluster.set(1);
     let Name::Key(long) = scene.put(leaving[0], LONG_BYTES).await else { unreachable!() };
-    for &server in leaving.iter().cycle().take(if is_long() { 2000 } else { 100 }) {
+    for &server in leaving.iter().cycle().take(2000) {
         scene.put(server, 100 * KIB).await;
     }
     assert!(scene.bytes_by_set().await[1] > LONG_BYTES as u64 / 2);
