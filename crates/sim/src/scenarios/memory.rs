@@ -36,7 +36,8 @@ fn on_fast_links_a_new_segment_of_several_packs_is_read_from_its_gateway_alone()
             assert_is_read(&cluster, reader, VALUE).await;
         }
         let gateway = cluster.process(0).expect("it runs").1;
-        assert_eq!(memory_bytes(&gateway, "cache"), 0, "the gateway keeps a second copy");
+        // It may have cached the small value that `recovers` read. Any pack of the segment is far larger.
+        assert!(memory_bytes(&gateway, "cache") < 500, "the gateway keeps a second copy");
     });
 }
 
