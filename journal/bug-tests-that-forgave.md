@@ -42,7 +42,7 @@ Each of 311 scenarios was played with `SCENARIO_SEEDS=1000..1040`, at each of it
 | `waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys` | 5:1003 | A subscriber left a late relay, and rightly sent its keys again. | [See below.](#a-second-reading) |
 | two of snapshots | 5:1008, 5:1028 | They demanded a whole copy of the first checkpoint, but compaction had made the last one smaller. | They demand a whole copy of the last. |
 | `a_source_releases_its_tables_when_the_receiver_dies` | 5:1031 | 1.49 copies. It allowed for replaced tables only if they were over half of the index, and then for up to 2.1 copies. | [See below.](#a-second-reading) |
-| `a_source_whose_disk_is_slow_at_moments_far_apart_is_kept` | 5:1006, 5:1038 | The copy ended before the second slow moment, so the set-up failed. | **Nothing.** At 2,000 bytes a second those two pass, but run 5:1 gives its source up, and we did not find out why. |
+| `a_source_whose_disk_is_slow_at_moments_far_apart_is_kept` | 5:1006, 5:1038 | The copy ended before the second slow moment, so the set-up failed. | The copy is now slower, at 2,000 bytes a second. That showed [a bug](bug-two-slow-moments-restart-a-snapshot.md#the-minute-was-counted-from-too-late). |
 | `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index` | 3:1034 | The voter just fitted an old checkpoint, and then stayed 488 bytes short of the next. We did not find out why. | **Nothing.** The run passes since other changes, which may only have given it another course. |
 
 The test of a released snapshot had once failed its run 5:3. Its assertion then looked for replaced tables before the source had deleted them. Computed that way again, it fails one of the ten usual runs, which the present one passes. We did not rebuild that commit.

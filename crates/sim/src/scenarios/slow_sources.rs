@@ -75,7 +75,7 @@ fn a_source_whose_disk_is_slow_once_late_in_a_copy_is_kept() {
 
 #[test]
 fn a_source_whose_disk_is_slow_at_moments_far_apart_is_kept() {
-    during_a_copy_at(2500, |cluster, receiver, source| async move {
+    during_a_copy_at(2000, |cluster, receiver, source| async move {
         cluster.sleep(Duration::from_secs(10)).await;
         next_table(&cluster, receiver).await;
         slow_moment(&cluster, source).await;

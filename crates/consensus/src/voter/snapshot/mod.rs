@@ -126,7 +126,7 @@ struct Source {
     last_pass_bytes: Option<u64>,
     /// How many passes have met a corrupt table or an invalid reply.
     corrupt_passes: u32,
-    /// When a pass last ended because it was slow.
+    /// When a pass last found it slow.
     slow_at: Option<Moment>,
     /// What it has given since `useful_at`, between slow moments. That earns it no longer wait.
     fitful_bytes: u64,
@@ -172,8 +172,8 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> 
         let bytes = pass.stored_bytes;
         // A source that is slow again and again gives a table now and then, which is no reason to
         // wait for it any longer.
-        let is_slow_again = matches!(outcome, Err(Failure::Slow))
-            && from.slow_at.replace(env.now()).is_some_and(|at| env.since(at) < STEADY);
+        let is_slow_again = matches!(outcome, Err(Failure::Slow(at))
+            if from.slow_at.replace(at).is_some_and(|before| at < before + STEADY));
         if is_slow_again {
             from.fitful_bytes += bytes;
         } else if bytes > 0 {
@@ -212,7 +212,7 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> 
                 from.least = least;
                 CHECKPOINT_WAIT
             }
-            Err(Failure::Source | Failure::Silent | Failure::Slow) => Duration::ZERO,
+            Err(Failure::Source | Failure::Silent | Failure::Slow(_)) => Duration::ZERO,
             Err(Failure::Corrupt) => {
                 from.corrupt_passes += 1;
                 Duration::ZERO

@@ -49,8 +49,8 @@ pub(in crate::voter) enum Failure {
     Source,
     /// The source is on trial, and has been silent for longer than it had served.
     Silent,
-    /// The source is far slower than another voter.
-    Slow,
+    /// The source was far slower than another voter at this time. The tables under way may end long after it.
+    Slow(Moment),
     /// The source has sent a corrupt table, or an invalid reply.
     Corrupt,
     /// The source's checkpoint is too old to be worth copying.
@@ -354,7 +354,7 @@ impl<'a> Pass<'a> {
         let attempts = if is_opening { OPENING_ATTEMPTS } else { ATTEMPTS };
         for attempt in 1..=attempts {
             if self.abandons_slow_source && is_slow(context, self.source) {
-                return Err(Failure::Slow);
+                return Err(Failure::Slow(context.env.now()));
             }
             match context.env.timeout(FIRST_WAIT * attempt, self.call(request)).await {
                 Some(Reply::Refused) => break,
