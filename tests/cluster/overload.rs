@@ -73,7 +73,7 @@ fn elections(cluster: &Cluster) -> usize {
     cluster.all().into_iter().map(won).sum()
 }
 
-async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> {
+async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -> Result<()> {
     let round = calm_round(cluster, bytes).await;
     let elected = elections(cluster);
     let patience = (8 * round).max(Duration::from_secs(1));
@@ -90,7 +90,7 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize) -> Result<()> 
     // A client's last socket may still be open when it makes the next.
     let most = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2 - 100);
     let crowd =
-        join_all(clients(cluster, most.min((EXCESS * capacity(patience)) as usize)).map(insist));
+        join_all(clients(cluster, most.min((excess * capacity(patience)) as usize)).map(insist));
     let (period, mut counts) = (4 * patience, Vec::new());
     let count = async {
         for _ in 0..4 {
@@ -117,7 +117,7 @@ fn allow_many_sockets() {
     setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
 }
 
-async fn overload(down: usize, bytes: usize, options: &str) -> Result<()> {
+async fn overload(down: usize, bytes: usize, excess: f64, options: &str) -> Result<()> {
     allow_many_sockets();
     let mut cluster = Cluster::formatted_with(9, options).await;
     Shim::open_with_steady_syncs(&mut cluster).await;
@@ -125,7 +125,7 @@ async fn overload(down: usize, bytes: usize, options: &str) -> Result<()> {
     cluster.kill(&cluster.all_but(&[leader])[..down]);
     share_one_core(&cluster);
 
-    let verdict = serves_a_crowd_steadily(&cluster, bytes).await;
+    serves_a_crowd_steadily(&cluster, bytes, excess).await?;
 
     within(Duration::from_secs(20), async || {
         for id in cluster.running() {
@@ -135,30 +135,31 @@ async fn overload(down: usize, bytes: usize, options: &str) -> Result<()> {
     })
     .await
     .expect("every server takes writes again");
-    verdict
+    Ok(())
 }
 
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_steadily() {
-    overload(0, 64 * KIB, "").await.unwrap();
+    overload(0, 64 * KIB, EXCESS, "").await.unwrap();
 }
 
 #[tokio::test]
 async fn a_bare_majority_on_one_core_serves_a_crowd_steadily() {
-    overload(4, 128 * KIB, "").await.unwrap();
+    overload(4, 128 * KIB, EXCESS, "").await.unwrap();
 }
 
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_with_small_values_steadily() {
-    overload(0, 16 * KIB, "").await.unwrap();
+    overload(0, 16 * KIB, EXCESS, "").await.unwrap();
 }
 
+/// The calm clients fill no packs with values this small, so this crowd must be larger.
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_steadily_over_https() {
     expect_failure(
         "overload-is-noticed-late",
         "were stored, of",
-        overload(0, 16 * KIB, "--https").await,
+        overload(0, 16 * KIB, 3.0 * EXCESS, "--https").await,
     );
 }
 
