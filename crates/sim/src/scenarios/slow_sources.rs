@@ -43,7 +43,8 @@ async fn slow_moment(cluster: &Cluster, id: usize) {
 /// Waits for the end of a copy that is under way, which must keep its source.
 async fn ends_with_its_source(cluster: &Cluster) {
     assert_eq!(counted(INSTALLS), 0, "the scenario does not go as scripted");
-    let deadline = cluster.world.now() + Duration::from_secs(180);
+    let seconds = 180.max(450_000 / cluster.settings.snapshot_bytes_per_s);
+    let deadline = cluster.world.now() + Duration::from_secs(seconds);
     while counted(INSTALLS) == 0 {
         assert!(cluster.world.now() < deadline, "the copy does not end");
         cluster.sleep(Duration::from_secs(1)).await;
