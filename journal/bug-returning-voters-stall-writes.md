@@ -16,3 +16,21 @@ The ration is never less than three times what the log grew by during a flight, 
 The test is `writes_do_not_wait_while_returning_voters_catch_up`. A second reader found no fault in the change, but did not run it.
 
 **What is left.** On separate machines, writes still pause as the servers return: for about 0.4 s after an absence of 8 s, and for up to 2 or 4 s after one of 20 s. We have not found why. The returning servers all probe their links just then, and pages from the archive are not rationed.
+
+## Servers that measure their links
+
+**Open.** A model reproduced such a pause in the simulator. Nine servers take 100 values of 64 KiB a second, and two return after 20 s.
+
+| links, Mbit/s | `link_mbit` | slowest write before the return, ms | in the 8 s after it |
+|---|---|---|---|
+| 100 | set | 47 | 68 |
+| 100 | not set | 46 | 197 |
+| 30 | set | 118 | 309 |
+| 30 | not set | about 110 | over 7,000 in three seeds of three, and in two some writes failed |
+
+**Cause.** It lies in the measuring, since nothing else differs. By reading, a server that starts is not paced until a probe has succeeded, so its repair fills its link, and that spoils the probe. A probe also pulls 9 MB that no peer paces.
+We have not told the two apart, nor shown that this is what the separate machines met. One run there failed 27 requests with `link_mbit=10000`.
+
+**Not fixed.** No fix has been tried. A server could begin at the rate that it last measured, or at its peers', and hold repair back until it has one. The first two need a new format.
+
+**Tests.** `values_do_not_wait_for_returning_servers_that_measure_their_links` is an expected failure. `values_do_not_wait_for_returning_servers_that_know_their_links` is its control.

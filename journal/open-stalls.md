@@ -14,7 +14,7 @@ A model gathered what other entries admit about outages and room, and another th
 | Two namings after a long inquiry; a slow clock beside a voter that answers no canvass. | Not tried. | [Still open by reading](bug-paused-member-prolongs-naming.md), with no test. |
 | Beside twelve sick servers, a put of 5 MiB ended 22.7 s after a restart. | `a_large_value_is_stored_in_time_after_a_restart_beside_twelve_sick_servers` took 10.9 s in each of three seeds. | Not reproduced. The simulator has no processor time, and that put writes 65 MiB on a machine that was shared. Crash loops and full disks were not among the ailments. |
 | Reads of 2 MB ended after 8 s with no complete answer, instead of 503. | `a_read_that_loses_its_majority_halfway_ends_with_an_error_in_bounded_time`. | No bug, if their answers had begun. Such a value has two packs, and after the first only a cut can refuse the rest. The record did not say. |
-| Writes pause for 2 to 4 s when voters return under 30,000 writes a second. | By reading: the archive's unrationed pages are at most 2 MiB for each voter, or 0.1 s of a gigabit for five. | That is not the cause, which is still unknown. It takes separate machines. It is within promise 4, and a known limit. |
+| Writes pause for 2 to 4 s when voters return under 30,000 writes a second. | A like pause was reproduced in the simulator, on slow links. | [A known issue](bug-returning-voters-stall-writes.md#servers-that-measure-their-links). |
 | A full voter that has fallen behind serves nothing. | By reading. | It is one faulty server. It could make room only by destroying its index before the new one is whole, [which was tried and withdrawn](full-voters.md). One seed in about 40 of `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index` left it 488 bytes short after the deletes, which was not traced. ZFS has still not been tried. |
 | Memory exceeds `memory_bytes`. | By reading. | No promise is broken: the manual calls it no hard limit, and gives the terms for packs and ids. The backup commands' memory was not measured. |
 | A busy cluster may never say `settled`. | By reading. | No bug: it has something left to prune. [Its dead space is now bounded](bug-trickle-keeps-dead-space.md). |

@@ -46,6 +46,7 @@ mod relays;
 mod repair;
 mod restarts;
 mod resumed;
+mod returns;
 mod room;
 mod seeds;
 mod set_sizes;

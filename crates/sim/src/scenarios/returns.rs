@@ -1,0 +1,62 @@
+//! Scenarios in which several servers return together, while clients keep the links busy.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use shardwright_node::Settings;
+
+use super::admission::put;
+use super::lasting::{end_disk_stalls, run_on_sizes};
+use crate::check;
+use crate::cluster::{Cluster, End};
+use crate::history::Value;
+
+const LINK_MBIT: u64 = 30;
+const WRITES_PER_S: u64 = 100;
+const AWAY_S: u64 = 20;
+
+async fn write_through_a_return(cluster: Arc<Cluster>) {
+    let cluster = &cluster;
+    end_disk_stalls(cluster);
+    cluster.network.limit_links(LINK_MBIT * 1_000_000 / 8);
+    // A server measures its link only if that was limited when it started.
+    cluster.ids().for_each(|id| cluster.stop(id, End::Kill));
+    cluster.ids().for_each(|id| cluster.start(id));
+    check::recovers(cluster).await;
+    cluster.sleep(Duration::from_secs(10)).await;
+    let leader = cluster.leader().expect("a leader");
+    let away = Vec::from_iter(cluster.ids().filter(|&id| id != leader).take(2));
+    let gateways = Vec::from_iter(cluster.ids().filter(|id| !away.contains(id)));
+    away.iter().for_each(|&id| cluster.stop(id, End::Kill));
+    let write = async |seed| {
+        cluster.sleep(Duration::from_secs(seed) / WRITES_PER_S as u32).await;
+        let (began, gateway) = (cluster.world.now(), gateways[seed as usize % gateways.len()]);
+        put(cluster, gateway, Value { seed, size: 64 << 10 }, false).await.ok()?;
+        Some(cluster.world.now() - began)
+    };
+    let come_back = async {
+        cluster.sleep(Duration::from_secs(AWAY_S)).await;
+        away.iter().for_each(|&id| cluster.start(id));
+    };
+    let (times, ()) = join(join_all((0..(AWAY_S + 8) * WRITES_PER_S).map(write)), come_back).await;
+    let slowest = |second: &[Option<Duration>]| {
+        second.iter().try_fold(0, |most, time| Some(time.as_ref()?.as_millis().max(most)))
+    };
+    let slowest_ms = Vec::from_iter(times.chunks(WRITES_PER_S as usize).map(slowest));
+    let are_prompt = slowest_ms[AWAY_S as usize..].iter().all(|it| it.is_some_and(|ms| ms < 1000));
+    assert!(are_prompt, "writes wait or are refused; the slowest of each second: {slowest_ms:?}");
+}
+
+#[test]
+fn values_do_not_wait_for_returning_servers_that_know_their_links() {
+    let settings = Settings { link_mbit: LINK_MBIT, ..Settings::default() };
+    run_on_sizes(&[(9, 1)], settings, write_through_a_return);
+}
+
+#[test]
+fn values_do_not_wait_for_returning_servers_that_measure_their_links() {
+    super::expect_failure("returning-voters-stall-writes", "writes wait or are refused", || {
+        run_on_sizes(&[(9, 1)], Settings::default(), write_through_a_return);
+    });
+}
