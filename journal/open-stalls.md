@@ -20,3 +20,4 @@ A model gathered what other entries admit about outages and room, and another th
 | A busy cluster may never say `settled`. | By reading. | No bug: it has something left to prune. [Its dead space is now bounded](bug-trickle-keeps-dead-space.md). |
 | Servers with no fault lost contact, at load averages over 250. | Nine servers on one core were swamped by 5,000 to 8,000 clients, in five runs. | None had an election. Not reproduced. A process that gets no processor for seconds is paused, and is rightly taken for down. |
 | One write took 2.43 s; runs collapsed at 350 MB/s. | Their logs are gone. | The first is within promise 4. The second may have been [overload](bug-overload-is-noticed-late.md). |
+| Three runs of `benchmarks/growth` failed. | One more, from 3 servers to 25 at 5 MB/s, on four cores that up to five simulators shared, at a load of about 90. | Every move and drain ended, and nothing was lost or wrong in 123,719 requests. But with 12 down, no GET succeeded through two servers for 23 and 24 s, which breaks `survives`. That was not traced, nor repeated on idle cores. |
