@@ -298,6 +298,10 @@ the README's [known issues](../README.md#known-issues).
 - [In a container, a graceful stop of HAProxy lost its front's spool](bug-haproxy-ends-before-its-front.md)
 - [HAProxy's front took a burst of one key's writes out of order](bug-haproxy-reorders-passed-connections.md)
 - [After a reload of HAProxy, an older playlist replaced a newer one](bug-reload-makes-two-fronts.md)
+- [A copy of a wrong index outvoted the sound one](bug-copy-outvotes-a-sound-voter.md)
+- [With TLS, HAProxy dropped most of ffmpeg's playlists](bug-haproxy-drops-short-tls-writes.md)
+- [On a wildcard address, HAProxy dropped encoders for 30 s after its front ended](bug-haproxy-takes-its-fronts-connections.md)
+- [Voters that go back together with their memory can lose a write](bug-voters-resumed-together.md)
 
 ### Backups and disaster recovery
 
@@ -477,6 +481,10 @@ the README's [known issues](../README.md#known-issues).
 - [An expiry in the source deleted a newer value that the mirror had spared](bug-mirror-expires-a-spared-copy.md)
 - [A restore took one append for another, or did not know its own](bug-restore-mistakes-renumbered-appends.md)
 - [A key that waited for a name got an earlier head's bucket](bug-waiting-key-gets-restored-bucket.md)
+- [A crowd's attempts took all the processors' time, and nothing was stored](bug-attempts-fill-the-cores.md)
+- [A recovery waited for ever for a set that had been removed](bug-recovery-waits-for-a-removed-set.md)
+- [A restore kept a deleted object as a recovered cluster's own write](bug-restore-keeps-an-untraced-object.md)
+- [Write ids filled the voters' reserve, and then nothing could be deleted](bug-write-ids-fill-the-reserve.md)
 
 ### Wrong answers
 
@@ -583,6 +591,12 @@ the README's [known issues](../README.md#known-issues).
 - [More servers are marked slow than the limit allows](bug-too-many-servers-are-slow.md)
 - [Some copies of a write got another answer than the first](bug-copies-get-other-answers.md)
 - [A completion that lost to another encoder was told that a part had been replaced](bug-losing-completion-blames-a-part.md)
+- [Before `cluster upgrade`, another document under one write id was taken for a copy](bug-another-document-taken-for-a-copy.md)
+- [Completions of uploads pushed out appends' idempotency keys](bug-completions-push-out-appends-keys.md)
+- [Two lines of `Content-Type` were both served](bug-doubled-content-type.md)
+- [A voter with no room for a second index waits for an operator](bug-no-room-for-a-second-index.md)
+- [A long history told 1,025 epochs, not 1,024](bug-one-epoch-too-many.md)
+- [A copied part of under 1 MiB was a live write](bug-small-copied-part-is-live.md)
 
 ### Security, and clients that harm others
 
@@ -743,6 +757,8 @@ the README's [known issues](../README.md#known-issues).
 - [With a short request timeout, a merge was written and abandoned again and again](bug-short-timeout-abandons-moves.md)
 - [Flash that has just been emptied makes the cluster "full"](bug-emptied-flash-seems-full.md)
 - [A fast ffmpeg with persistent connections stalled at a server, and its deletes came before their puts](bug-persistent-ffmpeg-stalls.md)
+- [A move of the voters forgot that one had been outvoted](bug-move-forgets-an-outvoted-voter.md)
+- [Upgrading a voter while F others are down stops the cluster](bug-upgrade-beside-dead-voters-waits.md)
 
 ### Low latency and redundant encoders
 
@@ -773,6 +789,8 @@ the README's [known issues](../README.md#known-issues).
 - [A stream ended if both encoders restarted during one outage](bug-two-restarts-end-a-stream.md)
 - [A stream's last encrypted segment stays a stub if a server dies](bug-last-stub-outlives-a-server.md)
 - [An encoder could not replace its own stub, and restarted VOD encoders ended the stream](bug-own-stub-is-refused-as-reuse.md)
+- [On a long network, a few large writes at a time went at half their pace](bug-turnstile-halves-distant-streams.md)
+- [A stream is ended while an encoder runs that the cluster cannot see](bug-unseen-encoder-is-ended.md)
 
 ### Tests that failed by chance
 
