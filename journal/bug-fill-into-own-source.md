@@ -8,7 +8,7 @@
 So the mirror first leaves an upload named after the cluster alone, which MinIO lists when it is asked for that very key.
 
 If the state and the marks are all gone, the fill reads the cluster's log, and leaves out and names each key that was deleted there.
-If the log has been trimmed, it does so with every missing key that was copied after the cluster's oldest bucket was made. That compares the two stores' clocks, and misses a source that has since replaced all its buckets.
+If the log has been trimmed, it does so with every missing key that was copied after the cluster's oldest bucket was made. That compares the two stores' clocks, and misses a source that has since replaced all its buckets. It creates no bucket for such a key: a model that tested this showed that a second run then took the source for new.
 
 **Cost.** Three requests for each bucket at the end of a run. With no state and no mark, a fill reads the whole log, and does not bring back what a new cluster has deleted either.
 

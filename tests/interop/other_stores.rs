@@ -313,6 +313,22 @@ async fn a_fill_gets_every_folder_of_a_bucket_with_versions_in_seaweedfs() {
     assert_eq!(tags(&cluster.client(), BUCKET).await.len(), 1065);
 }
 
+#[tokio::test]
+async fn a_deleted_folder_key_leaves_a_bucket_with_versions_in_seaweedfs() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::seaweed(&source.site).await);
+    other.client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    for key in ["empty/", "full/", "full/a"] {
+        client.put(BUCKET, key, "").await.unwrap();
+    }
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    for key in ["empty/", "full/"] {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    assert_eq!(tags(&other.client, BUCKET).await, tags(&client, BUCKET).await);
+}
+
 /// The same command, with the program of an earlier commit.
 fn as_of(commit: &str, command: &Command) -> Command {
     let mut earlier = Command::new(installed(&format!("earlier/shardwright-{commit}")));

@@ -115,6 +115,9 @@ pub struct Manifest {
     /// The buckets' [identities](shardwright_api::BucketOrigin::identity), as far as the cluster told them.
     #[serde(default)]
     pub(crate) identities: BTreeMap<String, Digest>,
+    /// As in the snapshot. Earlier releases did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) skipped_before: Option<Position>,
     /// Whether the head has a spare if it has a receipt. Earlier releases wrote none.
     #[serde(default)]
     pub(crate) has_spare: bool,

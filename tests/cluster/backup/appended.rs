@@ -7,7 +7,7 @@ use super::{objects, ok, refused};
 use crate::harness::Cluster;
 use crate::harness::backup::{PLACE, appends, empty_cluster};
 use crate::mirror::proxy::refusing;
-use crate::mirror::put;
+use crate::mirror::{go_back, keep_disk, put};
 
 #[tokio::test]
 async fn a_mended_backup_gives_the_appends_that_a_finished_restore_went_without() {
@@ -113,4 +113,19 @@ async fn an_append_that_was_damaged_comes_back_although_a_later_one_has_its_md5(
     ok(&source, &store, "run --full").await;
     ok(&new, &store, "restore --keep").await;
     assert_eq!(events(&new).await, [twins[1].clone(), twins[0].clone()]);
+}
+
+#[tokio::test]
+async fn the_clusters_own_append_is_known_in_a_head_that_has_it_by_a_restore() {
+    let (mut source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    source.client().append("first").await.unwrap();
+    keep_disk(&mut source).await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, "restore").await;
+    new.client().append("second").await.unwrap();
+    ok(&new, &store, "run").await;
+    go_back(&mut source).await;
+    ok(&source, &store, "restore --keep").await;
+    assert_eq!(events(&source).await, ["first", "second"]);
 }

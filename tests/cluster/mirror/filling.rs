@@ -110,6 +110,11 @@ async fn a_fill_with_no_state_and_no_mark_revives_nothing_in_the_source_but_fill
         assert_holds(&source, "key=value deleted").await;
         source.client().trim(u64::MAX).await.unwrap();
     }
+    source.client().delete(BUCKET, "key").await.unwrap();
+    source.client().delete_bucket(BUCKET).await.unwrap();
+    source.client().trim(u64::MAX).await.unwrap();
+    fails(&mut command(&source, &copy, "--fill")).await;
+    assert!(!source.client().has_bucket(BUCKET).await.unwrap());
     succeeds(&mut command(&new, &copy, "--fill")).await;
     assert_holds(&new, "key=value deleted=value").await;
 }

@@ -66,8 +66,6 @@ pub struct Relation {
     pub includes_head: bool,
     /// Whether it is another cluster, into which nothing has been restored yet.
     pub is_stranger: bool,
-    /// Whether a backup has ever been made of it.
-    has_heads: bool,
     /// Whether `acts` has all of them.
     is_log_whole: bool,
     /// What it has done since the fork, apart from an unfinished restore of this head.
@@ -116,8 +114,6 @@ impl Relation {
         let mut relation = Relation {
             head: head.point,
             is_stranger: held.cluster.id != head.cluster.id && ancestry.restored.is_none(),
-            // One is this restore's own snapshot.
-            has_heads: ancestry.landmarks.len() > 1,
             runs: attempt::restored_runs(client).await?,
             restored: ancestry.restored,
             has_other_restore: restores.copied().any(|point| point != head.point),
@@ -326,11 +322,6 @@ impl Relation {
     /// Whether the head's history has the cluster's write at this position, perhaps under another.
     pub fn is_known(&self, position: Position) -> bool {
         self.is_shared(position) || self.shared_replays.contains_key(&position)
-    }
-
-    /// Whether the head may have the cluster's write at this position, if only by a restore of its backup.
-    pub fn may_be_in_head(&self, position: Position) -> bool {
-        self.is_known(position) || self.fork.is_none() && self.has_heads
     }
 
     /// Whether a trim hides if the head's history had the cluster's write at this position.

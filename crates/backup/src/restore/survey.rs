@@ -156,10 +156,12 @@ impl Writer {
                 && lost.contains(&own.position)
                 && own.position < held.snapshot.skipped_before
                 && own.etag == entry.version.etag;
-            // Two appends may have one position and the same bytes.
+            // Two appends may have one position and the same bytes. Only one that a restore has placed,
+            // on either side, has lost its fingerprint.
             let is_other_append = own.key.is_none()
                 && own.position >= held.snapshot.skipped_before
-                && !relation.may_be_in_head(own.position);
+                && head.skipped_before.is_some_and(|it| own.position >= it)
+                && !relation.is_known(own.position);
             own.fingerprint == entry.version.fingerprint
                 || is_lost_append
                 || !is_other_append

@@ -254,6 +254,7 @@ impl Runner {
                 trimmed_before: snapshot.trimmed_before,
                 buckets: snapshot.buckets.clone(),
                 identities: origins.map(|(bucket, it)| (bucket, it.identity)).collect(),
+                skipped_before: Some(snapshot.skipped_before),
                 has_spare: true,
                 suspended: snapshot.suspended.clone(),
                 access,

@@ -113,13 +113,47 @@ fn a_leaders_nonce_is_found_in_either_format() {
 fn with_a_reused_name() -> Machine {
     let create = Command::CreateBucket { bucket: "b".into(), is_public: false };
     let commands = [create.clone(), Command::DeleteBucket { bucket: "b".into() }, create];
+    in_format_10(Record::Batch(Story::new().batch(1, commands)))
+}
+
+fn in_format_10(batch: Record) -> Machine {
     let open = Record::OpenSession { set: SetId::FIRST, server: ServerId(0), nonce: 7, seen: 0 };
     let mut machine =
         Machine::open(Arc::new(MemoryIndex::default()), Shape::new(5).unwrap()).unwrap();
-    for (index, record) in [(1, open), (2, Record::Batch(Story::new().batch(1, commands)))] {
+    for (index, record) in [(1, open), (2, batch)] {
         machine.apply(index, 1, Payload::Earlier(Format::V10, record)).unwrap();
     }
     machine
+}
+
+#[test]
+fn a_key_that_is_in_use_only_loses_a_name_that_format_10_left_free() {
+    use shardwright_api::{Author, Change, Credential, Grant, Right, Secret};
+    use shardwright_core::model::record::Action;
+
+    let create = |bucket: &str| Command::CreateBucket { bucket: bucket.into(), is_public: false };
+    let free = Command::DeleteBucket { bucket: "free".into() };
+    let mut batch = Story::new().batch(1, [create("live"), create("free"), free.clone(), free]);
+    let grant = Grant {
+        buckets: Some(["live", "free"].map(String::from).into()),
+        ..Grant::everywhere(Right::Read)
+    };
+    let key = Credential {
+        id: "key".into(),
+        label: String::new(),
+        created_ms: 0,
+        issuer: None,
+        grant,
+        class: None,
+        secret: Secret("secret".into()),
+    };
+    batch.writes[2].action =
+        Action::Change(Author::FoundingKey("f".into()), Change::Issue(key.into()));
+    let mut machine = in_format_10(Record::Batch(batch));
+    machine.apply(3, 1, Payload::Record(Record::Found(Format::V12))).unwrap();
+    let keyring = machine.publish().0.meta.catalog.keyring.clone();
+    assert!(keyring.suspended.keys.is_empty());
+    assert_eq!(keyring.credentials["key"].grant.buckets, Some(["live".into()].into()));
 }
 
 #[test]

@@ -74,6 +74,13 @@ impl Copier {
         Ok(())
     }
 
+    /// Whether the store lists this key, and holds it as a directory.
+    pub(super) async fn is_directory(&self, bucket: &str, key: &str) -> Result<bool> {
+        Ok(key.ends_with('/')
+            && self.listed(bucket, key).await?.is_some()
+            && !self.keeps(bucket, Form::Twins).await?)
+    }
+
     async fn keeps(&self, bucket: &str, form: Form) -> Result<bool> {
         let store = &self.destination;
         Ok(store.is_cluster || self.shared.fit.probes.keeps(store, bucket, form).await?)

@@ -278,6 +278,14 @@ impl Copier {
             {
                 Ok(Copied::Nothing)
             }
+            // With versioning, a store that takes the key for a directory removes it only by this id.
+            Ok(_) if !is_flat && self.is_directory(copy_bucket, &key.key).await? => {
+                let remove = |client, _| {
+                    Client::delete_version(client, copy_bucket, &key.key, "null", false)
+                };
+                let removed = self.destination.write((copy_bucket, &key.key), remove).await;
+                removed.map(|_| Copied::Deletion).context("deleting the copy")
+            }
             deleted => deleted.map(|_| Copied::Deletion).context("deleting the copy"),
         }
     }

@@ -95,10 +95,20 @@ impl Fill<'_> {
             let exists = copy.has_bucket(name).await.context("reading the copy")?;
             ensure!(exists, "the copy has no bucket {name}");
         }
-        let compare = async |copier: &Copier, Object { key, bucket, is_held, .. }: &Object| {
-            ensure!(!is_held || copier.has_same_bytes(key, bucket).await?, "it has another value");
-            Ok(())
-        };
+        let existing =
+            cluster.ask(|| cluster.client.buckets()).await.context("reading the cluster")?;
+        let compare =
+            async |copier: &Copier, Object { key, date, bucket, is_held, .. }: &Object| {
+                // A bucket that this run made would let the next take the cluster for a new one.
+                if !existing.iter().any(|it| it == bucket) {
+                    self.deleted.check(bucket, &key.key, date)?;
+                }
+                ensure!(
+                    !is_held || copier.has_same_bytes(key, bucket).await?,
+                    "it has another value"
+                );
+                Ok(())
+            };
         self.each(compare).await.context("the cluster is not empty, so nothing is changed")?;
 
         for bucket in self.buckets.keys() {

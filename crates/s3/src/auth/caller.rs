@@ -252,7 +252,7 @@ async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, boo
 fn suspended() -> S3Error {
     s3_error!(
         InvalidAccessKeyId,
-        "this key or token is suspended since a recovery or a fork: an admin must run `shardwright key confirm`"
+        "this key or token is suspended since a recovery, a fork or an upgrade: an admin must run `shardwright key confirm`"
     )
 }
 

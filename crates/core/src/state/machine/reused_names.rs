@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use shardwright_api::{Grant, Op, TokenRecord, TokenSerial};
+use shardwright_api::{Credential, Grant, Op, TokenRecord, TokenSerial};
 
 use super::Machine;
 use super::upgrade::SEARCHED_LINES;
@@ -22,10 +22,22 @@ impl Machine {
         let is_doubtful = |grant: &Grant, created_ms: u64| {
             grant.buckets.iter().flatten().any(|it| names.get(it) > Some(&created_ms))
         };
-        for key in self.meta.catalog.keyring.clone().credentials.values() {
-            if is_doubtful(&key.grant, key.created_ms) {
-                self.keyring().suspended.keys.insert(key.id.clone());
+        let catalog = self.meta.catalog.clone();
+        for key in
+            catalog.keyring.credentials.values().filter(|it| is_doubtful(&it.grant, it.created_ms))
+        {
+            // A key that is in use elsewhere only loses a name that is still free, as it would today.
+            let (mut rest, exists) =
+                (Credential::clone(key), |it: &String| catalog.buckets.contains_key(it));
+            if let Some(buckets) = rest.grant.buckets.as_mut().filter(|it| it.iter().any(exists)) {
+                buckets.retain(|it| exists(it) || names.get(it) <= Some(&key.created_ms));
             }
+            let keyring = self.keyring();
+            keyring
+                .suspended
+                .keys
+                .extend(is_doubtful(&rest.grant, key.created_ms).then(|| key.id.clone()));
+            keyring.credentials.insert(key.id.clone(), rest.into());
         }
         for row in self.view().scan(&rows::token(0), &rows::token(TokenSerial::MAX)) {
             let (key, row) = row?;
