@@ -158,6 +158,9 @@ fn from_level_12_each_leader_has_its_own_signing_key_and_idle_ones_do_not_pile_u
             assert!(story.state.meta.catalog.keyring.earlier_token_keys.len() <= 64);
         }
         assert_eq!(listed(&story), [1, 50, 100, 150, 200, 250, 299]);
+        let held = story.state.meta.catalog.keyring.earlier_token_keys.len();
+        let made = if level == Format::V12 { 299 } else { 0 };
+        assert_eq!(held + story.rows_in(b"B"), made, "a dropped key is remembered as revoked");
         for serial in listed(&story) {
             let has_own = level == Format::V12 && serial > 1;
             assert_eq!(

@@ -74,13 +74,6 @@ impl Copier {
         Ok(())
     }
 
-    /// Whether the store lists this key, and holds it as a directory.
-    pub(super) async fn is_directory(&self, bucket: &str, key: &str) -> Result<bool> {
-        Ok(key.ends_with('/')
-            && self.listed(bucket, key).await?.is_some()
-            && !self.keeps(bucket, Form::Twins).await?)
-    }
-
     async fn keeps(&self, bucket: &str, form: Form) -> Result<bool> {
         let store = &self.destination;
         Ok(store.is_cluster || self.shared.fit.probes.keeps(store, bucket, form).await?)
@@ -197,7 +190,7 @@ impl Copier {
         Ok(found)
     }
 
-    async fn listed(&self, bucket: &str, key: &str) -> Result<Option<Listed>> {
+    pub(super) async fn listed(&self, bucket: &str, key: &str) -> Result<Option<Listed>> {
         Ok(self.first(bucket, key, 1).await?.into_iter().find(|it| it.key == key))
     }
 

@@ -279,7 +279,11 @@ impl Copier {
                 Ok(Copied::Nothing)
             }
             // With versioning, a store that takes the key for a directory removes it only by this id.
-            Ok(_) if !is_flat && self.is_directory(copy_bucket, &key.key).await? => {
+            Ok(_)
+                if !self.destination.is_cluster
+                    && key.key.ends_with('/')
+                    && self.listed(copy_bucket, &key.key).await?.is_some() =>
+            {
                 let remove = |client, _| {
                     Client::delete_version(client, copy_bucket, &key.key, "null", false)
                 };

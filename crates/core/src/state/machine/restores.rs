@@ -198,10 +198,16 @@ impl Machine {
 
     /// Remembers the keys that this entry has removed from the keyring.
     pub(super) fn remember_revoked(&mut self, before: &Keyring) {
-        let now = self.meta.catalog.keyring.clone();
-        if self.meta.backups.point.is_none() || now.revision == before.revision {
-            return;
+        if self.meta.backups.point.is_some()
+            && self.meta.catalog.keyring.revision != before.revision
+        {
+            self.remember_dropped(before);
         }
+    }
+
+    /// The same, even in a cluster that has no backup.
+    pub(super) fn remember_dropped(&mut self, before: &Keyring) {
+        let now = self.meta.catalog.keyring.clone();
         let keys = before.credentials.values().filter(|key| !now.holds(&key.id, key.created_ms));
         let identities =
             |it: &Keyring| Vec::from_iter(it.token_keys(0).iter().map(|key| key.identity()));

@@ -62,13 +62,15 @@ impl Machine {
         let last = self.meta.tokens.last_serial;
         self.keyring().close_token_key(last);
         if self.meta.catalog.keyring.earlier_token_keys.len() > IDLE_KEYS {
-            let mut first = 1;
+            let (before, mut first) = (self.meta.catalog.keyring.clone(), 1);
             for (last, key) in std::mem::take(&mut self.keyring().earlier_token_keys) {
                 if self.has_token_in(first..last + 1)? {
                     self.keyring().earlier_token_keys.push((last, key));
                 }
                 first = last + 1;
             }
+            // Even a first head must tell older disks that those keys' tokens have ended.
+            self.remember_dropped(&before);
         }
         Ok(())
     }
