@@ -8,6 +8,9 @@
 
 **Fix.** It keeps the connection until the writes are stored. A client that resets its connection still ends that wait.
 
+Another tester then found the reverse: as a container's first process, the master adopts the front and may wait for it, while that waits for the master. So every stop ended in SIGKILL.
+An adopted front now stops once the master has had no worker for a second.
+
 **Cost.** A graceful stop lasts as long as an outage.
 
-**Test.** `a_graceful_stop_of_haproxy_waits_for_what_its_front_has_not_stored`.
+**Test.** `a_graceful_stop_of_haproxy_waits_for_what_its_front_has_not_stored` and `haproxy_ends_although_it_adopts_its_front_as_a_containers_first_process`.

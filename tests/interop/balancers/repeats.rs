@@ -14,7 +14,7 @@ use super::scripted::{SERVERS, SIGNATURE, Stage, TOKEN, begin_write, stop_gracef
 use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::harness::front::send_to;
 use crate::harness::{
-    Clocks, PATIENCE, Request, eventually, expect_failure, shardwright, succeeds, within,
+    Clocks, PATIENCE, Process, Request, eventually, expect_failure, shardwright, succeeds, within,
 };
 
 const WRITES: usize = 20;
@@ -170,6 +170,30 @@ async fn haproxy_passes_a_connection_on_at_once_when_it_has_run_for_long() {
     fs::write(stage.site.path("go"), "").unwrap();
     clocks.set(0, 3600);
     timeout(PATIENCE, balancer.until_own_front_is_used()).await.unwrap();
+}
+
+#[tokio::test]
+async fn haproxy_ends_although_it_adopts_its_front_as_a_containers_first_process() {
+    let Stage { site, balancer, .. } = Stage::new(Program::Haproxy, &[]).await;
+    let address = balancer.address.clone();
+    let log = site.path("adopting.log");
+    balancer.until_logged("front: listening").await;
+    balancer.until_master_takes_signals().await;
+    balancer.process.signal(Signal::TERM);
+    balancer.until_logged("front: stopped").await;
+
+    // 36 is PR_SET_CHILD_SUBREAPER.
+    let adopt = "import ctypes, os, sys; ctypes.CDLL(None).prctl(36, 1); os.execvp('haproxy', sys.argv[1:])";
+    let mut command = std::process::Command::new("python3");
+    command
+        .args(["-c", adopt, "haproxy", "-db", "-n", "1000", "-f"])
+        .arg(site.path("balancer.conf"));
+    let mut adopting = Balancer { address, process: Process::logged(&mut command, &log), log };
+    adopting.until_logged("front: listening").await;
+    adopting.until_master_takes_signals().await;
+    adopting.process.signal(Signal::USR1);
+    let ended = within(PATIENCE, async || adopting.process.ended().context("it runs")).await;
+    ended.inspect_err(|_| adopting.process.signal(Signal::KILL)).unwrap();
 }
 
 /// In a container, the front would be killed with HAProxy.

@@ -18,6 +18,8 @@ use std::time::Duration;
 use shardwright_client::membership::Addresses;
 
 const LOOK_PERIOD: Duration = Duration::from_millis(200);
+/// In a reload, the master may be without a worker, but not for so many looks.
+const RELOAD_LOOKS: u32 = 5;
 
 /// The processes above this front.
 #[derive(Clone)]
@@ -52,9 +54,18 @@ impl Beside {
 
     /// Waits until HAProxy has ended, or another front listens at this one's address.
     pub async fn until_relieved(&self) {
-        while is_running(self.master) && self.count_listeners() == Some(1) {
+        let mut looks = 0;
+        while is_running(self.master) && self.count_listeners() == Some(1) && looks < RELOAD_LOOKS {
             tokio::time::sleep(LOOK_PERIOD).await;
+            looks = if self.is_awaited() { looks + 1 } else { 0 };
         }
+    }
+
+    /// Whether the master has no worker left, and has adopted this front, as a container's first process does.
+    fn is_awaited(&self) -> bool {
+        let name_of = |pid| fs::read(format!("/proc/{pid}/comm")).ok();
+        std::os::unix::process::parent_id() == self.master
+            && children_of(self.master).all(|child| name_of(child) != name_of(self.master))
     }
 
     fn count_listeners(&self) -> Option<usize> {
@@ -89,10 +100,7 @@ impl Beside {
                 option("--endpoints").filter(|_| option("--listen") == Some(&self.listen))?;
             Some(endpoints.split(',').map(Into::into).collect())
         };
-        (fs::read_dir("/proc").ok()?)
-            .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-            .filter(|&pid| parent_of(pid) == Some(self.master))
-            .find_map(endpoints_of)
+        children_of(self.master).find_map(endpoints_of)
     }
 }
 
@@ -106,6 +114,12 @@ fn claim(name: &str) -> Option<UnixListener> {
 #[cfg(not(target_os = "linux"))]
 fn claim(_: &str) -> Option<UnixListener> {
     None
+}
+
+fn children_of(parent: u32) -> impl Iterator<Item = u32> {
+    (fs::read_dir("/proc").into_iter().flatten())
+        .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+        .filter(move |&pid| parent_of(pid) == Some(parent))
 }
 
 fn is_running(pid: u32) -> bool {
