@@ -9,6 +9,6 @@ A plain socket's first read does not see the hang-up, but TLS reads on until it 
 
 **Fix.** With TLS, a connection that begins with a token's write is never switched. It goes to HAProxy's front, or else in plain text to HAProxy itself. That listener now also takes a connection only once it has bytes.
 
-**Cost.** One more hop. Such a client waits through an outage, where it got 503. While the front is down, the servers see it as 127.0.0.1, and a process that is stopping can still drop its write.
+**Cost.** One more hop. Such a client waits through an outage, where it got 503. While the front is down, the servers see it as 127.0.0.1, and a process that is stopping can still drop its write. A request with `X-Forwarded-For` or `Via` is still switched, since a proxy waits for its answer.
 
 **Test.** `short_writes_over_https_are_stored_though_their_encoder_has_hung_up`.

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, send, to, up_to};
-use crate::harness::{Cluster, eventually, expect_failure};
+use crate::harness::{BUCKET, Cluster, eventually, expect_failure};
 
 #[tokio::test]
 async fn an_ignored_ends_whole_segments_outlast_its_server_and_a_lagging_rivals_end() {
@@ -62,6 +62,28 @@ async fn a_lagging_rivals_end_is_completed_by_the_one_that_was_ignored() {
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn an_end_that_a_paused_server_has_kept_does_not_extend_the_next_show() {
+    let mut cluster = Cluster::new(3).await;
+    let leader = cluster.leader().await;
+    let keeper = (leader + 1) % 3;
+    let [mut a, b] = Encoder::pair(&cluster, [keeper, leader].map(|it| cluster.endpoint(it))).await;
+    a.put("a.m3u8", playlist(0..5, "")).await;
+    b.put("a.m3u8", playlist(0..3, "")).await;
+    assert_eq!(a.put("a.m3u8", playlist(0..6, ENDLIST)).await, "duplicate");
+    cluster.pause(&[keeper]);
+    a.address.clone_from(&b.address);
+    cluster.at(leader).delete(BUCKET, "live/a.m3u8").await.unwrap();
+    for encoder in [&a, &b] {
+        encoder.put("a.m3u8", playlist(0..2, ENDLIST)).await;
+    }
+    cluster.resume(&[keeper]);
+    cluster.recovered().await;
+    // This gives it the time to offer the old end.
+    sleep(Duration::from_secs(3)).await;
+    assert_eq!(get(&b.address, "a.m3u8").await.text(), playlist(0..2, ENDLIST));
 }
 
 /// Whether the stream is open until an encoder that has run all along puts this playlist.

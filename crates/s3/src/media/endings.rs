@@ -160,11 +160,10 @@ impl Endings {
                 let is_behind = |held: &Window| held.edge.segment < own.edge.segment;
                 let held =
                     window_of(&text).filter(|it| is_behind(it) && inputs.contains(&end.input))?;
-                if !held.has_ended {
-                    seen = Some(info.position);
-                } else if self.replace(key, (info, text), end, Some(last)).await.is_some() {
-                    break;
+                if held.has_ended {
+                    return self.replace(key, (info, text), end, Some(last)).await;
                 }
+                seen = Some(info.position);
             }
             tokio::time::sleep(Duration::from_millis(LOOK_EVERY_MS)).await;
         }

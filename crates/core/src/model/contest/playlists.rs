@@ -215,7 +215,12 @@ impl Contest {
 
         let is_wanted = if new.has_ended {
             let is_own = self.winner == Some(input);
-            is_alone && (!held.has_ended || new.edge > held.edge || is_own && new.edge == held.edge)
+            // A gateway may offer an end that it has kept from an earlier stream of this name.
+            let has_come_so_far = self.lists().any(|(token, it)| {
+                token == input && scale.end(it.window).saturating_add(scale.slack) >= scale.end(new)
+            });
+            let extends = new.edge > held.edge && has_come_so_far;
+            is_alone && (!held.has_ended || extends || is_own && new.edge == held.edge)
         } else if Flaw::PublishLaggingPlaylist.is_planted() {
             return Ruling::Wins;
         } else if new.edge > held.edge {
