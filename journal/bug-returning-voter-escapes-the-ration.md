@@ -15,3 +15,8 @@ A flight that is not known to have arrived shows no higher rate. One whose follo
 **Cost.** While flights overlap, the rate may be underestimated by half. We have not timed a catch-up on real links again.
 
 **Test.** That scenario, which now runs 40 seeds.
+
+## Once more
+
+A change elsewhere shifted the seeds, and in one a write waited for 684 ms. The first append to a voter that was just starting seemed to carry 259 kB in 0.7 ms, on a link that needs 26.
+Presumably it was dropped, and only the echo behind it crossed. That raised the ration to 8 MB. Now one flight can at most double it, which costs a fast link a few round trips in each term.

@@ -3,7 +3,7 @@
 //! Raft would send megabytes at once to every follower that lacks them. On a slow link the heartbeats
 //! would wait behind those, the leader would be deposed, and its successor would do the same. So only
 //! as much is in flight as the link has just carried in half an election timeout. On a fast link that
-//! is no limit after the first round trip.
+//! is no limit after a few round trips.
 //!
 //! Once the leader commits, its clients' writes would wait behind those entries too, as when several
 //! voters return together. So from then on it keeps the link's queue far shorter.
@@ -31,6 +31,8 @@ const LEAST_BYTES: u64 = 256 << 10;
 const RECENT_BYTES: u64 = 1 << 20;
 /// How long older entries may make new ones wait for the link.
 const SERVING_DELAY: Duration = Duration::from_millis(20);
+/// One flight raises the limit by at most this factor.
+const MOST_GROWTH: u64 = 2;
 /// An append that takes longer is presumed lost.
 const LONGEST_FLIGHT: Duration = Duration::from_secs(1);
 
@@ -140,8 +142,9 @@ impl Rationing {
         let allowed = delay + 2 * shared.context.peers.least_round_trip();
         let queue_time = flight.sent_at - flight.queued_at + flight.took;
         let bytes = flight.queued_bytes as f64 * allowed.div_duration_f64(queue_time);
-        let bytes =
-            if flight.has_arrived { bytes as u64 } else { self.limit_bytes.min(bytes as u64) };
+        // The entries may have been dropped, and only the echo have crossed. So one flight proves little.
+        let growth = if flight.has_arrived { MOST_GROWTH } else { 1 };
+        let bytes = self.limit_bytes.saturating_mul(growth).min(bytes as u64);
         // However slow the flights are, a follower must gain on the log.
         let before = raft.log().last_of_oldest(|_, arrived, _| arrived < flight.sent_at);
         let before = self.inherited.max(before.map_or(0, |last| last.index));
