@@ -215,7 +215,7 @@ async fn playlists_are_taken_after_the_balancers_clock_is_set_back(way: Way) {
 async fn signed_requests_pass_unchanged_over_https(way: Way) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
     assert!(fails(&mut up.command("cluster balancer nginx")).await.contains("--cert"));
-    let balancer = with_certificate(way, &up).await;
+    let balancer = with_certificate(way, &up, "").await;
 
     // An encoder that closes its socket with a ticket unread loses the end of its segment.
     assert_eq!(tls::tickets_sent_by(&balancer.address, up.file.ca.as_ref().unwrap()).await, 0);
@@ -275,7 +275,9 @@ async fn signed_requests_pass_unchanged_over_https(way: Way) {
 
 async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way: Way) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
-    let balancer = with_certificate(way, &up).await;
+    // Copying its default buffers for such a burst can make a busy HAProxy miss all its health checks.
+    let options = if way.program == Program::Haproxy { "--largest-segment 0" } else { "" };
+    let balancer = with_certificate(way, &up, options).await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     for number in 0..SEGMENTS {
         let put = format!(
@@ -299,11 +301,11 @@ async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way
     .await;
 }
 
-async fn with_certificate(way: Way, up: &Up) -> Balancer {
+async fn with_certificate(way: Way, up: &Up, options: &str) -> Balancer {
     let read = |suffix| fs::read(up.site.path(&format!("tls/node-0-https.{suffix}"))).unwrap();
     let cert = up.site.path("balancer.pem");
     fs::write(&cert, [read("pem"), read("key")].concat()).unwrap();
-    Balancer::start(way, &up.site, 3, &format!("--cert {}", cert.display())).await
+    Balancer::start(way, &up.site, 3, &format!("{options} --cert {}", cert.display())).await
 }
 
 /// A request whose method is `PROXY` begins like a header of the PROXY protocol. If a server hung up
