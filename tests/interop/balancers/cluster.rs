@@ -275,10 +275,10 @@ async fn signed_requests_pass_unchanged_over_https(way: Way) {
 
 async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way: Way) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
-    // Copying its default buffers for such a burst can make a busy HAProxy miss all its health checks.
     let options = if way.program == Program::Haproxy { "--largest-segment 0" } else { "" };
     let balancer = with_certificate(way, &up, options).await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
     for number in 0..SEGMENTS {
         let put = format!(
             "PUT /{BUCKET}/live/{number}.m3u8 HTTP/1.1\r\nHost: h\r\n{}\
@@ -291,14 +291,11 @@ async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way
         // It leaves in one packet with the end of the session.
         std::io::Write::write_all(&mut secured.get_mut().1.writer(), put.as_bytes()).unwrap();
         secured.shutdown().await.unwrap();
+        eventually("the playlist", async || {
+            client.head(BUCKET, &format!("live/{number}.m3u8")).await?.context("it is missing")
+        })
+        .await;
     }
-    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
-    eventually("every playlist", async || {
-        let stored = client.list_all(BUCKET, "live/").await?.len();
-        ensure!(stored == SEGMENTS, "{stored} are stored");
-        Ok(())
-    })
-    .await;
 }
 
 async fn with_certificate(way: Way, up: &Up, options: &str) -> Balancer {
