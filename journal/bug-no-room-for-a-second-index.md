@@ -16,4 +16,7 @@
 | Delete it if the recovered history continues it. | The source's disk is then the only one with any index, until the copy ends. |
 | Let such a voter go on from its own index. | Equal logs do not prove equal rows, and a recovery is the cure for voters that differ. |
 
+**Deletes do not always end the wait.** In about one of 250 new seeds of `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index`, they did not. In one, the others' idle indexes still had 124,505 bytes with no key left, where 371 is usual.
+Their last tombstones are probably too few for a compaction. With thorough compactions while a peer waits that seed passed, but they also change its course, so that proves nothing and was left out.
+
 **Test.** `a_recovery_of_full_voters_ends_once_their_old_indexes_are_moved_as_the_status_says` is expected to fail, and checks the advice and the remedy.

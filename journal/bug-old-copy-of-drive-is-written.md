@@ -11,6 +11,8 @@ After deletes, compaction also removed a segment there, and wrote a new one. No 
 then opens its store through a view that refuses every write as a full disk does, and puts off removals. The store has always had to open and be read on a full disk, so it needs no second mode. `drive add` lets the writes through.
 Leaving the drive unopened would give up the reads that the runbook offers.
 
+A model that tested this found that such a copy then counted as "to prune", so the cluster never settled. Nothing on it counts as that now.
+
 **Cost.** The bytes of deleted values stay there until `drive add`. Each start scans the copy's unclosed segments, and begins its scrub anew.
 
 **Test.** `nothing_is_freed_on_an_old_copy_of_a_drive_until_it_is_added`.

@@ -17,10 +17,10 @@ Now a server takes no request until its stores have been judged, and answers 503
 | way | verdict |
 |---|---|
 | The voters halt, or a whole set refuses, at one server's word. | One stray disk would stop the cluster, even after `cluster reopen` had given that history up. |
-| A server that refuses also fails its health check. | Tried. Clients ask for health before a write, and `cluster up` waits for it, so nobody could reopen the set. |
+| A server that refuses still passes its health check. | Tried, since `cluster reopen` and `cluster up` wait for health. A model that tested it found that HAProxy kept such a server, and `--wait-up` exited with 0. Now the check fails, and those two commands do without it. |
 | Each server goes by its own stores. | Chosen. Every store that has had a share keeps its mark current, so nearly all servers know. |
 
-A server that was away during `cluster reopen` needs the command again. The test is `servers_with_newer_shares_serve_an_old_history_only_at_an_operators_word`.
+A server that was away during `cluster reopen` needs the command again. An old copy of a drive could not save that word, so it makes no server refuse. The test is `servers_with_newer_shares_serve_an_old_history_only_at_an_operators_word`.
 
 **What is left.** This only limits the harm of more than F failures. A server with no newer stamp still serves the old history, and what it acknowledges is lost when the right directories return.
 `shares/` has [a note of its own](bug-restored-around-shares.md). A backup that is newer than a drive's note goes unnoticed, which puts the last second of that drive's writes at risk.

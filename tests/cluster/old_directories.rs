@@ -35,7 +35,7 @@ async fn restart(cluster: &mut Cluster, meanwhile: impl Fn(&Cluster, usize)) {
     cluster.kill(&all);
     all.iter().for_each(|&id| meanwhile(cluster, id));
     cluster.start(&all);
-    cluster.serving().await;
+    cluster.ordering().await;
 }
 
 fn tells(status: &Status) -> bool {
@@ -117,7 +117,7 @@ async fn shares_that_cannot_be_read_at_the_start_still_show_their_history() {
         shim.fail_reads(id, SHARES);
         shim.start_server(&mut cluster, id);
     }
-    cluster.serving().await;
+    cluster.ordering().await;
     all.iter().for_each(|&id| shim.restore_reads(id));
     cluster.until(0, "the problem", tells).await;
 }
@@ -130,7 +130,7 @@ async fn a_mark_that_cannot_be_read_holds_up_no_pruning() {
     cluster.kill(&[0]);
     shim.fail_file(0, &mark(&cluster, 0).unwrap());
     shim.start_server(&mut cluster, 0);
-    cluster.serving().await;
+    cluster.ordering().await;
     values.delete_all(&cluster.client()).await;
     let is_freed =
         |status: &Status| status.settled && status.nodes[0].disk_bytes < 400 * KIB as u64;
@@ -165,7 +165,7 @@ async fn a_second_set_frees_nothing_though_the_old_history_has_overtaken_its_sta
     }
     cluster.kill(&[0]);
     cluster.start(&[0, 1]);
-    cluster.serving().await;
+    cluster.ordering().await;
     cluster
         .until(1, "the problem", |it| it.nodes.iter().any(|node| node.keeps_other_history))
         .await;
@@ -181,7 +181,7 @@ async fn servers_with_newer_shares_serve_an_old_history_only_at_an_operators_wor
         eventually("a refusal", async || {
             let read = cluster.at(id).get(BUCKET, key).await.unwrap_err();
             let write = cluster.at(id).put(BUCKET, "new", "").await.unwrap_err();
-            for error in [read, write] {
+            for error in [read, write, cluster.at(id).health().await.unwrap_err()] {
                 anyhow::ensure!(error.to_string().contains("the cluster lacks"), error);
             }
             Ok(())

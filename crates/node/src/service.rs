@@ -436,7 +436,8 @@ impl Service for Node {
             self.serving.wait(Clone::clone).await;
             server.order.current().await;
             server.gateway.ready().await;
+            server.holder.check_history(&server.order).await
         };
-        isolation.timeout(env, HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())
+        isolation.timeout(env, HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())?
     }
 }

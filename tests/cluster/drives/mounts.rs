@@ -157,7 +157,7 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
     let mut still = Still::empty(1).await;
     let (real, away) = still.fill_and_outdate_directory().await;
     still.cluster.start(&[0]);
-    still.cluster.serving().await;
+    still.cluster.ordering().await;
     // A session's id is an index. So the old history takes the real one's shares for orphans, and
     // settles, only once it has gone beyond their sessions, and has closed its own with those ids.
     let mut patience = Duration::from_secs(10);
@@ -165,8 +165,8 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
         still.cluster.lengthen_history(64).await;
         still.cluster.kill(&[0]);
         still.cluster.start(&[0]);
-        still.cluster.serving().await;
-        match timeout(patience, still.cluster.settled()).await {
+        still.cluster.ordering().await;
+        match timeout(patience, still.cluster.until(0, "calm", |it| it.settled)).await {
             Ok(status) => break status.nodes[0].drives[0].problem.clone(),
             Err(_) => patience *= 2,
         }
@@ -230,7 +230,7 @@ async fn a_drive_of_another_history_keeps_the_shares_that_have_been_copied_off_i
     succeeds(still.cluster.command("drive retire", 0).arg(&drive)).await;
     still.cluster.start(&[0]);
     let is_doubted = |it: &Status| it.nodes[0].drives.iter().any(|drive| drive.problem.is_some());
-    still.cluster.serving().await;
+    still.cluster.ordering().await;
     still.cluster.until(0, "the verdict", is_doubted).await;
     // Nothing shows that a copy has been spared. Its blocks would be freed within this time.
     sleep(Duration::from_secs(4)).await;

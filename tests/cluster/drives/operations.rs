@@ -217,6 +217,7 @@ async fn nothing_is_freed_on_an_old_copy_of_a_drive_until_it_is_added() {
 
     still.cluster.start(&[0]);
     still.with_drives(0, &[Up]).await;
+    still.cluster.settled().await;
     for key in &keys {
         assert!(still.cluster.client().get(BUCKET, key).await.unwrap().is_some());
         still.cluster.client().delete(BUCKET, key).await.unwrap();

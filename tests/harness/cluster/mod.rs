@@ -122,7 +122,7 @@ impl Cluster {
 
     /// Has a set take new values again, after more than F of its servers have lost their shares.
     pub async fn reopen(&mut self, set: usize) {
-        self.serving().await;
+        self.ordering().await;
         let mut reopen = shardwright(&format!("cluster reopen {set} --cluster"));
         succeeds(reopen.arg(self.site.path(ClusterFile::NAME))).await;
     }
@@ -130,8 +130,11 @@ impl Cluster {
     /// Adds so many entries to the Raft log, by the one request that is taken on an old history too.
     pub async fn lengthen_history(&self, entries: usize) {
         for _ in 0..entries {
-            let refusal = self.client().reopen_set(999).await.unwrap_err();
-            assert!(!refusal.is_transient(), "{refusal}");
+            super::eventually("a refusal", async || match self.at(0).reopen_set(999).await {
+                Err(error) if error.is_transient() => Err(error.into()),
+                answer => Ok(answer.unwrap_err()),
+            })
+            .await;
         }
     }
 

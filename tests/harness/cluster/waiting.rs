@@ -10,10 +10,22 @@ use crate::harness::monitoring::total;
 impl Cluster {
     /// Waits until every running server says that it can serve.
     pub async fn serving(&mut self) {
+        self.healthy_but_for(|_| false).await;
+    }
+
+    /// The same, but a server may refuse because it knows the history to be an old one.
+    pub async fn ordering(&mut self) {
+        self.healthy_but_for(|why| why.contains("a history that the cluster lacks")).await;
+    }
+
+    async fn healthy_but_for(&mut self, is_excused: fn(&str) -> bool) {
         for id in self.running() {
             eventually(&format!("server {id} to serve"), async || {
                 self.assert_none_has_ended();
-                Ok(self.at(id).health().await?)
+                match self.at(id).health().await {
+                    Err(error) if !is_excused(&error.to_string()) => Err(error.into()),
+                    _ => Ok(()),
+                }
             })
             .await;
         }

@@ -32,8 +32,8 @@ const SYNC_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_POLL: Duration = Duration::from_millis(250);
 const DOUBT_POLL: Duration = Duration::from_millis(20);
 const LACKED: &str = "it has been used in a history that the cluster lacks, so nothing on it is \
-    freed; the data directories are probably old ones, so stop all servers and put the right ones \
-    back, or else run `shardwright cluster reopen` for its set";
+    freed, and its server may refuse clients; the data directories are probably old ones, so stop \
+    all servers and put the right ones back, or else run `shardwright cluster reopen` for its set";
 const REFUSAL: &str = "this server has shares of a history that the cluster lacks, so its answers \
     would probably be out of date; `shardwright status` says what to do";
 
@@ -84,7 +84,7 @@ impl Holder {
         let hold = &self.shares.hold;
         let is_unjudged = |store: &Store| {
             let fate = store.shares().history_in_doubt().map(|it| own_verdict(self, order, it));
-            matches!(fate, Some(Fate::Lacked | Fate::Unknown))
+            matches!(fate, Some(Fate::Lacked | Fate::Unknown)) && !store.is_old_copy()
         };
         while hold.lacked_stores.load(Ordering::Relaxed) == 0 {
             if hold.lets_serve.load(Ordering::Relaxed) {
@@ -206,7 +206,8 @@ async fn judge(holder: &Holder, order: &Order, store: &Store, point: HistoryPoin
     };
     let fate = await_fate(holder, order, store, point).await;
     if fate == Fate::Lacked {
-        let lack = Lack::begin(&holder.shares.hold);
+        // An old copy could not save an operator's word, which would be needed after every start.
+        let lack = (!store.is_old_copy()).then(|| Lack::begin(&holder.shares.hold));
         match store {
             Store::Flash(_) => {
                 tracing::error!(event = "shares_of_other_history", "shares/: {LACKED}")

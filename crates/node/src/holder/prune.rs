@@ -149,8 +149,7 @@ pub(super) async fn reclaim(holder: &Holder, store: &Store) -> StoreError {
     let mut last_steady = env.now();
     let mut load = Load::default();
     loop {
-        let is_old_copy = matches!(store, Store::Drive(drive) if drive.is_outdated());
-        if is_old_copy || divergence::is_known(&holder.context) {
+        if store.is_old_copy() || divergence::is_known(&holder.context) {
             env.tick(RECLAIM_INTERVAL).await;
             continue;
         }

@@ -33,6 +33,11 @@ impl PartialEq for Store {
 }
 
 impl Store {
+    /// Whether it is an old copy of a drive, on which nothing is written or reclaimed.
+    pub(super) fn is_old_copy(&self) -> bool {
+        matches!(self, Store::Drive(drive) if drive.is_outdated())
+    }
+
     /// The store itself, for the methods that do no I/O.
     pub(super) fn shares(&self) -> &ShareStore {
         match self {
@@ -186,7 +191,11 @@ impl Stores {
     }
 
     pub(super) fn usage(&self) -> Usage {
-        self.all.read().iter().map(|store| store.shares().usage()).sum()
+        let usage = |store: &Store| match store.is_old_copy() {
+            true => Usage { reclaim_bytes: 0, ..store.shares().usage() },
+            false => store.shares().usage(),
+        };
+        self.all.read().iter().map(usage).sum()
     }
 }
 

@@ -46,6 +46,8 @@ pub async fn reopen(ReopenArgs { set, connect }: ReopenArgs) -> Result<()> {
             || problems.any(|problem| problem.contains("cluster reopen"));
         node.set == set && node.state != NodeState::Down && awaits_word
     };
+    // A server on an old history fails the health check, which the client skips after an answer.
+    client.status().await.with_context(|| format!("cannot reopen set {set}"))?;
     let started = Instant::now();
     loop {
         // A server that is still starting does not take the word as meant for it, so it is repeated.

@@ -124,7 +124,11 @@ impl Starting {
                 .map(async |(id, client)| (id, client.health().await))
                 .buffer_unordered(HEALTH_CHECKS_AT_ONCE);
             while let Some((id, health)) = checks.next().await {
-                if health.is_ok() {
+                // Such a server waits for a command, which needs the cluster to be up.
+                let lacks = |why: &String| why.contains("a history that the cluster lacks");
+                let why = health.err().map(|error| error.to_string());
+                if why.as_ref().is_none_or(lacks) {
+                    why.inspect(|why| self.bar.suspend(|| eprintln!("warning: {why}")));
                     self.clients.remove(&id);
                     self.bar.inc(1);
                 }
