@@ -121,6 +121,11 @@ async fn lost_values_are_a_problem_and_are_listed_until_they_are_deleted() {
 
 #[tokio::test]
 async fn servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good() {
+    lose_a_version_in_compliance_mode(false).await;
+    lose_a_version_in_compliance_mode(true).await;
+}
+
+async fn lose_a_version_in_compliance_mode(reopens_at_once: bool) {
     let mut cluster = Cluster::uncached(3).await;
     let client = cluster.client();
     let default = DefaultRetention { mode: RetentionMode::Compliance, period: Period::Years(1) };
@@ -128,11 +133,14 @@ async fn servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good(
     let id = client.put(BUCKET, "k", Value::fresh(KIB).bytes()).await.unwrap().version_id.unwrap();
     cluster.settled().await;
     lose_shares(&mut cluster, &[0, 1]);
-    cluster.serving().await;
+    if reopens_at_once {
+        cluster.reopen(0).await;
+    } else {
+        let status = cluster.until(0, "the loss to show", |it| it.lost_packs > 0).await;
+        assert!(status.spare_failures < 0);
+    }
     listed_as_gone(&cluster).await;
     assert_eq!(refusal(client.delete_version(BUCKET, "k", &id, true).await), 403);
-
-    assert!(cluster.until(0, "the loss to show", |it| it.lost_packs > 0).await.spare_failures < 0);
 
     let (at, dir) = (cluster.at(2), cluster.site.dir().to_owned());
     eventually("the loss to be written off", async || {

@@ -108,7 +108,7 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
     // The whole crowd connects in the first period.
     let is_steady = counts[1..].iter().all(|&count| f64::from(count) >= LEAST_SHARE * possible);
     ensure!(is_steady, "only {report}");
-    ensure!(elected > 0 && elections(cluster) == elected, "the leader was not kept while {report}");
+    ensure!(elected > 0 && elections(cluster) == elected, "the leader was not kept");
     Ok(())
 }
 
@@ -125,7 +125,7 @@ async fn overload(down: usize, bytes: usize, excess: f64, options: &str) -> Resu
     cluster.kill(&cluster.all_but(&[leader])[..down]);
     share_one_core(&cluster);
 
-    serves_a_crowd_steadily(&cluster, bytes, excess).await?;
+    let verdict = serves_a_crowd_steadily(&cluster, bytes, excess).await;
 
     within(Duration::from_secs(20), async || {
         for id in cluster.running() {
@@ -135,7 +135,7 @@ async fn overload(down: usize, bytes: usize, excess: f64, options: &str) -> Resu
     })
     .await
     .expect("every server takes writes again");
-    Ok(())
+    verdict
 }
 
 #[tokio::test]
@@ -163,20 +163,20 @@ async fn servers_on_one_core_serve_a_crowd_steadily_over_https() {
     );
 }
 
-async fn send(address: &str, request: &str) -> TcpStream {
-    let mut stream = TcpStream::connect(address).await.unwrap();
-    stream.write_all(request.as_bytes()).await.unwrap();
-    stream
+async fn send(address: &str, request: &str) -> Result<TcpStream> {
+    let mut stream = TcpStream::connect(address).await?;
+    stream.write_all(request.as_bytes()).await?;
+    Ok(stream)
 }
 
 /// Begins an upload, and hangs up if its body is asked for. Returns any other answer.
 async fn abandon(address: &str, head: &str) -> Option<String> {
-    let (mut stream, mut answer) = (send(address, head).await, vec![0; "HTTP/1.1 100".len()]);
-    stream.read_exact(&mut answer).await.unwrap();
+    let (mut stream, mut answer) = (send(address, head).await.ok()?, vec![0; "HTTP/1.1 100".len()]);
+    stream.read_exact(&mut answer).await.ok()?;
     if answer == b"HTTP/1.1 100" {
         return None;
     }
-    stream.read_to_end(&mut answer).await.unwrap();
+    stream.read_to_end(&mut answer).await.ok()?;
     Some(String::from_utf8(answer).unwrap())
 }
 
@@ -209,7 +209,7 @@ async fn a_crowd_that_abandons_its_uploads_is_refused_unread_and_nobody_else_is(
         }
         let write = async |number| {
             let key = &format!("live/{number}.bin");
-            drop(send(address, &(put(key).header(&bearer).head(4) + "four")).await);
+            drop(send(address, &(put(key).header(&bearer).head(4) + "four")).await.unwrap());
             let signed = put(&format!("other/{number}")).signed(other).chunked("four");
             assert_eq!(signed.send().await.0, 200);
             eventually("the encoder's write", async || {

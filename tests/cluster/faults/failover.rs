@@ -35,19 +35,25 @@ const BACKGROUND: Mix = Mix {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_new_leader_inherits_a_long_uncommitted_tail() {
     for &writes in if is_long() { &[100, 1000, 10_000][..] } else { &[100, 5000] } {
-        let mut outage = fail_over(writes).await;
+        let (mut outage, terms) = fail_over(writes).await;
         // A split vote costs one election timeout, which the short form has raised. Such a round must
         // keep the limit with the default in its place, and another must keep it outright.
-        if !is_long() && outage >= RAISED_TIMEOUT {
+        if !is_long() && terms > 1 && outage >= RAISED_TIMEOUT {
             let by_default = outage - RAISED_TIMEOUT + ELECTION_TIMEOUT;
-            outage = by_default.max(fail_over(writes).await);
+            outage = by_default.max(fail_over(writes).await.0);
         }
         assert!(outage <= LIMIT, "no new write was acknowledged for {outage:?}");
     }
 }
 
-/// Returns the time from the kill until a write made after it is acknowledged.
-async fn fail_over(writes: usize) -> Duration {
+fn last_term_led(cluster: &Cluster) -> u64 {
+    let logs = String::from_iter(cluster.all().into_iter().map(|id| cluster.log(id)));
+    let term = |line: &str| line.split_once("this server leads term=")?.1.parse().ok();
+    logs.lines().filter_map(term).max().expect("some server has led")
+}
+
+/// Returns the time from the kill until a write made after it is acknowledged, and the terms that it took.
+async fn fail_over(writes: usize) -> (Duration, u64) {
     allow_open_files(writes + 2000);
     let mut cluster = Cluster::formatted(SERVERS).await;
     cluster.tune(&cluster.all(), &[("request_timeout_ms", PATIENCE.as_millis() as usize)]);
@@ -77,11 +83,13 @@ async fn fail_over(writes: usize) -> Duration {
     let applied = furthest_position(&cluster).await;
     assert!(waiting.try_join_next().is_none(), "a write was answered without a majority");
 
+    let term = last_term_led(&cluster);
     let killed = recorder.now();
     cluster.kill(victims);
     drop(stall);
     let survivors = cluster.running();
     let outage = first_new_write(&recorder, &survivors).await - killed;
+    let terms = last_term_led(&cluster) - term;
     waiting.join_all().await;
     recorder.advance(100).await;
     traffic.finish().await;
@@ -101,7 +109,7 @@ async fn fail_over(writes: usize) -> Duration {
     println!(
         "tail of {writes} writes in {entries} entries: a new write after {outage:.0?}; {tally}"
     );
-    outage
+    (outage, terms)
 }
 
 /// Makes a write, and repeats it if the server refuses it before doing anything.

@@ -10,7 +10,7 @@ use shardwright_api::Key;
 use shardwright_client::{Client, Config, LogOp, LogQuery};
 use shardwright_store::{OsDisk, note};
 
-use crate::harness::{
+use crate::harness::{expect_failure, 
     BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, files, refusal, shardwright,
     succeeds,
 };
@@ -286,6 +286,12 @@ async fn a_name_that_was_reused_in_format_10_is_closed_to_its_former_owner() {
         })
         .await
     };
+    assert_eq!(status("present").await, 200);
+    let verdict = match status("former").await {
+        403 => Ok(()),
+        status => Err(anyhow::anyhow!("the former owner got {status}")),
+    };
+    expect_failure("name-reused-in-format-10", "got 200", verdict);
     let run = async |words| succeeds(shardwright(words).arg(cluster.site.dir())).await;
     let said = run("cluster upgrade --cluster").await;
     assert_eq!([status("former").await, status("present").await], [403, 200]);

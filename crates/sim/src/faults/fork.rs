@@ -63,7 +63,12 @@ pub async fn fork(cluster: &Arc<Cluster>) {
     cluster.network.heal(&cut);
 
     let disks: Vec<_> = cluster.ids().map(|id| cluster.disk(id).copy()).collect();
+    let drives = cluster.ids().flat_map(|id| cluster.bays(id).disks());
+    let drives = Vec::from_iter(drives.map(|drive| (drive.image(), drive)));
     keep(cluster, &disks, second_side, None, &second).await;
+    // The other choice is played from the same moment, so the drives must forget the first one too.
+    all.iter().for_each(|&id| cluster.stop(id, End::PowerCut));
+    drives.iter().for_each(|(image, drive)| drive.restore(image));
     // The holders are one short of a majority. The voter that helps has none of their shares.
     keep(cluster, &disks, holders, Some(away[0]), &first).await;
 }

@@ -29,15 +29,17 @@ fn on_fast_links_a_new_segment_of_several_packs_is_read_from_its_gateway_alone()
     run(7, settings, |cluster| async move {
         end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
+        let gateway = cluster.process(0).expect("it runs").1;
+        // A read of the value that `recovers` wrote may still be on its way to this cache.
+        cluster.sleep(std::time::Duration::from_secs(2)).await;
+        let cached_bytes = memory_bytes(&gateway, "cache");
         put(&cluster, 0, VALUE, false).await.unwrap();
         let links = (2..7).map(|to| Link { from: 1, to, lane: Lane::Read });
         cluster.network.cut(&Vec::from_iter(links));
         for reader in [1, 0, 0, 0] {
             assert_is_read(&cluster, reader, VALUE).await;
         }
-        let gateway = cluster.process(0).expect("it runs").1;
-        // It may have cached the small value that `recovers` read. Any pack of the segment is far larger.
-        assert!(memory_bytes(&gateway, "cache") < 500, "the gateway keeps a second copy");
+        assert_eq!(memory_bytes(&gateway, "cache"), cached_bytes, "the gateway keeps a second copy");
     });
 }
 

@@ -6,6 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use shardwright_api::{Change, Error, Service};
 use shardwright_env::MemoryDisk;
 use shardwright_node::Settings;
@@ -13,6 +14,7 @@ use shardwright_node::Settings;
 use super::lasting::run_on_sizes;
 use super::late_mounts::assert_reads;
 use super::old_disks::write;
+use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::{check, operator};
 
@@ -47,7 +49,13 @@ async fn keeps_the_newer_shares(cluster: Arc<Cluster>) {
     cluster.oracle.lock().is_forked = true;
     let right = swap(&cluster, backups);
     // A server that has noticed takes no writes. One that has not must still free nothing.
-    cluster.sleep(Duration::from_secs(30)).await;
+    for _ in 0..30 {
+        let try_write = async |id| {
+            Client::new(&cluster).ask(id, check::put(&cluster), Duration::from_secs(1)).await
+        };
+        join_all(cluster.ids().map(try_write)).await;
+        cluster.sleep(Duration::from_secs(1)).await;
+    }
     let has_noticed = |&id: &usize| cluster.own_status(id).is_some_and(|it| it.keeps_other_history);
     let unaware = cluster.ids().find(|id| !has_noticed(id));
     for _ in 0..20 {

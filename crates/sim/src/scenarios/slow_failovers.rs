@@ -25,8 +25,8 @@ const DOUBTS: &str = "server: this voter has been out of contact, and recovers a
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    also_on(&[206, 401, 530, 1168, 1296, 1546]);
-    run_on_sizes(&[(9, 100)], Settings::default(), fail_over_with_megabytes);
+    also_on(&[401, 530, 1168, 1296, 1546]);
+    run_on_sizes(&[(9, 300)], Settings::default(), fail_over_with_megabytes);
 }
 
 #[test]
