@@ -485,6 +485,7 @@ the README's [known issues](../README.md#known-issues).
 - [A recovery waited for ever for a set that had been removed](bug-recovery-waits-for-a-removed-set.md)
 - [A restore kept a deleted object as a recovered cluster's own write](bug-restore-keeps-an-untraced-object.md)
 - [Write ids filled the voters' reserve, and then nothing could be deleted](bug-write-ids-fill-the-reserve.md)
+- [A deleted folder key stayed in a SeaweedFS copy with versioning](bug-deleted-folder-stays-in-seaweedfs.md)
 
 ### Wrong answers
 
