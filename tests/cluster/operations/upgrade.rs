@@ -10,9 +10,9 @@ use shardwright_api::Key;
 use shardwright_client::{Client, Config, LogOp, LogQuery};
 use shardwright_store::{OsDisk, note};
 
-use crate::harness::{expect_failure, 
-    BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, files, refusal, shardwright,
-    succeeds,
+use crate::harness::{
+    BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, expect_failure, files, refusal,
+    shardwright, succeeds,
 };
 use crate::lost_values::forge;
 

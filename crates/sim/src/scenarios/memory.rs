@@ -39,7 +39,11 @@ fn on_fast_links_a_new_segment_of_several_packs_is_read_from_its_gateway_alone()
         for reader in [1, 0, 0, 0] {
             assert_is_read(&cluster, reader, VALUE).await;
         }
-        assert_eq!(memory_bytes(&gateway, "cache"), cached_bytes, "the gateway keeps a second copy");
+        assert_eq!(
+            memory_bytes(&gateway, "cache"),
+            cached_bytes,
+            "the gateway keeps a second copy"
+        );
     });
 }
 
