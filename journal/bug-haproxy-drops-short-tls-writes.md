@@ -11,7 +11,4 @@ A plain socket's first read does not see the hang-up, but TLS reads on until it 
 
 **Cost.** One more hop. Such a client waits through an outage, where it got 503. While the front is down, the servers see it as 127.0.0.1, and a process that is stopping can still drop its write. A request with `X-Forwarded-For` or `Via` is still switched, since a proxy waits for its answer.
 
-**Test.** `short_writes_over_https_are_stored_though_their_encoder_has_hung_up`.
-
-**An unexplained loss.** The test first sent its 40 writes at once. With no front, on a starved machine, it once stored 37, which did not recur in 144 runs.
-In those, HAProxy often took all servers to be down, since it gives a health check's TLS handshake only 250 ms. It gives a write up after a few attempts, so that is the likely cause. The test now sends one write at a time.
+**Test.** `short_writes_over_https_are_stored_though_their_encoder_has_hung_up`. Its burst also found [another loss](bug-busy-haproxy-refuses-writes.md).

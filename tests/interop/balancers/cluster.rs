@@ -8,8 +8,9 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_client::Client;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
 
 use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::aws::require;
@@ -275,11 +276,49 @@ async fn signed_requests_pass_unchanged_over_https(way: Way) {
 
 async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way: Way) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
-    let options = if way.program == Program::Haproxy { "--largest-segment 0" } else { "" };
-    let balancer = with_certificate(way, &up, options).await;
+    let balancer = with_certificate(way, &up, "").await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
-    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
-    for number in 0..SEGMENTS {
+    send_short_writes(way, &up, &balancer, &token, SEGMENTS).await;
+    until_short_writes_are_stored(&up, SEGMENTS).await;
+}
+
+/// The servers are well, but relays hold their handshakes up, as a busy machine does.
+#[tokio::test]
+async fn haproxy_keeps_writes_while_all_servers_handshakes_are_too_slow_for_its_checks() {
+    let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
+    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+    let (gate, is_open) = watch::channel(true);
+    let mut file = fs::read_to_string(up.site.path("cluster.json")).unwrap();
+    for node in &up.file.nodes {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        file = file.replace(&node.endpoint, &listener.local_addr().unwrap().to_string());
+        tokio::spawn(relay(listener, node.endpoint.clone(), is_open.clone()));
+    }
+    fs::write(up.site.path("cluster.json"), file).unwrap();
+    let balancer = with_certificate(Way::HAPROXY_ALONE, &up, "--largest-segment 0").await;
+
+    gate.send_replace(false);
+    balancer.until_logged("'encoders' has no server").await;
+    balancer.until_logged("'running' has no server").await;
+    // The first write uses up its attempts while the others are sent.
+    send_short_writes(Way::HAPROXY_ALONE, &up, &balancer, &token, 4).await;
+    gate.send_replace(true);
+    until_short_writes_are_stored(&up, 4).await;
+}
+
+async fn relay(listener: TcpListener, server: String, is_open: watch::Receiver<bool>) {
+    while let Ok((mut near, _)) = listener.accept().await {
+        let (server, mut is_open) = (server.clone(), is_open.clone());
+        tokio::spawn(async move {
+            is_open.wait_for(|&is_open| is_open).await?;
+            copy_bidirectional(&mut near, &mut TcpStream::connect(server).await?).await?;
+            anyhow::Ok(())
+        });
+    }
+}
+
+async fn send_short_writes(way: Way, up: &Up, balancer: &Balancer, token: &str, count: usize) {
+    for number in 0..count {
         let put = format!(
             "PUT /{BUCKET}/live/{number}.m3u8 HTTP/1.1\r\nHost: h\r\n{}\
              Authorization: Bearer {token}\r\nContent-Length: 1\r\n\r\nx",
@@ -291,11 +330,17 @@ async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way
         // It leaves in one packet with the end of the session.
         std::io::Write::write_all(&mut secured.get_mut().1.writer(), put.as_bytes()).unwrap();
         secured.shutdown().await.unwrap();
-        eventually("the playlist", async || {
-            client.head(BUCKET, &format!("live/{number}.m3u8")).await?.context("it is missing")
-        })
-        .await;
     }
+}
+
+async fn until_short_writes_are_stored(up: &Up, count: usize) {
+    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
+    eventually("every playlist", async || {
+        let stored = client.list_all(BUCKET, "live/").await?.len();
+        ensure!(stored == count, "{stored} are stored");
+        Ok(())
+    })
+    .await;
 }
 
 async fn with_certificate(way: Way, up: &Up, options: &str) -> Balancer {
