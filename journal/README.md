@@ -302,6 +302,7 @@ the README's [known issues](../README.md#known-issues).
 - [With TLS, HAProxy dropped most of ffmpeg's playlists](bug-haproxy-drops-short-tls-writes.md)
 - [On a wildcard address, HAProxy dropped encoders for 30 s after its front ended](bug-haproxy-takes-its-fronts-connections.md)
 - [Voters that go back together with their memory can lose a write](bug-voters-resumed-together.md)
+- [A busy HAProxy gave up encoders' writes to healthy HTTPS servers](bug-busy-haproxy-refuses-writes.md)
 
 ### Backups and disaster recovery
 

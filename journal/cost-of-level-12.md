@@ -1,6 +1,6 @@
 # What the fixes of level 12 cost the main job
 
-Processor time did not change measurably. The p99 of reads of 4 MiB rose from 30 to 35 ms at the median, with ranges that overlap.
+At the median of the latest runs, which are the last below, processor time rose by 4%, and the p99 of puts by 6%. The ranges overlap, and two earlier comparisons showed no clear change.
 
 `BENCH_DIR=/dev/shm benchmarks/bench live --rate 400 --duration 20` ran 25 servers on 32 idle cores, with the two builds in turn, after a warm-up of each. The data was on tmpfs, so this says nothing of disks, nor of the highest rate.
 `f5d59128` lacks the last changes to admission, for [overload on few cores](bug-overload-on-few-cores.md). Every run stored 400 MB/s with no failure or wrong answer.
@@ -15,3 +15,14 @@ Processor time did not change measurably. The p99 of reads of 4 MiB rose from 30
 | `f5d59128` | 62.7 | 25.0 | 67.1 | 33.5 | 38.1 |
 
 The same runs on the later `f3fa5ede` took 37.1, 35.7 and 40.1 CPU s for each GB, in turn with 39.6, 35.9 and 34.6 for `6bfd556f`. That is no clear difference either.
+
+`ec9318c0` also hashes every extent that it reads whole. Again no request failed.
+
+| build | p99 in ms: put | get | put of 4 MiB | get of 4 MiB | CPU s for each GB |
+|---|---|---|---|---|---|
+| `6bfd556f` | 66.6 | 26.6 | 73.2 | 37.1 | 39.6 |
+| `ec9318c0` | 70.1 | 28.4 | 75.3 | 36.9 | 39.6 |
+| `6bfd556f` | 63.5 | 25.1 | 64.0 | 31.0 | 38.1 |
+| `ec9318c0` | 67.1 | 26.4 | 75.8 | 33.0 | 39.9 |
+| `6bfd556f` | 63.2 | 25.1 | 67.6 | 34.6 | 37.2 |
+| `ec9318c0` | 60.9 | 25.0 | 63.2 | 35.3 | 37.9 |
