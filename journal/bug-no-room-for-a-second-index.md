@@ -19,4 +19,7 @@
 **Deletes do not always end the wait.** In about one of 250 new seeds of `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index`, they did not. In one, the others' idle indexes still had 124,505 bytes with no key left, where 371 is usual.
 Their last tombstones are probably too few for a compaction. With thorough compactions while a peer waits that seed passed, but they also change its course, so that proves nothing and was left out.
 
+**Nor do they help a voter that has filled to its last byte.** In seed 29 with `--drives`, one voter has no drives, so its shares leave it less room than the majority, whose room decides when keys stop.
+It then applies the deletes in memory, but has no room for the checkpoint that would let its index shrink, and waits for an operator. The others serve on. No fix has been tried, and that seed is expected to fail.
+
 **Test.** `a_recovery_of_full_voters_ends_once_their_old_indexes_are_moved_as_the_status_says` is expected to fail, and checks the advice and the remedy.
