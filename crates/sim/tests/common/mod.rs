@@ -15,8 +15,8 @@ pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
         add(&mut totals, report.counts);
         match report.failure {
             Some(failure) if shows_a_voter_without_room(options, report.seed, &failure) => {
-                let note = "expected failure, journal/bug-no-room-for-a-second-index.md";
-                writeln!(std::io::stderr(), "{note}").unwrap();
+                let note = "expected failure, journal/bug-no-room-for-a-second-index.md\n";
+                std::io::stderr().write_all(note.as_bytes()).unwrap();
             }
             failure => failures.extend(failure.map(|failure| (report.seed, failure))),
         }
