@@ -303,6 +303,7 @@ the README's [known issues](../README.md#known-issues).
 - [On a wildcard address, HAProxy dropped encoders for 30 s after its front ended](bug-haproxy-takes-its-fronts-connections.md)
 - [Voters that go back together with their memory can lose a write](bug-voters-resumed-together.md)
 - [A busy HAProxy gave up encoders' writes to healthy HTTPS servers](bug-busy-haproxy-refuses-writes.md)
+- [With HTTPS servers, HAProxy passed its front by in an outage and at its start](bug-https-haproxy-passes-its-front-by.md)
 
 ### Backups and disaster recovery
 

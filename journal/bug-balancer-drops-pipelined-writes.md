@@ -43,7 +43,7 @@ A first request does not show whether its client will pipeline. So that front no
 It chooses servers by HAProxy's hash, so that a GET still finds the value in memory. For nginx the four points stand.
 
 HAProxy listens before that front does, and kept a connection of that moment for good. For its first 5 s it now tries the front for up to 5 s, and only then carries the connection itself.
-That is not done if the servers use HTTPS, since a front that cannot verify them must get nothing. While the front is down, the bug is open for HAProxy too, and so is [the skipped retry](bug-stopping-haproxy-skips-retry.md).
+That was at first [not done with HTTPS](bug-https-haproxy-passes-its-front-by.md). While the front is down, the bug is open for HAProxy too, and so is [the skipped retry](bug-stopping-haproxy-skips-retry.md).
 
 **Cost.** One more process, as HAProxy's user, with a spool of up to 512 MiB. HAProxy always runs with a master. Its version 3.3 has no programs, and needs `--front`. Such a client waits through an outage, where it got 503, and its connection keeps a stopping HAProxy running. Through nginx, that ffmpeg hears of no refusal.
 

@@ -9,11 +9,16 @@ Once its log said that `running_encoders` had no server, it answered each write 
 
 **Fix.** That last resort lists every server again as a backup without a check, so it never runs out. It allows 2 s for connecting, as it does for an answer.
 With nine copies of the test on each core, side by side, all 9 with the old file lost writes, 220 of 360, and none of 9 with the new one.
-A further backend with longer limits worked too, but handed a quarter of the writes over again.
 
-**Cost.** If no server can be reached, an encoder's write keeps its buffers until its attempts are used up, which can take 72 s, where it soon got 503. While all servers fail their health checks, an attempt at an unreachable one takes 2 s, not 1 s.
+**A second cause.** The next test lost some of its 40 writes in 2 starved runs of 20, and was cut to four writes. That hid a bug too, and has been undone.
+With six copies and a busy loop on each core, all 18 runs failed, and each stored 1 to 6 writes. HAProxy's log showed why: the test held the handshakes up for 5 s, but they went on timing out for 70 s more.
+Forty at once took over 2 s each, and HAProxy began each anew, which kept the machine just as busy until every write had used up its 36 attempts.
+
+So while all of `running`'s checks fail, a write now goes to `slow_encoders`, which allows 20 s. All of 18 such runs then stored everything.
+A longer limit in `running_encoders` would hold a write at a frozen server during an ordinary election.
+
+**Cost.** If no server can be reached, an encoder's write keeps its buffers until its attempts are used up, where it soon got 503. That can take 12 minutes for up to 100 writes, and 72 s for the others.
+While all servers fail their health checks, an attempt at an unreachable one takes 2 s, not 1 s.
 The attempts are still limited. Only a front keeps a write through a long outage.
 
-**Tests.** That one, and `haproxy_keeps_writes_while_all_servers_handshakes_are_too_slow_for_its_checks`, which holds the handshakes up while it sends four writes.
-Its draft held them up for 40, and stored 1 before the fix. After it, with five copies on one core, 2 runs of 20 still lost some.
-Such a load prolongs the hold, so they probably used up their attempts, but no log of those runs shows it.
+**Tests.** That one, `haproxy_keeps_writes_while_all_servers_handshakes_are_too_slow_for_its_checks`, and `haproxy_stores_writes_although_each_handshake_takes_seconds`, which needs no starved machine.

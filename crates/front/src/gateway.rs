@@ -122,8 +122,9 @@ impl Gateway {
             "failed_writes": self.failed_writes.load(Ordering::Relaxed),
         });
         // Balancers go by this status. An outage or a full spool is no reason to pass the front by.
-        let is_leaving = self.is_leaving.load(Ordering::Relaxed);
-        let status = if is_leaving { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+        let is_useless = self.is_leaving.load(Ordering::Relaxed)
+            || self.is_balancers && self.servers.are_unverifiable();
+        let status = if is_useless { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
         Reply::new(status, "application/json", format!("{report}\n"))
     }
 

@@ -48,6 +48,7 @@ const LAST_REQUEST_WAIT: Duration = Duration::from_millis(500);
 const BALANCERS_WAIT: Duration = Duration::from_hours(24);
 /// Before a stop, it fails its health checks for this long, so that no balancer finds its port closed.
 const STOP_NOTICE: Duration = Duration::from_millis(500);
+const VERIFICATION_POLL: Duration = Duration::from_millis(10);
 
 /// The settings of a front.
 pub struct Options {
@@ -69,6 +70,17 @@ pub struct Options {
     /// Whether its connections come from a balancer on this machine that has started it. That names their
     /// clients, and ends them itself: a stop may be a reload, which no encoder must notice.
     pub is_balancers: bool,
+}
+
+/// Waits until a server has been verified, if they use HTTPS. A balancer may accept certificates that a front
+/// does not, such as those that lack the servers' addresses, and must then carry the writes itself.
+pub async fn until_verified(options: &Options) -> io::Result<()> {
+    let servers = Servers::new(options.config.clone());
+    servers.set(&(options.listing)()?, &[]).map_err(io::Error::other)?;
+    while !servers.has_verified_one() {
+        tokio::time::sleep(VERIFICATION_POLL).await;
+    }
+    Ok(())
 }
 
 /// Serves until `stop`. It then closes the port, and returns once every write that it has taken has

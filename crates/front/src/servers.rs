@@ -28,6 +28,8 @@ const TRUSTED_FOR: Duration = Duration::from_millis(250);
 
 /// A server has recovered once it has been healthy for this long.
 const RECOVERY: Duration = Duration::from_secs(1);
+/// What rustls says when it cannot verify a server.
+const BAD_CERTIFICATE: &str = "invalid peer certificate";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -46,6 +48,8 @@ pub struct Server {
     passed_at: Mutex<Option<Instant>>,
     /// When it last failed one, and not only by being slow.
     failed_at: Mutex<Option<Instant>>,
+    /// Whether its last health check failed at its certificate.
+    is_unverified: AtomicBool,
     is_watched: AtomicBool,
 }
 
@@ -144,6 +148,27 @@ impl Servers {
         };
         timeout(CHECK_TIMEOUT, found).await.is_ok()
     }
+
+    /// Whether one has answered a health check, or needs no certificate. All are checked, so a later call may know more.
+    pub fn has_verified_one(&self) -> bool {
+        self.members.read().servers.iter().any(|(_, server)| {
+            server.watch();
+            !server.is_secure()
+                || server.passed_at.lock().is_some()
+                || server.health() == Health::Unready
+        })
+    }
+
+    /// Whether none answers, and a certificate is at fault. One is checked, so a later call may know more.
+    pub fn are_unverifiable(&self) -> bool {
+        let best = self.choose("", Health::Silent, |it| it.is_secure());
+        let are_silent = best.is_some_and(|(server, _)| {
+            server.watch();
+            server.health() == Health::Silent
+        });
+        let servers = &self.members.read().servers;
+        are_silent && servers.iter().any(|(_, it)| it.is_unverified.load(Ordering::Relaxed))
+    }
 }
 
 fn is_within(time: &Mutex<Option<Instant>>, period: Duration) -> bool {
@@ -178,12 +203,17 @@ impl Server {
             heard_at: None.into(),
             passed_at: None.into(),
             failed_at: None.into(),
+            is_unverified: false.into(),
             is_watched: false.into(),
         })
     }
 
     pub fn health(&self) -> Health {
         self.health.lock().0
+    }
+
+    fn is_secure(&self) -> bool {
+        self.endpoint.scheme() == "https"
     }
 
     pub fn is_silent_for(&self, time: Duration) -> bool {
@@ -232,6 +262,9 @@ impl Server {
             self.set_health(Health::Silent, "it does not answer");
             outcome = timeout(patience - SILENCE, ask).await;
         }
+        let is_unverified =
+            matches!(&outcome, Ok(Err(error)) if error.to_string().contains(BAD_CERTIFICATE));
+        self.is_unverified.store(is_unverified, Ordering::Relaxed);
         match outcome {
             Ok(Ok(status)) if status.is_success() => self.set_health(Health::Good, ""),
             Ok(Ok(_)) => self.set_health(Health::Unready, "it fails its health check"),

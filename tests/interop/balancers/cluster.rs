@@ -1,17 +1,16 @@
 //! A real cluster behind a balancer.
 
 use std::collections::BTreeSet;
-use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_client::Client;
-use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
-use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::watch;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
+use super::https::with_certificate;
 use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::aws::require;
 use crate::harness::{
@@ -24,7 +23,6 @@ in_each_way!(
     a_server_that_wakes_from_a_pause_undoes_no_later_write,
     playlists_are_taken_after_the_balancers_clock_is_set_back,
     signed_requests_pass_unchanged_over_https,
-    short_writes_over_https_are_stored_though_their_encoder_has_hung_up,
 );
 
 with_each_program!(
@@ -33,10 +31,17 @@ with_each_program!(
     a_stranger_cannot_make_the_servers_look_dead,
 );
 
-async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(program: Program) {
+#[tokio::test]
+async fn ffmpeg_outlasts_the_leader_behind_an_haproxy_whose_front_is_down() {
+    ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(Way::HAPROXY_ALONE).await;
+}
+
+async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(
+    way: impl Into<Way>,
+) {
     require("ffmpeg", "ffmpeg", &["-version"]);
     let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
-    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    let balancer = Balancer::start(way, &up.site, 3, "").await;
     for command in ["create video", "open video --prefix live/", "wait video 20s"] {
         succeeds(&mut up.command(&format!("bucket {command}"))).await;
     }
@@ -272,82 +277,6 @@ async fn signed_requests_pass_unchanged_over_https(way: Way) {
     let position = client.append("first").await.unwrap();
     let mut tail = client.tail(position, false);
     assert_eq!(tail.next().await.unwrap().position, position);
-}
-
-async fn short_writes_over_https_are_stored_though_their_encoder_has_hung_up(way: Way) {
-    let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
-    let balancer = with_certificate(way, &up, "").await;
-    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
-    send_short_writes(way, &up, &balancer, &token, SEGMENTS).await;
-    until_short_writes_are_stored(&up, SEGMENTS).await;
-}
-
-/// The servers are well, but relays hold their handshakes up, as a busy machine does.
-#[tokio::test]
-async fn haproxy_keeps_writes_while_all_servers_handshakes_are_too_slow_for_its_checks() {
-    let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
-    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
-    let (gate, is_open) = watch::channel(true);
-    let mut file = fs::read_to_string(up.site.path("cluster.json")).unwrap();
-    for node in &up.file.nodes {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        file = file.replace(&node.endpoint, &listener.local_addr().unwrap().to_string());
-        tokio::spawn(relay(listener, node.endpoint.clone(), is_open.clone()));
-    }
-    fs::write(up.site.path("cluster.json"), file).unwrap();
-    let balancer = with_certificate(Way::HAPROXY_ALONE, &up, "--largest-segment 0").await;
-
-    gate.send_replace(false);
-    balancer.until_logged("'encoders' has no server").await;
-    balancer.until_logged("'running' has no server").await;
-    // The first write uses up its attempts while the others are sent.
-    send_short_writes(Way::HAPROXY_ALONE, &up, &balancer, &token, 4).await;
-    gate.send_replace(true);
-    until_short_writes_are_stored(&up, 4).await;
-}
-
-async fn relay(listener: TcpListener, server: String, is_open: watch::Receiver<bool>) {
-    while let Ok((mut near, _)) = listener.accept().await {
-        let (server, mut is_open) = (server.clone(), is_open.clone());
-        tokio::spawn(async move {
-            is_open.wait_for(|&is_open| is_open).await?;
-            copy_bidirectional(&mut near, &mut TcpStream::connect(server).await?).await?;
-            anyhow::Ok(())
-        });
-    }
-}
-
-async fn send_short_writes(way: Way, up: &Up, balancer: &Balancer, token: &str, count: usize) {
-    for number in 0..count {
-        let put = format!(
-            "PUT /{BUCKET}/live/{number}.m3u8 HTTP/1.1\r\nHost: h\r\n{}\
-             Authorization: Bearer {token}\r\nContent-Length: 1\r\n\r\nx",
-            way.header_line()
-        );
-        let stream = TcpStream::connect(&balancer.address).await.unwrap();
-        let trust = tls::trusting(up.file.ca.as_ref().unwrap());
-        let mut secured = tls::handshake(stream, trust, "127.0.0.1").await.unwrap();
-        // It leaves in one packet with the end of the session.
-        std::io::Write::write_all(&mut secured.get_mut().1.writer(), put.as_bytes()).unwrap();
-        secured.shutdown().await.unwrap();
-    }
-}
-
-async fn until_short_writes_are_stored(up: &Up, count: usize) {
-    let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
-    eventually("every playlist", async || {
-        let stored = client.list_all(BUCKET, "live/").await?.len();
-        ensure!(stored == count, "{stored} are stored");
-        Ok(())
-    })
-    .await;
-}
-
-async fn with_certificate(way: Way, up: &Up, options: &str) -> Balancer {
-    let read = |suffix| fs::read(up.site.path(&format!("tls/node-0-https.{suffix}"))).unwrap();
-    let cert = up.site.path("balancer.pem");
-    fs::write(&cert, [read("pem"), read("key")].concat()).unwrap();
-    Balancer::start(way, &up.site, 3, &format!("{options} --cert {}", cert.display())).await
 }
 
 /// A request whose method is `PROXY` begins like a header of the PROXY protocol. If a server hung up

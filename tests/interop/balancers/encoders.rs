@@ -45,6 +45,10 @@ async fn publish_in_every_way(studio: &mut Studio) {
     publish(studio, "persistent", &["-http_persistent", "1"]).await;
     publish(studio, "tiny", &["-http_persistent", "1", "-bsf:v", "filter_units=remove_types=1"])
         .await;
+    publish_without_persistence(studio).await;
+}
+
+async fn publish_without_persistence(studio: &mut Studio) {
     publish(studio, "single", &["-hls_flags", "single_file"]).await;
     publish(studio, "large", &["-hls_segment_options", "muxrate=20M"]).await;
     let conditional = ["-hls_playlist_type", "vod", "-headers", "If-None-Match: *\r\n"];
@@ -62,6 +66,15 @@ async fn ffmpeg_stores_what_it_would_write_to_a_disk(program: Program) {
     }
     studio.address = balancer.address.clone();
     publish_in_every_way(&mut studio).await;
+}
+
+#[tokio::test]
+async fn haproxy_carries_ffmpegs_writes_itself_while_its_front_is_down() {
+    let mut studio = Studio::new().await;
+    let site = &studio.cluster.site;
+    let balancer = Balancer::start(Way::HAPROXY_ALONE, site, 3, "--largest-segment 2M").await;
+    studio.address = balancer.address.clone();
+    publish_without_persistence(&mut studio).await;
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 
 mod cluster;
 mod encoders;
+mod https;
 mod order;
 mod repeats;
 mod scripted;
@@ -234,6 +235,23 @@ impl Balancer {
     fn url(&self, path: &str) -> String {
         format!("http://{}{path}", self.address)
     }
+}
+
+/// Starts an HAProxy whose front waits for a file `go`. Its clock is set back, so it stays newly started.
+async fn with_late_front(site: &Site, address: String, options: &str) -> (Balancer, Clocks) {
+    let wildcard = address.replace("127.0.0.1", "0.0.0.0");
+    let print = format!(
+        "cluster balancer haproxy {options} --largest-segment 0 --listen {wildcard} --cluster"
+    );
+    let config = succeeds(shardwright(&print).arg(site.dir())).await;
+    let wait = format!("USR1; until [ -e {} ]; do sleep 0.05; done;", site.path("go").display());
+    let (config, clocks) = (config.replace("USR1;", &wait), Clocks::new(site).await);
+    // A rule that waits for this to pass then fails the test.
+    let config = config.replace("inspect-delay 20s", "inspect-delay 1h");
+    let balancer = Balancer::run(Program::Haproxy, site, address, config, Some(&clocks)).await;
+    clocks.set(0, -3600);
+    balancer.until_logged("own_front/front is DOWN").await;
+    (balancer, clocks)
 }
 
 /// Keeps nginx's files to the test's directory.

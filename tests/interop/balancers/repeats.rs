@@ -13,9 +13,7 @@ use super::encoders::answer_to;
 use super::scripted::{SERVERS, SIGNATURE, Stage, TOKEN, begin_write, stop_gracefully};
 use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::harness::front::send_to;
-use crate::harness::{
-    Clocks, PATIENCE, Process, Request, eventually, expect_failure, shardwright, succeeds, within,
-};
+use crate::harness::{Clocks, PATIENCE, Process, Request, eventually, expect_failure, within};
 
 const WRITES: usize = 20;
 /// What ffmpeg says with `-http_persistent`.
@@ -131,19 +129,8 @@ async fn a_reload_of_haproxy_with_other_domains_replaces_its_front() {
 /// An HAProxy that has only just started, and whose front waits for a file `go`.
 async fn with_late_front() -> (Stage, Balancer, Clocks) {
     let stage = Stage::new(Program::Front, &[]).await;
-    let site = &stage.site;
-    let address = format!("127.0.0.1:{}", site.more_ports(2 * SERVERS + 1, 1));
-    let wildcard = address.replace("127.0.0.1", "0.0.0.0");
-    let print =
-        format!("cluster balancer haproxy --largest-segment 0 --listen {wildcard} --cluster");
-    let config = succeeds(shardwright(&print).arg(site.dir())).await;
-    let wait = format!("USR1; until [ -e {} ]; do sleep 0.05; done;", site.path("go").display());
-    let (config, clocks) = (config.replace("USR1;", &wait), Clocks::new(site).await);
-    // A rule that waits for this to pass then fails the test.
-    let config = config.replace("inspect-delay 20s", "inspect-delay 1h");
-    let balancer = Balancer::run(Program::Haproxy, site, address, config, Some(&clocks)).await;
-    clocks.set(0, -3600);
-    balancer.until_logged("own_front/front is DOWN").await;
+    let address = format!("127.0.0.1:{}", stage.site.more_ports(2 * SERVERS + 1, 1));
+    let (balancer, clocks) = super::with_late_front(&stage.site, address, "").await;
     (stage, balancer, clocks)
 }
 

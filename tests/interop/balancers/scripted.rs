@@ -206,6 +206,18 @@ async fn a_key_has_one_server_and_a_crowd_is_spread(way: Way) {
     assert!(last.ends_with(" 127.0.0.1"), "{head}");
 }
 
+/// The servers take all of its clients for 127.0.0.1, which they may trust.
+#[tokio::test]
+async fn a_client_cannot_claim_an_address_through_haproxys_bypass() {
+    let stage = Stage::new(Way::HAPROXY_ALONE, &[]).await;
+    let config = std::fs::read_to_string(stage.site.path("balancer.conf")).unwrap();
+    let bypass = config.split_once(" name bypass").unwrap().0.rsplit(' ').next().unwrap();
+    let get = Request::get(&format!("http://{bypass}/b/who"));
+    get.header("X-Forwarded-For: 192.0.2.1").send().await;
+    let (_, head) = stage.record.lock().unwrap().requests.pop().unwrap();
+    assert!(!head.contains("192.0.2.1"), "{head}");
+}
+
 async fn only_reads_and_encoders_writes_are_sent_twice(way: Way) {
     let stage = Stage::new(way, &[]).await;
     // The front gives an id to every write that the servers can tell the copies of.

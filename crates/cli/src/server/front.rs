@@ -96,9 +96,13 @@ async fn serve(
     let mut signals = process::StopSignals::catch()?;
     let mut claim = None;
     if let Some(haproxy) = &beside {
+        let turn = async {
+            shardwright_front::until_verified(&options).await?;
+            io::Result::Ok(haproxy.stand_by(&options.domains).await)
+        };
         claim = tokio::select! {
             biased;
-            claim = haproxy.stand_by(&options.domains) => claim,
+            claim = turn => claim?,
             () = haproxy.until_dismissed() => return Ok(()),
             () = signals.next() => return Ok(()),
         };

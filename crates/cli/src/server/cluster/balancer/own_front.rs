@@ -17,8 +17,7 @@ pub(super) fn fill(template: &str, cluster: &ClusterFile, server_name: &str) -> 
         domains.push(server_name.into());
     }
     let authority = cluster.ca.as_deref().filter(|_| cluster.https).map(quoted);
-    // A front verifies certificates by the servers' addresses, which HAProxy does not need them to have.
-    let (scheme, check) = if cluster.https { ("https://", "health") } else { ("", "front") };
+    let scheme = if cluster.https { "https://" } else { "" };
     let endpoints = Vec::from_iter(
         cluster.nodes.iter().map(|it| format!("{scheme}{}#{}", it.endpoint, number_of(it))),
     );
@@ -29,6 +28,5 @@ pub(super) fn fill(template: &str, cluster: &ClusterFile, server_name: &str) -> 
             &authority.transpose()?.map_or("".into(), |it| format!("AWS_CA_BUNDLE={it} ")),
         )
         .replace("{endpoints}", &endpoints.join(","))
-        .replace("{domains}", &domains.join(","))
-        .replace("{own_check}", check))
+        .replace("{domains}", &domains.join(",")))
 }

@@ -1,0 +1,19 @@
+# With HTTPS servers, HAProxy passed its front by in an outage and at its start
+
+**Found by** a model that tested live video, and by the model that mended the balancers.
+
+**How it showed.** Most servers were down for 45 s, and 15 of ffmpeg's segments were lost. After a reload in a shorter outage, all were lost until it ended.
+Of 40 writes that were pipelined before the front had started, one was stored. None of the lost writes was acknowledged.
+
+**Cause.** A front verifies a certificate by the server's address, and HAProxy by a name. A front that cannot verify the servers must get no write, so HAProxy checked the cluster's health through it, and did not wait for it to start.
+That check also fails in an outage, which is what the front is for.
+
+**Fix.** The front tells the two apart itself. It opens its port only once it has verified a server. After that it fails its check only while no server answers and it has rejected a certificate.
+HAProxy's file is then the same with and without HTTPS.
+
+Giving the front HAProxy's name to verify would not do, since OpenSSL accepts some certificates that rustls does not.
+
+**Cost.** A front that is started while no server answers takes no write until one does. If it cannot verify the servers, a persistent encoder that connects in HAProxy's first 5 s waits for 5 s.
+
+**Tests.** `haproxys_front_passes_its_check_in_an_outage_of_https_servers` and `haproxy_keeps_pipelined_writes_for_a_starting_front_of_https_servers`.
+What the old check did is kept by `haproxy_gives_no_write_to_a_starting_front_that_cannot_verify_the_servers` and `haproxys_front_fails_its_check_once_a_reload_lists_servers_that_it_cannot_verify`.
