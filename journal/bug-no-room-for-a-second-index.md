@@ -16,10 +16,21 @@
 | Delete it if the recovered history continues it. | The source's disk is then the only one with any index, until the copy ends. |
 | Let such a voter go on from its own index. | Equal logs do not prove equal rows, and a recovery is the cure for voters that differ. |
 
-**Deletes do not always end the wait.** In about one of 250 new seeds of `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index`, they did not. In one, the others' idle indexes still had 124,505 bytes with no key left, where 371 is usual.
-Their last tombstones are probably too few for a compaction. With thorough compactions while a peer waits that seed passed, but they also change its course, so that proves nothing and was left out.
-
-**Nor do they help a voter that has filled to its last byte.** In seed 29 with `--drives`, one voter has no drives, so its shares leave it less room than the majority, whose room decides when keys stop.
-It then applies the deletes in memory, but has no room for the checkpoint that would let its index shrink, and waits for an operator. The others serve on. No fix has been tried, and that seed is expected to fail.
-
 **Test.** `a_recovery_of_full_voters_ends_once_their_old_indexes_are_moved_as_the_status_says` is expected to fail, and checks the advice and the remedy.
+
+## A voter that keys have filled to its last byte
+
+**Found by** the simulator, in seed 29 with `--drives`.
+
+**How it shows.** A voter has less room than the majority, whose room decides when keys stop. In that seed it has no drives, so its shares stay beside its index. It spends its ballast while the others still take keys, and then applies the deletes only in memory.
+At the end it has 145 bytes free and an index of 533,648, where another's has 117,438. It waits for an operator, and the others serve on.
+
+**Cause.** An index shrinks only by writing: first the checkpoints with the keys that did not fit, and then their tombstones. A snapshot needs room too.
+
+| tried | result |
+|---|---|
+| It stops writing its log and checkpoints with half its reserve free, until another voter's index is a quarter smaller than its own. | All 10 seeds of the scenario still ended waiting for room for a checkpoint, and seed 29 still failed. |
+| Keys stop as soon as any voter is down to its reserve. | All 10 still failed. It also brought back [a worse bug](bug-one-full-voter-stops-keys.md), in 5 runs of that one's scenario. |
+
+**Test.** The scenario `deletes_free_a_voter_that_keys_have_filled_before_the_others` is expected to fail, as it does on each of its seeds, and checks that more room ends the wait.
+A random run that meets the bug fails in words of its own, but only if the disks showed this cause before the deletes. The suite reports that as an expected failure, whatever the seed.

@@ -158,6 +158,10 @@ impl Index for ObservedIndex {
         self.real.compact()
     }
 
+    fn compact_thoroughly(&self) -> Result<bool> {
+        self.real.compact_thoroughly()
+    }
+
     fn remove_replaced(&self) -> Result<()> {
         self.real.remove_replaced()
     }

@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shardwright_api::RoomFor;
 use shardwright_core::maintenance::compaction;
 use shardwright_core::maintenance::history::LastHour;
 use shardwright_core::model::index::Index;
@@ -187,6 +188,12 @@ impl DiskBudget {
     pub(super) fn is_tight(&self) -> bool {
         let absent = self.context.peers.set_health().absent(Purpose::Upkeep);
         compaction::is_tight(self.context.identity.shape, absent)
+    }
+
+    /// Whether another voter has no room for a copy of the index, garbage included.
+    pub(super) fn has_stranded_peer(&self) -> bool {
+        let waits = self.context.peers.of_serving_peers(|report| report.status.waits_for_room);
+        waits.contains(&Some(RoomFor::Snapshot))
     }
 
     /// Whether room is scarce, for this server or for most.

@@ -27,6 +27,8 @@ use crate::trace::{count, say};
 const FREE_BYTES: u64 = 512 << 10;
 /// A disk with this much free has room for a write of the Raft log.
 const LOG_ROOM_BYTES: u64 = FREE_BYTES / 32;
+/// About a quarter of the reserve, which is what a voter needs to apply deletes in.
+const DELETES_BYTES: u64 = FREE_BYTES / 8 / 4;
 const KEY_BYTES: usize = 300;
 /// About what the delete of an absent key takes of a Raft log in memory.
 const DELETE_BYTES: u64 = 250;
@@ -54,6 +56,7 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
             || says_it_waits_for_a_snapshot(cluster, id) || rightly_waits_for_its_log(cluster, id);
         until(cluster, "a reason", says_why).await;
     }
+    let overfull = Vec::from_iter(cluster.members(0).filter(|&id| has_filled_first(cluster, id)));
     let mut servers = cluster.present();
     servers.retain(|id| !stranded.contains(id));
 
@@ -84,6 +87,10 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     assert!(is_held, "forgotten: history was cut from {full_history_bytes} bytes");
     for &id in &stranded {
         grow_disk_if_needed(cluster, id, capacity_bytes).await;
+    }
+    for id in overfull.into_iter().filter(|id| !stranded.contains(id)) {
+        let what = "deletes to free a voter that had less room than most";
+        until(cluster, what, || has_room_for_deletes(cluster, id)).await;
     }
     check::recovers(cluster).await;
     // Deletes alone have made room for puts. The rest of the disk is free once history goes too.
@@ -268,16 +275,39 @@ async fn reads_go_on(cluster: &Arc<Cluster>, servers: &[usize], keys: &[Key]) {
     count("check: reads through full voters");
 }
 
+/// Whether the tail of the leader's log no longer reaches a voter.
+pub fn is_behind(cluster: &Cluster, id: usize, leader: usize) -> bool {
+    let log = |id| RaftLog::open(cluster.disk(id).copy().shared(), owner(id)).expect("a log").1;
+    let own = log(id);
+    own.base.index + (own.entries.len() as u64) < log(leader).base.index
+}
+
 /// Whether a voter needs a snapshot and has no room for one, judging by the disks alone.
 fn is_stranded(cluster: &Cluster, id: usize) -> bool {
     let Some(leader) = cluster.leader() else { return false };
-    let log = |id| RaftLog::open(cluster.disk(id).copy().shared(), owner(id)).expect("a log").1;
     // Its directory also holds tables that have been replaced, while a snapshot is copied from it.
     let index = cluster.index_on(leader, &cluster.disk(leader).copy()).real.open();
     let index_bytes = index.expect("an index").stored_bytes();
-    let own = log(id);
-    own.base.index + (own.entries.len() as u64) < log(leader).base.index
+    is_behind(cluster, id, leader)
         && cluster.disk(id).space().expect("the disk works").free_bytes < index_bytes
+}
+
+/// Whether its shares left a voter so much less room than most that keys have taken its reserve.
+fn has_filled_first(cluster: &Cluster, id: usize) -> bool {
+    let own_bytes = share_bytes(cluster, id);
+    let has_more_room = |&other: &usize| share_bytes(cluster, other) + DELETES_BYTES < own_bytes;
+    !has_room_for_deletes(cluster, id)
+        && cluster.members(0).filter(has_more_room).count() >= cluster.shape.threshold()
+}
+
+fn has_room_for_deletes(cluster: &Cluster, id: usize) -> bool {
+    cluster.disk(id).space().expect("the disk works").free_bytes > DELETES_BYTES
+}
+
+/// The size of the shares in a server's data directory.
+pub fn share_bytes(cluster: &Cluster, id: usize) -> u64 {
+    let files = cluster.disk(id).files().into_iter();
+    files.filter(|(path, _)| path.starts_with("shares/")).map(|(_, bytes)| bytes).sum()
 }
 
 fn says_it_waits_for_a_snapshot(cluster: &Cluster, id: usize) -> bool {

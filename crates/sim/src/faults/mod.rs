@@ -43,6 +43,8 @@ pub use self::drives::{live_packs, readable_packs, rot_drive};
 pub use self::files::put_files_back;
 pub use self::fork::fork;
 pub use self::full_voters::fill_voters;
+#[cfg(test)]
+pub use self::full_voters::{is_behind, share_bytes};
 pub use self::go_on::tell_bare_majorities_to_go_on;
 pub use self::gray::ActiveGrayFaults;
 #[cfg(test)]

@@ -9,13 +9,15 @@ use shardwright_api::{
     RoomFor, Service,
 };
 use shardwright_env::Disk;
-use shardwright_node::Settings;
+use shardwright_node::{IndexDir, Settings};
 
 use super::lasting::{self, follower};
+use super::seeds::also_on;
 use super::snapshots::put;
-use super::until;
+use super::{expect_failure, until};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End, owner};
+use crate::faults::{is_behind, share_bytes};
 use crate::history::{Request, Value};
 use crate::rng::SimRng;
 use crate::{check, operator};
@@ -51,6 +53,12 @@ pub(super) fn index_bytes(cluster: &Cluster, id: usize) -> u64 {
     cluster.own_status(id).and_then(|own| own.index).expect("the voter runs").bytes
 }
 
+/// Rids a dead voter's index of the garbage that it could otherwise free when it starts.
+fn compact_index(cluster: &Cluster, id: usize) {
+    let index = cluster.index_on(id, &cluster.disk(id)).real.open().expect("an index");
+    while index.compact().expect("it is sound") || index.compact_thoroughly().expect("as before") {}
+}
+
 /// Leaves a voter behind, with room for the others' index only in place of its own. Returns it once it
 /// says so, and all the keys.
 async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
@@ -58,6 +66,10 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
     let mut keys = put_keys(cluster, leader, 100).await;
     cluster.stop(late, End::Kill);
     keys.extend(put_keys(cluster, leader, 20).await);
+    if !is_behind(cluster, late, leader) {
+        cluster.sleep(Duration::from_secs(7)).await;
+    }
+    compact_index(cluster, late);
     let used_bytes = cluster.disk(late).used_bytes();
     let room_bytes = index_bytes(cluster, leader) / 2;
     // It is about to free its archive and its log. With all that room too, the snapshot could fit.
@@ -125,11 +137,6 @@ async fn put_values(cluster: &Arc<Cluster>, prefix: &str, count: usize) -> Vec<S
     names
 }
 
-fn share_bytes(cluster: &Cluster, id: usize) -> u64 {
-    let files = cluster.disk(id).files().into_iter();
-    files.filter(|(path, _)| path.starts_with("shares/")).map(|(_, bytes)| bytes).sum()
-}
-
 #[test]
 fn a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_needs() {
     lasting::run(3, short_log(), |cluster| async move {
@@ -151,10 +158,35 @@ fn a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_need
 
 #[test]
 fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index() {
+    also_on(&[69, 88, 422, 616, 1547, 1602]);
     lasting::run(3, short_log(), |cluster| async move {
         let (late, keys) = strand(&cluster).await;
         delete_all(&cluster, keys).await;
         assert_eq!(comes_up(&cluster, late).await, 1);
+    });
+}
+
+/// The majority's room decides when keys stop, so they take all of this voter's.
+#[test]
+fn deletes_free_a_voter_that_keys_have_filled_before_the_others() {
+    expect_failure("no-room-for-a-second-index", "still waits for room", || {
+        lasting::run(3, short_log(), |cluster| async move {
+            let (leader, small) = (cluster.leader().expect("a leader"), follower(&cluster));
+            cluster.limit_disk(small, 1 << 20);
+            let wait = || cluster.own_status(small).expect("it runs").waits_for_room;
+            let mut keys = Vec::new();
+            let refusing = || cluster.process(leader).expect("it runs").1.status().refusing;
+            while wait().is_none() && refusing().is_none() {
+                keys.extend(put_keys(&cluster, leader, 20).await);
+            }
+            delete_all(&cluster, keys).await;
+            cluster.sleep(Duration::from_secs(60)).await;
+            let wait_after_deletes = wait();
+            cluster.disk(small).set_capacity(None);
+            until(&cluster, || wait().is_none()).await;
+            check::serves(&cluster, &[small]).await;
+            assert_eq!(wait_after_deletes, None, "the voter still waits for room");
+        });
     });
 }
 

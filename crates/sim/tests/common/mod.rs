@@ -14,7 +14,7 @@ pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
     run_seeds(seeds, options, threads(), |report| {
         add(&mut totals, report.counts);
         match report.failure {
-            Some(failure) if shows_a_voter_without_room(options, report.seed, &failure) => {
+            Some(failure) if shows_a_voter_without_room(&failure) => {
                 let note = "expected failure, journal/bug-no-room-for-a-second-index.md\n";
                 std::io::stderr().write_all(note.as_bytes()).unwrap();
             }
@@ -26,11 +26,9 @@ pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
     totals
 }
 
-/// One seed is expected to fail by that known issue, and only with its symptom.
-fn shows_a_voter_without_room(options: Options, seed: u64, failure: &str) -> bool {
-    (options.drives && seed == 29)
-        && failure.starts_with("not settled")
-        && failure.contains("it waits for room for its Raft log")
+/// A run fails with these words only if its disks showed that known issue's cause before the deletes.
+fn shows_a_voter_without_room(failure: &str) -> bool {
+    failure.contains("waiting for deletes to free a voter that had less room than most")
 }
 
 /// Sees that the first `seeds` pass, and that they reach all that is `expected`. Some things happen

@@ -348,7 +348,7 @@ async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> 
         fit_index_to_level(&shared);
         let flushed = shared.checkpoint.get().applied;
         let index = shared.index.clone();
-        let is_thorough = shared.disk_budget.is_tight()
+        let is_thorough = (shared.disk_budget.is_tight() || shared.disk_budget.has_stranded_peer())
             && flushed >= shared.state().meta.changed_at
             && !shared.disk_budget.is_low_on_disk();
         let step = move || {
