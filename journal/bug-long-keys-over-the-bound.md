@@ -20,6 +20,7 @@ The last figure is for 2 GB of values, and the two before it for 0.4. The whole 
 
 Keys drawn from 90 characters, with ids, took 2.509 in that test before keys had a code of their own, so such keys are at the limit. Its fixed costs, of about 0.005, fade with more data.
 
-**Cost.** Such blocks take longer to write and to read when they are not cached; we did not measure how much. Shorter rows cost nothing more. Tables from before level 12 shrink only when they are next compacted.
+**Cost.** Such blocks take longer to write and to read when they are not cached. On three cores of a busy machine, three voters of 48 MiB filled with 45,000 random keys of 1,000 bytes in about 160 s, and `6bfd556f` with 28,000 in about 40 s (one run each).
+Deflate took two thirds of one server's processor time then. Shorter rows cost nothing more. Tables from before level 12 shrink only when they are next compacted.
 
 **Tests.** `keys_of_400_bytes_keep_the_promise_with_four_servers_away` and `only_long_rows_of_text_make_a_dense_block`.

@@ -94,6 +94,20 @@ shares changes the room without any record. So a full set [looked settled](bugs.
 - **Count the packs that lack room as due.** A set with a disk that stays full, or with servers away, would then never settle.
 - **Have each server forget its verdict when its view of the room changes.** The status joins reports from different moments, so it could still pair one server's old verdict with another's new room.
 
+## Under writes that never stop
+
+`settled` says that no server has anything left to free, so steady writes keep it false. We checked that the space comes back all the same. Three servers held 1 GB in values of 256 KiB, which were overwritten unevenly and with no pause, in one run:
+
+| load, in this order | disk against live bytes, every 10 s |
+|---|---|
+| 42 MB/s for 120 s | 2.11, 2.77, 3.36, and then from 3.54 to 3.76 |
+| 5 MB/s for 60 s | 3.38, 2.35, and then from 1.85 to 1.97 |
+| 0.5 MB/s for 40 s | from 1.75 to 1.80 |
+| none | 1.69, and `settled` after 4 s |
+
+So the excess levels off, here at what half a minute of writes takes on disk, and falls with the load. It is large beside the live bytes only if all of those are rewritten within about a minute.
+We changed nothing. `a_trickle_of_writes_does_not_keep_dead_space` guards the lightest load.
+
 ## How it works now
 
 Paths are under `crates/`.

@@ -20,4 +20,7 @@ A write that was sent after every forgotten id cannot be a late copy, so it no l
 
 **Cost.** 10 to 25 bytes of memory an id, by calculation: about 600 MB at 300,000 balanced writes a second, which `memory_bytes` does not bound. The first balanced write after a restart waits while the pages are read.
 
+Measured, it is twice that. One server with `memory_bytes` of 512 MiB took 78,000 deletes with ids a second for 160 s. Its resident memory peaked at 544 MiB within 100 s, and it logged its warning. Without ids the peak was 229 MiB (one run each).
+So the memory levels off, and the setting does as documented, but [Sizing](../docs/sizing.md) had asked for too little.
+
 **Old directories.** A row of format 10 is a page of one id, whose result is in a row of its own. Old entries are replayed that way, and such rows go as they age.
