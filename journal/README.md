@@ -598,6 +598,9 @@ the README's [known issues](../README.md#known-issues).
 - [Completions of uploads pushed out appends' idempotency keys](bug-completions-push-out-appends-keys.md)
 - [Two lines of `Content-Type` were both served](bug-doubled-content-type.md)
 - [A voter with no room for a second index waits for an operator](bug-no-room-for-a-second-index.md)
+- [A voter waited for room to copy the others' garbage](bug-stranded-voter-waits-for-garbage.md)
+- [Ever-new senders of write ids filled the voters' reserve](bug-new-senders-fill-the-reserve.md)
+- [Write ids can still fill the voters' reserve, in two cases](bug-write-ids-outgrow-the-reserve.md)
 - [A long history told 1,025 epochs, not 1,024](bug-one-epoch-too-many.md)
 - [A copied part of under 1 MiB was a live write](bug-small-copied-part-is-live.md)
 

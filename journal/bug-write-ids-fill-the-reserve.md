@@ -19,7 +19,7 @@ Forgetting raises the sender's bound as usual, so a late copy gets 503 and chang
 **Cost.** A new record, at level 12. While the voters are full and more ids arrive than fit, a copy may get 503 within the two minutes in which it would otherwise get the first answer. With the default reserve that takes over 8,000 ids a second.
 Before, every copy got 503 once the reserve was spent.
 
-**What is left.** Each sender still costs two small rows for a week, so a client that gave each write a new sender's name could fill the reserve. Before `cluster upgrade` no refusal for lack of room is remembered, but the ids of deletes are not held.
+**What is left.** The ids' senders needed [a cap of their own](bug-new-senders-fill-the-reserve.md). Before `cluster upgrade` no refusal for lack of room is remembered, but [the ids of deletes are not held](bug-write-ids-outgrow-the-reserve.md).
 
 **Tests.** `the_ids_of_refused_puts_cannot_fill_the_reserve`, `the_ids_of_deletes_that_free_nothing_cannot_fill_the_reserve` and `ids_that_are_forgotten_for_lack_of_room_let_no_copy_through`.
 

@@ -234,7 +234,7 @@ async fn a_bulk_delete_with_a_used_id_and_other_keys_deletes_nothing() {
     ok(cluster, "GET B/c", &[], "").await;
 }
 
-async fn before_cluster_upgrade() -> Cluster {
+pub(super) async fn before_cluster_upgrade() -> Cluster {
     let mut cluster = Cluster::formatted(1).await;
     let mut previous = cluster.command("node", 0);
     cluster.start_with(0, previous.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));

@@ -1,18 +1,27 @@
 //! Writes with ids while the voters are full.
 
-use anyhow::ensure;
-use futures::future::join_all;
+use std::time::{Duration, UNIX_EPOCH};
 
+use anyhow::ensure;
+use futures::future::{join_all, try_join_all};
+
+use super::copies::before_cluster_upgrade;
 use super::{ask, ask_once, deletion, new_id, ok, tagging};
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Shim, eventually, long_key};
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, Shim, eventually, expect_failure, long_key, within,
+};
 
 const DISK_BYTES: usize = 8 * MIB;
 /// The reserve is 1 MiB, and keys are refused with three quarters of that.
 const FREE_BYTES: usize = 600 * KIB;
+const NO_ROOM: &str = "no room even to record a delete";
 
 /// A server that has no room for more keys. Its bucket `versioned` has versions.
 async fn down_to_the_reserve() -> (Cluster, Shim) {
-    let (mut cluster, shim) = Shim::small_disks(1, DISK_BYTES).await;
+    filled(Shim::small_disks(1, DISK_BYTES).await).await
+}
+
+async fn filled((mut cluster, shim): (Cluster, Shim)) -> (Cluster, Shim) {
     ok(&cluster, "PUT versioned", &["x-amz-bucket-object-lock-enabled: true"], "").await;
     ok(&cluster, "PUT B/k", &[&id_of(0, 0)], "").await;
     shim.leave_free(0, FREE_BYTES);
@@ -66,6 +75,66 @@ async fn the_ids_of_deletes_that_free_nothing_cannot_fill_the_reserve() {
         }
     }
     can_be_emptied(cluster, shim).await;
+}
+
+/// Whether there is room for a delete, or soon will be.
+async fn takes_a_delete(cluster: &Cluster) -> anyhow::Result<()> {
+    within(Duration::from_secs(15), async || {
+        let answer = ask(cluster, "DELETE B/k", &[], "").await;
+        ensure!(answer.status == 204, "{}", answer.text);
+        Ok(())
+    })
+    .await
+}
+
+/// Sends this write once with each id, for as long as deletes go on.
+async fn deletes_outlast(
+    cluster: &Cluster,
+    (line, body): (&str, &str),
+    ids: impl Iterator<Item = String>,
+) -> anyhow::Result<()> {
+    for id in ids {
+        if ask_once(cluster, line, &[&id], body).await?.status >= 300 {
+            takes_a_delete(cluster).await?;
+        }
+    }
+    takes_a_delete(cluster).await
+}
+
+/// The same for deletes that free nothing. Each has a new sender, whose clock is so far ahead.
+async fn deletes_outlast_new_senders(cluster: &Cluster, lead: Duration) -> anyhow::Result<()> {
+    let delete_in_vain = |client: usize| {
+        let ids = (0..1000).map(move |run| {
+            let ms = (UNIX_EPOCH.elapsed().unwrap() + lead).as_millis();
+            format!("x-shardwright-once: {ms} client unique {client}-{run} 1")
+        });
+        deletes_outlast(cluster, ("DELETE B/j", ""), ids)
+    };
+    try_join_all((0..32).map(delete_in_vain)).await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn ever_new_senders_cannot_fill_the_reserve() {
+    let (cluster, shim) = &down_to_the_reserve().await;
+    deletes_outlast_new_senders(cluster, Duration::ZERO).await.unwrap();
+    can_be_emptied(cluster, shim).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nor_can_ever_new_senders_whose_clocks_are_ahead() {
+    let (cluster, _shim) = &down_to_the_reserve().await;
+    let verdict = deletes_outlast_new_senders(cluster, Duration::from_secs(86_400)).await;
+    expect_failure("write-ids-outgrow-the-reserve", NO_ROOM, verdict);
+}
+
+#[tokio::test]
+async fn before_cluster_upgrade_the_ids_of_deletes_cannot_fill_the_reserve() {
+    let mut cluster = before_cluster_upgrade().await;
+    cluster.kill(&[0]);
+    let (cluster, _shim) = &filled(Shim::open(cluster, &[], Some(DISK_BYTES)).await).await;
+    let ids = (0..1000).map(|count| id_of(1, count));
+    let verdict = deletes_outlast(cluster, ("POST B?delete", &deletion(0..50)), ids).await;
+    expect_failure("write-ids-outgrow-the-reserve", NO_ROOM, verdict);
 }
 
 #[tokio::test]

@@ -7,6 +7,7 @@
 //! - [`candidates`] keeps the packs sorted for both, so that neither scans the pack table.
 //! - [`expiry`] finds the objects and uploads that have outlived a lifecycle rule.
 //! - [`history`] says how much of the log a trim should leave.
+//! - [`senders`] says which senders of write ids full voters have no room for.
 
 pub mod candidates;
 pub mod compaction;
@@ -14,3 +15,4 @@ pub mod expiry;
 pub mod expiry_rounds;
 pub mod history;
 pub mod merging;
+pub mod senders;

@@ -2,13 +2,17 @@
 //!
 //! Each balancer is judged by its own clock and count, so that one whose clock is behind another's,
 //! or has been set back, still has its new writes taken. From format 12 on, each has a row. That joins
-//! its token's common bound only when it has been silent for a week, and its dates are a week old.
+//! its token's common bound only when it has been silent for a week, and its dates are a week old,
+//! or when [the voters lack room](crate::maintenance::senders).
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::Sent;
+use shardwright_api::{Sent, TokenSerial};
 
 /// The most balancers, or runs of one, that a token's common bound tells apart.
 const MOST_SENDERS: usize = 16;
+
+/// A token, and one of its senders or playlists.
+pub(crate) type SenderName = (TokenSerial, u64);
 
 /// Bounds on the forgotten writes of one token.
 #[derive(Debug, Default, Serialize, Deserialize)]

@@ -3,11 +3,14 @@
 //! Proposals are retried across leaders, so any record may be applied twice, or long after it was
 //! sent. Every kind must be harmless then. This is a stored format: add variants at the end.
 
+use std::ops::RangeInclusive;
+
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Author, Change, Command, Name, SnapshotId, Time};
 use shardwright_erasure::Level;
 
 use crate::model::doubts::Ceiling;
+use crate::model::forgotten::SenderName;
 use crate::model::ids::{BatchId, Incarnation, PackId, Place, ServerId, SessionId, SetId};
 use crate::model::losses::Settlement;
 use crate::model::numbering::Numbering;
@@ -119,6 +122,13 @@ pub enum Record {
     Ceiling(Ceiling),
     /// Forgets some of the write ids whose numbers are below this, since the voters lack room for them.
     ForgetIds(u64),
+    /// Merges senders of write ids into their tokens' common bounds, for the same reason.
+    MergeSenders {
+        /// Which senders are looked at.
+        names: RangeInclusive<SenderName>,
+        /// Those with a later date keep their rows.
+        through_ms: u64,
+    },
 }
 
 /// The writes that reached one gateway together.

@@ -86,6 +86,12 @@ pub(crate) fn sender_by_day(day: u64, token: TokenSerial, sender: u64) -> Vec<u8
     [&b"Wd"[..], &day.to_be_bytes(), &token.to_be_bytes(), &sender.to_be_bytes()].concat()
 }
 
+/// The token and the sender in either of those keys.
+pub(crate) fn sender_in(key: &[u8]) -> Result<(TokenSerial, u64)> {
+    let both = u128::from_be_bytes(tail(key)?);
+    Ok(((both >> 64) as u64, both as u64))
+}
+
 /// An object, an appended value or a part.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Value {

@@ -1,6 +1,7 @@
 //! At level 12, no sender's clock and no server's harms another's writes.
 
 use shardwright_api::{Command, FIRST_KEY_SERIAL, Refusal, Sent, Time, WriteId};
+use shardwright_core::maintenance::senders::merge_surplus;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::stored::Format;
 
@@ -53,6 +54,30 @@ fn a_silent_sender_loses_its_row_after_a_week_unless_its_date_lies_ahead() {
     assert_eq!(rows.iter().filter(|(key, _)| key.starts_with(b"Ws")).count(), 2);
     assert_eq!(story.write_dated(now, write_of(1, NOW_MS)), Err(Refusal::TooLate));
     story.write_dated(now, write_of(4, now.latest_ms - 86_400_000)).unwrap();
+}
+
+#[test]
+fn senders_that_are_merged_for_lack_of_room_let_no_copy_through_and_the_oldest_go_first() {
+    let mut story = story();
+    let past = (0..60).map(|sender| write_of(sender, NOW_MS - sender));
+    let writes = Vec::from_iter(past.chain((60..80).map(|sender| write_of(sender, u64::MAX))));
+    for write in &writes {
+        story.write_dated(Time::exactly(NOW_MS), write.clone()).unwrap();
+    }
+    let now = serve(&mut story, 900);
+    for left in [40, 20, 20] {
+        for record in merge_surplus(&story.state, 20).unwrap() {
+            story.apply(record.clone());
+            story.apply(record);
+        }
+        let rows = story.state.all_rows().unwrap();
+        let count = |table| rows.iter().filter(|(key, _)| key.starts_with(table)).count();
+        assert_eq!([count(b"Ws"), count(b"Wd")], [left + 20; 2], "those that are ahead stay");
+    }
+    for copy in writes {
+        assert_eq!(story.write_dated(now, copy), Err(Refusal::TooLate));
+    }
+    story.write_dated(now, write_of(80, NOW_MS - 20)).unwrap();
 }
 
 #[test]

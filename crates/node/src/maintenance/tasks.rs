@@ -10,6 +10,7 @@ use shardwright_api::Phase;
 use shardwright_consensus::order::Order;
 use shardwright_consensus::voter::Voter;
 use shardwright_core::flaws::Flaw;
+use shardwright_core::maintenance::senders;
 use shardwright_core::model::ids::{SessionId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
@@ -26,6 +27,10 @@ use crate::closing::Closings;
 const INTERVAL: Duration = Duration::from_millis(500);
 /// How often history is trimmed while there is no room for it to grow.
 const HOLD_INTERVAL: Duration = Duration::from_millis(20);
+/// However large the reserve is, no more senders of write ids keep their rows then, since they are
+/// counted in memory. That is done again once an eighth as many ids have been forgotten.
+const MOST_KEPT_SENDERS: u64 = 1 << 20;
+const RECOUNT_DIVISOR: u64 = 8;
 
 /// A gateway's session is closed (*fenced*) after it has been silent for this many intervals. If
 /// the gateway was only paused, its writes in flight get a 503, and it opens a new session.
@@ -212,6 +217,32 @@ pub(crate) async fn hold_write_ids(context: Arc<Context>, voter: Arc<Voter>) {
             }
             env.sleep(HOLD_INTERVAL).await;
         }
+    }
+}
+
+/// And for the senders of those ids, each of which gets rows when its first id is forgotten.
+pub(crate) async fn hold_senders(context: Arc<Context>, voter: Arc<Voter>) {
+    let (env, budget) = (&context.env, voter.disk_budget());
+    let mut counted_at = 0;
+    loop {
+        budget.room_down_to(Room::Reserve).await;
+        let kept = budget.limits().least_write_ids.min(MOST_KEPT_SENDERS);
+        let forgotten = voter.state().meta.write_ids.start;
+        let is_due = forgotten > counted_at + kept / RECOUNT_DIVISOR;
+        if is_due && voter.is_leader() && context.peers.level() >= Format::V12 {
+            counted_at = forgotten;
+            let state = voter.state();
+            let plan = move || senders::merge_surplus(&state, kept as usize);
+            let records = match env.blocking(plan).await {
+                Ok(records) => records,
+                Err(error) => return context.stop(error.into()),
+            };
+            for record in records {
+                voter.propose_once(record);
+                env.sleep(HOLD_INTERVAL).await;
+            }
+        }
+        env.sleep(HOLD_INTERVAL).await;
     }
 }
 

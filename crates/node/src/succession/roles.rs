@@ -18,6 +18,7 @@ pub(crate) fn serve_as_voter(server: &Arc<Server>, voter: &Arc<Voter>) {
     crew.spawn(tasks::trim(context.clone(), voter.clone()));
     crew.spawn(tasks::hold_history(context.clone(), voter.clone()));
     crew.spawn(tasks::hold_write_ids(context.clone(), voter.clone()));
+    crew.spawn(tasks::hold_senders(context.clone(), voter.clone()));
     crew.spawn(expiry::run(context.clone(), voter.clone()));
     crew.spawn(hand_over::run(context.clone(), voter.clone()));
     crew.spawn_vital(overruled::run(server.clone(), voter.clone()));

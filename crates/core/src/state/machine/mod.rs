@@ -294,6 +294,7 @@ impl Machine {
             Record::Lead(_) => self.end_term_of_token_key()?,
             Record::Ceiling(ceiling) => self.change_doubts(|doubts| doubts.add(ceiling))?,
             Record::ForgetIds(before) => self.forget_ids_before(before)?,
+            Record::MergeSenders { names, through_ms } => self.merge_senders(names, through_ms)?,
             Record::Found(level) => _ = self.raise(level)?,
             Record::HandOver(named_at) => self.hand_over(named_at),
             Record::Damaged(name, extent) => self.note_damage(&name, extent)?,

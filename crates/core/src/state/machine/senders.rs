@@ -2,12 +2,14 @@
 //! senders that have long been silent. A playlist's series has such a row too, for its latest version.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use shardwright_api::{Sent, TokenSerial, WriteId};
+use shardwright_api::{Sent, WriteId};
 
 use super::Machine;
 use super::write_ids::is_listed;
-use crate::model::forgotten::{self, Forgotten, Sender};
+use crate::maintenance::senders::{RECORD_SENDERS, scan};
+use crate::model::forgotten::{self, Forgotten, Sender, SenderName};
 use crate::model::index::{IndexError, Result};
 use crate::model::rows;
 
@@ -66,12 +68,7 @@ impl Machine {
         self.merge_silent_senders(today, MERGED_PER_BATCH + 2 * forgotten.len())
     }
 
-    fn bound_sender(
-        &mut self,
-        (token, name): (TokenSerial, u64),
-        sent: Sent,
-        today: u64,
-    ) -> Result<()> {
+    fn bound_sender(&mut self, (token, name): SenderName, sent: Sent, today: u64) -> Result<()> {
         let (row, due_day) = (rows::sender(token, name), today + SILENT_DAYS);
         let old = self.buffer.get::<Sender>(&row)?;
         let old_day = old.as_ref().map(|old| old.due_day);
@@ -100,24 +97,40 @@ impl Machine {
             self.set_id_clock(clock);
         }
         for (key, _) in due {
-            let (_, &[_, token, sender]) = key.as_rchunks() else { return Err(invalid()) };
-            let [token, sender] = [token, sender].map(u64::from_be_bytes);
-            let row = rows::sender(token, sender);
-            let Sender { latest, .. } = self.buffer.get(&row)?.ok_or_else(invalid)?;
-            let is_listed = is_listed(token, &self.buffer)?;
+            let name @ (token, sender) = rows::sender_in(&key)?;
+            let own: Sender = self.buffer.get(&rows::sender(token, sender))?.ok_or_else(invalid)?;
             // A date from a fast clock must not be held against the others.
-            if is_listed && latest.ms.saturating_add(SILENT_DAYS * DAY_MS) > self.meta.passed_ms {
-                self.bound_sender((token, sender), latest, today)?;
-                continue;
+            if own.latest.ms.saturating_add(SILENT_DAYS * DAY_MS) > self.meta.passed_ms
+                && is_listed(token, &self.buffer)?
+            {
+                self.bound_sender(name, own.latest, today)?;
+            } else {
+                self.merge_sender(name, own)?;
             }
-            self.buffer.remove(key);
-            self.buffer.remove(row);
-            if is_listed {
-                let row = rows::forgotten_writes(token);
-                let mut common: Forgotten = self.buffer.get(&row)?.unwrap_or_default();
-                common.add(Sent { sender, ..latest });
-                self.buffer.put(row, &common);
-            }
+        }
+        Ok(())
+    }
+
+    /// Merges those of these senders whose dates are no later than this, however lately they wrote.
+    pub(super) fn merge_senders(
+        &mut self,
+        names: RangeInclusive<SenderName>,
+        through_ms: u64,
+    ) -> Result<()> {
+        // More may have come between them since the record was planned.
+        let found: Result<Vec<_>> = scan(&*self.view(), names).take(2 * RECORD_SENDERS).collect();
+        let mut due = found?.into_iter().filter(|(_, own)| own.latest.ms <= through_ms);
+        due.try_for_each(|(name, own)| self.merge_sender(name, own))
+    }
+
+    fn merge_sender(&mut self, (token, sender): SenderName, own: Sender) -> Result<()> {
+        self.buffer.remove(rows::sender_by_day(own.due_day, token, sender));
+        self.buffer.remove(rows::sender(token, sender));
+        if is_listed(token, &self.buffer)? {
+            let row = rows::forgotten_writes(token);
+            let mut common: Forgotten = self.buffer.get(&row)?.unwrap_or_default();
+            common.add(Sent { sender, ..own.latest });
+            self.buffer.put(row, &common);
         }
         Ok(())
     }
