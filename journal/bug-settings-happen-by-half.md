@@ -8,6 +8,8 @@ A model that tested the S3 interface found it.
 
 **Fix.** From level 12 on each is one. Before that no record can hold both.
 
+Comparing the documents with each other showed what was left at level 11: a second write that failed could be answered with `SlowDown`, 507 or a 4xx, each of which says that nothing happened. It now gets 503 `ServiceUnavailable`, and the message says which half is certain.
+
 **Cost.** None.
 
-**Test.** `the_two_limits_of_a_quota_change_together`, `a_new_bucket_is_never_seen_without_its_tags`.
+**Test.** `the_two_limits_of_a_quota_change_together`, `a_new_bucket_is_never_seen_without_its_tags`, `a_request_that_has_happened_by_half_is_not_said_to_have_changed_nothing`.

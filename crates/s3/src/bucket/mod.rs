@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use s3s::dto::*;
-use s3s::{S3, S3Error, S3Request, S3Response, S3Result, s3_error};
+use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
 use shardwright_api::{
     BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service,
 };
@@ -29,7 +29,7 @@ use self::owner::owner;
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
 use crate::object::lock::{self, Subject};
-use crate::reply::error::from_service;
+use crate::reply::error::{by_half, from_service};
 use crate::tags::OfNewBucket;
 use crate::writer::{Admin, Writer};
 use crate::{reply, tags, version, write_id};
@@ -91,7 +91,8 @@ impl S3 for Buckets {
             Ok(position) if is_whole => Ok(at(position, output)),
             Ok(position) => {
                 let change = Change::Configure { bucket, setting: BucketSetting::Tags(tags) };
-                admin.nth(1).change(&*self.service, change).await.map_err(without_tags)?;
+                let tagged = admin.nth(1).change(&*self.service, change).await;
+                tagged.map_err(by_half("the bucket was created, but may lack its tags"))?;
                 Ok(at(position, output))
             }
             Err(Error::Refused(refusal)) if self.region == CLASSIC_REGION && is_repeat(refusal) => {
@@ -331,13 +332,6 @@ impl Buckets {
             _ => Ok(()),
         }
     }
-}
-
-fn without_tags(error: Error) -> S3Error {
-    let mut error = from_service(error);
-    let why = error.message().unwrap_or_default();
-    error.set_message(format!("the bucket was created, but may lack its tags: {why}"));
-    error
 }
 
 fn at<T>(position: Position, output: T) -> S3Response<T> {

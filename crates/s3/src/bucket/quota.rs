@@ -5,7 +5,7 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{BucketSetting, Change, Quota, Service};
 
 use crate::query::Query;
-use crate::reply::error::from_service;
+use crate::reply::error::{by_half, from_service};
 use crate::reply::{self, Reply};
 use crate::write_id;
 use crate::writer::Admin;
@@ -43,7 +43,10 @@ pub async fn put(
         // No record of an earlier level has both.
         (Some(bytes), Some(objects)) => {
             configure(admin.nth(0), BucketSetting::QuotaOfBytes(bytes)).await?;
-            BucketSetting::QuotaOfObjects(objects)
+            let setting = BucketSetting::QuotaOfObjects(objects);
+            let rest = admin.change(service, Change::Configure { bucket, setting }).await;
+            rest.map_err(by_half("the limit on bytes was set, but perhaps not that on objects"))?;
+            return Ok(reply::empty(StatusCode::NO_CONTENT));
         }
     };
     configure(admin, setting).await?;

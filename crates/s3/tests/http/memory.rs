@@ -24,6 +24,8 @@ pub struct State {
     pub appended: BTreeMap<String, Position>,
     /// The answer to every call, if set.
     pub failure: Option<Error>,
+    /// So many more changes succeed, and the rest fail with this.
+    pub changes_left: Option<(u32, Error)>,
     /// Downloads fail after their first byte.
     pub cut_downloads: bool,
     /// A write that is ordered just before the next upload's.
@@ -408,6 +410,9 @@ impl Service for Memory {
 
     async fn change(&self, author: Author, change: Change) -> Result<()> {
         self.with(|state| state.keyring.check(&author))?;
+        if let Some((left, failure)) = &mut self.state.lock().changes_left {
+            *left = left.checked_sub(1).ok_or_else(|| failure.clone())?;
+        }
         self.with(|state| match change {
             Change::Issue(credential) => Arc::make_mut(&mut state.keyring).issue(credential),
             Change::Revoke { id, founder } => {
