@@ -214,12 +214,12 @@ impl<'a> Feed<'a> {
                     || line.was_latest == Some(false)
                     || is_expiry && line.op == LogOp::DeleteVersion;
                 let approach = match keeps_value {
-                    true if self.spares(bucket) => Approach::Amend,
+                    true if self.mirror.spares(bucket) => Approach::Amend,
                     true => Approach::Refresh,
                     // What has expired may be a stale value, under a rule that had been removed.
                     false
                         if is_expiry
-                            && self.spares(bucket)
+                            && self.mirror.spares(bucket)
                             && !self.mirror.options.delete_extra =>
                     {
                         Approach::Amend
@@ -231,14 +231,6 @@ impl<'a> Feed<'a> {
         }
         self.save_buckets().await?;
         Ok(keys)
-    }
-
-    /// Whether a bucket's copy may have objects that are newer than the source's, and must keep them.
-    fn spares(&self, bucket: &str) -> bool {
-        let Mirror { options, state, schedule, .. } = self.mirror;
-        let is_first = schedule.lock().done().complete.is_none();
-        let was_empty = state.known.lock().buckets.get(bucket).is_some_and(|it| it.was_empty);
-        is_first && !was_empty && !options.overwrite
     }
 
     /// Starts a listing, which stands in for all of the log's lines so far.
@@ -304,7 +296,7 @@ impl<'a> Feed<'a> {
         let source = Page::read(source, bucket, after).await.context("listing the source")?;
         let copy = destination.ask(|| Page::read(&destination.client, name, after));
         let comparison = listing::compare(&source, &copy.await.context("listing the copy")?);
-        let spares = self.spares(bucket);
+        let spares = self.mirror.spares(bucket);
         let task = |pair: Pair| {
             let approach = pair.approach(known.keeps_extra || !destination.is_cluster, spares)?;
             Some((Key { bucket: bucket.clone(), key: pair.key }, approach))

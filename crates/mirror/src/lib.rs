@@ -381,6 +381,14 @@ impl Mirror {
         self.scheduled.notify_one();
     }
 
+    /// Whether a bucket's copy may have objects that are newer than the source's, and must keep them.
+    fn spares(&self, bucket: &str) -> bool {
+        let Mirror { options, state, schedule, .. } = self;
+        let is_first = schedule.lock().done().complete.is_none();
+        let was_empty = state.known.lock().buckets.get(bucket).is_some_and(|it| it.was_empty);
+        is_first && !was_empty && !options.overwrite
+    }
+
     /// Waits until every key that has been scheduled is done or given up.
     async fn await_keys(&self) {
         while self.schedule.lock().pending() > 0 {

@@ -81,9 +81,20 @@ pub async fn recheck(mirror: &Mirror, copier: &Copier, most: usize) -> Result<()
         };
         mirror.state.known.lock().unanswered.update(&key, recopied);
         if differs {
-            mirror.look_again(key, Approach::Replace);
+            let approach = approach(mirror, &key.bucket);
+            mirror.look_again(key, approach);
         }
         Ok(())
     };
     stream::iter(entries).map(recheck).buffer_unordered(KEYS_AT_ONCE).try_collect().await
+}
+
+/// A late write looks like an object that is newer than the source's, so this keeps what a listing would.
+fn approach(mirror: &Mirror, bucket: &str) -> Approach {
+    let known = mirror.state.known.lock().buckets.get(bucket).copied();
+    match known {
+        _ if mirror.spares(bucket) => Approach::Spare,
+        Some(known) if !known.keeps_extra => Approach::Replace,
+        _ => Approach::Refresh,
+    }
 }

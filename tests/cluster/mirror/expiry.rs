@@ -4,6 +4,7 @@ use anyhow::ensure;
 use shardwright_client::Expiry;
 
 use super::{assert_holds, command, put};
+use crate::harness::mirror::{caught_up, start};
 use crate::harness::{BUCKET, Cluster, eventually, fails, succeeds};
 
 async fn expired(source: &Cluster, key: &str) {
@@ -28,4 +29,22 @@ async fn the_expiry_of_a_stale_value_leaves_the_newer_one_that_was_spared() {
         succeeds(&mut mirror).await;
     }
     assert_holds(&copy, "film=final later").await;
+}
+
+#[tokio::test]
+async fn the_expiry_of_a_stale_value_leaves_the_newer_one_that_a_running_mirror_keeps_trying() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "film", "draft").await;
+    put(&copy, "film", "final").await;
+    let _mirror = start(&source, &mut command(&source, &copy, ""));
+    eventually("the mirror to spare it", async || {
+        ensure!(std::fs::read_to_string(source.site.path("mirror.log"))?.contains("left as it is"));
+        Ok(())
+    })
+    .await;
+    let rule = Expiry { prefix: "film".into(), after_s: 1 };
+    source.client().set_expiries(BUCKET, &[rule]).await.unwrap();
+    expired(&source, "film").await;
+    caught_up(&source).await;
+    assert_holds(&copy, "film=final").await;
 }

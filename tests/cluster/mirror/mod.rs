@@ -10,6 +10,7 @@ mod own_etags;
 pub mod proxy;
 mod recovered;
 mod stores;
+mod unanswered;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};

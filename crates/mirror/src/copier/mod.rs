@@ -118,10 +118,13 @@ impl Copier {
         }
         let turn = self.turn(copy_bucket, &key.key).await;
         let is_flat = turn.is_none();
-        let spares_extra = matches!(approach, Approach::Refresh | Approach::Amend);
+        let delete = async || match approach {
+            Approach::Replace | Approach::Compare => self.delete(key, copy_bucket, is_flat).await,
+            Approach::Refresh | Approach::Amend | Approach::Spare => Ok(Copied::Nothing),
+        };
         if !is_flat && let Err(error) = self.check_room(copy_bucket, &key.key).await {
             ensure!(self.head_original(key).await?.is_none(), error);
-            return self.delete(key, copy_bucket, is_flat).await;
+            return delete().await;
         }
         self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
         if *approach != Approach::Replace
@@ -146,10 +149,7 @@ impl Copier {
             self.check_listed(copy_bucket, &key.key, bytes).await?;
             return Ok(Copied::Object { bytes });
         }
-        if spares_extra {
-            return Ok(Copied::Nothing);
-        }
-        self.delete(key, copy_bucket, is_flat).await
+        delete().await
     }
 
     /// Comes between reading from the source, and changing a copy. The state directory and the copy then

@@ -32,7 +32,7 @@ pub enum Approach {
     Refresh,
     /// The same, but its bytes may be newer than the source's, so only its tags and headers may be replaced.
     Amend,
-    /// It may be newer than the source's, so the key fails if the two differ.
+    /// It may be newer than the source's, so the key fails if the two differ. An extra one stays.
     Spare,
 }
 
