@@ -468,6 +468,7 @@ the README's [known issues](../README.md#known-issues).
 - [A recovery's key was listed as restored](bug-recovery-key-has-wrong-issuer.md)
 - [A backup never ended beside a consumer that trims](bug-backup-never-ends-beside-trims.md)
 - [The mirror overwrote a newer copy that it had said it would spare](bug-mirror-overwrites-spared-copy.md)
+- [Looking again at a key destroyed the copy that the mirror had spared](bug-mirror-recheck-destroys-spared-copy.md)
 - [SeaweedFS changes headers of a copy that is called complete](bug-seaweedfs-changes-headers.md)
 - [A restore destroyed a write that had left the ETag as it was](bug-restore-destroys-a-rewrite.md)
 - [A restore let two owners of a bucket's name at each other's objects](bug-restore-mixes-two-owners.md)
@@ -566,6 +567,7 @@ the README's [known issues](../README.md#known-issues).
 - [After a restart, the default history lost lines that were minutes old](bug-restart-trims-the-last-hour.md)
 - [Runs built on a head whose parent had been pruned](bug-run-builds-on-a-broken-head.md)
 - [A quota, and a bucket with tags, could be set by half](bug-settings-happen-by-half.md)
+- [Removing one paused rule put the others in force](bug-keep-resumes-paused-rules.md)
 - [A silent upload held its viewers](bug-silent-upload-holds-its-viewers.md)
 - [Tests that had been loosened, could not fail, or never ran](bug-tests-that-forgave.md)
 - [The upgrade from format 10 replayed an expiry differently](bug-upgrade-replays-expiry-with-a-suffix.md)

@@ -232,7 +232,8 @@ impl<R: Route> Client<R> {
     }
 
     /// Changes a bucket's lifecycle rules, and returns them. If somebody else changes them meanwhile,
-    /// `edit` is called again with those.
+    /// `edit` is called again with those. Any change ends the pause that a recovery has put on them, so
+    /// it fails if it would keep a paused rule.
     pub async fn edit_lifecycle(
         &self,
         bucket: &str,
@@ -240,11 +241,12 @@ impl<R: Route> Client<R> {
     ) -> Result<Lifecycle> {
         let read = Request::bucket(Method::GET, bucket)?.param("lifecycle", "");
         loop {
-            let (xml, etag, minimum_size) = match self.route.exchange(&read).await {
+            let (xml, etag, minimum_size, is_paused) = match self.route.exchange(&read).await {
                 Ok(it) => (
                     it.bytes.clone(),
                     it.header::<String>("etag"),
                     it.header::<String>(MINIMUM_SIZE),
+                    it.header("x-shardwright-paused") == Some(true),
                 ),
                 Err(error) if error.has_code("NoSuchLifecycleConfiguration") => Default::default(),
                 Err(error) => return Err(error),
@@ -253,6 +255,17 @@ impl<R: Route> Client<R> {
             let rules = pieces.filter_map(|rest| Some(Rule::parse(rest.split_once("</Rule>")?.0)));
             let mut lifecycle = Lifecycle(rules.collect::<Result<_>>()?);
             edit(&mut lifecycle)?;
+            if is_paused {
+                let mut stated = Lifecycle::default();
+                edit(&mut stated)?;
+                if lifecycle.0.len() > stated.0.len() {
+                    return Err(Error::Invalid(format!(
+                        "the rules of {bucket} are paused, and this would put its other rules in \
+                         force. Nothing was changed. Give all that you want to `bucket expire \
+                         --replace`, remove all with `bucket keep {bucket}`, or run `key confirm` first"
+                    )));
+                }
+            }
             let write = lifecycle
                 .request(bucket)?
                 .header_if("if-none-match", xml.is_empty().then_some("*"))

@@ -369,3 +369,19 @@ async fn lists_of_revocations_that_go_back_with_their_device_prove_nothing() {
         assert_eq!(status(&cluster, "GET", "", |it| it.signed(&new)).await, 200);
     }
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn changing_one_paused_rule_puts_no_other_in_force() {
+    let mut cluster = Cluster::new(3).await;
+    run(&cluster, &format!("bucket expire {BUCKET} a/=1s b/=1s c/=1s")).await;
+    leave_behind(&mut cluster).await;
+    recover_from_the_first(&mut cluster, "--yes").await;
+    for change in [format!("bucket keep {BUCKET} a/"), format!("bucket expire {BUCKET} a/=9d")] {
+        let complaint = fails(shardwright(&change).arg("--cluster").arg(cluster.site.dir())).await;
+        assert!(complaint.contains("are paused"), "{complaint}");
+    }
+    assert!(cluster.settled().await.pauses_expiry);
+
+    run(&cluster, &format!("bucket expire {BUCKET} b/=9d c/=1s --replace")).await;
+    assert!(run(&cluster, &format!("bucket keep {BUCKET} b/")).await.contains("c/"));
+}

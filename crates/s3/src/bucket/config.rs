@@ -200,6 +200,9 @@ impl S3 for Configs {
             transition_default_minimum_object_size,
         });
         response.headers.insert(ETAG, reply::quoted(lifecycle::etag(&config.lifecycle)));
+        if self.0.keyring().keyring.suspended.pauses_expiry(&request.input.bucket) {
+            response.headers.insert("x-shardwright-paused", HeaderValue::from_static("true"));
+        }
         Ok(response)
     }
 
