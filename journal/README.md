@@ -434,6 +434,7 @@ the README's [known issues](../README.md#known-issues).
 - [A compliance lock stayed in governance mode](bug-restore-leaves-governance.md)
 - [A restore made a later private bucket public](bug-restore-opens-a-later-bucket.md)
 - [A restore left out a value because another had its ETag](bug-restore-pairs-by-etag.md)
+- [A restore left a lost append unmended if another had its ETag](bug-restore-leaves-an-equal-append-lost.md)
 - [A lost object got the head's older tags](bug-restore-reverts-lost-tags.md)
 - [A revoked token worked again](bug-restore-revives-a-token.md)
 - [After a restore, no voter could be given a snapshot](bug-restore-rows-spoil-snapshots.md)

@@ -69,17 +69,26 @@ async fn events(cluster: &Cluster) -> Vec<bytes::Bytes> {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_later_head_mends_the_appends_that_an_earlier_one_has_renumbered() {
+    mends_the_appends_of_two_heads(["first", "second"].map(Vec::from)).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn lost_appends_of_two_heads_get_their_own_bytes_although_they_have_one_md5() {
+    mends_the_appends_of_two_heads(['A', 'E'].map(crate::harness::colliding)).await;
+}
+
+async fn mends_the_appends_of_two_heads(values: [Vec<u8>; 2]) {
     let (source, store, mut new) = (Cluster::new(1), Cluster::new(1), Cluster::new(3).await);
     let (source, store) = (source.await, store.await);
     put(&new, "a b c", "").await;
-    for event in ["first", "second"] {
+    for event in values.clone() {
         source.client().append(event).await.unwrap();
         ok(&source, &store, "run").await;
         ok(&new, &store, "restore --keep").await;
     }
     assert_eq!(lose_all_values(&mut new).await, 2);
     ok(&new, &store, "restore --keep").await;
-    assert_eq!(events(&new).await, ["first", "second"]);
+    assert_eq!(events(&new).await, values);
 }
 
 #[tokio::test]

@@ -14,6 +14,7 @@ use crate::format::{Entry, Slot};
 
 impl Restore<'_> {
     /// Appends the `missing` values, and those of the `presumed` whose copies prove to be of others.
+    /// Only then does it mend the lost copies, since that tells whose they are.
     pub(super) async fn renumber(
         &self,
         Cluster { snapshot, values, lost, .. }: &Cluster,
@@ -21,6 +22,10 @@ impl Restore<'_> {
         kept: &mut Notes,
     ) -> Result<Damaged> {
         let (mut missing, mut damaged, mut mended) = (missing.to_vec(), Damaged::new(), Vec::new());
+        let mending = |entry: &Entry, at: Position| {
+            let own = values.get(&Slot::Append(at)).filter(|_| lost.contains(&at))?;
+            Some((Entry { version: own.clone(), ..entry.clone() }, Guard::default()))
+        };
         while !missing.is_empty() {
             let entries = std::mem::take(&mut missing);
             let note = |entry: &Entry, at: Position| {
@@ -30,16 +35,14 @@ impl Restore<'_> {
                         &Slot::of(&entry.version),
                         "was restored before, and trimmed in the cluster",
                     );
-                } else if let Some(own) =
-                    values.get(&Slot::Append(at)).filter(|_| lost.contains(&at))
-                {
-                    mended
-                        .push((Entry { version: own.clone(), ..entry.clone() }, Guard::default()));
+                } else {
+                    mended.extend(mending(entry, at));
                 }
             };
             damaged
                 .extend(self.writer.append_all(&entries, self.options.allows_missing, note).await?);
         }
+        mended.extend(presumed.iter().filter_map(|(&at, entry)| mending(entry, at)));
         damaged.extend(self.writer.write_all(mended).await?);
         Ok(damaged)
     }

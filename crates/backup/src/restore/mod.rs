@@ -242,7 +242,8 @@ impl Restore<'_> {
         self.writer.retag(&plan.archive, relation).await?;
         self.create_all(&plan, &withheld).await?;
 
-        let entries = plan.writes.iter().map(|(entry, _)| entry);
+        let lost = plan.presumed.iter().filter(|(at, _)| cluster.lost.contains(at));
+        let entries = plan.writes.iter().map(|(entry, _)| entry).chain(lost.map(|(_, it)| it));
         let versions = plan.archive.values().flat_map(|stack| stack.additions());
         let sizes = entries.chain(&plan.appends).chain(versions).map(|it| it.version.size);
         progress.begin("restoring", sizes.sum());

@@ -46,10 +46,6 @@ impl Planner<'_> {
             } else if replayed.get(&position) != Some(&etag) {
                 let copies = renumbered.get_mut(&**etag).filter(|_| !relation.is_shared(position));
                 match copies.and_then(VecDeque::pop_front) {
-                    Some(own) if lost.contains(&own.position) => self
-                        .plan
-                        .writes
-                        .push((Entry { version: own.clone(), ..entry }, Guard::default())),
                     Some(own) => _ = self.plan.presumed.insert(own.position, entry),
                     _ if relation.is_shared(position) || was_trimmed(position) => {
                         trimmed.push(position)

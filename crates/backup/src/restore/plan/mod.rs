@@ -43,7 +43,7 @@ pub struct Plan {
     pub writes: Vec<(Entry, Guard)>,
     /// The appends that get new positions, in order.
     pub appends: Vec<Entry>,
-    /// The appends that the cluster is taken to have at these other positions, going by their ETags.
+    /// The appends that the cluster is taken to have at these other positions, going by their ETags. Some may be lost.
     pub presumed: BTreeMap<Position, Entry>,
     pub deletes: Vec<(Key, Guard)>,
     pub old_buckets: Vec<String>,
