@@ -280,6 +280,7 @@ the README's [known issues](../README.md#known-issues).
 - [A rewind to a time kept later writes](bug-rewind-to-time-keeps-later-writes.md)
 - [After going back to the last release, an old snapshot can lose a write](bug-rollback-leaves-a-bookmark.md)
 - [A reader of one bucket's log got a silent gap](bug-deleted-bucket-leaves-a-silent-gap.md)
+- [A bucket's deletion that was trimmed at level 11 stays a silent gap](bug-gap-of-level-11-stays-silent.md)
 - [A front sent its whole backlog at once](bug-front-sends-backlog-at-once.md)
 - [A front that is killed loses its spool](bug-killed-front-loses-its-spool.md)
 - [Old versions expired late, or never](bug-old-versions-expire-late.md)
@@ -410,6 +411,7 @@ the README's [known issues](../README.md#known-issues).
 - [`lost` left out undecided writes](bug-lost-omits-undecided-writes.md)
 - [A mirror to MinIO never resumed](bug-mirror-cannot-resume-with-minio.md)
 - [The copy kept a temporary `max-age=1`](bug-mirror-copies-short-lifetime.md)
+- [The mirror calls a copy complete although the store has dropped a header](bug-mirror-misses-dropped-headers.md)
 - [A key with `..` or a stray slash changed other keys of the copy](bug-mirror-joins-keys.md)
 - [The mirror deleted a lost write that had been copied in the second of its mark](bug-mirror-misses-a-write-of-the-same-second.md)
 - [The mirror missed that a copy had lost its last writes](bug-mirror-progress-passes-mark.md)

@@ -214,15 +214,17 @@ async fn no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others() {
     is_complete_only_if_a_fill_finds_all(&source, Other::seaweed(&source.site).await, &pairs).await;
 }
 
+async fn put_with_header(client: &Client, key: &str, (name, text): (&str, &str)) {
+    let headers = serde_json::from_value(serde_json::json!({ name: [text] })).unwrap();
+    let value = (Payload::from(""), Md5::digest("").into());
+    client.put_with_metadata(BUCKET, key, value, &headers, Condition::Always).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_copy_in_seaweedfs_is_complete_only_if_it_has_the_same_headers() {
     let source = Cluster::new(1).await;
     let (client, other) = (source.client(), Other::seaweed(&source.site).await);
-    let put = async |key, (name, text): (&str, &str)| {
-        let headers = serde_json::from_value(serde_json::json!({ name: [text] })).unwrap();
-        let value = (Payload::from(""), Md5::digest("").into());
-        client.put_with_metadata(BUCKET, key, value, &headers, Condition::Always).await.unwrap();
-    };
+    let put = async |key, header| put_with_header(&client, key, header).await;
     put("bare/", ("content-type", "application/x-directory")).await;
     put("folder/", ("x-amz-meta-mode", "493")).await;
     let said = fails(&mut other.mirror(&source, "--once")).await;
@@ -254,6 +256,22 @@ async fn a_copy_in_seaweedfs_is_complete_only_if_it_has_the_same_headers() {
         );
         assert_eq!(served(&new.client()).await, plain, "{key}");
     }
+}
+
+#[tokio::test]
+async fn a_copy_in_minio_is_complete_only_if_it_has_the_same_headers() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::minio(&source.site).await);
+    let is_copied = async |key, expires| {
+        put_with_header(&client, key, ("expires", expires)).await;
+        succeeds(&mut other.mirror(&source, "--once")).await;
+        let (_, headers) = other.client.head_with_metadata(BUCKET, key).await.unwrap().unwrap();
+        let copied = headers.get("expires");
+        anyhow::ensure!(copied == Some(expires), "the complete copy's Expires is {copied:?}");
+        Ok(())
+    };
+    is_copied("dated", "Thu, 01 Dec 2033 16:00:00 GMT").await.unwrap();
+    expect_failure("mirror-misses-dropped-headers", "is None", is_copied("stale", "0").await);
 }
 
 #[tokio::test]
