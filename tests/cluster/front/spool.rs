@@ -284,3 +284,36 @@ async fn a_full_spool_loses_no_segment_though_more_wait_than_the_front_has_conne
     origin.cluster.start(&all);
     origin.front.until("stored_writes", SEGMENTS + 1).await;
 }
+
+/// A persistent ffmpeg sends its segments on one connection, and its deletes on another.
+#[tokio::test]
+async fn a_delete_follows_its_put_that_a_full_spool_has_left_unread() {
+    let mut origin = Origin::new("--spool 16M").await;
+    let mut encoder = origin.send(&origin.put("0.ts", b"x")).await;
+    origin.front.until("stored_writes", 1).await;
+    origin.front.until("spooled_writes", 0).await;
+    let all = origin.cluster.all();
+    origin.cluster.pause(&all);
+    let mut spooled = 0;
+    while origin.front.figure("held_back_writes").await == 0 {
+        spooled += 1;
+        let put = origin.put(&format!("{spooled}.ts"), &vec![7; 64 * KIB]);
+        encoder.write_all(&put).await.unwrap();
+        eventually("the front to read it, or to be full", async || {
+            let is_read = origin.front.figure("spooled_writes").await == spooled;
+            ensure!(is_read || origin.front.figure("held_back_writes").await > 0);
+            Ok(())
+        })
+        .await;
+    }
+    encoder.write_all(&origin.put("last.ts", b"x")).await.unwrap();
+    let delete = format!(
+        "DELETE /{BUCKET}/live/last.ts HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {}\r\n\r\n",
+        origin.token
+    );
+    drop(origin.send(delete.as_bytes()).await);
+    origin.cluster.resume(&all);
+    origin.front.until("stored_writes", spooled + 3).await;
+    let verdict = origin.stored("last.ts").await.is_none().then_some(()).context("it has stayed");
+    expect_failure("front-lets-delete-pass-unread-put", "it has stayed", verdict);
+}
