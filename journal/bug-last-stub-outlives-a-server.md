@@ -6,6 +6,9 @@
 
 **Cause.** The playlist's row has the length, but no later playlist comes to pass it on.
 
-**Fix.** None was tried. A read of the playlist could pass it on, as it does an ignored end.
+**Fix.** A server that is asked for a finished playlist awaits the segments that its row names, and measures them, as the dead server would have.
+The read does not wait for that, so the very first viewer could still get the stub if it went straight to the last segment.
 
-**Test.** `a_stub_is_replaced_although_the_streams_last_playlist_came_first_and_its_server_died`, which is expected to fail.
+**Cost.** If a playlist has ever overtaken an encrypted segment, each server that serves it reads each version once more. It was not measured.
+
+**Test.** `a_stub_is_replaced_although_the_streams_last_playlist_came_first_and_its_server_died`. It now reads the playlist before the segment, as a viewer does.

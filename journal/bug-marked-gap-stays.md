@@ -6,6 +6,9 @@
 
 **Cause.** Only a playlist that is further ahead wins. The voters do not know that the stored one has a gap.
 
-**Fix.** None was tried. A summary could count the gaps, and a playlist with fewer could win a tie.
+**Fix.** When an HLS playlist loses, its server reads the stored one, and lists the loser's whole segments in any marked gaps, each with its own key and init segment. A merge does so too.
+The voters accept a server's conditional put that has just the stored window, and it changes neither the winner nor a waiting end. Counting gaps in the summary would have saved the read, but changed a stored format.
 
-**Test.** `a_gap_is_filled_by_an_encoder_that_stays_behind`, which is expected to fail.
+**Cost.** One read of the stored playlist for each HLS playlist that loses. It was not measured. Byte ranges are not filled in, since one encoder's do not fit the other's file. Nor are the segments of a playlist with a greater target duration.
+
+**Tests.** `a_gap_is_filled_by_an_encoder_that_stays_behind` and `a_gap_gets_only_whole_segments_and_each_keeps_its_key`.

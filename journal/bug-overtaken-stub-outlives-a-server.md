@@ -8,6 +8,6 @@
 
 **Fix.** A playlist that has overtaken its last segment tells the voters that one's length, if it is short, alone or followed by an end. The playlist's row keeps that, and the other encoder's playlist passes it on to the segment's.
 
-**Cost.** One more lookup for a playlist of encrypted segments. [A stream's very last segment can still stay a stub.](bug-last-stub-outlives-a-server.md)
+**Cost.** One more lookup for a playlist of encrypted segments. [For a stream's very last segment, a read passes it on.](bug-last-stub-outlives-a-server.md)
 
 **Test.** `a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_server_died`.

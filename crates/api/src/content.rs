@@ -107,7 +107,7 @@ pub struct Foretold {
 pub struct IgnoredEnd {
     /// Whose it was.
     pub input: TokenSerial,
-    /// When it was ordered.
+    /// When it was ordered, or the latest playlist of a rival that was still behind it.
     pub at_ms: u64,
     /// It would win once the others have been silent for longer than this.
     pub patience_ms: u64,

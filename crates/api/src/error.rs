@@ -180,7 +180,7 @@ pub enum Refusal {
     )]
     TimeInDoubt,
     #[error(
-        "this encoder has put other bytes under this key, and a redundant encoder cannot use a name again: number segments from the clock, or use a new directory"
+        "this encoder or an earlier one has put other bytes under this key, and a redundant encoder cannot use a name again: number segments from the clock, or use a new directory"
     )]
     NameReused { position: Position, etag: Etag },
 }

@@ -7,7 +7,8 @@ use tokio::time::sleep;
 
 use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, send, to, up_to};
-use crate::harness::{BUCKET, Cluster, eventually, expect_failure};
+use crate::harness::streams::segment;
+use crate::harness::{BUCKET, Clocks, Cluster, eventually, expect_failure};
 
 #[tokio::test]
 async fn an_ignored_ends_whole_segments_outlast_its_server_and_a_lagging_rivals_end() {
@@ -144,4 +145,66 @@ async fn a_restart_from_0_with_a_new_token_is_stored_or_refused() {
         Ok(())
     };
     expect_failure("restart-from-0-is-discarded", "gets 200, and is discarded", verdict.await);
+}
+
+#[tokio::test]
+async fn a_restart_from_0_is_refused_if_its_token_was_made_long_after_the_stored_segments() {
+    let mut cluster = Cluster::formatted(1).await;
+    let clocks = Clocks::open(&mut cluster).await;
+    let [old, spare] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
+    let show = |filler| [("0.ts", segment(50, filler)), ("1.ts", vec![filler; 99])];
+    for (name, body) in show(1) {
+        old.put(name, body).await;
+    }
+    old.put("poster.jpg", "old").await;
+    old.put("a.m3u8", playlist(0..2, ENDLIST)).await;
+    clocks.set(0, 120);
+    let [new, _] = Encoder::pair(&cluster, [cluster.endpoint(0); 2]).await;
+    for ((name, stored), (_, other)) in show(1).into_iter().zip(show(2)) {
+        let put = to(&new.address, "PUT", name).header(&new.authorization);
+        assert_eq!(send(put, &other).await.status, 409, "{name}");
+        assert_eq!(new.put(name, &stored).await, "duplicate");
+        assert_eq!(spare.put(name, &other).await, "duplicate", "a backlog may be of any age");
+        assert_eq!(get(&new.address, name).await.body, stored);
+    }
+    assert_eq!(new.put("poster.jpg", "new").await, "duplicate", "each start may send this");
+}
+
+#[tokio::test]
+async fn a_stream_ends_if_a_lagging_rival_dies_before_it_has_caught_up_with_the_end() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let text = |end, tail| playlist(0..end, tail).replace(":600", ":4");
+    a.put("a.m3u8", text(5, "")).await;
+    b.put("a.m3u8", text(2, "")).await;
+    a.put("a.m3u8", text(6, ENDLIST)).await;
+    for end in 3..6 {
+        sleep(Duration::from_millis(1500)).await;
+        b.put("a.m3u8", text(end, "")).await;
+    }
+    eventually("the end", async || {
+        ensure!(get(&a.address, "a.m3u8").await.text() == text(6, ENDLIST), "it has no end");
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_lagging_rivals_end_does_not_shorten_a_manifest_that_has_no_timeline() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let ended = |seconds| format!(r#"<MPD mediaPresentationDuration="PT{seconds}.000S"></MPD>"#);
+    for (name, first_s, last_s) in [("longer.mpd", 13, 20), ("shorter.mpd", 20, 13)] {
+        for encoder in [&a, &b] {
+            encoder.put(name, "<MPD type='dynamic' maxSegmentDuration='PT600S'></MPD>").await;
+        }
+        assert_eq!(a.put(name, ended(first_s)).await, "duplicate");
+        assert_eq!(b.put(name, ended(last_s)).await, "");
+    }
+    eventually("the whole length", async || {
+        ensure!(get(&a.address, "shorter.mpd").await.text() == ended(20), "it is cut short");
+        Ok(())
+    })
+    .await;
+    assert_eq!(get(&a.address, "longer.mpd").await.text(), ended(20));
 }

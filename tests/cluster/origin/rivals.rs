@@ -11,7 +11,7 @@ use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, run, send, to, up_to};
 use crate::harness::front::send_to;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
+use crate::harness::{BUCKET, Cluster, Request, eventually};
 
 fn event(segments: Range<u64>, tail: &str) -> String {
     playlist(segments, tail).replace(":600", ":600\n#EXT-X-PLAYLIST-TYPE:EVENT")
@@ -210,11 +210,8 @@ async fn a_gap_is_filled_by_an_encoder_that_stays_behind() {
     for (encoder, own) in [(&a, 0..2), (&b, 0..5), (&b, 6..7), (&a, 0..7)] {
         encoder.put("a.m3u8", event(own, "")).await;
     }
+    assert_eq!(get(&a.address, "a.m3u8").await.text(), event(0..7, ""));
     a.put("a.m3u8", event(0..8, ENDLIST)).await;
     b.put("a.m3u8", event(6..8, ENDLIST)).await;
-    let verdict = async {
-        ensure!(get(&a.address, "a.m3u8").await.text().contains("5.ts"), "the gap stays");
-        Ok(())
-    };
-    expect_failure("marked-gap-stays", "the gap stays", verdict.await);
+    assert_eq!(get(&a.address, "a.m3u8").await.text(), event(0..8, ENDLIST));
 }

@@ -4,6 +4,7 @@
 //! target is that of the track with the shortest segments, which sets its pace. A manifest whose
 //! segments are found by the clock alone has no timeline, and so no edge.
 
+use std::ops::Range;
 use std::str::FromStr;
 
 use quick_xml::Reader;
@@ -11,6 +12,8 @@ use quick_xml::events::{BytesStart, Event};
 use shardwright_api::{Edge, Window};
 use time::OffsetDateTime;
 use time::format_description::well_known::Iso8601;
+
+const LENGTH: &str = "mediaPresentationDuration";
 
 /// A timeline that is being read, in ticks.
 #[derive(Default)]
@@ -61,9 +64,9 @@ pub fn window(text: &str) -> Option<Window> {
                         date_ms(&tag, "publishTime").zip(date_ms(&tag, "availabilityStartTime"));
                     let age_ms = dates.map_or(0, |(now, start)| now.saturating_sub(start));
                     // A dynamic one may end too, by stating its length and promising no update.
-                    window.has_ended |= duration_ms(&tag, "mediaPresentationDuration").is_some()
+                    window.has_ended |= duration_ms(&tag, LENGTH).is_some()
                         && duration_ms(&tag, "minimumUpdatePeriod").is_none();
-                    let length_ms = duration_ms(&tag, "mediaPresentationDuration");
+                    let length_ms = duration_ms(&tag, LENGTH);
                     until_ms = length_ms.filter(|_| window.has_ended).unwrap_or(age_ms);
                 }
                 "Period" => {
@@ -135,11 +138,31 @@ pub fn ended(text: &str, at_ms: u64) -> Option<String> {
 /// leaves a segment out, as that of a restarted encoder does.
 pub fn lengthened(text: &str) -> Option<String> {
     with_length(text, |root, window| {
-        let stated_ms = duration_ms(root, "mediaPresentationDuration")?;
+        let stated_ms = duration_ms(root, LENGTH)?;
         let lacking_ms = length_ms(window).checked_sub(stated_ms)?;
         (window.has_ended && lacking_ms > u64::from(window.target_ms) / 2)
             .then(|| length_ms(window))
     })
+}
+
+/// The ended manifest `held`, with the length that `own` states. It is `None` unless that is greater.
+pub fn as_long_as(held: &str, own: &str) -> Option<String> {
+    let own_ms = duration_ms(&root_of(own.trim_start_matches('\u{feff}'))?.1, LENGTH)?;
+    with_length(held, |root, _| (duration_ms(root, LENGTH)? < own_ms).then_some(own_ms))
+}
+
+/// The first tag, and where it is.
+fn root_of(text: &str) -> Option<(Range<usize>, BytesStart<'_>)> {
+    let mut reader = Reader::from_str(text);
+    loop {
+        match (reader.buffer_position() as usize, reader.read_event().ok()?) {
+            (start, Event::Start(root)) => {
+                return Some((start..reader.buffer_position() as usize, root));
+            }
+            (_, Event::Eof) => return None,
+            _ => {}
+        }
+    }
 }
 
 fn length_ms(Window { edge, target_ms, .. }: Window) -> u64 {
@@ -152,18 +175,11 @@ fn with_length(
     length_ms: impl Fn(&BytesStart, Window) -> Option<u64>,
 ) -> Option<String> {
     let text = text.trim_start_matches('\u{feff}');
-    let mut reader = Reader::from_str(text);
-    let (start, root) = loop {
-        match (reader.buffer_position() as usize, reader.read_event().ok()?) {
-            (start, Event::Start(root)) => break (start, root),
-            (_, Event::Eof) => return None,
-            _ => {}
-        }
-    };
+    let (place, root) = root_of(text)?;
     let length_ms = length_ms(&root, window(text)?)?;
-    let root = tag_without(&root, &["minimumUpdatePeriod", "mediaPresentationDuration"])?;
-    let edited = format!("{}{root}", text.get(..start)?);
-    let (length_s, rest) = (length_ms as f64 / 1e3, text.get(reader.buffer_position() as usize..)?);
+    let root = tag_without(&root, &["minimumUpdatePeriod", LENGTH])?;
+    let edited = format!("{}{root}", text.get(..place.start)?);
+    let (length_s, rest) = (length_ms as f64 / 1e3, text.get(place.end..)?);
     Some(format!("{edited} mediaPresentationDuration=\"PT{length_s:.3}S\">{rest}"))
 }
 

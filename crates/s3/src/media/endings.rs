@@ -13,15 +13,15 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use parking_lot::Mutex;
 use shardwright_api::{
-    Client, Condition, Download, Error, IgnoredEnd, Info, Key, Name, Result, Service, Window,
+    Client, Condition, Download, Edge, Error, IgnoredEnd, Info, Key, Result, Service, Window,
 };
 use tokio::sync::Semaphore;
 
-use super::MAX_PLAYLIST_BYTES;
 use super::merge::{self, Merged};
 use super::rivals::Trail;
-use super::spares::unless_refused;
+use super::spares::{read, unless_refused};
 use super::summary::window_of;
+use super::{MAX_PLAYLIST_BYTES, dash};
 use crate::object::stored;
 
 const LOOK_EVERY_MS: u64 = 500;
@@ -91,10 +91,14 @@ impl Endings {
                         break;
                     }
                 }
-                if let Some(last) = &last {
-                    endings.complete_rivals_end(&entry.0, end, last).await;
-                }
+                let renewed = match &last {
+                    Some(last) => endings.follow_rival(&entry.0, end, last).await,
+                    None => None,
+                };
                 endings.watched.lock().remove(&entry);
+                if let Some(end) = renewed {
+                    endings.watch(&entry.0, end, last);
+                }
             });
         }
     }
@@ -138,51 +142,75 @@ impl Endings {
         let held = read(&*self.service, key, MAX_PLAYLIST_BYTES as u64).await.ok();
         let Download { info, body, .. } = held.filter(|held| held.ignored_end == Some(end))?;
         let held = body.map_ok(Vec::from).try_concat().await.ok()?;
-        self.replace(key, (info, held), end, last).await
+        let text = match last {
+            Some(last) => merge::merged(&last.text, &held, end.at_ms)?,
+            None => merge::ended(&held, end.at_ms)?,
+        };
+        self.replace(key, info, end, text, last).await
     }
 
     /// Offers an end again if a rival that was behind it ends the stream before it has caught up.
-    async fn complete_rivals_end(
+    /// Returns the end's new note, if that rival's playlist has renewed it.
+    async fn follow_rival(
         &self,
         key: &Key,
         end: IgnoredEnd,
         last: &LastPlaylist,
-    ) -> Option<()> {
+    ) -> Option<IgnoredEnd> {
         let (own, mut seen) = (window_of(&last.text)?, None);
+        // A manifest with no timeline shows how far it has come only when it ends.
+        let has_no_edge = own.edge == Edge::default();
         for _ in 0..LONGEST_LAG_MS / LOOK_EVERY_MS {
             let found = unless_refused(read(&*self.service, key, 0).await).transpose()?;
-            if found.is_ok_and(|it| seen != Some(it.info.position))
+            if found.is_ok_and(|it| seen != Some((it.info.position, it.ignored_end)))
                 && let _turn = self.turns.acquire().await
-                && let Ok(Download { info, body, inputs, .. }) =
+                && let Ok(Download { info, body, inputs, ignored_end, .. }) =
                     read(&*self.service, key, MAX_PLAYLIST_BYTES as u64).await
                 && let Ok(text) = body.map_ok(Vec::from).try_concat().await
             {
-                let is_behind = |held: &Window| held.edge.segment < own.edge.segment;
+                let is_behind = |held: &Window| match has_no_edge {
+                    // The voters cannot tell whether a later one is the next show's.
+                    true => {
+                        held.edge == own.edge
+                            && info.modified_ms.saturating_sub(end.at_ms) <= LONGEST_LAG_MS
+                    }
+                    false => held.edge.segment < own.edge.segment,
+                };
                 let held =
                     window_of(&text).filter(|it| is_behind(it) && inputs.contains(&end.input))?;
                 if held.has_ended {
-                    return self.replace(key, (info, text), end, Some(last)).await;
+                    let text = match has_no_edge {
+                        true => dash::as_long_as(
+                            str::from_utf8(&text).ok()?,
+                            str::from_utf8(&last.text).ok()?,
+                        )?
+                        .into(),
+                        false => merge::merged(&last.text, &text, end.at_ms)?,
+                    };
+                    self.replace(key, info, end, text, Some(last)).await;
+                    return None;
                 }
-                seen = Some(info.position);
+                if ignored_end.is_some_and(|it| it.input == end.input && it != end) {
+                    return ignored_end.filter(|_| !has_no_edge);
+                }
+                seen = Some((info.position, ignored_end));
             }
             tokio::time::sleep(Duration::from_millis(LOOK_EVERY_MS)).await;
         }
-        Some(())
+        None
     }
 
     async fn replace(
         &self,
         key: &Key,
-        (info, held): (Info, Vec<u8>),
+        info: Info,
         end: IgnoredEnd,
+        text: Vec<u8>,
         last: Option<&LastPlaylist>,
     ) -> Option<()> {
-        let (text, headers) = match last {
-            Some(last) => (merge::merged(&last.text, &held, end.at_ms)?, last.headers.clone()),
-            None => {
-                let headers = stored::without_checksums(&info.attributes.headers).ok()?;
-                (merge::ended(&held, end.at_ms)?, headers)
-            }
+        let headers = match last {
+            Some(last) => last.headers.clone(),
+            None => stored::without_checksums(&info.attributes.headers).ok()?,
         };
         let merged = Merged {
             input: end.input,
@@ -195,12 +223,6 @@ impl Endings {
         };
         merged.put(&*self.service, Client::default(), None).await.ok().map(drop)
     }
-}
-
-/// Looks a playlist up, and fetches it unless it has over `most_bytes`.
-pub async fn read(service: &dyn Service, key: &Key, most_bytes: u64) -> Result<Download> {
-    let select = |info: &Info| 0..if info.size <= most_bytes { info.size } else { 0 };
-    service.get_selected(Client::default(), &Name::Key(key.clone()), &select).await
 }
 
 /// Waits until the other inputs count as gone, and says whether the end is still owed.

@@ -16,6 +16,7 @@ const DISCONTINUITIES: &str = "#EXT-X-DISCONTINUITY-SEQUENCE";
 const DATE: &str = "#EXT-X-PROGRAM-DATE-TIME";
 const RANGE: &str = "#EXT-X-DATERANGE";
 const TYPE: &str = "#EXT-X-PLAYLIST-TYPE";
+pub const GAP: &str = "#EXT-X-GAP";
 const END: &str = "#EXT-X-ENDLIST";
 /// Segments that are meant to be equally long may differ by this much, which is about a frame.
 const ROUNDING_MS: u32 = 50;
@@ -206,14 +207,13 @@ pub fn continued(held: &str, own: &str) -> Option<String> {
     let later = starting_at(own, old.edge.segment + missing)?;
     let &(uri, ms) = segments(own).first().or(segments(held).last())?;
     let extension = uri.split('?').next()?.rsplit_once('.').map_or("ts", |it| it.1);
-    let gap = format!("#EXT-X-GAP\n#EXTINF:{},\ngap.{extension:.8}", f64::from(ms) / 1e3);
+    let gap = format!("{GAP}\n#EXTINF:{},\ngap.{extension:.8}", f64::from(ms) / 1e3);
     let mut all = Vec::from_iter(lines(held)?);
     all.truncate(all.iter().rposition(|line| !line.starts_with('#'))? + 1);
     let target =
         format!("#EXT-X-TARGETDURATION:{}", old.target_ms.max(new.target_ms).div_ceil(1000));
     all.iter_mut().filter(|it| split(it).0 == "#EXT-X-TARGETDURATION").for_each(|it| *it = &target);
     let ranges = HashSet::<&str>::from_iter(all.iter().copied().filter(|it| split(it).0 == RANGE));
-    let is_inherited = |tag| matches!(tag, "#EXT-X-KEY" | "#EXT-X-MAP" | "#EXT-X-BITRATE");
     let mut in_force =
         HashMap::<_, _>::from_iter(all.iter().map(|it| split(it)).filter(|it| is_inherited(it.0)));
     all.extend((0..missing).map(|_| &*gap));
@@ -276,7 +276,11 @@ pub fn starting_at(text: &str, first: u64) -> Option<String> {
     Some(format!("#EXTM3U\n{SEQUENCE}:{first}\n{DISCONTINUITIES}:{discontinuities}\n{kept}"))
 }
 
-fn outlasts_its_segment(tag: &str) -> bool {
+pub fn is_inherited(tag: &str) -> bool {
+    matches!(tag, "#EXT-X-KEY" | "#EXT-X-MAP" | "#EXT-X-BITRATE")
+}
+
+pub fn outlasts_its_segment(tag: &str) -> bool {
     const NAMES: &str = "VERSION TARGETDURATION INDEPENDENT-SEGMENTS START DEFINE I-FRAMES-ONLY \
                          PART-INF SERVER-CONTROL KEY MAP BITRATE DATERANGE ENDLIST \
                          MEDIA-SEQUENCE DISCONTINUITY-SEQUENCE PLAYLIST-TYPE";
@@ -284,13 +288,13 @@ fn outlasts_its_segment(tag: &str) -> bool {
 }
 
 /// The lines after the first that are not blank, if this is a playlist.
-fn lines(text: &str) -> Option<impl Iterator<Item = &str>> {
+pub fn lines(text: &str) -> Option<impl Iterator<Item = &str>> {
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim);
     let mut lines = lines.filter(|line| !line.is_empty());
     (lines.next()? == "#EXTM3U").then_some(lines)
 }
 
-fn split(line: &str) -> (&str, &str) {
+pub fn split(line: &str) -> (&str, &str) {
     line.split_once(':').unwrap_or((line, ""))
 }
 

@@ -8,7 +8,7 @@ use shardwright_api::{
 };
 
 use super::summary::{content_of, window_of};
-use super::{MAX_PLAYLIST_BYTES, dash, hls, timelines};
+use super::{MAX_PLAYLIST_BYTES, dash, gaps, hls, timelines};
 use crate::writer::Writer;
 
 #[derive(Clone)]
@@ -62,6 +62,8 @@ pub fn etag_of(text: &[u8]) -> Etag {
 /// A playlist that has what is new in an encoder's own, and starts where the one that is held does.
 /// If the two cannot be joined it is the encoder's own, and the voters decide whether that may stand.
 pub fn merged(own_text: &[u8], held_text: &[u8], at_ms: u64) -> Option<Vec<u8>> {
+    let filled = gaps::filled(held_text, own_text);
+    let held_text = filled.as_deref().unwrap_or(held_text);
     let (own, held) = (window_of(own_text)?, window_of(held_text).unwrap_or_default());
     if own.edge < held.edge {
         return ended(held_text, at_ms).filter(|_| own.has_ended && !held.has_ended);

@@ -6,6 +6,7 @@
 mod dash;
 pub mod endings;
 mod frames;
+mod gaps;
 mod hls;
 mod merge;
 #[cfg(test)]

@@ -12,9 +12,10 @@ use rand::{Rng, SeedableRng};
 use shardwright_api::{Condition, Content, IgnoredEnd, Position};
 use shardwright_core::model::contest::{Bid, Contest, Ruling};
 
-use super::MEASURING_LEVEL;
+use super::gaps::filled;
 use super::merge::merged;
 use super::summary::{content_of, window_of};
+use super::{MEASURING_LEVEL, hls};
 
 const SEGMENTS: u64 = 40;
 const SEGMENT_MS: u64 = 2000;
@@ -165,7 +166,9 @@ impl Stored {
         };
         let winner = match decide(&own, Condition::Always) {
             Ruling::Wins => Some(own),
-            Ruling::Loses => None,
+            Ruling::Loses => filled(&self.text, &own).inspect(|text| {
+                assert_eq!(decide(text, Condition::Unchanged(Position(1))), Ruling::Wins)
+            }),
             Ruling::NeedsMerging => merged(&own, &self.text, at_ms)
                 .filter(|text| decide(text, Condition::Unchanged(Position(1))) == Ruling::Wins),
         };
@@ -257,6 +260,10 @@ fn a_playlist_stays_whole_while_its_encoders_restart_in_turns() {
             assert!(now.start >= before.start && now.end >= before.end, "it went back, {case}");
             assert!(now.start <= furthest.saturating_sub(window), "it lost segments, {case}");
             assert!(!has_ended || now.end == SEGMENTS, "it ended early, {case}");
+            let segments = hls::segments(str::from_utf8(&stored.text).unwrap());
+            let mut gaps = now.clone().zip(segments).filter(|(_, it)| it.0 == "gap.ts");
+            let could_fill = gaps.any(|(number, _)| step.listed.contains(&number));
+            assert!(!could_fill || step.listed.end - step.listed.start == 1, "a gap stays, {case}");
             before = now;
         }
         let (listed, is_over) = view(&stored.text, form == Form::Dash);

@@ -129,8 +129,9 @@ impl Playlists {
                 Ok(download) => download,
                 Err(error) => return Err(version::failed_read(service, &name, error).await),
             };
-            if let (Some(end), Name::Key(key)) = (download.ignored_end, &name) {
-                self.endings.watch(key, end, None);
+            if let Name::Key(key) = &name {
+                download.ignored_end.inspect(|&end| self.endings.watch(key, end, None));
+                self.spares.resume(key, &download);
             }
             // The cache may have gained or lost this version since its bytes were selected.
             match known(&download.info) {

@@ -10,7 +10,8 @@ use hyper::header::{CONTENT_ENCODING, ETAG, HeaderValue};
 use hyper::{Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Condition, Etag, Grantee, Key, Lock, Position, Refusal, Service, Tags, TokenSerial, is_playlist,
+    Condition, Error, Etag, Grantee, Key, Lock, Position, Refusal, Service, Tags, TokenSerial,
+    is_playlist,
 };
 
 use super::endings::{Endings, LastPlaylist};
@@ -19,6 +20,7 @@ use super::playlists::Whole;
 use super::rivals::StandIn;
 use super::spares::Spares;
 use super::summary::Summary;
+use super::{MEASURING_LEVEL, gaps};
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
 use crate::monitor::inputs::{Inputs, Outcome};
@@ -175,6 +177,14 @@ impl Contender {
             let last = LastPlaylist { text: text.into(), headers: self.headers.clone() };
             endings.keep(&self.key, last).await;
         }
+        if matches!(outcome, Outcome::Duplicate)
+            && self.key.key.ends_with(".m3u8")
+            && self.condition == Condition::Always
+            && service.level() >= MEASURING_LEVEL
+        {
+            // The answer holds even if this fails, and the input's next playlist tries again.
+            self.fill_gaps(service, payload).await;
+        }
         count(outcome);
         if !matches!(outcome, Outcome::Won | Outcome::Deleted) {
             reply.headers_mut().insert(OUTCOME, HeaderValue::from_static(outcome.name()));
@@ -201,19 +211,37 @@ impl Contender {
             writer.forgo(service, self.key.clone()).await.map_err(from_service)?;
             return Ok(None);
         };
-        let (key, headers) = (self.key.clone(), self.headers.clone());
-        let merged = Merged {
-            input: self.input,
-            key,
-            headers,
-            lock: self.lock,
-            tags: self.tags.clone(),
-            text,
-            condition: Condition::Unchanged(held.info.position),
-        };
+        let merged = self.in_place_of(held.info.position, text);
         let stored = merged.put_by(writer, service, connection.client(), payload.class).await;
         let (position, etag) = stored.map_err(from_service)?;
         Ok(Some(stored_for(payload, position, etag)))
+    }
+
+    /// Lists the segments of a playlist that has lost, where the stored one has gaps.
+    async fn fill_gaps(&self, service: &dyn Service, payload: &mut Payload<'_>) -> Option<()> {
+        let (connection, pool) = (payload.connection(), &payload.budgets().playlists);
+        let own = payload.summary.as_ref().filter(|it| it.content.window().is_some())?.text()?;
+        for _ in 0..MERGE_ATTEMPTS {
+            let held = Whole::read(service, connection, pool, &self.key).await.ok()?;
+            let filled = self.in_place_of(held.info.position, gaps::filled(&held.text, own)?);
+            let stored = filled.put(service, connection.client(), payload.class).await;
+            if !matches!(stored, Err(Error::Refused(Refusal::ConditionFailed))) {
+                return stored.ok().map(drop);
+            }
+        }
+        None
+    }
+
+    fn in_place_of(&self, position: Position, text: Vec<u8>) -> Merged {
+        Merged {
+            input: self.input,
+            key: self.key.clone(),
+            headers: self.headers.clone(),
+            lock: self.lock,
+            tags: self.tags.clone(),
+            text,
+            condition: Condition::Unchanged(position),
+        }
     }
 
     /// Merges again if the other encoder has written meanwhile.

@@ -5,7 +5,6 @@
 //! name. The voters then ignore the end as any other, and a [`Trail`] shows whether the rival goes on.
 
 use super::MAX_PLAYLIST_BYTES;
-use super::endings::read;
 use super::summary::window_of;
 use futures::TryStreamExt;
 use shardwright_api::Download;
@@ -13,7 +12,7 @@ use shardwright_api::{Client, Condition, Key, Result, Service, Tags, TokenSerial
 
 use super::hls;
 use super::merge::Merged;
-use super::spares::{find, look_up, unless_refused};
+use super::spares::{find, look_up, read, unless_refused};
 
 /// A rival is looked for in so many of a playlist's last segments.
 const MOST_LAG: usize = 64;

@@ -7,6 +7,7 @@
 //! Behind a balancer a playlist can overtake its segments, and a stopped encoder sends no later one.
 //! So a segment that its input has yet to put is awaited, and measured when it comes. In case this server dies
 //! first, the playlist's row keeps the length of one that may be a stub, for a rival's playlist to pass on.
+//! None follows a stream's end, so a read of the playlist does it too.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -14,14 +15,15 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use parking_lot::Mutex;
+use quick_cache::sync::Cache;
 use shardwright_api::{
-    Client, Command, Condition, Content, Download, Error, Foretold, Grantee, Key, Name, Refusal,
-    Result, Service, TokenSerial, UploadId, Window,
+    Client, Command, Condition, Content, Download, Error, Foretold, Grantee, Info, Key, Name,
+    Position, Refusal, Result, Service, TokenSerial, UploadId, Window,
 };
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
 
-use super::hls;
+use super::{MAX_PLAYLIST_BYTES, hls};
 
 /// A playlist may be the first to list many segments. It waits until this many of them are measured.
 const MOST_MEASURED: usize = 64;
@@ -36,10 +38,15 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const FIRST_PAUSE: Duration = Duration::from_millis(10);
 /// The pause between looks grows to this. A playlist waits as long for its last segment.
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
+/// So many versions of playlists are known to need no [`Spares::resume`].
+const MOST_RESUMED: usize = 4096;
 
 pub struct Spares {
     service: Arc<dyn Service>,
     awaited: Mutex<HashMap<TokenSerial, HashSet<Listing>>>,
+    resumed: Cache<(Position, Vec<(TokenSerial, u64)>), ()>,
+    /// Its holder has a stored playlist in memory.
+    turn: tokio::sync::Mutex<()>,
 }
 
 /// What an input's playlist says of a segment.
@@ -67,7 +74,59 @@ enum Finding {
 
 impl Spares {
     pub fn new(service: Arc<dyn Service>) -> Arc<Spares> {
-        Arc::new(Spares { service, awaited: Mutex::default() })
+        Arc::new(Spares {
+            service,
+            awaited: Mutex::default(),
+            resumed: Cache::new(MOST_RESUMED),
+            turn: Default::default(),
+        })
+    }
+
+    /// Awaits the segments that a finished stream's playlists have overtaken, in case their server has died.
+    pub fn resume(self: &Arc<Self>, playlist: &Key, found: &Download) {
+        if found.foretold.is_empty() {
+            return;
+        }
+        let segments = found.foretold.iter().map(|it| (it.input, it.number));
+        let version = (found.info.position, segments.collect());
+        if self.resumed.get(&version).is_none() {
+            self.resumed.insert(version.clone(), ());
+            let (spares, playlist) = (self.clone(), Arc::new(playlist.clone()));
+            tokio::spawn(async move {
+                if spares.expect_foretold(playlist).await.is_err() {
+                    spares.resumed.remove(&version);
+                }
+            });
+        }
+    }
+
+    async fn expect_foretold(self: &Arc<Self>, playlist: Arc<Key>) -> Result<()> {
+        let _turn = self.turn.lock().await;
+        let Download { body, foretold, .. } =
+            read(&*self.service, &playlist, MAX_PLAYLIST_BYTES as u64).await?;
+        let text = body.map_ok(Vec::from).try_concat().await?;
+        let text = String::from_utf8_lossy(&text);
+        let Window { first, has_ended, .. } = hls::Outline::of(&text).unwrap_or_default().window;
+        if !has_ended {
+            return Ok(());
+        }
+        let segments = hls::segments(&text);
+        for Foretold { input, number, duration_ms, is_short } in foretold {
+            let listed = number.checked_sub(first).and_then(|at| segments.get(at as usize));
+            if let Some(&(uri, _)) = listed.filter(|it| (1..=MAX_URI_BYTES).contains(&it.0.len())) {
+                let (playlist, uri) = (playlist.clone(), uri.into());
+                self.expect(Listing {
+                    input,
+                    playlist,
+                    number,
+                    uri,
+                    duration_ms,
+                    is_short,
+                    ends_stream: false,
+                });
+            }
+        }
+        Ok(())
     }
 
     /// Measures the segments of an input's playlist, from the last back to one that was settled before.
@@ -233,6 +292,12 @@ pub async fn find(
         }
     }
     Ok(None)
+}
+
+/// Looks a playlist up, and fetches it unless it has over `most_bytes`.
+pub async fn read(service: &dyn Service, key: &Key, most_bytes: u64) -> Result<Download> {
+    let select = |info: &Info| 0..if info.size <= most_bytes { info.size } else { 0 };
+    service.get_selected(Client::default(), &Name::Key(key.clone()), &select).await
 }
 
 /// What a key holds, without its bytes.

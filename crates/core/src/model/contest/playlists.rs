@@ -159,6 +159,13 @@ impl Contest {
         let held = self.content.window().unwrap_or_default();
         let target_ms = target_ms(held);
         let own = self.lists().find(|it| it.0 == input).map(|it| it.1);
+        // A gateway has mended what the voters cannot see: a gap, or the length that a manifest states.
+        if is_merged
+            && own.is_some()
+            && content.window().is_some_and(|it| Some(it) == self.content.window())
+        {
+            return Ruling::Wins;
+        }
         if !is_merged || own.is_none() {
             let last_ms = self.lists().map(|(_, it)| it.at_ms).max().unwrap_or(now_ms);
             for it in &mut self.inputs {
@@ -183,8 +190,20 @@ impl Contest {
             (self.winner, self.content) = (Some(input), content);
         }
         let end = IgnoredEnd { input, at_ms: now_ms, patience_ms: patience_ms(target_ms) };
-        self.note_end(end, content);
+        match self.ignored_end.filter(|it| it.input != input && self.trails(content, it.input)) {
+            // This input has not outlived that end, which now waits for its next silence.
+            Some(owed) => self.ignored_end = Some(IgnoredEnd { input: owed.input, ..end }),
+            None => self.note_end(end, content),
+        }
         ruling
+    }
+
+    /// Whether a playlist goes on, and has yet to get as far as this input's.
+    fn trails(&self, content: Content, input: TokenSerial) -> bool {
+        let Some(own) = content.window().filter(|it| !it.has_ended) else { return false };
+        let scale = Scale::of(content);
+        let end = scale.end(own).saturating_add(scale.slack);
+        self.lists().any(|(token, it)| token == input && end < scale.end(it.window))
     }
 
     fn judge(&self, input: TokenSerial, content: Content, is_merged: bool, now_ms: u64) -> Ruling {
@@ -209,16 +228,18 @@ impl Contest {
         };
         let may_be_early =
             new.has_ended && !held.has_ended && has_backlog && !self.lists().all(ends_there);
+        // A gateway may offer an end that it has kept from an earlier stream of this name.
+        let reaches_it = |it: Window| scale.end(it).saturating_add(scale.slack) >= scale.end(new);
+        let has_come_so_far =
+            self.lists().any(|(token, it)| token == input && reaches_it(it.window));
+        let is_offer =
+            is_merged && new.has_ended && (has_come_so_far || reaches_it(held) || is_blind);
         let is_alone = rivals().all(|(_, it)| has_gone(it)) && !may_be_early
-            || is_merged && new.has_ended && self.ignored_end.is_some_and(is_owed)
+            || is_offer && self.ignored_end.is_some_and(is_owed)
             || new.has_ended && Flaw::ObeyOneEncoder.is_planted();
 
         let is_wanted = if new.has_ended {
             let is_own = self.winner == Some(input);
-            // A gateway may offer an end that it has kept from an earlier stream of this name.
-            let has_come_so_far = self.lists().any(|(token, it)| {
-                token == input && scale.end(it.window).saturating_add(scale.slack) >= scale.end(new)
-            });
             let extends = new.edge > held.edge && has_come_so_far;
             is_alone && (!held.has_ended || extends || is_own && new.edge == held.edge)
         } else if Flaw::PublishLaggingPlaylist.is_planted() {

@@ -91,6 +91,14 @@ impl Contest {
             })
     }
 
+    /// Whether a put cannot be a copy of this segment, whose age was `age_ms` when the put's token was made.
+    /// A backlog may be of any age, but it is younger than its token.
+    pub fn predates(&self, content: Content, age_ms: u64) -> bool {
+        let is_segment = matches!(self.content, Content::Frames(_))
+            || self.copies().any(|(_, it)| it.ms.is_some());
+        is_segment && age_ms > SETTLING_MS && !self.content.is_stub_of(content)
+    }
+
     /// Notes the tag of the put that has just been decided.
     pub fn note_copy(&mut self, input: TokenSerial, etag: Option<Etag>) {
         if let Some((own, etag)) = self.copy_of(input).zip(etag) {

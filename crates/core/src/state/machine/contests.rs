@@ -1,7 +1,8 @@
 //! Holding the [contest](crate::model::contest) for a key under a redundant prefix.
 
 use shardwright_api::{
-    Attributes, Command, Condition, Content, Etag, Grantee, Key, Name, Refusal, Step, UploadId,
+    Attributes, Command, Condition, Content, Etag, Grantee, Key, Name, Refusal, Step, TokenRecord,
+    UploadId,
 };
 
 use super::Machine;
@@ -165,14 +166,17 @@ impl Machine {
         if let Some((content, new)) = bid.content.zip(new)
             && new != etag
             && !matches!(condition, Condition::Matches(_))
-            && contest.is_reuse(
-                bid.input,
-                content,
-                new,
-                time_ms.saturating_sub(held.info.modified_ms),
-            )
         {
-            return Ok(Err(Refusal::NameReused { position, etag }));
+            let age_at = |ms: u64| ms.saturating_sub(held.info.modified_ms);
+            let predates = |ms| contest.predates(content, age_at(ms));
+            // The first test spares a live stream's puts the lookup.
+            let is_of_later_show = !is_old
+                && predates(time_ms)
+                && (self.buffer.get::<TokenRecord>(&rows::token(bid.input))?)
+                    .is_some_and(|token| predates(token.created_ms));
+            if is_of_later_show || contest.is_reuse(bid.input, content, new, age_at(time_ms)) {
+                return Ok(Err(Refusal::NameReused { position, etag }));
+            }
         }
         let mut forgotten = Vec::from_iter(contest.spares());
         let ruling = decide(contest, bid, &key.key, condition, time_ms);

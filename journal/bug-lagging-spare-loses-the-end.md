@@ -1,0 +1,15 @@
+# A finished stream got no end if a lagging spare died
+
+**Found by** a model that tested live video, on `1e0637e4`.
+
+**How it showed.** One ffmpeg published ten segments and ended. The other lagged by 7 s, and was killed 4 s later. After 75 s the playlist had nine segments and no end, in HLS and in DASH.
+
+**Cause.** Any rival's playlist that came 2 s after an ignored end cancelled it, even one that was still behind that end.
+
+**Fix.** Such a playlist renews the note of the end, so the wait for silence begins again. The server that has the end's text follows the new note.
+The voters take that text only as far as its input's last playlist goes, so a paused server cannot add an earlier show's segments.
+A rival that has caught up still cancels the end, since it may go on for hours. So does any in a manifest with no timeline, which does not show who is behind.
+
+**Cost.** A spare that is behind an end, and is then silent for 1.5 target durations and 2 s, counts as gone even if it comes back.
+
+**Test.** `a_stream_ends_if_a_lagging_rival_dies_before_it_has_caught_up_with_the_end`.
