@@ -13,6 +13,6 @@ A model that tested this fix found that a paused server then put a deleted show'
 `an_end_that_a_paused_server_has_kept_does_not_extend_the_next_show`.
 
 **What was tried.** The server at once added the end's segments to the stored playlist, but for a last one that looked short. Two older tests showed that to list stubs: one that is the playlist's only segment, and one whose playlist gives it the full length.
-The text would have to be stored beside the playlist, as a spare segment is, and be weighed when the last encoder has gone.
+The text would have to be stored beside the playlist, as a spare segment is, and be weighed when the last encoder has gone. The playlist's row has no field to name it, and holds neither the segments' names nor their lengths. That was not built.
 
 **Test.** `an_ignored_ends_whole_segments_outlast_its_server_and_a_lagging_rivals_end` is expected to fail.

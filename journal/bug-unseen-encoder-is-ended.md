@@ -8,6 +8,14 @@ The end is served until the running encoder's next playlist.
 **Cause.** All inputs that the playlist's row knows have ended.
 
 **Why it stays.** In the second case, and in the first with MPEG-TS, the requests so far are just those of a stream that is over. Only a delay of every end would help, and no delay is long enough for every backlog.
-In DASH and fragmented MP4 the other encoder's init segment could show it. Nothing was built for that: it takes an open manifest with no segments to stand in, and the end's own short segment gives no safe time to wait.
+
+**What was tried** for the first case: an open playlist with no segments stands in for the unseen encoder, so that the end waits for its silence. We ran that against the voters' rules and the gateway's merges, without servers.
+The stop came at each tenth of a second, and the stub's playlist stated its rounded length as the target duration. That makes the wait too short for long segments:
+
+| segments of | 2 s | 4 s | 6 s | 10 s |
+|---|---|---|---|---|
+| stops that still ended the stream | 0 of 19 | 4 of 39 | 10 of 59 | 30 of 99 |
+
+And if the server [dies with the end's text](bug-ignored-end-is-forgotten.md), a stream of one segment ends with an empty playlist, for good. That is worse than the bug, so it was not kept.
 
 **Tests.** `an_encoder_that_stops_in_the_first_segment_does_not_end_the_stream` and `a_restart_that_is_hidden_in_a_slow_backlog_does_not_end_the_stream` are expected to fail.
