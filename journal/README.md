@@ -601,6 +601,7 @@ the README's [known issues](../README.md#known-issues).
 - [A wrong share that keeps its CRC-32C is served](bug-share-with-same-crc-is-served.md)
 - [More servers are marked slow than the limit allows](bug-too-many-servers-are-slow.md)
 - [Some copies of a write got another answer than the first](bug-copies-get-other-answers.md)
+- [The copy of an ACL that changed nothing got 409](bug-copy-of-needless-acl-is-refused.md)
 - [A completion that lost to another encoder was told that a part had been replaced](bug-losing-completion-blames-a-part.md)
 - [Before `cluster upgrade`, another document under one write id was taken for a copy](bug-another-document-taken-for-a-copy.md)
 - [Completions of uploads pushed out appends' idempotency keys](bug-completions-push-out-appends-keys.md)

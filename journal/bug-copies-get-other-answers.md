@@ -9,7 +9,7 @@
 | `private`, with the id of an earlier `public-read`, got 200 and changed nothing. | The id was tied to the body, and this value is in a header. | It is tied to `x-amz-acl` too, so the second gets 409. |
 | A copy just after `cluster upgrade` lacked its version id. | At level 12 the server trusted the remembered answer to have the id, but one from level 11 has none. | The id is looked up whenever it is missing. That removes the question of the level. |
 
-A sibling, found by reading: `public-read` for a bucket that an earlier release had opened wrote nothing to the log, so a late copy could undo a later `private`. It now uses up its id. It has no test of its own.
+A sibling, found by reading: `public-read` for a bucket that an earlier release had opened wrote nothing to the log, so a late copy could undo a later `private`. It now uses up its id. [Its copy then got another answer.](bug-copy-of-needless-acl-is-refused.md)
 
 **Cost.** A conditional change of rules that fails takes a round of the log.
 

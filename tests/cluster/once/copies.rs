@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use shardwright_api::{Acl, BackupChange, BucketConfig};
 use shardwright_client::Versioning;
 
 use super::{ask, bearer, deletion, new_id, ok, run, tagging};
@@ -155,6 +156,24 @@ async fn another_acl_is_no_copy() {
         ok(cluster, "PUT B?acl", &[&id, "x-amz-acl: public-read"], "").await;
     }
     assert_eq!(ask(cluster, "PUT B?acl", &[&id, "x-amz-acl: private"], "").await.status, 409);
+}
+
+#[tokio::test]
+async fn a_late_copy_of_an_acl_that_changed_nothing_does_not_open_the_bucket_again() {
+    let (cluster, id) = (&Cluster::new(1).await, new_id());
+    // As the ACL `public-read` of an earlier release left it.
+    let config = BucketConfig { acl: Acl::Open, ..BucketConfig::default() };
+    let open = BackupChange::Configure { bucket: BUCKET.into(), config, is_suspended: false };
+    cluster.client().change_for_backup(&open).await.unwrap();
+    let publish = async || ok(cluster, "PUT B?acl", &[&id, "x-amz-acl: public-read"], "").await;
+    let url = format!("http://{}/{BUCKET}", cluster.endpoint(0));
+    let list = async || Request::new("GET", &url).send().await.0;
+
+    let first = publish().await;
+    assert_eq!(list().await, 200);
+    ok(cluster, "PUT B?acl", &["x-amz-acl: private"], "").await;
+    assert_eq!(publish().await.gist(), first.gist());
+    assert_eq!(list().await, 403, "the late copy has opened the bucket");
 }
 
 #[tokio::test]

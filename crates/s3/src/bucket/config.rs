@@ -9,7 +9,9 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{Acl, BucketConfig, BucketSetting, Change, Condition, Refusal, Service};
+use shardwright_api::{
+    Acl, BucketConfig, BucketSetting, Change, Condition, Error, Refusal, Service,
+};
 
 use crate::bucket::owner::owner;
 use crate::bucket::{cors, lifecycle, policy, versioning};
@@ -18,7 +20,7 @@ use crate::object::conditions;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::writer::{Admin, Writer};
+use crate::writer::Admin;
 use crate::{aliases, tags};
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
@@ -319,7 +321,7 @@ impl S3 for Configs {
         &self,
         request: S3Request<PutBucketAclInput>,
     ) -> S3Result<S3Response<PutBucketAclOutput>> {
-        let (admin, writer) = (Admin::of(&request)?, Writer::of(&request));
+        let admin = Admin::of(&request)?;
         let is_public = match (request.input.acl, request.input.access_control_policy) {
             (Some(canned), None) => canned.as_str() == BucketCannedACL::PUBLIC_READ,
             (None, Some(acl)) => policy::is_public(owner(), &acl.grants.unwrap_or_default())?,
@@ -329,12 +331,18 @@ impl S3 for Configs {
             true => public_acl_to_set(&*self.0, &request.input.bucket).await?,
             false => Some(Acl::Private),
         };
-        let Some(acl) = acl else {
-            // Nothing changes now, so a late copy must change nothing either.
-            writer.claim(&*self.0, &request.input.bucket).await.map_err(from_service)?;
-            return Ok(S3Response::new(PutBucketAclOutput::default()));
+        // If nothing changes now, a late copy must change nothing either, and succeed too. The log
+        // remembers that as a refusal which an ACL cannot get otherwise.
+        const NEEDLESS: Refusal = Refusal::ConditionFailed;
+        let bucket = request.input.bucket;
+        let outcome = match acl.map(Acl::setting) {
+            Some(setting) => admin.change(&*self.0, Change::Configure { bucket, setting }).await,
+            None => admin.refuse_unless_made(&*self.0, bucket, NEEDLESS).await,
         };
-        self.set(admin, request.input.bucket, acl.setting()).await
+        match outcome {
+            Ok(()) | Err(Error::Refused(NEEDLESS)) => Ok(S3Response::new(Default::default())),
+            Err(error) => Err(from_service(error)),
+        }
     }
 
     async fn get_bucket_acl(
