@@ -13,4 +13,4 @@ A sibling: a voter whose flash is so full of unmerged shares that it cannot reco
 
 **Cost.** None.
 
-**Test.** `flash_that_has_just_been_emptied_does_not_make_the_cluster_full`. Without the fix it failed 9 of 10 runs. The sibling has no test of its own.
+**Test.** `flash_that_has_just_been_emptied_does_not_make_the_cluster_full`. Without the fix it failed 9 of 10 runs. `a_voter_whose_flash_is_full_of_unmerged_shares_asks_for_patience_and_not_for_deletes` shows the sibling.

@@ -24,4 +24,4 @@ That is the third option, but only at an operator's word, and where nothing else
 **Tests.** `a_restore_mends_a_locked_version_whose_bytes_are_lost`, and `an_old_value_is_moved_from_the_shares_that_give_its_etag` for extents without a hash. Both first send other bytes that have the right CRC.
 `servers_come_up_although_a_version_in_compliance_mode_is_lost_for_good` writes one off.
 
-That test once reopened the set before it looked for the loss in `status`, and failed on a busy machine: the loss was known by then, so that first `reopen` rightly wrote it off. It now plays both orders, and demands that only where the loss comes first.
+That test once reopened the set before it looked for the loss in `status`, and failed on a busy machine: the loss was known by then, so that first `reopen` rightly wrote it off. It now plays both orders, and where the `reopen` comes first, the loss must show unless a server has logged that it wrote it off.

@@ -135,6 +135,14 @@ async fn lose_a_version_in_compliance_mode(reopens_at_once: bool) {
     lose_shares(&mut cluster, &[0, 1]);
     if reopens_at_once {
         cluster.reopen(0).await;
+        eventually("the loss to show, unless that has written it off", async || {
+            let status = cluster.at(0).status().await?;
+            let is_shown = status.lost_packs > 0 && status.spare_failures < 0;
+            let has_written_off = |id| cluster.log(id).contains("are written off as lost");
+            ensure!(is_shown || cluster.all().into_iter().any(has_written_off), "{status:#?}");
+            Ok(())
+        })
+        .await;
     } else {
         let status = cluster.until(0, "the loss to show", |it| it.lost_packs > 0).await;
         assert!(status.spare_failures < 0);

@@ -11,13 +11,15 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use futures::future::join_all;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use rustix::io::Errno;
+use rustix::process::{Resource, getrlimit};
 use rustix::thread::{sched_getaffinity, sched_getcpu, sched_setaffinity};
 use shardwright_client::{Config, SingleClient};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 
+use crate::faults::allow_open_files;
 use crate::harness::{
     BUCKET, Cluster, KIB, PATIENCE, Request, Shim, Site, Up, Value, eventually, expect_failure,
     within,
@@ -27,6 +29,7 @@ const CALM_CLIENTS: u32 = 64;
 const CALM_ROUNDS: u32 = 16;
 /// The crowd offers this many times what the servers can store.
 const EXCESS: f64 = 6.0;
+const SOCKET_WAIT: Duration = Duration::from_millis(50);
 /// The part of that capacity which must be stored in every period.
 const LEAST_SHARE: f64 = 0.15;
 
@@ -73,24 +76,37 @@ fn elections(cluster: &Cluster) -> usize {
     cluster.all().into_iter().map(won).sum()
 }
 
+fn lacks_socket(error: &str) -> bool {
+    [Errno::MFILE, Errno::NFILE, Errno::ADDRNOTAVAIL]
+        .iter()
+        .any(|it| error.contains(&it.to_string()))
+}
+
 async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -> Result<()> {
     let round = calm_round(cluster, bytes).await;
     let elected = elections(cluster);
-    let patience = (8 * round).max(Duration::from_secs(1));
+    // A client's last socket may still be open when it makes the next.
+    let most = getrlimit(Resource::Nofile).current.expect("Linux has a limit") / 2 - 100;
+    // If that allows too few clients, they offer the same excess by being less patient.
+    let longest = round.mul_f64(most as f64 / excess / f64::from(CALM_CLIENTS));
+    let patience = (8 * round).max(Duration::from_secs(1)).min(longest);
     let capacity = |time: Duration| f64::from(CALM_CLIENTS) * time.div_duration_f64(round);
     let (value, stored) = (Value::fresh(bytes).bytes(), Cell::new(0));
+    let idle = Cell::new(Duration::ZERO);
     let insist = async |(key, server): (String, SingleClient)| {
         loop {
             let answer = timeout(patience, server.put(BUCKET, &key, value.clone())).await;
             stored.set(stored.get() + u32::from(matches!(answer, Ok(Ok(_)))));
-            // A client that cannot get a socket fails without ever waiting.
+            if matches!(&answer, Ok(Err(error)) if lacks_socket(&error.to_string())) {
+                idle.set(idle.get() + SOCKET_WAIT);
+                sleep(SOCKET_WAIT).await;
+            }
             tokio::task::yield_now().await;
         }
     };
-    // A client's last socket may still be open when it makes the next.
-    let most = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |it| it as usize / 2 - 100);
-    let crowd =
-        join_all(clients(cluster, most.min((excess * capacity(patience)) as usize)).map(insist));
+    let size = (excess * capacity(patience)) as usize;
+    println!("{size} clients wait for {patience:.1?}");
+    let crowd = join_all(clients(cluster, size).map(insist));
     let (period, mut counts) = (4 * patience, Vec::new());
     let count = async {
         for _ in 0..4 {
@@ -104,21 +120,18 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
     }
     let possible = capacity(period);
     let report = format!("{counts:?} were stored, of {possible:.0} in each {period:.1?}");
-    println!("{report}");
+    let idle_share = idle.get().div_duration_f64(4 * period) / size as f64;
+    println!("{report}; the crowd lacked sockets for {idle_share:.3} of its time");
     // The whole crowd connects in the first period.
     let is_steady = counts[1..].iter().all(|&count| f64::from(count) >= LEAST_SHARE * possible);
     ensure!(is_steady, "only {report}");
+    ensure!(idle_share < 0.05, "the crowd lacked sockets, and so offered too little");
     ensure!(elected > 0 && elections(cluster) == elected, "the leader was not kept");
     Ok(())
 }
 
-fn allow_many_sockets() {
-    let most = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
-}
-
 async fn overload(down: usize, bytes: usize, excess: f64, options: &str) -> Result<()> {
-    allow_many_sockets();
+    allow_open_files(10_000);
     let mut cluster = Cluster::formatted_with(9, options).await;
     Shim::open_with_steady_syncs(&mut cluster).await;
     let leader = cluster.leader().await;
@@ -171,19 +184,20 @@ async fn send(address: &str, request: &str) -> Result<TcpStream> {
 
 /// Begins an upload, and hangs up if its body is asked for. Returns any other answer.
 async fn abandon(address: &str, head: &str) -> Option<String> {
-    let (mut stream, mut answer) = (send(address, head).await.ok()?, vec![0; "HTTP/1.1 100".len()]);
-    stream.read_exact(&mut answer).await.ok()?;
+    let (mut stream, mut answer) =
+        (send(address, head).await.unwrap(), vec![0; "HTTP/1.1 100".len()]);
+    stream.read_exact(&mut answer).await.unwrap();
     if answer == b"HTTP/1.1 100" {
         return None;
     }
-    stream.read_to_end(&mut answer).await.ok()?;
+    stream.read_to_end(&mut answer).await.unwrap();
     Some(String::from_utf8(answer).unwrap())
 }
 
 /// This crowd is too small to fill any limit, so only its waste can get it refused.
 #[tokio::test]
 async fn a_crowd_that_abandons_its_uploads_is_refused_unread_and_nobody_else_is() {
-    allow_many_sockets();
+    allow_open_files(4000);
     let site = Arc::new(Site::new(3).await);
     let up = Up::start(&site, site.dir(), &format!("--nodes 3 --port {}", site.port())).await;
     let (address, founder) = (&up.file.nodes[0].endpoint, &up.founding_key());

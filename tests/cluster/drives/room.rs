@@ -103,9 +103,20 @@ async fn a_voter_whose_flash_is_full_of_unmerged_shares_asks_for_patience_and_no
     shim.break_drive(0, cluster.drive(0, 0).parent().unwrap(), DriveFault::Hang);
     shim.leave_free(0, 8 * MIB);
     cluster.until(0, "the voter to refuse keys", |status| status.refusing.is_some()).await;
-    let put = cluster.at(0).put(BUCKET, &long_key(16), Value::fresh(MIB).bytes()).await;
-    let refusal = put.unwrap_err();
-    assert!(refusal.to_string().contains("flash is full"), "{refusal}");
+    let server = cluster.at(0);
+    let asks_for_patience = async || {
+        let put = server.put(BUCKET, &long_key(16), Value::fresh(MIB).bytes()).await;
+        let is_asked = matches!(&put, Err(Error::Overloaded(why)) if why.contains("flash is full"));
+        assert!(is_asked, "{put:?}");
+    };
+    asks_for_patience().await;
+
+    // As if the log had used up its ballast too.
+    shim.hold_free_space(0, 0);
+    std::fs::write(cluster.data_dir(0).join("ballast"), "").unwrap();
+    let log_full = Some(shardwright_api::Error::LogFull.to_string());
+    cluster.until(0, "the voter to refuse deletes too", |it| it.refusing == log_full).await;
+    asks_for_patience().await;
     shim.mend_drive(0, DriveFault::Hang);
 }
 

@@ -11,7 +11,7 @@ use super::growth::command;
 use crate::harness::front::Front;
 use crate::harness::{
     BUCKET, Cluster, KIB, MIB, Request, Shim, Values, eventually, expect_failure, fails, files,
-    shardwright, succeeds,
+    refusal, shardwright, succeeds,
 };
 
 /// Many times what a hand-over or an election takes.
@@ -220,9 +220,11 @@ async fn voters_that_are_installed_afresh_found_no_second_cluster() {
     cluster.kill(&cluster.all());
     succeeds(&mut command(&cluster, "recover --from 2 --yes")).await;
     // After a boot, the recovery makes a new admin key.
+    let with_former_key = cluster.client_of(&cluster.all());
     cluster.reload();
     cluster.start(&cluster.all());
     cluster.client().put(BUCKET, "key", "again").await.unwrap();
+    assert_eq!(refusal(with_former_key.get(BUCKET, "key").await), 403);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
