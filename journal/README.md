@@ -574,6 +574,7 @@ the README's [known issues](../README.md#known-issues).
 - [Removing one paused rule put the others in force](bug-keep-resumes-paused-rules.md)
 - [A silent upload held its viewers](bug-silent-upload-holds-its-viewers.md)
 - [Tests that had been loosened, could not fail, or never ran](bug-tests-that-forgave.md)
+- [The test of a long tail depended on the number of cores](bug-test-failover-on-few-cores.md)
 - [The upgrade from format 10 replayed an expiry differently](bug-upgrade-replays-expiry-with-a-suffix.md)
 - [Copies of a write took effect twice, or got different answers](bug-write-id-ignored.md)
 - [Listings repeated versions, and markers were misreported](bug-wrong-answers-about-versions.md)

@@ -219,6 +219,9 @@ pub struct Settings {
     pub uncommitted_bytes: u64,
     /// A leader that has work, and commits none of it for this long, gives way to another.
     pub resign_after_ms: u64,
+    /// Whether a leader stays although it is far slower than its peers, or its disk holds it up. Only
+    /// a test that must kill the leader itself turns it on: `journal/bug-test-failover-on-few-cores.md`.
+    pub slow_leader_stays: bool,
 }
 
 impl Default for Settings {
@@ -287,6 +290,7 @@ impl Default for Settings {
             lookahead_threads: 16,
             uncommitted_bytes: MIB / 2,
             resign_after_ms: 10_000,
+            slow_leader_stays: false,
         }
     }
 }

@@ -4,8 +4,8 @@
 //! Heartbeats and shares flow as ever, so the leader stays and keeps appending, but it gets only 12
 //! acknowledgements. The other 12 survivors then hold the whole tail, and it is read from their disks.
 //!
-//! By default a leader keeps its tail short, and soon resigns. Both limits are raised, so that the tail
-//! does not depend on the machine's speed.
+//! By default a leader keeps its tail short, and soon resigns. It also gives way if it is slow. All that
+//! is lifted, so that the tail does not depend on the machine's speed.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -59,6 +59,7 @@ async fn fail_over(writes: usize) -> (Duration, u64) {
     cluster.tune(&cluster.all(), &[("request_timeout_ms", PATIENCE.as_millis() as usize)]);
     cluster.tune(&cluster.all(), &UNCACHED);
     cluster.tune(&cluster.all(), &[("uncommitted_bytes", 16 * MIB), ("resign_after_ms", 600_000)]);
+    cluster.switch_on("slow_leader_stays");
     if !is_long() {
         // No election could finish during the stall, so a busy machine must not start one by
         // accident.

@@ -392,6 +392,7 @@ impl Driver {
                 && !is_majority_full()
         };
         if self.backpressure.tick(&self.raft, &disk_budget.now(), is_writer_idle, is_majority_full)
+            && !self.shared.context.settings.slow_leader_stays
         {
             tracing::warn!("this server's disk is not keeping up, so it resigns as leader");
         } else if self.headway.tick(&self.raft, self.leading.has_proposals(), could_be_replaced) {
