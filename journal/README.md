@@ -371,6 +371,7 @@ the README's [known issues](../README.md#known-issues).
 - [A killed restore leaves unfinished uploads](bug-killed-restore-leaves-uploads.md)
 - [A rewind failed on a null marker or a dead server, and changed ETags](bug-rewind-gives-up.md)
 - [A write that raced with a change of versioning told the wrong id](bug-write-tells-wrong-version-id.md)
+- [A change of tags that was repeated after `cluster upgrade` told no version id](bug-repeated-tags-lose-version-id.md)
 - [A voter with two lanes could stop applying for good](bug-lanes-deadlock.md)
 - [`mirror --once` exited with 0 when it was stopped](bug-mirror-stopped-exits-0.md)
 - [The mirror did not check an object that it copied in parts](bug-mirror-unchecked-parts.md)

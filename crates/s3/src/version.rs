@@ -80,8 +80,8 @@ async fn look_up(
     if let Err(Error::Refused(_)) = found { Ok(None) } else { found }
 }
 
-/// The id of the version whose tags were changed at this position, if its bucket has versions. Before
-/// level 12, only the log tells which was current then.
+/// The id of the version whose tags were changed at this position, if its bucket has versions. For a
+/// change that was made below level 12, only the log tells which was current then.
 pub async fn changed_at(
     service: &dyn Service,
     bucket: &str,

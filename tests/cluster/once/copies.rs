@@ -305,6 +305,8 @@ async fn a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled
         [
             ok(cluster, "PUT held/a", &[&id], "a").await,
             ok(cluster, "DELETE held/b", &[&id], "").await,
+            ok(cluster, "PUT held/a?tagging", &[&id], tagging("keep")).await,
+            ok(cluster, "DELETE held/a?tagging", &[&id], "").await,
         ]
     };
     let versions = with_versions().await;

@@ -1,0 +1,13 @@
+# A change of tags that was repeated after `cluster upgrade` told no version id
+
+**Found by** a model that tested write ids across an upgrade.
+
+**How it showed.** At level 11, `PutObjectTagging` or `DeleteObjectTagging` with a write id got an `x-amz-version-id`. Its repeat at level 12 got the same position, but no id.
+
+**Cause.** From level 12 a write's receipt has the id, and before that only the log does. The server chose between them by the cluster's present level, but a repeat gets the first copy's receipt.
+
+**Fix.** It reads the log whenever the receipt has no id and the bucket has versions.
+
+**Cost.** One read of the log for such a repeat. It was not measured.
+
+**Test.** `a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled` now repeats both requests too.
