@@ -74,7 +74,7 @@ The frames showed two more kinds of waste.
 1. A holder sent its tail to all seven members of a wide election, which is safe without it. Now a large tail that finds the links busy is kept back from a voter whose last question was a wide canvass.
    That voter's 60 ms are over by then anyway. Any question with a deadline releases the tail at once, so [the earlier loss](bug-tail-put-off-loses-a-write.md) cannot return.
 2. A leader that fell before it committed had added one entry, for which every voter fetched the whole tail again. From level 12 the holder sends only the `Rest`, if that saves 128 KiB.
-   The receiver joins it to its own tail before the protocol sees it, or asks again at once if it cannot. The model's messages are therefore unchanged; a unit test tries the join on all triples of some small logs.
+   The receiver joins it to its own tail before the protocol sees it, or asks again at once if it cannot. The model checker covers that in `rests.rs`, and a unit test tries the join on all triples of some small logs.
 
 | each row adds to the last | seeds | over 20 s | 10 to 20 s | under 1 s |
 |---|---|---|---|---|

@@ -16,7 +16,7 @@
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
 //! [`late_holders`], [`resuming`], [`unnoticed`], [`later_selves`], [`left_out`],
-//! [`polls`], [`sick_leaders`] and `flaws`.
+//! [`polls`], [`rests`], [`sick_leaders`] and `flaws`.
 //! `journal/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
@@ -36,6 +36,7 @@ mod polls;
 mod progress;
 #[path = "../common/raft.rs"]
 mod raft;
+mod rests;
 mod resuming;
 mod scenario;
 mod scenarios;

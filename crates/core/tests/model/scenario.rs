@@ -59,6 +59,8 @@ pub struct Bounds {
     /// Whether an append may stop short of the end of the leader's log, and a heartbeat may be sent
     /// only to pass on the commit index. Logs and their tails then differ in more ways.
     pub spreads_logs: bool,
+    /// Whether a voter is sent only the rest of a tail whose start it has.
+    pub shortens_tails: bool,
     /// Whether to do without the reduction by which servers forget their finished inquiries.
     pub keeps_findings: bool,
 }

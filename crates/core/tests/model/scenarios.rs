@@ -29,6 +29,7 @@ pub const THREE: Bounds = Bounds {
     unreliable: &[],
     defers: false,
     spreads_logs: false,
+    shortens_tails: false,
     keeps_findings: false,
 };
 

@@ -16,6 +16,7 @@ use shardwright_core::recovery::canvass::Bid;
 use shardwright_core::recovery::election::Tally;
 use shardwright_core::recovery::restart::{self, Action, RaftState, Recovery};
 use shardwright_core::recovery::tail::LogEnd;
+use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_core::voting::messages::admit;
 use shardwright_erasure::Shape;
@@ -125,6 +126,8 @@ pub struct Server {
     pub is_unaware: bool,
     /// It wins and leads with any majority. That allows more than a quorum would.
     pub is_lax: bool,
+    /// It sends only the rest of a tail wherever it can.
+    pub shortens_tails: bool,
     /// The last term in which it knows that it may have been left out.
     pub left_out_in: u64,
     /// The marks of the latest round that it has heard, and their term.
@@ -152,6 +155,7 @@ impl Server {
             is_loading: false,
             is_unaware: false,
             is_lax: false,
+            shortens_tails: false,
             left_out_in: 0,
             heard: Default::default(),
         }
@@ -394,6 +398,22 @@ impl Server {
                 }
                 self.check_votes(io);
             }
+            Message::Recovery(restart::Message::Fetch(held))
+                if self.shortens_tails
+                    && let Some(rest) = self.fullest_tail().rest(held)
+                    && rest.end() > held =>
+            {
+                self.send_recovery(ServerId(sender as u16), restart::Message::Rest(rest), io);
+            }
+            Message::Recovery(restart::Message::Rest(rest)) => {
+                let own = self.fullest_tail();
+                if let Some(tail) = rest.joined_to(&own) {
+                    self.receive(sender, Message::Recovery(restart::Message::Tail(tail)), io);
+                } else if rest.end() > own.end() {
+                    let fetch = restart::Message::Fetch(own.end());
+                    self.send_recovery(ServerId(sender as u16), fetch, io);
+                }
+            }
             Message::Recovery(message) => {
                 if let Role::Candidate(tally) = &mut self.role
                     && let restart::Message::Agrees(bid, Some(witness)) = message
@@ -414,6 +434,10 @@ impl Server {
                 }
             }
         }
+    }
+
+    fn fullest_tail(&self) -> Tail {
+        self.recovery.tail(self.state()).cloned().unwrap_or_else(|| self.disk.tail())
     }
 
     fn carry_out(&mut self, actions: Vec<Action>, io: &mut Io) {

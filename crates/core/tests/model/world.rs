@@ -274,9 +274,10 @@ impl World {
     fn reboot(&mut self, me: usize, is_superseded: bool) {
         let Machine { server, boot, undone_run, .. } = self.machine_mut(me);
         let Run(last_run) = undone_run.take().map_or(server.run, |run| run.max(server.run));
-        let is_lax = server.is_lax;
+        let Server { is_lax, shortens_tails, .. } = *server;
         *server = Server::start(server.servers, Run(last_run + 1), server.disk.clone());
         server.is_lax = is_lax;
+        server.shortens_tails = shortens_tails;
         let (startup, next) =
             Startup::new(ServerId(me as u16), PATIENCE, server.run.0, is_superseded);
         *boot = Some(Boot { startup, next, has_retired: is_superseded });

@@ -66,6 +66,9 @@ impl State {
     pub fn new(bounds: &Bounds) -> State {
         let mut world = World::new(bounds.servers);
         world.set_lax(!bounds.is_unnoticed);
+        for server in world.servers() {
+            world.machine_mut(server).server.shortens_tails = bounds.shortens_tails;
+        }
         State {
             world,
             late: Vec::new(),
