@@ -93,4 +93,7 @@ Seeds 3000 to 4999 passed too. The slowest of all took 19.2 s. There the client'
 If three of nine hold the tail, the others are too few for a wide quorum. Each then fetches it from every holder, a tick apart, since it cannot tell a slow holder from a faulty one. Those copies fill the links for 7 s, and all voters recover as after a restart.
 Asking fewer holders would spend the deadline on which safety rests. Sending a tail in pieces would let pings pass, but each piece would end a candidacy. Neither was built.
 
+By reading, a voter that cannot join a `Rest` may lose a second. It asks again at once, but the holder ignores that until the echo behind the `Rest` is back.
+Letting a whole tail pass a `Rest` was written, but its scenario failed in three seeds of four, for a cause that was not found. It was not kept.
+
 `a_large_tail_that_several_followers_hold_does_not_fill_the_links` is expected to fail. It plays the one seed of 200 that did, with the leader's window opened to 4 MiB.

@@ -20,4 +20,19 @@ A model gathered what other entries admit about outages and room, and another th
 | A busy cluster may never say `settled`. | By reading. | No bug: it has something left to prune. [Its dead space is now bounded](bug-trickle-keeps-dead-space.md). |
 | Servers with no fault lost contact, at load averages over 250. | Nine servers on one core were swamped by 5,000 to 8,000 clients, in five runs. | None had an election. Not reproduced. A process that gets no processor for seconds is paused, and is rightly taken for down. |
 | One write took 2.43 s; runs collapsed at 350 MB/s. | Their logs are gone. | The first is within promise 4. The second may have been [overload](bug-overload-is-noticed-late.md). |
-| Three runs of `benchmarks/growth` failed. | One more, from 3 servers to 25 at 5 MB/s, on four cores that up to five simulators shared, at a load of about 90. | Every move and drain ended, and nothing was lost or wrong in 123,719 requests. But with 12 down, no GET succeeded through two servers for 23 and 24 s, which breaks `survives`. That was not traced, nor repeated on idle cores. |
+| Three runs of `benchmarks/growth` failed. | One more, from 3 servers to 25 at 5 MB/s, on four cores that up to five simulators shared, at a load of about 90. | Every move and drain ended, and nothing was lost or wrong in 123,719 requests. But with 12 down, no GET succeeded through two servers for 23 and 24 s, which breaks `survives`. [A later run was traced](#growth-on-starved-cores). |
+
+## Growth on starved cores
+
+`benchmarks/growth --rate 5` was run again with `1e0637e4`, on four shared cores at a load average of up to 380. Nothing was lost or wrong in 139,207 requests, and the video gave up none while the cluster grew.
+Once 12 of 25 were down, it broke `survives` and `recovers`. It was not repeated on idle cores.
+
+**Many gaps in GETs are the checker's.** It asks that some GET succeed through each server every 20 s, whether or not it has sent one for a value that exists. Its few clients were waiting for slow writes.
+In each of 14 such gaps, of 25 to 61 s, the server answered GETs with `NoSuchKey`, and served 22 to 76 other requests. In the longest no GET failed. In two, two GETs timed out. The check has not been changed.
+
+**The servers were overloaded.** With 12 down each byte is written 13 times, and a round of video began every 16 s although the last had not ended. A round stored as little as nothing of its 5 MB/s.
+For `recovers`, the checker asks 25 servers in turn, twice, within a minute. When it gave up, `status` had all 25 up.
+
+**One stall was real, and is explained only in part.** The 12 that had missed 55,000 entries were started as 12 others were killed, and no PUT succeeded for 45 s. There was a leader after 7 s, and all had applied those entries after 20 s.
+From the 23rd second to the 43rd no server logged a new entry, though the leader stayed. Two running servers were each taken for down for a second, and a bare majority needs every one.
+One run of just that exchange, with 67,000 missed writes and no other clients, at a load of 86, served after 6.5 s. So it is not reproduced, and has no test.

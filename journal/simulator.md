@@ -186,6 +186,16 @@ That makes 111,000 seeds since the canvass, but on three builds.
 The same mix of 23,000 seeds at `b9c54ba2` had no loss and one stall. Seed 5009584, with `--servers 3 --defer-frees --spoil-tables`, never settled. A merge moved only the values that a wrong table listed, a search moved the rest into a small pack,
 and that was merged again. Each round wrote another wrong table, since that option spoils them for ever. The servers were left as they are, because the cycle needs every new table to be wrong.
 
+## With level 12
+
+At `1e0637e4`, 8,250 new seeds from 41,000,000 upwards found no loss or wrong answer. That is far short of the 100,000 that its changes to voting and recovery call for: there was no processor time for more.
+2,250 chose their own shapes, 250 of them with `--drives`. One set had 3 servers in 4,500, of which 1,250 had drives, and 5 in 1,500, of which 250 did.
+
+Seed 41004842, with `--servers 5 --sets 1 --drives`, did not settle, because a full voter waited for room for a snapshot. That is the symptom of [a known issue](bug-no-room-for-a-second-index.md), and was not traced further.
+
+228 of the 332 tests of scenarios ran with `SCENARIO_SEEDS=41000..41040`. Apart from the expected failures, one run failed, and was not traced:
+`3:41033` of `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index`.
+
 ## A wiped voter with no room to finish
 
 In seed 3501401 with `--fill` at `6c34f04f`, a voter was wiped while the voters were full. It installed a snapshot, repaired all but one share of 50 bytes, and stayed `recovering`.
