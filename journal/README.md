@@ -697,6 +697,7 @@ the README's [known issues](../README.md#known-issues).
 - [HAProxy drops a read whose server freezes and then dies](bug-haproxy-drops-a-read.md)
 - [Returning voters stalled every write](bug-returning-voters-stall-writes.md)
 - [With megabytes uncommitted on slow links, a failover could take over a minute](bug-large-tail-slows-failover.md)
+- [After a recovery, `status --wait-up` waits for a set that was removed](bug-status-waits-for-a-removed-set.md)
 - [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bug-paused-leaders-after-a-restart.md)
 - [A voter whose files were copied waits for dead voters, although the copy is current](bug-current-copy-of-a-log-waits.md)
 - [A copied voter was called up before a restart would trust it, and waited for empty voters](bug-copy-called-up-too-soon.md)

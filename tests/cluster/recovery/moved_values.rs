@@ -13,8 +13,8 @@ use super::SIZES;
 use super::disaster::{recover, with_dedicated_voters};
 use super::doubtful_writes::recover_from;
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, files, run, shardwright,
-    succeeds,
+    BUCKET, Cluster, KIB, MIB, UNCACHED, Value, Values, eventually, expect_failure, files, run,
+    shardwright, succeeds,
 };
 use crate::sets::growth::command;
 
@@ -143,8 +143,8 @@ async fn a_recovery_finds_drained_values_of_every_kind_and_takes_no_other_bytes_
     assert!(read(&cluster, "last").await == last);
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_recovery_does_not_wait_for_a_set_that_the_lost_history_removed() {
+/// The lost history has removed set 1. Nothing is lost any more, but the set has not been drained again.
+async fn recovered_with_a_removed_set() -> (Cluster, Values) {
     let (mut cluster, values) = with_dedicated_voters(3).await;
     let client = cluster.client_of(&cluster.set(0));
     client.put(BUCKET, "deleted", Value::fresh(90 * KIB).bytes()).await.unwrap();
@@ -172,8 +172,27 @@ async fn a_recovery_does_not_wait_for_a_set_that_the_lost_history_removed() {
     for key in ["deleted", "last"] {
         client.delete(BUCKET, key).await.unwrap();
     }
+    (cluster, values)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_recovery_does_not_wait_for_a_set_that_the_lost_history_removed() {
+    let (cluster, values) = recovered_with_a_removed_set().await;
     succeeds(&mut command(&cluster, "drain 1")).await;
-    values.check(&client).await;
+    values.check(&cluster.client_of(&cluster.set(0))).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_status_does_not_wait_for_a_set_that_the_lost_history_removed() {
+    let (cluster, _) = recovered_with_a_removed_set().await;
+    let verdict = eventually("nothing else to wait for", async || {
+        let mut wait = shardwright("status --wait-up --timeout 1 --cluster");
+        let (exit, _, said) = run(wait.arg(cluster.site.dir())).await;
+        anyhow::ensure!(exit.success() || said.contains(": server 3 is down"), said);
+        Ok(exit.success().then_some(()).ok_or_else(|| anyhow!(said)))
+    })
+    .await;
+    expect_failure("status-waits-for-a-removed-set", "server 3 is down", verdict);
 }
 
 #[tokio::test]
