@@ -262,7 +262,7 @@ impl<R: Route> Client<R> {
                     return Err(Error::Invalid(format!(
                         "the rules of {bucket} are paused, and this would put its other rules in \
                          force. Nothing was changed. Give all that you want to `bucket expire \
-                         --replace`, remove all with `bucket keep {bucket}`, or run `key confirm` first"
+                         --replace`, or remove all with `bucket keep {bucket}`"
                     )));
                 }
             }

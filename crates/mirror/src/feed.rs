@@ -186,7 +186,8 @@ impl<'a> Feed<'a> {
             known.furthest_line.clone_from(&self.progress.last_line);
         }
         drop(known);
-        if self.progress.listing.is_none() {
+        // The first listing spares what has expired during it, so it lasts until those lines are read.
+        if self.progress.listing.is_none() && (is_at_end || self.progress.complete.is_some()) {
             self.progress.complete = self.progress.followed;
             if is_at_end {
                 self.progress.complete_as_of_ms = Some(asked_at_ms);
@@ -206,9 +207,6 @@ impl<'a> Feed<'a> {
                 && let Some(key) = line.key.clone()
             {
                 let key = Key { bucket: bucket.clone(), key };
-                if Some(line.position) <= self.crash_reach {
-                    self.mirror.state.known.lock().remember_unanswered(&key);
-                }
                 let is_expiry = line.cause.as_deref() == Some("expiry");
                 let keeps_value = line.op == LogOp::ChangeVersion
                     || line.was_latest == Some(false)
@@ -226,6 +224,9 @@ impl<'a> Feed<'a> {
                     }
                     false => Approach::Replace,
                 };
+                if Some(line.position) <= self.crash_reach {
+                    self.mirror.state.known.lock().remember_unanswered(&key, approach);
+                }
                 keys.push((key, approach));
             }
         }

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shardwright_client::{ClusterIdentity, LogLine, Mark, Position};
 
-use crate::schedule::Key;
+use crate::schedule::{Approach, Key};
 use crate::unanswered::Unanswered;
 use crate::witness::Dates;
 use crate::{LATE_WRITE_WINDOW, Totals};
@@ -138,8 +138,8 @@ pub struct Known {
 }
 
 impl Known {
-    pub fn remember_unanswered(&mut self, key: &Key) {
-        self.has_more_unanswered |= self.unanswered.remember(key);
+    pub fn remember_unanswered(&mut self, key: &Key, approach: Approach) {
+        self.has_more_unanswered |= self.unanswered.remember(key, approach);
     }
 
     /// The names of the copies that have been begun.
@@ -154,7 +154,7 @@ impl Known {
             |name: &&String| !names.is_empty() && names.values().all(|it| it != *name);
         Known {
             left_in_doubt: doubted.filter(is_left_out).cloned().collect(),
-            unanswered: self.unanswered.clone(),
+            unanswered: self.unanswered.afresh(),
             has_more_unanswered: self.has_more_unanswered,
             is_all_listed: true,
             ..Known::default()

@@ -35,14 +35,31 @@ struct Entry {
     /// The value that was copied again at its last turn. If that has not made the two alike, the store
     /// has ETags or headers of its own, and copying it at every turn would do no good.
     recopied: Option<Position>,
+    /// No client's write has given the mirror the right to replace what the copy holds.
+    #[serde(default)]
+    may_be_newer: bool,
 }
 
 impl Unanswered {
     /// Returns whether another key had to be forgotten.
-    pub fn remember(&mut self, key: &Key) -> bool {
+    pub fn remember(&mut self, key: &Key, approach: Approach) -> bool {
+        let may_be_newer = approach.keeps_extra()
+            && self.entries.iter().all(|entry| entry.may_be_newer || entry.key != *key);
         self.entries.retain(|entry| entry.key != *key);
-        self.entries.push_back(Entry { key: key.clone(), recopied: None });
+        self.entries.push_back(Entry { key: key.clone(), recopied: None, may_be_newer });
         self.entries.len() > MAX_KEYS && self.entries.pop_front().is_some()
+    }
+
+    /// Notes that the source's state of this key has rightly taken the place of the copy's.
+    pub fn note_replaced(&mut self, key: &Key) {
+        let entries = self.entries.iter_mut().filter(|it| it.may_be_newer && it.key == *key);
+        entries.for_each(|entry| entry.may_be_newer = false);
+    }
+
+    /// The same keys, for a source that may have lost their writes.
+    pub fn afresh(&self) -> Unanswered {
+        let doubt = |entry: &Entry| Entry { may_be_newer: true, ..entry.clone() };
+        Unanswered { entries: self.entries.iter().map(doubt).collect(), compared: 0 }
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -68,7 +85,7 @@ impl Unanswered {
 /// Compares up to `most` of them, and schedules those that differ.
 pub async fn recheck(mirror: &Mirror, copier: &Copier, most: usize) -> Result<()> {
     let entries = mirror.state.known.lock().unanswered.next(most);
-    let recheck = async |Entry { key, recopied }| {
+    let recheck = async |Entry { key, recopied, may_be_newer }| {
         let Some(name) = mirror.options.copy_of(&key.bucket) else { return Ok(()) };
         let (copy, original) =
             (copier.head_copy(&key, name).await?, copier.head_original(&key).await?);
@@ -81,7 +98,8 @@ pub async fn recheck(mirror: &Mirror, copier: &Copier, most: usize) -> Result<()
         };
         mirror.state.known.lock().unanswered.update(&key, recopied);
         if differs {
-            let approach = approach(mirror, &key.bucket);
+            let approach =
+                if may_be_newer { sparing(mirror, &key.bucket) } else { Approach::Replace };
             mirror.look_again(key, approach);
         }
         Ok(())
@@ -90,7 +108,7 @@ pub async fn recheck(mirror: &Mirror, copier: &Copier, most: usize) -> Result<()
 }
 
 /// A late write looks like an object that is newer than the source's, so this keeps what a listing would.
-fn approach(mirror: &Mirror, bucket: &str) -> Approach {
+fn sparing(mirror: &Mirror, bucket: &str) -> Approach {
     let known = mirror.state.known.lock().buckets.get(bucket).copied();
     match known {
         _ if mirror.spares(bucket) => Approach::Spare,

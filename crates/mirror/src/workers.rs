@@ -103,7 +103,9 @@ impl<'a> Workers<'a> {
         };
         let is_unanswered = copier.take_unanswered_write();
         if is_unanswered {
-            mirror.state.known.lock().remember_unanswered(&task.key);
+            mirror.state.known.lock().remember_unanswered(&task.key, task.approach);
+        } else if !task.approach.keeps_extra() {
+            mirror.state.known.lock().unanswered.note_replaced(&task.key);
         }
         let mut schedule = mirror.schedule.lock();
         let is_given_up = outcome.as_ref().is_err_and(is_hopeless);

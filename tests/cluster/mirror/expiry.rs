@@ -1,6 +1,7 @@
 //! What expires in the source takes nothing with it that only the copy has.
 
 use anyhow::ensure;
+use futures::{StreamExt, stream};
 use shardwright_client::Expiry;
 
 use super::{assert_holds, command, put};
@@ -46,5 +47,23 @@ async fn the_expiry_of_a_stale_value_leaves_the_newer_one_that_a_running_mirror_
     source.client().set_expiries(BUCKET, &[rule]).await.unwrap();
     expired(&source, "film").await;
     caught_up(&source).await;
+    assert_holds(&copy, "film=final").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_expiry_that_the_mirror_reads_after_its_first_listing_leaves_the_spared_value_too() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let client = source.client();
+    put(&source, "film", "draft").await;
+    put(&copy, "film", "final").await;
+    let mut mirror = command(&source, &copy, "--once");
+    assert!(fails(&mut mirror).await.contains("left as it is"));
+    let add_line = async |_| {
+        eventually("a line", async || Ok(client.delete(BUCKET, "other").await?)).await;
+    };
+    stream::iter(0..4000).for_each_concurrent(100, add_line).await;
+    client.set_expiries(BUCKET, &[Expiry { prefix: "film".into(), after_s: 1 }]).await.unwrap();
+    expired(&source, "film").await;
+    succeeds(&mut mirror).await;
     assert_holds(&copy, "film=final").await;
 }

@@ -28,3 +28,18 @@ async fn starting_over_keeps_the_lost_writes_of_keys_that_were_once_unanswered()
     succeeds(&mut once("--delete-extra")).await;
     assert_holds(&copy, "live/playlist=stale live/segment").await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_first_listings_late_put_is_undone_once_a_client_has_deleted_the_key() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "key", "late").await;
+    put(&copy, "extra", "kept").await;
+    let (proxy, mut withheld) = withholding(&copy, format!("PUT /{BUCKET}/key"), disguised).await;
+    let mut once = command_through(&source, (&proxy, &copy), "--once");
+    tokio::join!(succeeds(&mut once), async { drop(withheld.recv().await.unwrap()) });
+    source.client().delete(BUCKET, "key").await.unwrap();
+    succeeds(&mut once).await;
+    put(&copy, "key", "late").await;
+    succeeds(&mut once).await;
+    assert_holds(&copy, "key extra=kept").await;
+}

@@ -378,7 +378,7 @@ async fn changing_one_paused_rule_puts_no_other_in_force() {
     recover_from_the_first(&mut cluster, "--yes").await;
     for change in [format!("bucket keep {BUCKET} a/"), format!("bucket expire {BUCKET} a/=9d")] {
         let complaint = fails(shardwright(&change).arg("--cluster").arg(cluster.site.dir())).await;
-        assert!(complaint.contains("are paused"), "{complaint}");
+        assert!(complaint.contains("are paused") && !complaint.contains("confirm"), "{complaint}");
     }
     assert!(cluster.settled().await.pauses_expiry);
 

@@ -118,9 +118,9 @@ impl Copier {
         }
         let turn = self.turn(copy_bucket, &key.key).await;
         let is_flat = turn.is_none();
-        let delete = async || match approach {
-            Approach::Replace | Approach::Compare => self.delete(key, copy_bucket, is_flat).await,
-            Approach::Refresh | Approach::Amend | Approach::Spare => Ok(Copied::Nothing),
+        let delete = async || match approach.keeps_extra() {
+            false => self.delete(key, copy_bucket, is_flat).await,
+            true => Ok(Copied::Nothing),
         };
         if !is_flat && let Err(error) = self.check_room(copy_bucket, &key.key).await {
             ensure!(self.head_original(key).await?.is_none(), error);

@@ -36,6 +36,13 @@ pub enum Approach {
     Spare,
 }
 
+impl Approach {
+    /// Whether an object that only the copy has is left there.
+    pub fn keeps_extra(self) -> bool {
+        self >= Approach::Refresh
+    }
+}
+
 /// A key that has to be brought up to date.
 #[derive(Clone, Debug)]
 pub struct Task {
