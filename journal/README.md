@@ -305,6 +305,7 @@ the README's [known issues](../README.md#known-issues).
 - [Voters that go back together with their memory can lose a write](bug-voters-resumed-together.md)
 - [A busy HAProxy gave up encoders' writes to healthy HTTPS servers](bug-busy-haproxy-refuses-writes.md)
 - [With HTTPS servers, HAProxy passed its front by in an outage and at its start](bug-https-haproxy-passes-its-front-by.md)
+- [At a front, a DASH manifest waited for a recording beside it](bug-manifest-waits-for-recording.md)
 - [Through a front, a persistent ffmpeg's delete passes its put](bug-front-lets-delete-pass-unread-put.md)
 
 ### Backups and disaster recovery

@@ -6,8 +6,14 @@
 
 **Cause.** ffmpeg does not wait for answers. nginx reads a connection's next request only when the last has ended, so it cannot know of a pipelined put. And both programs move a frozen server's writes to others in any order.
 
-**Fix.** HAProxy passes all of ffmpeg's writes to its own front. At first it kept segments and playlists, so a segment's delete could pass its put:
-for 5 segments of 20 when a server froze, and with no fault at all while the put was still arriving.
+**Fix.** HAProxy passes ffmpeg's writes of anything but segments and playlists to its own front. Without TLS or `-http_persistent`, a segment's delete can still pass its put.
+It did for 5 segments of 20 when a server froze, and with no fault at all while the put was still arriving.
+
+**Tried and undone.** Passing all of ffmpeg's writes to that front kept those deletes in order. But a model that tested live video found that it broke two things that matter more:
+
+- A DASH manifest was [not published beside a recording](bug-manifest-waits-for-recording.md). That was the front's own bug, and is fixed.
+- When an encoder fell silent and a standby took over with the same token, the manifest stood still for 52 s, and not 2.4 s. A front keeps a key's writes in order, so the silent encoder's open put held its key until it was cut off.
+  [The manual promises that wait](../docs/encoders.md#what-it-does-with-a-request) of a front, but not of HAProxy. `haproxy_stores_a_standbys_segment_while_the_first_encoders_upload_is_open` now tests that.
 
 It is open for nginx, which can neither start a front nor pass some of a port's connections on. The servers order playlists by their write ids, but that takes two rows for a week, which is too much for every segment.
 
@@ -17,8 +23,8 @@ It is open for HAProxy too, whenever two writes do not pass one front:
 - **It starts, ends, or fails to start.** One write may wait for it, for 1 s or in HAProxy's first seconds for 5 s, while the next goes straight on. A configuration cannot end all those waits at one moment.
 - **A reload [replaces it](bug-reload-makes-two-fronts.md)** while it has a backlog. The new front cannot wait for the old one, which keeps a persistent encoder for as long as that runs.
 
-**Cost.** ffmpeg's segments pass through the front and share its spool, in place of a second pass through HAProxy.
+**Cost.** One more hop for the writes that the front takes.
 
-**Tests.** `the_versions_of_a_picture_keep_their_order_past_a_frozen_server`, `a_delete_follows_its_pipelined_put` and `a_segments_delete_follows_its_put_that_is_still_arriving`, which are expected failures with nginx,
-and `a_segments_delete_follows_its_put_through_haproxy_past_a_frozen_server`.
-HAProxy's expected failures are `haproxy_keeps_a_pictures_order_while_its_front_is_down`, `haproxy_keeps_a_delete_behind_its_put_while_its_front_is_down` and `writes_keep_their_order_across_a_reload_that_replaces_haproxys_front`.
+**Tests.** `the_versions_of_a_picture_keep_their_order_past_a_frozen_server` and `a_delete_follows_its_pipelined_put` are expected failures with nginx,
+and `a_segments_delete_follows_its_put_that_is_still_arriving` is one with both programs.
+HAProxy's others are `a_segments_delete_follows_its_put_through_haproxy_past_a_frozen_server`, `haproxy_keeps_a_pictures_order_while_its_front_is_down`, `haproxy_keeps_a_delete_behind_its_put_while_its_front_is_down` and `writes_keep_their_order_across_a_reload_that_replaces_haproxys_front`.

@@ -9,11 +9,15 @@ Of 40 writes that were pipelined before the front had started, one was stored. N
 That check also fails in an outage, which is what the front is for.
 
 **Fix.** The front tells the two apart itself. It opens its port only once it has verified a server. After that it fails its check only while no server answers and it has rejected a certificate.
-HAProxy's file is then the same with and without HTTPS.
+So HAProxy checks it in the same way with and without HTTPS, and waits for it at its start.
+
+At first it also waited after each reload. A model that tested live video found that with certificates that lack addresses, this held writes for 5 s, and an older picture stayed.
+With HTTPS, a reload now does not wait, since a front that has started outlasts it. The printer of the file could not decide that: certificates may change later.
 
 Giving the front HAProxy's name to verify would not do, since OpenSSL accepts some certificates that rustls does not.
 
-**Cost.** A front that is started while no server answers takes no write until one does. If it cannot verify the servers, a persistent encoder that connects in HAProxy's first 5 s waits for 5 s.
+**Cost.** A front that is started while no server answers takes no write until one does. If it cannot verify the servers, a connection that needs it in the first 5 s after HAProxy's start waits for 5 s, and [later writes can pass it](bug-balancer-reorders-writes.md).
 
 **Tests.** `haproxys_front_passes_its_check_in_an_outage_of_https_servers` and `haproxy_keeps_pipelined_writes_for_a_starting_front_of_https_servers`.
 What the old check did is kept by `haproxy_gives_no_write_to_a_starting_front_that_cannot_verify_the_servers` and `haproxys_front_fails_its_check_once_a_reload_lists_servers_that_it_cannot_verify`.
+The reload has `a_reload_holds_no_write_for_a_front_that_cannot_verify_the_servers`.

@@ -20,6 +20,7 @@ mod download;
 mod gateway;
 mod http1;
 mod ids;
+mod mpd;
 mod order;
 mod reply;
 mod ring;

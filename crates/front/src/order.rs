@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use shardwright_s3::proxying::{Arrivals, ObjectWrite, Turn, is_playlist, whole_files};
 use tokio::time::{Instant, timeout};
 
+use crate::mpd;
 use crate::tape::Tape;
 
 /// A count is an arrival's number, with room for the requests that came together.
@@ -259,6 +260,7 @@ fn named_in(playlist: &str, mut segments: Vec<Neighbour>) -> Vec<Neighbour> {
         let offers_growing =
             ["availabilityTime", "mediaRange="].iter().any(|it| playlist.contains(it));
         segments.retain(|segment| segment.is_earlier && segment.had_begun && !offers_growing);
+        segments.retain(|segment| mpd::may_name(playlist, &segment.file));
     } else {
         segments.retain(|segment| segment.is_earlier);
     }

@@ -220,3 +220,24 @@ async fn haproxys_front_fails_its_check_once_a_reload_lists_servers_that_it_cann
     balancer.process.signal(Signal::USR2);
     until_fronts_check_gets(up, 503).await;
 }
+
+#[tokio::test]
+async fn a_reload_holds_no_write_for_a_front_that_cannot_verify_the_servers() {
+    let cluster = Secured::new().await;
+    let _gate = cluster.relay_at(UNCERTIFIED, Duration::ZERO).await;
+    let up = &cluster.up;
+    let balancer = with_certificate(Program::Haproxy.into(), up, "--largest-segment 0").await;
+    // A write that waits for the front then waits for longer than the test.
+    let path = up.site.path("balancer.conf");
+    let mut config = fs::read_to_string(&path).unwrap();
+    for limit in ["-m int lt 5", "retries 50"] {
+        assert!(config.contains(limit));
+        config = config.replace(limit, &format!("{limit}000"));
+    }
+    fs::write(&path, config).unwrap();
+    balancer.until_master_takes_signals().await;
+    balancer.process.signal(Signal::USR2);
+    balancer.until_logged("Former worker").await;
+    cluster.send_and_hang_up(&balancer, &cluster.put(0, PERSISTENT)).await;
+    cluster.stores(1, PATIENCE).await.unwrap();
+}

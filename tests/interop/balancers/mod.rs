@@ -4,6 +4,7 @@
 mod cluster;
 mod encoders;
 mod https;
+mod open_uploads;
 mod order;
 mod repeats;
 mod scripted;

@@ -34,7 +34,7 @@ async fn haproxy_keeps_a_delete_behind_its_put_while_its_front_is_down() {
     a_segments_delete_follows_its_put_that_is_still_arriving(Way::HAPROXY_ALONE).await;
 }
 
-async fn start(way: impl Into<Way>) -> (Cluster, String, Balancer) {
+pub async fn start(way: impl Into<Way>) -> (Cluster, String, Balancer) {
     let way @ Way { program, .. } = way.into();
     let (cluster, token) = small_cluster_of(3).await;
     let options = if program == Program::Haproxy { "--largest-segment 0" } else { "" };
@@ -47,7 +47,7 @@ async fn start(way: impl Into<Way>) -> (Cluster, String, Balancer) {
     (cluster, token, balancer)
 }
 
-fn write(method: &str, name: &str, token: &str, value: &str) -> String {
+pub fn write(method: &str, name: &str, token: &str, value: &str) -> String {
     format!(
         "{method} /{BUCKET}/live/{name} HTTP/1.1\r\nHost: h\r\n{PERSISTENT}\
          Authorization: Bearer {token}\r\nContent-Length: {}\r\n\r\n{value}",
@@ -71,7 +71,7 @@ async fn until_logged(cluster: &Cluster, at: usize, writes: usize) -> Vec<LogLin
 }
 
 /// Sends a write as ffmpeg does by default, on a connection of its own.
-async fn send_alone(balancer: &Balancer, write: &str) -> TcpStream {
+pub async fn send_alone(balancer: &Balancer, write: &str) -> TcpStream {
     send_to(&balancer.address, write.replace("keep-alive", "close").as_bytes()).await
 }
 
@@ -133,7 +133,7 @@ async fn a_segments_delete_follows_its_put_through_haproxy_past_a_frozen_server(
     }
     until_logged(&cluster, leader, 2 * KEYS).await;
     let left = eventually("a list", async || Ok(cluster.at(leader).list_all(BUCKET, "").await?));
-    none_is_overtaken(left.await.len()).unwrap();
+    expect_overtaking(none_is_overtaken(left.await.len()));
 }
 
 /// ffmpeg goes on once its kernel has the segment, which may then take long on a narrow link.
@@ -146,7 +146,11 @@ async fn a_segments_delete_follows_its_put_that_is_still_arriving(way: impl Into
     sleep(Duration::from_millis(500)).await;
     upload.write_all(end.as_bytes()).await.unwrap();
     until_logged(&cluster, 0, 2).await;
-    judge(way, none_is_overtaken(cluster.client().list_all(BUCKET, "").await.unwrap().len()));
+    let verdict = none_is_overtaken(cluster.client().list_all(BUCKET, "").await.unwrap().len());
+    match way.into().program {
+        Program::Front => verdict.unwrap(),
+        Program::Haproxy | Program::Nginx => expect_overtaking(verdict),
+    }
 }
 
 #[tokio::test]
