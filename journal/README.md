@@ -592,6 +592,7 @@ the README's [known issues](../README.md#known-issues).
 - [A stream can end without the last segment of an end that had to wait](bug-ignored-end-is-forgotten.md)
 - [A restore could not mend a large value from before level 11](bug-large-old-value-cannot-be-mended.md)
 - [A marked gap stays, although an encoder has filled it](bug-marked-gap-stays.md)
+- [Filling a gap could break the playlist](bug-filled-gap-breaks-the-playlist.md)
 - [A finished stream got no end if a lagging spare died](bug-lagging-spare-loses-the-end.md)
 - [A lagging spare's stop shortened a finished manifest with no timeline](bug-lagging-spare-shortens-manifest.md)
 - [A name that was reused before format 11 is open to its former owner](bug-name-reused-in-format-10.md)

@@ -1,5 +1,7 @@
 # A finished stream got no end if a lagging spare died
 
+**Open** for a manifest with no timeline.
+
 **Found by** a model that tested live video, on `1e0637e4`.
 
 **How it showed.** One ffmpeg published ten segments and ended. The other lagged by 7 s, and was killed 4 s later. After 75 s the playlist had nine segments and no end, in HLS and in DASH.
@@ -12,4 +14,7 @@ A rival that has caught up still cancels the end, since it may go on for hours. 
 
 **Cost.** A spare that is behind an end, and is then silent for 1.5 target durations and 2 s, counts as gone even if it comes back.
 
-**Test.** `a_stream_ends_if_a_lagging_rival_dies_before_it_has_caught_up_with_the_end`.
+**What is left.** A model that tested this fix ran ffmpeg with `-ldash 1 -use_timeline 0`. The spare lagged by 8 s, and was killed 5 s after the other's end. The manifest was still live after 70 s, in 6 of 6 runs.
+The voters compare edges, and such a manifest has none. No fix was tried: it needs a new rule for the voters.
+
+**Tests.** `a_stream_ends_if_a_lagging_rival_dies_before_it_has_caught_up_with_the_end`. `a_manifest_with_no_timeline_ends_if_a_lagging_rival_dies` is expected to fail.

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use tokio::time::sleep;
+use anyhow::{Context, Result, ensure};
+use tokio::time::{sleep, timeout};
 
 use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, send, to, up_to};
@@ -207,4 +207,31 @@ async fn a_lagging_rivals_end_does_not_shorten_a_manifest_that_has_no_timeline()
     })
     .await;
     assert_eq!(get(&a.address, "longer.mpd").await.text(), ended(20));
+}
+
+#[tokio::test]
+async fn a_manifest_with_no_timeline_ends_if_a_lagging_rival_dies() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    let live = "<MPD type='dynamic' maxSegmentDuration='PT4S'></MPD>";
+    let ended = r#"<MPD mediaPresentationDuration="PT20.000S" maxSegmentDuration="PT4S"></MPD>"#;
+    // In the first stream the rival dies before the end.
+    for name in ["early.mpd", "late.mpd"] {
+        for (encoder, text) in [(&a, live), (&b, live), (&a, ended)] {
+            encoder.put(name, text).await;
+        }
+    }
+    for _ in 0..3 {
+        sleep(Duration::from_millis(1500)).await;
+        b.put("late.mpd", live).await;
+    }
+    let has_ended = async |name| {
+        ensure!(get(&a.address, name).await.text() == ended, "{name} is live");
+        Ok(())
+    };
+    eventually("the first end", async || has_ended("early.mpd").await).await;
+    // The rival counts as gone after 8 s of silence.
+    let end = eventually("the second end", async || has_ended("late.mpd").await);
+    let verdict = timeout(Duration::from_secs(12), end).await.context("it has no end");
+    expect_failure("lagging-spare-loses-the-end", "has no end", verdict);
 }

@@ -11,7 +11,7 @@ use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, run, send, to, up_to};
 use crate::harness::front::send_to;
 use crate::harness::streams::segment;
-use crate::harness::{BUCKET, Cluster, Request, eventually};
+use crate::harness::{BUCKET, Cluster, Request, eventually, expect_failure};
 
 fn event(segments: Range<u64>, tail: &str) -> String {
     playlist(segments, tail).replace(":600", ":600\n#EXT-X-PLAYLIST-TYPE:EVENT")
@@ -214,4 +214,26 @@ async fn a_gap_is_filled_by_an_encoder_that_stays_behind() {
     a.put("a.m3u8", event(0..8, ENDLIST)).await;
     b.put("a.m3u8", event(6..8, ENDLIST)).await;
     assert_eq!(get(&a.address, "a.m3u8").await.text(), event(0..8, ENDLIST));
+}
+
+#[tokio::test]
+async fn a_gap_is_filled_from_byte_ranges_and_from_a_greater_target_duration() {
+    let cluster = &Cluster::new(1).await;
+    let [a, b] = Encoder::pair(cluster, [cluster.endpoint(0); 2]).await;
+    for (name, info, target) in [
+        ("ranges.m3u8", "#EXTINF:2,\n#EXT-X-BYTERANGE:9@0", ":600"),
+        ("target.m3u8", "#EXTINF:2,", ":601"),
+    ] {
+        let text = |own| event(own, "").replace("#EXTINF:2,", info);
+        for (encoder, own) in [(&a, 0..2), (&b, 0..5), (&b, 6..8)] {
+            encoder.put(name, text(own)).await;
+        }
+        assert!(get(&a.address, name).await.text().contains("gap.ts"));
+        a.put(name, text(0..7).replace(":600", target)).await;
+        let verdict = async {
+            ensure!(get(&a.address, name).await.text().contains("5.ts"), "{name} keeps its gap");
+            Ok(())
+        };
+        expect_failure("marked-gap-stays", "keeps its gap", verdict.await);
+    }
 }
