@@ -6,9 +6,9 @@
 |---|---|---|
 | Twice, under 1,600 of 5,000 writes were ever logged. | The starved leader found itself slow, and handed over. No election can end while the test stalls a majority's logs. | The internal setting `slow_leader_stays` keeps it. |
 | In a run without stress, the leader resigned just before it was killed. | The test stalls the leader's log too, and so had only ten seconds to grow the tail and read it from twelve disks. | The same setting. |
-| The outage took 5.4 s, against a limit of 2. | Probably that thirteen servers shared two cores to apply 15,569 entries. Quicker machines have had under 700. | **Unchanged, so the test still fails on two cores.** Four were not tried. |
+| The outage took 5.4 s, against a limit of 2. | Probably that thirteen servers shared two cores to apply 15,569 entries. Quicker machines have had under 700. | **Unchanged, so the test still fails on two cores.** It passed on four, before this change. |
 
 **What failed.** Playing a round again if its leader gave way. Under that stress, five rounds of six did.
 We also left out of the outage the longest time that one thread of a survivor had waited for a core. That loosens the limit, and still left 2.6 s of 6.3, so it was dropped.
 
-**Cost.** One setting, which is off by default.
+**Cost.** One setting, which is off by default. The test sets it on all servers, so it would no longer notice a successor that hands over within those 2 s.

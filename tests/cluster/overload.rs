@@ -89,7 +89,8 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
     let most = getrlimit(Resource::Nofile).current.expect("Linux has a limit") / 2 - 100;
     // If that allows too few clients, they offer the same excess by being less patient.
     let longest = round.mul_f64(most as f64 / excess / f64::from(CALM_CLIENTS));
-    let patience = (8 * round).max(Duration::from_secs(1)).min(longest);
+    let usual = (8 * round).max(Duration::from_secs(1));
+    let patience = usual.min(longest);
     let capacity = |time: Duration| f64::from(CALM_CLIENTS) * time.div_duration_f64(round);
     let (value, stored) = (Value::fresh(bytes).bytes(), Cell::new(0));
     let idle = Cell::new(Duration::ZERO);
@@ -107,7 +108,7 @@ async fn serves_a_crowd_steadily(cluster: &Cluster, bytes: usize, excess: f64) -
     let size = (excess * capacity(patience)) as usize;
     println!("{size} clients wait for {patience:.1?}");
     let crowd = join_all(clients(cluster, size).map(insist));
-    let (period, mut counts) = (4 * patience, Vec::new());
+    let (period, mut counts) = (4 * usual, Vec::new());
     let count = async {
         for _ in 0..4 {
             sleep(period).await;

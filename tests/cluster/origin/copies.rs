@@ -7,7 +7,7 @@ use super::redundant::Encoder;
 use super::{ENDLIST, get, playlist, send, to, up_to};
 use crate::harness::monitoring::watch;
 use crate::harness::streams::segment;
-use crate::harness::{Cluster, eventually};
+use crate::harness::{Cluster, eventually, expect_failure};
 
 fn encrypted(playlist: String) -> String {
     playlist.replace("#EXTINF", "#EXT-X-KEY:METHOD=AES-128\n#EXTINF")
@@ -191,6 +191,11 @@ async fn a_stub_is_replaced_although_the_streams_last_playlist_came_first_and_it
     cluster.start(&[0]);
     cluster.recovered().await;
     b.put("0.ts", "whole").await;
+    let verdict = async {
+        ensure!(get(&a.address, "0.ts").await.text() == "whole", "the stub stays");
+        Ok(())
+    };
+    expect_failure("last-stub-outlives-a-server", "the stub stays", verdict.await);
     eventually("the whole segment", async || {
         // A viewer learns the segment's name from this.
         assert!(get(&a.address, "a.m3u8").await.text().contains("0.ts"));

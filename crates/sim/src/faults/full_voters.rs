@@ -90,7 +90,13 @@ pub async fn fill_voters(cluster: &Arc<Cluster>) {
     }
     for id in overfull.into_iter().filter(|id| !stranded.contains(id)) {
         let what = "deletes to free a voter that had less room than most";
-        until(cluster, what, || has_room_for_deletes(cluster, id)).await;
+        if !holds_in_time(cluster, || has_room_for_deletes(cluster, id)).await {
+            assert!(
+                rightly_waits_for_its_log(cluster, id),
+                "voter {id} is full, and does not say so"
+            );
+            panic!("wedged: gave up waiting for {what}");
+        }
     }
     check::recovers(cluster).await;
     // Deletes alone have made room for puts. The rest of the disk is free once history goes too.

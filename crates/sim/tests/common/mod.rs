@@ -11,10 +11,13 @@ pub fn threads() -> usize {
 
 pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
     let (mut totals, mut failures) = (Counts::new(), Vec::new());
+    // That known issue is rare, so a second seed with it is news.
+    let mut has_shown = false;
     run_seeds(seeds, options, threads(), |report| {
         add(&mut totals, report.counts);
         match report.failure {
-            Some(failure) if shows_a_voter_without_room(&failure) => {
+            Some(failure) if !has_shown && shows_a_voter_without_room(&failure) => {
+                has_shown = true;
                 let note = "expected failure, journal/bug-no-room-for-a-second-index.md\n";
                 std::io::stderr().write_all(note.as_bytes()).unwrap();
             }
