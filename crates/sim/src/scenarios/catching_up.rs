@@ -86,7 +86,8 @@ fn after_five_minutes_a_voter_needs_no_snapshot_though_all_restart_and_its_leade
         others().for_each(|id| cluster.stop(id, End::PowerCut));
         cluster.ids().for_each(|id| cluster.start(id));
         let end = cluster.oracle.lock().order.len() as u64;
-        until(&cluster, || position(&cluster, late) > end / 2).await;
+        // A leader that only a bare majority keeps up with stands again, so for a moment none leads.
+        until(&cluster, || position(&cluster, late) > end / 2 && cluster.leader().is_some()).await;
         assert!(position(&cluster, late) < end, "the scenario does not go as scripted");
 
         let leader = cluster.leader().expect("a leader");
