@@ -105,6 +105,9 @@ From a fresh clone of `da1dde4c`, on four cores of a machine whose other cores w
   We also tried [less work for each ping and tick](quick-suite-cheaper-pings.patch). 51 idle servers took 2.6 cores against 2.3, and 1.5 either way with 25 of them dead. That is one run each, and only the new build was incremental. Since no gain showed, it was dropped.
 - **`s3fs_renames_a_file_of_40_mb`** needs `/dev/fuse`, which that machine opens only to root. For other users the suite now names it as not run, and does not count it as passed.
 
+At `1e0637e4`, already built, the real-time tests took 77 minutes on four cores, and 1,965 of 1,966 passed. So did lint and the checker's quick run. The test of 101 servers failed again, while other programs took about a quarter of those cores.
+The simulator and the model checker get only idle time, and had hardly begun when the run was stopped.
+
 ## From a fresh clone
 
 At `3a91c1b5`, `.ci/run` took 957 s on 32 idle cores, with its installs. The test binaries were built after 323 s, and the planted flaws ended last, 150 s after everything else.
