@@ -355,3 +355,13 @@ async fn a_bulk_delete_whose_id_is_forgotten_gets_503() {
     assert_eq!(status, 503, "{text}");
     assert_eq!(ok(cluster, "GET B/k", &[], "").await.text, "later");
 }
+
+#[tokio::test]
+async fn a_copy_of_a_change_of_tags_tells_no_version_if_versioning_began_in_between() {
+    let (cluster, id) = (&Cluster::new(1).await, new_id());
+    ok(cluster, "PUT B/k", &[], "").await;
+    let tag = async || ok(cluster, "PUT B/k?tagging", &[&id], tagging("keep")).await;
+    let first = tag().await;
+    cluster.client().set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    assert_eq!(tag().await.gist(), first.gist());
+}
