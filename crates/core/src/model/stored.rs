@@ -25,10 +25,12 @@ impl Format {
     pub const V11: Format = Format(11);
     /// The first that a cluster reaches without stopping.
     pub const V12: Format = Format(12);
+    /// The first in which no prefix is redundant, and values have hash trees.
+    pub const V13: Format = Format(13);
     /// The lowest level at which this program runs. It writes this format until the level is raised.
     pub const BASE: Format = Format::V11;
     /// The highest, at which a new cluster begins.
-    pub const CURRENT: Format = Format::V12;
+    pub const CURRENT: Format = Format::V13;
 
     /// The format that a row or a record is marked with, and its bytes after the mark.
     pub fn of(bytes: &[u8]) -> (Format, &[u8]) {
