@@ -105,7 +105,7 @@ impl Service for Node {
 
     fn level(&self) -> u8 {
         let applied = self.server.peek(|server| Some(server.as_ref()?.order.set_view().level));
-        applied.unwrap_or(Format::BASE).max(self.context.peers.level()).0
+        applied.unwrap_or(Format::V11).max(self.context.peers.level()).0
     }
 
     async fn commit(&self, command: Command) -> Result<Receipt> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardwright_api::{Acl, BackupChange, BucketConfig};
 use shardwright_client::Versioning;
 
-use super::{ask, bearer, deletion, new_id, ok, run, tagging};
+use super::{ask, bearer, new_id, ok, run, tagging};
 use crate::harness::{BUCKET, Clocks, Cluster, Request, SHARES, Shim, colliding, eventually};
 
 fn one_part(etag: &str) -> String {
@@ -251,77 +251,6 @@ async fn a_bulk_delete_with_a_used_id_and_other_keys_deletes_nothing() {
     }
     assert_eq!(delete("a").await.gist(), first.gist());
     ok(cluster, "GET B/c", &[], "").await;
-}
-
-pub(super) async fn before_cluster_upgrade() -> Cluster {
-    let mut cluster = Cluster::formatted(1).await;
-    let mut previous = cluster.command("node", 0);
-    cluster.start_with(0, previous.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));
-    cluster.open().await;
-    cluster.kill(&[0]);
-    cluster.start(&[0]);
-    cluster.serving().await;
-    cluster
-}
-
-#[tokio::test]
-async fn before_cluster_upgrade_another_document_is_not_taken_for_a_copy() {
-    let (cluster, id) = (&before_cluster_upgrade().await, new_id());
-    ok(cluster, "PUT B/tagged", &[], "").await;
-    let write = async |word| {
-        ok(cluster, "POST B?delete", &[&id], deletion([word])).await;
-        ok(cluster, "PUT B/tagged?tagging", &[&id], tagging(word)).await;
-    };
-    let shows = async |word| {
-        let is_deleted = ask(cluster, &format!("GET B/{word}"), &[], "").await.status == 404;
-        [is_deleted, ok(cluster, "GET B/tagged?tagging", &[], "").await.text.contains(word)]
-    };
-    for word in ["first", "second"] {
-        ok(cluster, &format!("PUT B/{word}"), &[], "").await;
-        write(word).await;
-        assert_eq!(shows(word).await, [true; 2], "{word}");
-    }
-    ok(cluster, "PUT B/first", &[], "").await;
-    write("first").await;
-    eventually("the upgrade", async || Ok(cluster.client().raise_level(12, false).await?)).await;
-    eventually("the level", async || {
-        let answer = ok(cluster, "PUT B/k", &[&new_id()], "").await;
-        anyhow::ensure!(answer.header("x-shardwright-level") == "12");
-        Ok(())
-    })
-    .await;
-    write("first").await;
-    assert_eq!(shows("first").await, [false; 2]);
-}
-
-#[tokio::test]
-async fn a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled() {
-    let cluster = before_cluster_upgrade().await;
-    let (cluster, id, put) = (&cluster, new_id(), "PUT B/a.m3u8?x-id=PutObject");
-    let first = ok(cluster, put, &[&id], "first").await;
-    assert_eq!(first.header("x-shardwright-level"), "11");
-    ok(cluster, "PUT held", &["x-amz-bucket-object-lock-enabled: true"], "").await;
-    let with_versions = async || {
-        [
-            ok(cluster, "PUT held/a", &[&id], "a").await,
-            ok(cluster, "DELETE held/b", &[&id], "").await,
-            ok(cluster, "PUT held/a?tagging", &[&id], tagging("keep")).await,
-            ok(cluster, "DELETE held/a?tagging", &[&id], "").await,
-        ]
-    };
-    let versions = with_versions().await;
-    eventually("the upgrade", async || Ok(cluster.client().raise_level(12, false).await?)).await;
-    eventually("the level", async || {
-        let later = ok(cluster, put, &[&new_id()], "later").await;
-        anyhow::ensure!(later.header("x-shardwright-level") == "12");
-        Ok(())
-    })
-    .await;
-    assert_eq!(ok(cluster, put, &[&id], "first").await.gist(), first.gist());
-    assert_eq!(ok(cluster, "GET B/a.m3u8", &[], "").await.text, "later");
-    for (copy, first) in with_versions().await.iter().zip(&versions) {
-        assert_eq!(copy.gist(), first.gist());
-    }
 }
 
 #[tokio::test]

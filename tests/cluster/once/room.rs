@@ -5,7 +5,6 @@ use std::time::{Duration, UNIX_EPOCH};
 use anyhow::ensure;
 use futures::future::{join_all, try_join_all};
 
-use super::copies::before_cluster_upgrade;
 use super::{ask, ask_once, deletion, new_id, ok, tagging};
 use crate::harness::{
     BUCKET, Cluster, KIB, MIB, Shim, eventually, expect_failure, long_key, within,
@@ -124,16 +123,6 @@ async fn ever_new_senders_cannot_fill_the_reserve() {
 async fn nor_can_ever_new_senders_whose_clocks_are_ahead() {
     let (cluster, _shim) = &down_to_the_reserve().await;
     let verdict = deletes_outlast_new_senders(cluster, Duration::from_secs(86_400)).await;
-    expect_failure("write-ids-outgrow-the-reserve", NO_ROOM, verdict);
-}
-
-#[tokio::test]
-async fn before_cluster_upgrade_the_ids_of_deletes_cannot_fill_the_reserve() {
-    let mut cluster = before_cluster_upgrade().await;
-    cluster.kill(&[0]);
-    let (cluster, _shim) = &filled(Shim::open(cluster, &[], Some(DISK_BYTES)).await).await;
-    let ids = (0..1000).map(|count| id_of(1, count));
-    let verdict = deletes_outlast(cluster, ("POST B?delete", &deletion(0..50)), ids).await;
     expect_failure("write-ids-outgrow-the-reserve", NO_ROOM, verdict);
 }
 

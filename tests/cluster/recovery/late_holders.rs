@@ -172,14 +172,6 @@ async fn an_old_snapshot_on_a_machine_that_stayed_up_waits_for_the_holder() {
 }
 
 #[tokio::test]
-async fn a_bookmark_that_the_last_release_left_behind_vouches_for_no_snapshot() {
-    let (mut cluster, values) = crash(at_the_earlier_level().await).await;
-    cluster.restore(OLD);
-    fs::copy(cluster.site.path("old-bookmark"), cluster.site.bookmark(OLD).unwrap()).unwrap();
-    loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
-}
-
-#[tokio::test]
 async fn a_bare_majority_restarts_by_itself_at_the_earlier_level_too() {
     let (mut cluster, values) = crash(at_the_earlier_level().await).await;
     cluster.start(&[OLD, HOLDER]);

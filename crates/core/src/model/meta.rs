@@ -191,7 +191,7 @@ impl ClusterMeta {
         Some(SetView {
             span: self.numbering.span(set),
             numbering: self.numbering.clone(),
-            level: self.format.max(Format::BASE),
+            level: self.format.max(Format::V11),
             applied,
             changed_at,
             epoch: self.lineage.current(),

@@ -28,7 +28,7 @@ impl Format {
     /// The first in which no prefix is redundant, and values have hash trees.
     pub const V13: Format = Format(13);
     /// The lowest level at which this program runs. It writes this format until the level is raised.
-    pub const BASE: Format = Format::V11;
+    pub const BASE: Format = Format::V12;
     /// The highest, at which a new cluster begins.
     pub const CURRENT: Format = Format::V13;
 

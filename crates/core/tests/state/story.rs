@@ -61,7 +61,7 @@ impl Story {
         });
         let mut batch =
             story.batch(1, [Command::CreateBucket { bucket: "b".into(), is_public: false }]);
-        if level > Format::BASE {
+        if level > Format::V11 {
             batch.writes.insert(0, raise(level));
         }
         assert_eq!(story.positions(&batch).pop(), Some(Ok(Position(1))));

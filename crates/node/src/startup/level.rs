@@ -18,7 +18,7 @@ const INTERVAL: Duration = Duration::from_millis(500);
 pub(super) async fn follow(context: Arc<Context>, order: Order) -> Result<(), Stop> {
     let peers = &context.peers;
     // A new cluster's level is followed at once.
-    order.wait(|view| view.level > Format::BASE || view.position.0 > 0).await;
+    order.wait(|view| view.level > Format::V11 || view.position.0 > 0).await;
     loop {
         let level = order.set_view().level;
         if level > peers.highest_level() {

@@ -16,7 +16,6 @@ use shardwright_core::model::membership::{RaftId, Step, server_of};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::model::record::Record;
-use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::raft::{RaftView, Replication};
@@ -193,9 +192,8 @@ impl Leading {
         if is_leader && self.led_in < raft.term() {
             self.led_in = raft.term();
             raft.propose_first(Record::Lead(self.nonce).encode());
-            let level = context.peers.highest_level();
-            if level > Format::BASE && is_new_cluster(raft) {
-                raft.propose_first(Record::Found(level).encode());
+            if is_new_cluster(raft) {
+                raft.propose_first(Record::Found(context.peers.highest_level()).encode());
             }
         }
         if !is_leader || raft.term() != self.term {

@@ -23,7 +23,7 @@ impl Machine {
     pub fn begin_generation(&mut self, plan: &Plan) -> index::Result<()> {
         let ClusterMeta { term, last_upload, .. } = self.meta;
         let tail = self.end_rehearsal()?;
-        self.enter_format(Format::BASE)?;
+        self.enter_format(Format::V11)?;
         let meta = &mut self.meta;
         assert!(plan.generation > meta.generation(), "generations only rise");
         let generations = plan.generation.0 - meta.generation().0;

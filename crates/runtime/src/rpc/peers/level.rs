@@ -22,7 +22,7 @@ pub(super) struct Levels {
 
 impl Levels {
     pub(super) fn new(highest: Format) -> Levels {
-        Levels { stamped: AtomicU8::new(Format::BASE.0), highest, unknown: Watch::new(None) }
+        Levels { stamped: AtomicU8::new(Format::V11.0), highest, unknown: Watch::new(None) }
     }
 }
 
