@@ -1,6 +1,8 @@
 # A stream can end without the last segment of an end that had to wait
 
-**Open.** A model that tested redundant encoders found it, on `00796559`.
+**Ended** by [removing the contest](no-contest.md): each encoder has a directory of its own, and the store keeps what it is sent. What follows describes the releases up to `ef3e5266`. Its tests went with the mechanism.
+
+**It was open.** A model that tested redundant encoders found it, on `00796559`.
 
 **How it shows.** An encoder's last playlist gets 200 `duplicate`, because the other may still run, or a backlog may still be arriving. Then the server that took it dies. The stream ends without the segments that only that playlist listed. They are stored.
 The wait for a backlog is new, so a lone encoder meets this too, if it ends soon after an outage. That wait stays, since without it a stream ends while an encoder runs.

@@ -1,6 +1,8 @@
 # A finished stream got no end if a lagging spare died
 
-**Open** for a manifest with no timeline.
+**Ended** by [removing the contest](no-contest.md): each encoder has a directory of its own, and the store keeps what it is sent. What follows describes the releases up to `ef3e5266`. Its tests went with the mechanism.
+
+**It was open** for a manifest with no timeline.
 
 **Found by** a model that tested live video, on `1e0637e4`.
 

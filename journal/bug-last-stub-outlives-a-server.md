@@ -1,5 +1,7 @@
 # A stream's last encrypted segment stays a stub if a server dies
 
+**Ended** by [removing the contest](no-contest.md): each encoder has a directory of its own, and the store keeps what it is sent. What follows describes the releases up to `ef3e5266`. Its tests went with the mechanism.
+
 **Found by** the model that fixed [the case in which an encoder runs on](bug-overtaken-stub-outlives-a-server.md), by reading.
 
 **How it showed.** The stream's very last playlist overtakes its segment, and its server dies. The stub is served, and the longer copy stays a spare.

@@ -1,6 +1,8 @@
 # A marked gap stays, although an encoder has filled it
 
-**Open** for playlists that do not fit each other.
+**Ended** by [removing the contest](no-contest.md): each encoder has a directory of its own, and the store keeps what it is sent. What follows describes the releases up to `ef3e5266`. Its tests went with the mechanism.
+
+**It was open** for playlists that do not fit each other.
 
 **Found by** the model that joined playlists across gaps, by reading.
 

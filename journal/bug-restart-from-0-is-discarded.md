@@ -1,5 +1,7 @@
 # A redundant encoder that started again from 0 was ignored
 
+**Ended** by [removing the contest](no-contest.md): each encoder has a directory of its own, and the store keeps what it is sent. What follows describes the releases up to `ef3e5266`. Its tests went with the mechanism.
+
 **Found by** a model that listed the manual's admitted limits.
 
 **How it showed.** Each new segment whose name was taken got 200 with `x-shardwright-outcome: duplicate`, and was discarded.

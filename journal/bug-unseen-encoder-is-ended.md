@@ -1,6 +1,8 @@
 # A stream is ended while an encoder runs that the cluster cannot see
 
-**Open.** Found by the model that [mended two restarts](bug-two-restarts-end-a-stream.md), and the first case again by one that tested live video.
+**Ended** by [removing the contest](no-contest.md): each encoder has a directory of its own, and the store keeps what it is sent. What follows describes the releases up to `ef3e5266`. Its tests went with the mechanism.
+
+**It was open.** Found by the model that [mended two restarts](bug-two-restarts-end-a-stream.md), and the first case again by one that tested live video.
 
 **How it shows.** One encoder stops in the stream's first segment, before the other has sent a playlist. Or it stops after the other's restart, whose playlists are in a backlog that shrinks by under a tenth of the time that passes.
 The end is served until the running encoder's next playlist.

@@ -1,5 +1,7 @@
 # Redundant encoders, and blocking reloads
 
+**The contest has been [removed](no-contest.md).** Blocking reloads and compression stay. The rest describes the releases up to `ef3e5266`.
+
 ## The problem
 
 With two ffmpegs 3 s apart, a playlist's newest segment went 0 1 0 2 1 3 2. Stopping one replaced a segment of 101,896 bytes with a stub of 36,284, and ended the stream.

@@ -1,4 +1,4 @@
-"""The checks of blocking reloads, and of channels with redundant encoders."""
+"""The checks of blocking reloads, and of what encoders have published."""
 
 from collections import defaultdict
 from typing import Any
@@ -29,23 +29,20 @@ def blocking_reloads(history: Any, finding: Finding) -> None:
             finding.evidence["reloads that came early"] += all(other["last"] < read["wanted"] for other in earlier)
 
 
-def redundant_ingest(history: Any, finding: Finding) -> None:
-    """Only the puts of whole segments are noted, and a segment is read only once a playlist has listed it."""
-    finding.needs("winners", "duplicates", "listed segments", "playlists of running channels")
+def published_bytes(history: Any, finding: Finding) -> None:
+    """A segment is read only once a playlist has listed it. A playlist's repeated put may find its own first attempt."""
+    finding.needs("segments", "listed segments", "playlists")
     for notes in _channels(history):
-        sent, named = defaultdict(set), defaultdict(set)
-        for put in notes["segment put"] + notes["playlist put"]:
-            finding.expect("writes", put["status"] == 200, "it never succeeded", put)
+        sent = {put["number"]: put["sent"] for put in notes["segment put"]}
+        for put in notes["playlist put"]:
+            finding.expect("writes", put["status"] in (200, 412), "it never succeeded", put)
         for put in notes["segment put"]:
-            sent[put["number"]].add(put["sent"])
-            named[put["number"]].add(put["etag"])
-            agrees = len(named[put["number"]]) == 1 and (put["lost"] or put["etag"] == put["sent"])
-            finding.expect("duplicates" if put["lost"] else "winners", agrees, "it names the wrong winner", put)
+            finding.expect("segments", put["status"] == 200 and put["etag"] == put["sent"], "it failed, or names other bytes", put)
         for read in notes["segment read"]:
-            is_winner = read["status"] == 200 and not read["provisional"] and read["got"] in sent[read["number"]] & named[read["number"]]
-            finding.expect("listed segments", is_winner, "it is missing, a stub or a loser", read)
+            is_sent = read["status"] == 200 and not read["provisional"] and read["got"] == sent.get(read["number"])
+            finding.expect("listed segments", is_sent, "it is missing, or has other bytes", read)
         for read in notes["reload"]:
-            finding.expect("playlists of running channels", not read["ended"], "one encoder has ended the other's stream", read)
+            finding.expect("playlists", read["as_sent"], "its encoder has not sent it", read)
 
 
-CHECKS = [blocking_reloads, redundant_ingest]
+CHECKS = [blocking_reloads, published_bytes]

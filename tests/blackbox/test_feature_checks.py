@@ -159,7 +159,7 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("read_conditions", "advice", "mirror", "recovery", "lost_values", "as_documented", "drills"):
             del verdicts[promise]
-        for promise in ("provisional_reads", "blocking_reloads", "redundant_ingest"):
+        for promise in ("provisional_reads", "blocking_reloads", "published_bytes"):
             del verdicts[promise]
         for promise in ("versions", "locks", "tags", "quotas", "log_fields", "log_filters"):
             del verdicts[promise]

@@ -1,4 +1,4 @@
-"""The checks of a redundant channel must pass a good record, and catch each way of doctoring it."""
+"""The checks of a channel must pass a good record, and catch each way of doctoring it."""
 
 import unittest
 from collections.abc import Callable
@@ -6,13 +6,12 @@ from types import SimpleNamespace
 from typing import Any
 
 from finding import PASSED, VIOLATED, Finding
-from origin_checks import CHECKS, blocking_reloads, redundant_ingest
+from origin_checks import CHECKS, blocking_reloads, published_bytes
 
 RECORD: dict[str, dict[str, object]] = {
-    "winner": {"note": "segment put", "number": 4, "sent": "a", "etag": "a", "lost": False},
-    "loser": {"note": "segment put", "number": 4, "sent": "b", "etag": "a", "lost": True},
+    "segment": {"note": "segment put", "number": 4, "sent": "a", "etag": "a"},
     "playlist": {"note": "playlist put", "at": 1, "first": 1, "last": 3},
-    "reload": {"note": "reload", "began": 2, "at": 3, "wanted": 4, "first": 2, "last": 4, "ended": False},
+    "reload": {"note": "reload", "began": 2, "at": 3, "wanted": 4, "first": 2, "last": 4, "as_sent": True},
     "read": {"note": "segment read", "number": 4, "got": "a", "provisional": False},
 }
 
@@ -24,7 +23,7 @@ def verdict(check: Callable[[Any, Finding], None], doctored: str = "", **changes
     return finding.verdict
 
 
-class RedundantChannel(unittest.TestCase):
+class Channel(unittest.TestCase):
     def test_a_good_record_passes(self) -> None:
         self.assertEqual([verdict(check) for check in CHECKS], [PASSED, PASSED])
 
@@ -34,13 +33,12 @@ class RedundantChannel(unittest.TestCase):
             "refused": verdict(blocking_reloads, "reload", status=400),
             "start went back": verdict(blocking_reloads, "reload", first=0),
             "edge went back": verdict(blocking_reloads, "playlist", last=5),
-            "ended": verdict(redundant_ingest, "reload", ended=True),
-            "two winners": verdict(redundant_ingest, "loser", etag="b", lost=False),
-            "not told of its loss": verdict(redundant_ingest, "loser", lost=False),
-            "failed": verdict(redundant_ingest, "playlist", status=409),
-            "missing": verdict(redundant_ingest, "read", status=404),
-            "listed too soon": verdict(redundant_ingest, "read", provisional=True),
-            "replaced": verdict(redundant_ingest, "read", got="b"),
-            "stub": verdict(redundant_ingest, "read", got="c"),
+            "edited": verdict(published_bytes, "reload", as_sent=False),
+            "another's tag": verdict(published_bytes, "segment", etag="b"),
+            "segment refused": verdict(published_bytes, "segment", status=409),
+            "failed": verdict(published_bytes, "playlist", status=409),
+            "missing": verdict(published_bytes, "read", status=404),
+            "listed too soon": verdict(published_bytes, "read", provisional=True),
+            "replaced": verdict(published_bytes, "read", got="b"),
         }.items():
             self.assertEqual(found, VIOLATED, name)

@@ -11,11 +11,6 @@ use tokio::time::timeout;
 use super::front::send_to;
 use super::{BUCKET, PATIENCE, Request};
 
-/// A transport stream with this many frames, each filled with one byte.
-pub fn segment(frames: usize, filler: u8) -> Vec<u8> {
-    [&[0x47, 0x41, 0, 0x10, 0, 0, 1, 0xe0][..], &[filler; 180]].concat().repeat(frames)
-}
-
 /// A put that is arriving. Dropping it cuts it short.
 pub struct Broadcast(TcpStream);
 

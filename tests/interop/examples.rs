@@ -38,10 +38,10 @@ async fn live_video_loses_no_frame_when_the_leader_is_killed() {
 }
 
 /// Runs an example that plays in a browser, and returns its output.
-async fn play_in_browser(name: &str) -> String {
+async fn play_in_browser(name: &str, arguments: &[&str]) -> String {
     let site = Site::new(5).await;
     let mut example = start(&site, name, |command| {
-        command.env("HLS_JS", installed("hls/node_modules/hls.js/dist/hls.min.js"));
+        command.args(arguments).env("HLS_JS", installed("hls/node_modules/hls.js/dist/hls.min.js"));
         command
             .env("DASH_JS", installed("dash/node_modules/dashjs/dist/modern/umd/dash.all.min.js"));
         command.env("PORT", site.port().to_string()).env("TMPDIR", site.dir())
@@ -58,20 +58,31 @@ async fn play_in_browser(name: &str) -> String {
     output
 }
 
-/// How far behind the players are depends on the machine, so that is only printed.
-#[tokio::test]
-async fn low_latency_players_go_on_and_no_frame_is_lost_when_an_encoder_and_the_leader_are_killed()
-{
-    let output = play_in_browser("low-latency/run").await;
-    for said in ["hls/ has every frame", "dash/ has every frame"] {
-        assert!(output.contains(said), "no `{said}` in:\n{output}");
+/// The example fails unless both players show frames from after each kill. How far behind they are depends on
+/// the machine, so that is only printed.
+async fn play_on_without(killed: &str, other: &str) {
+    let output = play_in_browser("low-latency/run", &[killed]).await;
+    let (_, after) = output.split_once("Killing encoder").unwrap();
+    for said in ["HLS  from X", "DASH from X", "X/hls/ has every frame", "X/dash/ has every frame"]
+    {
+        assert!(after.contains(&said.replace('X', other)), "no `{said}` in:\n{output}");
     }
 }
 
 #[tokio::test]
+async fn low_latency_players_go_on_when_the_first_encoder_and_the_leader_are_killed() {
+    play_on_without("a", "b").await;
+}
+
+#[tokio::test]
+async fn low_latency_players_go_on_when_the_second_encoder_and_the_leader_are_killed() {
+    play_on_without("b", "a").await;
+}
+
+#[tokio::test]
 async fn a_browser_plays_without_a_stall_while_its_server_and_the_leader_are_killed() {
-    let output = play_in_browser("browser/run").await;
-    for said in ["and no stall", "live/init-stream0.m4s", "live/master.m3u8"] {
+    let output = play_in_browser("browser/run", &[]).await;
+    for said in ["and no stall", "live/init-0.mp4", "live/master.m3u8"] {
         assert!(output.contains(said), "no `{said}` in:\n{output}");
     }
 }

@@ -20,7 +20,7 @@ mod monitoring;
 mod other_stores;
 mod packages;
 mod presign;
-mod redundant;
+mod redundant_prefixes;
 mod s3fs;
 mod shells;
 mod sync;

@@ -1,9 +1,7 @@
-//! What a gateway has found in an encoder's value. The voters never see its bytes, so they choose
-//! between redundant encoders by this. It is a stored format: add variants at the end.
+//! What a gateway of an earlier release has found in a redundant encoder's value. Its records hold this, so
+//! it is a stored format. This release only reads it.
 
 use serde::{Deserialize, Serialize};
-
-use crate::token::TokenSerial;
 
 /// Whether a key is an HLS playlist or a DASH manifest, whose versions must stay in order.
 pub fn is_playlist(key: &str) -> bool {
@@ -52,18 +50,6 @@ impl Content {
     }
 }
 
-/// How likely it is that another encoder's segment will replace a value.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Standing {
-    /// It is no encoder's segment, or two agree on its length, or it is old.
-    #[default]
-    Settled,
-    /// Only one encoder has put it so far.
-    Unconfirmed,
-    /// Besides that, it is shorter than the segments before it.
-    Stub,
-}
-
 /// The part of a stream that a playlist or a manifest lists.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Window {
@@ -87,28 +73,4 @@ pub struct Edge {
     /// How many parts that segment has so far. An end comes after all of them. In DASH,
     /// the millisecond at which the last timeline ends.
     pub within: u64,
-}
-
-/// What an input's playlist has said of a segment that it had yet to put.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Foretold {
-    /// Whose copy it is.
-    pub input: TokenSerial,
-    /// HLS's number for it.
-    pub number: u64,
-    /// How long it is.
-    pub duration_ms: u32,
-    /// Whether that is less than usual.
-    pub is_short: bool,
-}
-
-/// An input's end of a playlist, which was ignored because another input seemed to be publishing.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct IgnoredEnd {
-    /// Whose it was.
-    pub input: TokenSerial,
-    /// When it was ordered, or the latest playlist of a rival that was still behind it.
-    pub at_ms: u64,
-    /// It would win once the others have been silent for longer than this.
-    pub patience_ms: u64,
 }

@@ -135,9 +135,12 @@ pub enum Refusal {
         "a recovery has skipped that position, and the write that it kept from there is now at {position}"
     )]
     Renumbered { position: Position },
-    #[error("the key is under a redundant prefix, and keeps the value that an encoder has put")]
+    #[error("the key keeps another value than this write's: {}", crate::OWN_DIRECTORIES)]
     Duplicate { position: Position, etag: Etag },
-    #[error("the playlist is under a redundant prefix, and this one would take it back")]
+    #[error(
+        "the playlist is under a redundant prefix, and keeps its value: {}",
+        crate::OWN_DIRECTORIES
+    )]
     GoesBack { position: Position, etag: Etag },
     #[error("the other sets survive fewer failures; to drain this one even so, give --shrink")]
     LargestSet,
@@ -179,8 +182,6 @@ pub enum Refusal {
         "the voters' clocks leave the time in doubt, so it is not known when the bucket's default retention would end"
     )]
     TimeInDoubt,
-    #[error(
-        "this encoder or an earlier one has put other bytes under this key, and a redundant encoder cannot use a name again: number segments from the clock, or use a new directory"
-    )]
+    #[error("the key is under a redundant prefix, and keeps its value: {}", crate::OWN_DIRECTORIES)]
     NameReused { position: Position, etag: Etag },
 }

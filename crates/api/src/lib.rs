@@ -64,7 +64,7 @@ pub use config::{
     BucketConfig, BucketSetting, CorsRule, LifecycleRule, Lifetime, NoncurrentRule, Policy,
     PrefixPattern,
 };
-pub use content::{Content, Edge, Foretold, IgnoredEnd, Standing, Window, is_playlist};
+pub use content::{Content, Edge, Window, is_playlist};
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
 pub use history::{History, Mark};
@@ -72,7 +72,7 @@ pub use identity::ClusterIdentity;
 pub use location::{DomainKind, Location, Tolerance};
 pub use lock::{DefaultRetention, Lock, Period, Retention, RetentionMode};
 pub use loss::{Loss, LostPage, LostValue, ValueName};
-pub use modes::{Mode, Modes};
+pub use modes::{Mode, Modes, OWN_DIRECTORIES};
 pub use multipart::{
     Layout, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Pending, Step, UploadId,
     UploadListing, UploadsRequest, parse_upload_id, upload_id_text,
@@ -380,5 +380,5 @@ pub trait Upload: Send {
     }
 }
 
-/// A read with this header gets the stored `Cache-Control` and `Expires`, even while caches get a shorter lifetime.
+/// A read with this header is a copier's. It gets no earlier version in place of one that a restore has yet to bring.
 pub const AS_STORED_HEADER: &str = "x-shardwright-as-stored";

@@ -5,13 +5,18 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+/// What takes the place of a redundant prefix, in the words of each message that meets one.
+pub const OWN_DIRECTORIES: &str = "give each encoder a directory of its own, and list both in a \
+    multivariant playlist or as DASH base URLs, as docs/low-latency.md shows";
+
 /// The prefixes that have each mode.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Modes {
     /// A new key under one of these can be read while it is being put.
     pub streamed: BTreeSet<String>,
-    /// Several encoders may write the same keys under one of these.
+    /// Below level 13, a server of the previous release lets several encoders write the same keys under one
+    /// of these. This release refuses a token's write there, and adds none.
     pub redundant: BTreeSet<String>,
     /// The seconds that reads wait, in place of the bucket's. The longest prefix counts.
     pub waits: BTreeMap<String, u32>,
@@ -46,7 +51,7 @@ impl Modes {
         self.streamed.iter().any(|prefix| key.starts_with(prefix))
     }
 
-    /// Whether several encoders may write a key.
+    /// Whether a key is under one of [`Modes::redundant`].
     pub fn is_redundant(&self, key: &str) -> bool {
         self.redundant.iter().any(|prefix| key.starts_with(prefix))
     }

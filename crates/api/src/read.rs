@@ -7,10 +7,8 @@ use bytes::Bytes;
 use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
-use crate::content::IgnoredEnd;
 use crate::{
-    Attributes, Etag, Key, Position, Refusal, Result, Stamp, Standing, UploadId, VersionId,
-    VersionState,
+    Attributes, Etag, Key, Position, Refusal, Result, Stamp, UploadId, VersionId, VersionState,
 };
 
 /// A way to name a value.
@@ -88,16 +86,6 @@ pub struct Download {
     /// Verified bytes. The first few megabytes have been fetched already, but a client that is
     /// slow to take them may need them fetched again. An error must cut the response short.
     pub body: BoxStream<'static, Result<Bytes>>,
-    /// Whether a redundant encoder may yet replace it.
-    pub standing: Standing,
-    /// Whether it is a redundant encoder's segment whose frames could not be counted.
-    pub is_uncounted: bool,
-    /// The redundant encoders that have put it.
-    pub inputs: Vec<crate::TokenSerial>,
-    /// An end that this playlist may still be owed.
-    pub ignored_end: Option<IgnoredEnd>,
-    /// The segments that versions of this playlist have overtaken.
-    pub foretold: Vec<crate::Foretold>,
 }
 
 /// A bucket.

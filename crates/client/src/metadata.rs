@@ -200,7 +200,7 @@ impl<R: Route> Client<R> {
 }
 
 /// A read that never waits for its key, even if the bucket makes reads wait by default.
-/// It gets the headers as they are stored.
+/// It gets no earlier version during a restore.
 fn without_waiting(method: Method, bucket: &str, key: &str) -> Result<Request> {
     let request = Request::object(method, bucket, key)?.header_if("prefer", Some("wait=0"));
     Ok(request.header_if(shardwright_api::AS_STORED_HEADER, Some(true)))

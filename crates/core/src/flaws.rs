@@ -164,10 +164,8 @@ pub enum Flaw {
     DateByOwnClock,
     /// The leader expires objects by its own clock alone.
     ExpireByOwnClock,
-    /// A redundant encoder's playlist replaces one that is further ahead.
-    PublishLaggingPlaylist,
-    /// One redundant encoder's delete or end takes effect, although another is still publishing.
-    ObeyOneEncoder,
+    /// The raise to level 13 aborts clients' uploads with the hidden ones.
+    FreeEveryUpload,
     /// The readers of an upload end cleanly when its last byte has arrived.
     EndStreamBeforeCommit,
     /// They end cleanly even if it had committed, and been deleted, before they began.
@@ -238,7 +236,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 78] = [
+    pub const ALL: [Flaw; 77] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -313,8 +311,7 @@ impl Flaw {
         Flaw::TakeRivalsOutcome,
         Flaw::DateByOwnClock,
         Flaw::ExpireByOwnClock,
-        Flaw::PublishLaggingPlaylist,
-        Flaw::ObeyOneEncoder,
+        Flaw::FreeEveryUpload,
         Flaw::EndStreamBeforeCommit,
         Flaw::StreamDeletedValue,
     ];

@@ -39,7 +39,6 @@ mod shutdown;
 mod spread;
 mod startup;
 mod stream;
-mod stubs;
 mod succession;
 mod telemetry;
 mod write;

@@ -53,6 +53,9 @@ pub struct Settings {
     /// Whether a bare majority goes on after `silence_limit_ms` even if nothing shows that its disks are
     /// current, as after a power cut. One old disk can then lose writes.
     pub trust_disks_after_boot: bool,
+    /// Whether a server starts although the previous release has left a prefix redundant. It is off since the
+    /// encoders there would be refused. Turn it on if they may be: see `journal/no-contest.md`.
+    pub start_beside_redundant_prefixes: bool,
     /// How long a server that is told to stop goes on taking requests, while it fails health
     /// checks.
     pub stop_notice_ms: u64,
@@ -232,6 +235,7 @@ impl Default for Settings {
             silence_limit_ms: timers::SILENCE_LIMIT.as_millis() as u64,
             wait_for_all_voters: false,
             trust_disks_after_boot: false,
+            start_beside_redundant_prefixes: false,
             stop_notice_ms: 500,
             stop_timeout_ms: 10_000,
             link_mbit: 0,
@@ -303,6 +307,7 @@ impl Settings {
         "silence_limit_ms",
         "wait_for_all_voters",
         "trust_disks_after_boot",
+        "start_beside_redundant_prefixes",
         "stop_notice_ms",
         "stop_timeout_ms",
         "link_mbit",

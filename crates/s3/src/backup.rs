@@ -45,6 +45,11 @@ pub async fn change(
     document: &[u8],
 ) -> S3Result<Reply> {
     let mut change: Box<BackupChange> = parse(document)?;
+    if matches!(unfenced(&mut change), BackupChange::Configure { config, .. } if !config.modes.redundant.is_empty())
+    {
+        let why = "no prefix can be redundant: restore with this release's program, which makes it ordinary";
+        return Err(s3_error!(InvalidArgument, "{why}"));
+    }
     if let BackupChange::Merge(access) = unfenced(&mut change) {
         access.keys.retain(|key| key.id != founder.id);
         for key in access.keys.iter().filter(|key| !key.secret.0.is_empty()) {

@@ -53,7 +53,7 @@ pub struct Dispatcher {
     service: Arc<dyn Service>,
     buckets: S3Service,
     configs: S3Service,
-    pub playlists: Playlists,
+    playlists: Playlists,
     founder: Arc<Credential>,
     before_revoking: BeforeRevoking,
     is_closing: Arc<AtomicBool>,
@@ -72,7 +72,7 @@ impl Dispatcher {
         let buckets = S3ServiceBuilder::new(Buckets { service: service.clone(), region }).build();
         let configs = S3ServiceBuilder::new(Configs(service.clone())).build();
         Dispatcher {
-            playlists: Playlists::new(service.clone()),
+            playlists: Playlists::new(),
             service,
             buckets,
             configs,

@@ -9,7 +9,7 @@
 //! 3. `body` decodes the bytes from `raw_body`, and checks their length, signature and `checksum`.
 //! 4. `dispatch` hands it to `object`, `multipart`, `copy`, `bucket` or `log`, which call the
 //!    service and make a `reply`. `bucket` holds the operations that the `s3s` library parses and
-//!    answers, and `media` the reads and writes that depend on what a playlist or a segment says.
+//!    answers, and `media` the reads that depend on what a playlist says.
 //! 5. A read that has found nothing new may be `waiting` for a put, with its connection in `suspension`.
 //!    So is the connection of a `download`, which sends a value's bytes.
 //!

@@ -16,7 +16,7 @@ use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
-    CALL_OFF_HEADER, ClusterIdentity, Error, Key, LEVEL_HEADER, Right, Service, Time,
+    CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, Key, LEVEL_HEADER, Right, Service, Time,
 };
 use tokio::sync::watch;
 use tokio::time::Instant;
@@ -26,13 +26,12 @@ use crate::auth::access::Basis;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
 use crate::auth::{access, tenure, token};
 use crate::body::payload::Payload;
-use crate::bucket::{config, object_acl};
+use crate::bucket::{config, modes, object_acl};
 use crate::budget::Budgets;
 use crate::budget::documents::{self, STATUS_BYTES};
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
 use crate::encoder::Encoders;
-use crate::media::redundant::Contender;
 use crate::monitor::{self, Counted, Entry, Kind, Monitor, RequestLog, Requests, View};
 use crate::raw_body::RawBody;
 
@@ -382,19 +381,21 @@ impl Router {
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let bearer = (request.reads() && request.query.has("versionId")).then(|| caller.clone());
-        let input = Contender::input_of(&operation, &payload);
-        let spares = &self.dispatcher.playlists.spares;
-        let contender = Contender::enter(&self.service, spares, &operation, request, &mut payload)?;
+        modes::check_write(
+            service,
+            payload.grantee.as_ref().filter(|_| !request.reads()),
+            request.bucket,
+            request.key,
+        )
+        .await?;
         let visit = self.budgets.porch.visit(head);
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
         visit.end(&outcome);
-        if let Some(contender) =
-            contender.or_else(|| Contender::unforeseen(input?, request, &outcome))
+        if let Some(Grantee::Token(token)) = payload.grantee
+            && outcome.is_ok()
+            && !request.reads()
         {
-            let (inputs, endings) = (&self.requests.inputs, &self.dispatcher.playlists.endings);
-            outcome =
-                Box::pin(contender.conclude(&self.service, inputs, endings, &mut payload, outcome))
-                    .await;
+            self.requests.last_writes.note(token, request.bucket, service.time().latest_ms);
         }
         if let Some(grantee) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
             Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))

@@ -91,16 +91,6 @@ impl Writer {
         }
     }
 
-    /// Whether a copy of this write has taken effect. The log must have decided the first.
-    pub async fn was_made(&self, service: &dyn Service, key: Key) -> Result<bool> {
-        match self.refuse_unless_made(service, key, Refusal::CalledOff).await {
-            Err(Error::Refused(it)) if !matches!(it, Refusal::InDoubt | Refusal::TooLate) => {
-                Ok(false)
-            }
-            result => result.map(|_| true),
-        }
-    }
-
     /// Has the log refuse this write, unless another copy has been ordered. Returns the answer that all get.
     pub async fn refuse(
         &self,
@@ -123,18 +113,6 @@ impl Writer {
             true => self.refuse(service, Some(key), refusal).await,
             false => Err(refusal.into()),
         }
-    }
-
-    /// Ends a put that this server has composed no value for. If another copy has stored one, the
-    /// refusal is a [`Refusal::Duplicate`] that names it. Otherwise no copy ever will.
-    pub async fn forgo(&self, service: &dyn Service, key: Key) -> Result<()> {
-        if self.once.is_none() || !write_id::settles(service) {
-            return Ok(());
-        }
-        let etag = self.seal.map(|_| Etag::default());
-        let command =
-            StandIn { key: Some(key), etag, idempotency_key: None }.refuse(Refusal::CalledOff);
-        self.noted(self.left_open(service, service.commit(self.identify(command)).await)).map(drop)
     }
 
     async fn order<F: Future<Output = Result<Receipt>>>(

@@ -141,7 +141,7 @@ async fn an_empty_cluster_gets_every_object_append_and_setting_and_nothing_is_ov
     client.open_bucket(BUCKET, &["odd/".into()]).await.unwrap();
     client.set_expiries(BUCKET, &[Expiry { prefix: "a/".into(), after_s: 9999 }]).await.unwrap();
     client.set_wait("empty", 7).await.unwrap();
-    for mode in [Mode::Streamed(true), Mode::Redundant(true), Mode::Wait(Some(2))] {
+    for mode in [Mode::Streamed(true), Mode::Wait(Some(2))] {
         client.set_mode("empty", "live/", mode).await.unwrap();
     }
     assert!(ok(&source, &store, "run").await.contains("copied 1110 values"));

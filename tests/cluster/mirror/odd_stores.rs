@@ -45,13 +45,8 @@ async fn an_object_whose_name_begins_like_a_mark_is_copied_and_stays() {
 }
 
 #[tokio::test]
-async fn a_segment_of_one_redundant_encoder_is_copied_with_its_own_lifetime() {
+async fn an_encoders_segment_is_copied_with_its_own_lifetime() {
     let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    source
-        .client()
-        .set_mode(BUCKET, "live/", shardwright_client::Mode::Redundant(true))
-        .await
-        .unwrap();
     assert_eq!(put_raw(&source, "live/1.ts", b"cache-control: max-age=86400\r\n").await, 200);
     succeeds(&mut command(&source, &copy, "--once")).await;
     let (_, headers) =

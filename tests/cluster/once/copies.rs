@@ -5,7 +5,7 @@ use std::time::Duration;
 use shardwright_api::{Acl, BackupChange, BucketConfig};
 use shardwright_client::Versioning;
 
-use super::{ask, bearer, new_id, ok, run, tagging};
+use super::{ask, bearer, new_id, ok, tagging};
 use crate::harness::{BUCKET, Clocks, Cluster, Request, SHARES, Shim, colliding, eventually};
 
 fn one_part(etag: &str) -> String {
@@ -211,9 +211,8 @@ async fn copies_get_one_answer_although_the_disks_fill_or_empty_between_them() {
 }
 
 #[tokio::test]
-async fn a_late_copy_of_a_merged_playlist_does_not_replace_a_newer_one() {
+async fn a_late_copy_of_a_playlist_does_not_replace_a_newer_one() {
     let cluster = &Cluster::new(1).await;
-    run(cluster, "bucket ingest B live/ --redundant").await;
     let (one, other) = (bearer(cluster).await, bearer(cluster).await);
     let playlist = |first, last, end: &str| {
         let segments =

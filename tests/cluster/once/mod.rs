@@ -29,14 +29,8 @@ impl Answer {
     }
 
     /// What all copies of a write must be told alike.
-    fn gist(&self) -> (u16, [&str; 5], &str) {
-        let names = [
-            "x-shardwright-position",
-            "x-amz-version-id",
-            "x-amz-delete-marker",
-            "etag",
-            "x-shardwright-outcome",
-        ];
+    fn gist(&self) -> (u16, [&str; 4], &str) {
+        let names = ["x-shardwright-position", "x-amz-version-id", "x-amz-delete-marker", "etag"];
         (self.status, names.map(|name| self.header(name)), &self.text)
     }
 

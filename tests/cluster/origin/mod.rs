@@ -1,12 +1,9 @@
-//! What a live origin does beyond S3: blocking reloads, gzip, redundant encoders, and their settings.
+//! What a live origin does beyond S3: blocking reloads, gzip, the order of encoders' writes, and their settings.
 
-mod copies;
-mod ends;
+mod own_bytes;
 mod pipelines;
 mod playlists;
-mod redundant;
 mod resuming;
-mod rivals;
 mod series;
 mod settings;
 
@@ -93,11 +90,6 @@ fn playlist(segments: Range<u64>, tail: &str) -> String {
     let head =
         format!("#EXTM3U\n#EXT-X-TARGETDURATION:600\n#EXT-X-MEDIA-SEQUENCE:{}\n", segments.start);
     head + &String::from_iter(segments.map(|number| format!("#EXTINF:2,\n{number}.ts\n"))) + tail
-}
-
-/// A playlist of whole segments, and then one of this length.
-fn up_to(number: u64, seconds: f64, tail: &str) -> String {
-    playlist(0..number, &format!("#EXTINF:{seconds},\n{number}.ts\n{tail}"))
 }
 
 const ENDLIST: &str = "#EXT-X-ENDLIST\n";

@@ -14,19 +14,17 @@ async fn refused(cluster: &Cluster, verb: &str, rest: &str) -> String {
 #[tokio::test]
 async fn modes_are_set_shown_kept_and_removed_one_by_one() {
     let cluster = &mut Cluster::new(1).await;
-    for setting in
-        ["stream B a/", "stream B b/", "ingest B a/ --redundant", "wait B 4s --prefix a/"]
-    {
+    for setting in ["stream B a/", "stream B b/", "wait B 4s --prefix a/"] {
         run(cluster, &format!("bucket {}", setting.replace('B', BUCKET))).await;
     }
     for (verb, rest, reason) in [
         ("stream", "a/*", "no wildcards"),
-        ("ingest", "c/", "--redundant"),
-        ("ingest", "a/1/ --off", "a/* takes redundant encoders"),
+        ("ingest", "c/ --redundant", "give each encoder a directory of its own"),
+        ("stream", "a/1/ --off", "a/* can be read while it is written"),
     ] {
         assert!(refused(cluster, verb, rest).await.contains(reason), "{verb} {rest}");
     }
-    for query in ["stream=true", "stream=yes&prefix=c", "redundant&prefix=c"] {
+    for query in ["stream=true", "stream=yes&prefix=c", "redundant=true&prefix=c"] {
         let put = Request::new("PUT", &format!("http://{}/{BUCKET}?{query}", cluster.endpoint(0)));
         assert_eq!(put.signed(&cluster.credentials()).send().await.0, 400, "{query}");
     }
@@ -37,7 +35,7 @@ async fn modes_are_set_shown_kept_and_removed_one_by_one() {
     assert_eq!(
         run(cluster, &format!("bucket modes {BUCKET}")).await.replace(BUCKET, "B"),
         "reads of B wait only if they ask to\nreads of B/a/* wait for up to 4 s\n\
-         B/b/* can be read while it is written\nB/a/* takes redundant encoders"
+         B/b/* can be read while it is written"
     );
 }
 

@@ -1,16 +1,12 @@
 //! What viewers get when an upload fails or loses: a broken transfer, and never a short or mixed value.
 
-use std::pin::pin;
-use std::time::Duration;
-
 use futures::future::join_all;
 use tokio::io::AsyncReadExt;
-use tokio::time::timeout;
 
 use super::Origin;
 use crate::harness::front::{Front, send_to};
 use crate::harness::monitoring::total;
-use crate::harness::streams::{Broadcast, Viewer, segment};
+use crate::harness::streams::{Broadcast, Viewer};
 use crate::harness::{BUCKET, eventually};
 
 const KEY: &str = "live/1.m4s";
@@ -73,69 +69,6 @@ async fn a_viewer_stays_with_its_upload_when_another_commits_first() {
             _ => all_break(viewers, b"aaa").await,
         }
     }
-}
-
-#[tokio::test]
-async fn a_redundant_encoder_that_loses_breaks_its_viewers_unless_the_winner_has_the_same_bytes() {
-    let origin = &Origin::of_three().await;
-    origin.run(&format!("bucket ingest {BUCKET} live/ --redundant")).await;
-    let spare = origin.run(&format!("token create --bucket {BUCKET} --prefix live")).await;
-    let own = &[b'a'; 10_000];
-    for (key, winner) in [("live/a.m4s", own), ("live/b.m4s", &[b'b'; 10_000])] {
-        let mut first = origin.put(0, key, b"a").await;
-        let viewers = origin.viewers(&[0, 2], key, b"a").await;
-        let mut second = Broadcast::begin(origin.cluster.endpoint(1), &spare, key, "").await;
-        second.send(winner).await;
-        // An upload that had fallen silent would lose its viewers as soon as its rival had won.
-        let (mut won, mut unsent) = (pin!(second.finish()), &own[1..]);
-        let status = loop {
-            first.send(unsent.split_off(..1).unwrap()).await;
-            if let Ok(status) = timeout(Duration::from_millis(20), &mut won).await {
-                break status;
-            }
-        };
-        first.send(unsent).await;
-        assert_eq!((status, first.finish().await), (200, 200));
-        match winner == own {
-            true => _ = join_all(viewers.into_iter().map(|it| it.ends_with(&own[1..]))).await,
-            false => all_break(viewers, own).await,
-        }
-    }
-}
-
-#[tokio::test]
-async fn the_viewers_of_a_stopped_encoder_break_while_the_other_is_still_sending() {
-    let origin = &Origin::of_three().await;
-    origin.run(&format!("bucket ingest {BUCKET} live/ --redundant")).await;
-    let spare = origin.run(&format!("token create --bucket {BUCKET} --prefix live")).await;
-    let (stub, whole) = (&segment(18, 1), &segment(100, 2));
-    assert_eq!(origin.put(0, "live/0.m4s", whole).await.finish().await, 200);
-    let mut stopped = origin.put(0, KEY, &stub[..1]).await;
-    let mut viewers = origin.viewers(&[0, 2], KEY, &stub[..1]).await;
-    let mut running = Broadcast::begin(origin.cluster.endpoint(1), &spare, KEY, "").await;
-    running.send(&whole[..1]).await;
-    origin.until("streamed_uploads_total", 3).await;
-    // News of the second upload travels the same links as these writes do.
-    for id in [1, 0] {
-        origin.cluster.at(id).put(BUCKET, "later", "").await.unwrap();
-    }
-    stopped.send(&stub[1..]).await;
-    join_all(viewers.iter_mut().map(|viewer| viewer.receives(&stub[1..]))).await;
-    stopped.send(b"").await;
-
-    let (mut broken, mut unsent) = (pin!(all_break(viewers, b"")), &whole[1..]);
-    while timeout(Duration::from_millis(20), &mut broken).await.is_err() {
-        running.send(unsent.split_off(..1).unwrap()).await;
-    }
-    running.send(unsent).await;
-    assert_eq!(running.finish().await, 200);
-    assert_eq!(origin.stored(KEY).await.as_ref(), Some(whole));
-
-    // With no rival, a short segment is as good as any.
-    let last = origin.put(1, "live/2.m4s", stub).await;
-    let viewer = origin.viewer(2, "live/2.m4s", stub).await;
-    assert_eq!(last.finish().await, 200);
-    viewer.ends_with(b"").await;
 }
 
 #[tokio::test]

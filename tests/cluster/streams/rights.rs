@@ -15,8 +15,7 @@ async fn only_plain_gets_of_new_keys_under_the_prefix_see_an_upload() {
     let origin = &Origin::of_three().await;
     let (client, key) = (origin.cluster.client(), &origin.cluster.credentials());
     client.put(BUCKET, "live/old.m4s", "old").await.unwrap();
-    let mut puts =
-        vec![origin.put_with(0, "live/flawed.m4s", "x-shardwright-defect: 1\r\n", b"new").await];
+    let mut puts = Vec::new();
     for name in ["live-not/1.m4s", "live/v.m3u8", "live/old.m4s", KEY] {
         puts.push(origin.put(0, name, b"new").await);
     }
@@ -31,7 +30,6 @@ async fn only_plain_gets_of_new_keys_under_the_prefix_see_an_upload() {
             origin.get(id, KEY).header("If-Match: *"),
             origin.get(id, "live-not/1.m4s"),
             origin.get(id, "live/v.m3u8"),
-            origin.get(id, "live/flawed.m4s"),
         ] {
             assert_eq!(request.send().await.0, 404);
         }

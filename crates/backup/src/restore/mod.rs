@@ -19,6 +19,7 @@ mod mending;
 mod notes;
 mod plan;
 mod publicity;
+mod redundant;
 mod survey;
 mod values;
 mod versions;
@@ -105,6 +106,8 @@ pub struct Restored {
     pub has_suspended: bool,
     /// The versions that have got the head's lock, although the cluster may have lifted it.
     pub relocked: Vec<Slot>,
+    /// The head's redundant prefixes, which it has restored as ordinary ones.
+    pub made_ordinary: Vec<String>,
 }
 
 struct Restore<'a> {
@@ -160,6 +163,7 @@ pub async fn restore(
         read = read => read?,
         error = &mut stop => return Err(error),
     };
+    let (head, made_ordinary) = redundant::made_ordinary(head);
     let restored = attempt::within(client, async |attempt| {
         let writer = Writer {
             client: client.within_restore(Fence { attempt, seen: None, is_old: false }),
@@ -212,7 +216,7 @@ pub async fn restore(
     if restored.conflicts.is_empty() {
         credentials.revoke(client, &options.own_key).await?;
     }
-    Ok((name, restored))
+    Ok((name, Restored { made_ordinary, ..restored }))
 }
 
 impl Restore<'_> {

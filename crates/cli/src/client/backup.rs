@@ -287,6 +287,13 @@ impl Restore {
         );
         let (written, deleted) = (describe(restored.written, "values"), restored.deleted);
         say!("head {number} at position {}: wrote {written}, deleted {deleted}", name.position);
+        for prefix in &restored.made_ordinary {
+            say!(
+                "{}* was redundant, and is restored as an ordinary prefix: {}",
+                crate::terminal::printable(prefix),
+                shardwright_api::OWN_DIRECTORIES
+            );
+        }
         if restored.has_suspended {
             say!(
                 "keys and tokens may have been revoked since, and are suspended: see `shardwright key confirm`"

@@ -52,11 +52,12 @@ pub enum Action {
     Wait(Wait),
     /// Let the new keys under a prefix be read while their PUTs are still arriving.
     Stream(Switch),
-    /// Let several encoders publish the same keys under a prefix.
+    /// With --off, make a prefix ordinary that an earlier release has made redundant.
+    #[command(hide = true)]
     Ingest(Ingest),
     /// Limit what it may hold, with its old versions and unfinished uploads, and show what it holds.
     Quota(Quota),
-    /// Show what `wait`, `stream` and `ingest` have set.
+    /// Show what `wait` and `stream` have set.
     Modes {
         /// The bucket's name.
         bucket: String,
@@ -114,7 +115,7 @@ impl Bucket {
             Action::Rewind(rewind) => Ok(rewind.run(&client).await?),
             Action::Wait(wait) => wait.run(&client).await,
             Action::Stream(switch) => switch.run(&client, Mode::Streamed).await,
-            Action::Ingest(ingest) => ingest.switch.run(&client, Mode::Redundant).await,
+            Action::Ingest(ingest) => ingest.run(&client).await,
             Action::Modes { bucket } => Ok(modes::show(&client, &bucket).await?),
         };
         let done = done.map_err(write_failed)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use clap::{ArgGroup, Args};
 use futures::{StreamExt, stream};
-use shardwright_api::BucketConfig;
+use shardwright_api::{BucketConfig, OWN_DIRECTORIES};
 use shardwright_client::{Client, Error, Mode, Modes, Result};
 
 use super::connect::Connect;
@@ -29,8 +29,8 @@ pub struct Switch {
 #[derive(Args)]
 #[command(group(ArgGroup::new("how").args(["redundant", "off"]).required(true)))]
 pub struct Ingest {
-    /// Each encoder has a token of its own. The first whole segment wins, and playlists never go back.
-    #[arg(long)]
+    /// This is refused: each encoder needs a directory of its own.
+    #[arg(long, hide = true)]
     redundant: bool,
     #[command(flatten)]
     pub switch: Switch,
@@ -64,6 +64,17 @@ impl Switch {
             }
         }
         Ok(describe(bucket, (prefix, mode(!off))))
+    }
+}
+
+impl Ingest {
+    /// Returns what to tell the user. A server of the previous release would obey `--redundant`, so it is
+    /// refused here too.
+    pub async fn run(&self, client: &Client) -> Result<String> {
+        match self.redundant {
+            true => Err(Error::Invalid(format!("no prefix can be redundant: {OWN_DIRECTORIES}"))),
+            false => self.switch.run(client, Mode::Redundant).await,
+        }
     }
 }
 
@@ -118,7 +129,7 @@ fn describe(bucket: &str, (prefix, mode): (&str, Mode)) -> String {
     match mode {
         Mode::Streamed(true) => format!("{keys} can be read while it is written"),
         Mode::Streamed(false) => format!("{keys} can be read only once it is written"),
-        Mode::Redundant(true) => format!("{keys} takes redundant encoders"),
+        Mode::Redundant(true) => format!("{keys} is redundant, and takes no token's write"),
         Mode::Redundant(false) => format!("each write to {keys} replaces the last"),
         Mode::Wait(Some(wait_s)) => describe_wait(&keys, wait_s),
         Mode::Wait(None) => format!("reads of {keys} have no wait of their own"),

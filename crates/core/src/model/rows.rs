@@ -12,6 +12,7 @@
 //! | `Wa` | the [`Doubts`](super::doubts::Doubts) about dates that may lie ahead |
 //! | `Wd` day, token, sender | nothing: the senders, by when they may be merged into `k` |
 //! | `Ws` token, sender | when it sent the latest of its writes whose ids are forgotten |
+//! | `Wu` | the upload at which the search for hidden ones goes on, just after the raise to level 13 |
 //! | `a` position | an appended [`Value`] |
 //! | `b` number, inverted | a [`Fallback`](super::losses::Fallback), after a recovery of format 10 |
 //! | `c` bucket | its [`Usage`], if it has any objects |
@@ -48,9 +49,9 @@ use serde::{Deserialize, Serialize};
 use shardwright_api::{Info, Key, Layout, Name, Position, TokenSerial, UploadId, WriteId};
 use shardwright_erasure::{Level, Shape};
 
-use crate::model::contest::Contest;
 use crate::model::ids::{PackId, Serial, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
+use crate::model::migration::contest::Contest;
 use crate::model::seal::checksum;
 pub use crate::model::stored::{decode, encode};
 use crate::model::versions;
@@ -76,6 +77,7 @@ pub fn new_reader(key_id: &str, random: u64) -> u64 {
 
 pub(crate) const NEXT_COMPLETION: &[u8] = b"J";
 pub(crate) const DOUBTS: &[u8] = b"Wa";
+pub(crate) const NEXT_HIDDEN_UPLOAD: &[u8] = b"Wu";
 pub(crate) const ID_CLOCK: &[u8] = b"Wc";
 
 pub(crate) fn sender(token: TokenSerial, sender: u64) -> Vec<u8> {
@@ -103,7 +105,7 @@ pub struct Value {
     pub layout: Option<Box<Layout>>,
     /// The server that received it from the client, and serves it from memory while it is new.
     pub gateway: ServerId,
-    /// An object has this once a token has written to it under a redundant prefix.
+    /// An object has this once a token has written to it under a redundant prefix, below level 13.
     pub contest: Option<Box<Contest>>,
     /// The id of the key that appended it. An append outlasts its row of history.
     pub appender: Option<Box<str>>,

@@ -58,6 +58,7 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'U' => exactly::<UploadUsage>(row),
         b'W' => match (name.first()?, name.len()) {
             (b'a', 1) => exactly::<Doubts>(row),
+            (b'u', 1) => exactly::<(Key, UploadId)>(row),
             (b'c', 1) => exactly::<IdClock>(row),
             (b'd', 25) => exactly::<()>(row),
             (b's', 17) => exactly::<Sender>(row),

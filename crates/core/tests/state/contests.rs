@@ -1,13 +1,13 @@
-//! Two encoders, A and B, that write the same keys under a redundant prefix.
+//! Two encoders, A and B, that write the same keys under a redundant prefix at levels 11 and 12.
 
 use std::ops::Range;
 
 use shardwright_api::{
-    BucketSetting, Command, Condition, Content, Edge, Etag, Grantee, IgnoredEnd, Key, Mode, Name,
-    Position, Refusal, Standing, Time, Window,
+    BucketSetting, Command, Condition, Content, Edge, Etag, Grantee, Key, Mode, Name, Position,
+    Refusal, Time, Window,
 };
-use shardwright_core::model::contest::Ruling::{self, Loses, NeedsMerging, Wins};
-use shardwright_core::model::contest::{Bid, Contest};
+use shardwright_core::model::migration::contest::Ruling::{self, Loses, NeedsMerging, Wins};
+use shardwright_core::model::migration::contest::{Bid, Contest, IgnoredEnd};
 use shardwright_core::model::stored::Format;
 
 use crate::repeats::once;
@@ -18,14 +18,14 @@ const A: u64 = 1;
 const B: u64 = 2;
 const LEVELS: [Format; 2] = [Format::V11, Format::V12];
 
-fn redundant(level: Format) -> Story {
+pub(crate) fn redundant(level: Format) -> Story {
     let mut story = Story::at(level);
     let setting = BucketSetting::Mode { prefix: "live/".into(), mode: Mode::Redundant(true) };
     story.configure("b", setting).unwrap();
     story
 }
 
-fn from(input: u64, content: Content, command: Command) -> Command {
+pub(crate) fn from(input: u64, content: Content, command: Command) -> Command {
     command.by(Some(Grantee::Encoder(input, content.into())))
 }
 
@@ -115,20 +115,15 @@ fn only_a_stub_is_replaced() {
 fn an_uncounted_segment_is_replaced_only_if_its_own_input_alone_disowns_it() {
     let key = Key { bucket: "b".into(), key: "live/1".into() };
     let segment = |input| from(input, Content::Unknown, put("live/1"));
-    for (disowners, standing, ruling) in [
-        (&[A][..], Standing::Stub, Wins),
-        (&[A, 3, A], Standing::Stub, Wins),
-        (&[B], Standing::Settled, Loses),
-        (&[B, A], Standing::Settled, Loses),
-    ] {
+    for (disowners, ruling) in
+        [(&[A][..], Wins), (&[A, 3, A], Wins), (&[B], Loses), (&[B, A], Loses)]
+    {
         let mut story = redundant(Format::V11);
         let position = story.write([segment(A), segment(B)])[0].unwrap();
         for &input in disowners {
             let disown = Command::Disown { key: key.clone() }.by(Some(Grantee::Token(input)));
             assert_eq!(story.write([disown]), [Ok(position)], "it takes no position");
         }
-        let contest = story.state.value(&Name::Key(key.clone())).unwrap().unwrap().contest.unwrap();
-        assert_eq!([0, 61_000].map(|age| contest.standing(age)), [standing, Standing::Settled]);
         assert_eq!(story.ruling(0, segment(A)), Loses);
         assert_eq!(story.ruling(0, from(B, Content::Frames(0), put("live/1"))), Loses);
         assert_eq!(story.ruling(0, segment(B)), ruling);
@@ -138,15 +133,11 @@ fn an_uncounted_segment_is_replaced_only_if_its_own_input_alone_disowns_it() {
 
 /// The same cases, now that an input disowns its copy by measuring it as short.
 #[test]
-fn from_level_12_an_uncounted_segment_is_replaced_only_if_it_alone_is_measured_as_short() {
+pub(crate) fn from_level_12_an_uncounted_segment_is_replaced_only_if_it_alone_is_measured_as_short()
+{
     let key = Key { bucket: "b".into(), key: "live/1".into() };
     let segment = |input, content| from(input, content, put("live/1"));
-    for (disowners, standing, winner) in [
-        (&[A][..], Standing::Stub, B),
-        (&[A, 3, A], Standing::Stub, B),
-        (&[B], Standing::Unconfirmed, A),
-        (&[B, A], Standing::Settled, A),
-    ] {
+    for (disowners, winner) in [(&[A][..], B), (&[A, 3, A], B), (&[B], A), (&[B, A], A)] {
         let mut story = redundant(Format::V12);
         let own = |input| put_if("live/1", input as u8, Condition::Always);
         let copy = |input| from(input, Content::Unknown, own(input));
@@ -160,8 +151,6 @@ fn from_level_12_an_uncounted_segment_is_replaced_only_if_it_alone_is_measured_a
         let position = story.write([copy(A), copy(B)])[0].unwrap();
         story.write(disowners.iter().copied().map(measure));
         assert_eq!(story.state.meta.position, position, "it takes no position");
-        let contest = held(&story).contest.unwrap();
-        assert_eq!([0, 61_000].map(|age| contest.standing(age)), [standing, Standing::Settled]);
 
         story.write([A, B].map(measure));
         if let Some((input, spare)) = held(&story).contest.unwrap().longer_spare() {
@@ -276,16 +265,15 @@ fn an_ignored_end_is_noted_until_an_input_outlives_it_or_the_stream_ends() {
     ] {
         for level in LEVELS {
             let is_old = level < Format::V12;
-            let open = if is_old { Contest::opened_at_11 } else { Contest::opened_by };
-            let decide = if is_old { Contest::decide_at_11 } else { Contest::decide };
-            let mut contest = open(B, Content::Playlist(live(0..3)), "a.m3u8", 0);
+            let mut contest =
+                Contest::opened_by(level, B, Content::Playlist(live(0..3)), "a.m3u8", 0);
             for (at_ms, input, window) in [(0, A, ended(0..3)), (at_ms, input, window)] {
                 let bid = Bid { input, content: Some(Content::Playlist(window)) };
                 // That is how a gateway offers an end again.
                 let is_offer = !is_old && at_ms > 5000;
                 let condition =
                     if is_offer { Condition::Unchanged(Position(1)) } else { Condition::Always };
-                decide(&mut contest, bid, "a.m3u8", &condition, at_ms);
+                contest.decide(level, bid, "a.m3u8", &condition, at_ms);
             }
             let end = IgnoredEnd { input: A, at_ms: 0, patience_ms: 5000 };
             assert_eq!(contest.ignored_end(), is_noted.then_some(end), "{case:?} at {level:?}");
@@ -338,7 +326,7 @@ fn the_first_contests_of_level_12_are_still_read() {
     let mut contest: Contest = postcard::from_bytes(&playlist).unwrap();
     for (input, ruling) in [(B, Loses), (A, Wins)] {
         let bid = Bid { input, content: Some(Content::Playlist(ended(0..4))) };
-        assert_eq!(contest.decide(bid, "a.m3u8", &Condition::Always, 1), ruling);
+        assert_eq!(contest.decide(Format::V12, bid, "a.m3u8", &Condition::Always, 1), ruling);
     }
 }
 

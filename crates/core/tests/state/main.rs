@@ -7,6 +7,7 @@ pub(crate) mod contents;
 pub(crate) mod contests;
 pub(crate) mod dates;
 pub(crate) mod doubts;
+pub(crate) mod end_of_contests;
 pub(crate) mod expiry_rounds;
 pub(crate) mod formats;
 #[path = "../common/index.rs"]

@@ -27,7 +27,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
 use shardwright_store::{RaftLog, ShareStore, StoreError, note};
 
-use super::{generation, newcomer};
+use super::{generation, newcomer, redundant};
 use crate::holder::label::Unlabelled;
 use crate::succession::files::{self, create_log};
 
@@ -303,6 +303,7 @@ pub(super) fn load(context: &Context) -> Result<Contents, Stop> {
     let mut durable = None;
     if context.peers.is_voter() {
         VoterStorage::offer_commit(context, |of_log| stored.incarnation_with(of_log).is_ok());
+        redundant::check_disk(context)?;
         let loaded = VoterStorage::load(context)?;
         if exists(disk, SUSPECT)? {
             loaded.verify()?;

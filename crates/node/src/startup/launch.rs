@@ -15,7 +15,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_runtime::watch::Watch;
 
 use super::directory::{Contents, retry_while_full};
-use super::{level, newcomer};
+use super::{level, newcomer, redundant};
 use crate::holder::{Holder, label};
 use crate::keyring::KeyringCache;
 use crate::lessees::Lessees;
@@ -133,6 +133,7 @@ async fn take_role(
         };
         if let Some((subscriber, feed)) = connected {
             let order = Order::new(Role::Subscriber(subscriber.clone()));
+            redundant::check(context, &order.set_view().catalog)?;
             if is_newcomer {
                 // Once it has started, it might find itself superseded, and rejoin in the other's place.
                 newcomer::check(context, &order.set_view().catalog).await?;

@@ -12,6 +12,7 @@ mod launch;
 mod level;
 mod moving;
 mod newcomer;
+mod redundant;
 mod refounding;
 mod rejoin;
 

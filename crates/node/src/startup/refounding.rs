@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use shardwright_api::LogRequest;
 use shardwright_consensus::voter::{check_fit, record_bytes};
+use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::ids::{Generation, Incarnation};
 use shardwright_core::model::index::{Index, IndexError};
 use shardwright_core::model::record::Record;
@@ -97,6 +98,13 @@ pub(super) fn committed_position(context: &Context) -> Option<u64> {
     Some(replayed.history.committed.0)
 }
 
+/// The catalog of a voter that is not running, as if all its log were committed. The commit index on its
+/// disk lags behind what it has acknowledged.
+pub(super) fn latest_catalog(context: &Context) -> Option<Arc<Catalog>> {
+    let replayed = replay_with(context.identity, &*context.disk, &*context.index_dir, |_| {});
+    Some(replayed.ok()?.machine.meta().catalog.clone())
+}
+
 /// Makes a stopped voter's directory that of a founder of the plan's generation. It keeps its shares.
 /// Returns `false` if that had been done already. After a crash, the same call finishes the work.
 pub fn refound(
@@ -178,6 +186,15 @@ fn continue_history(
 /// or damaged adds nothing, and leaves the checkpoint as the history. A read that fails is an error,
 /// since no other voter is left to make up for what it hides.
 fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<Replayed, Stop> {
+    replay_with(identity, disk, index, Machine::doubt_further_entries)
+}
+
+fn replay_with(
+    identity: Identity,
+    disk: &dyn Disk,
+    index: &dyn IndexDir,
+    before_uncommitted: fn(&mut Machine),
+) -> Result<Replayed, Stop> {
     let index = index.open().map_err(IndexError::insisting)?;
     let mut machine =
         Machine::open(index.clone(), identity.shape).map_err(IndexError::insisting)?;
@@ -205,7 +222,7 @@ fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<R
             break;
         }
         if entry.index > log.hard_state.commit {
-            machine.doubt_further_entries();
+            before_uncommitted(&mut machine);
         }
         if continues {
             machine.apply(entry.index, entry.term, payload).map_err(IndexError::insisting)?;

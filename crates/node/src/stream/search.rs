@@ -23,7 +23,7 @@ type Found = Watch<Option<Vec<StreamId>>>;
 /// A search goes on until it is dropped.
 pub(super) struct Search {
     streaming: Arc<Streaming>,
-    pub(super) key: StreamKey,
+    key: StreamKey,
     found: Arc<Found>,
     _stop: oneshot::Sender<()>,
 }

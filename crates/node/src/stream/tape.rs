@@ -38,8 +38,6 @@ pub(super) struct State {
     pub(super) is_evicted: bool,
     /// The gateway has had the last byte. A replica does not know that.
     pub(super) is_whole: bool,
-    /// It may be a [stub](super::stubs), so its rivals go first.
-    pub(super) is_short: bool,
     pub(super) end: Option<StreamEnd>,
 }
 
@@ -82,7 +80,6 @@ impl Tape {
             memory,
             is_evicted: false,
             is_whole: false,
-            is_short: false,
             end: None,
         };
         Some(Tape { id, most_bytes, overflows, state: RwLock::new(state), changed: Notify::new() })
@@ -147,10 +144,6 @@ impl Tape {
 
     pub(super) fn set_whole(&self) {
         self.state.write().is_whole = true;
-    }
-
-    pub(super) fn set_short(&self) {
-        self.state.write().is_short = true;
     }
 
     pub(super) fn evict(&self) {

@@ -25,7 +25,6 @@ use crate::budget::slow_uploads::StalledUpload;
 use crate::checksum::{Checksums, Verified};
 use crate::connections::Connection;
 use crate::head::header;
-use crate::media::summary::Summary;
 use crate::raw_body::RawBody;
 use crate::reply::error::{custom, from_service};
 use crate::second_reading::Target;
@@ -63,8 +62,6 @@ pub struct Payload<'a> {
     pub grantee: Option<Grantee>,
     /// The put that stores it, if readers may follow that.
     pub streamed: Option<Box<(Box<dyn Streams>, StreamedPut)>>,
-    /// What has been found in the value, if it is a redundant encoder's.
-    pub summary: Option<Box<Summary>>,
     declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,
@@ -105,7 +102,6 @@ impl<'a> Payload<'a> {
             is_patient: false,
             grantee: None,
             streamed: None,
-            summary: None,
             declared_bytes,
             received_bytes: 0,
             limit_bytes,
@@ -124,18 +120,12 @@ impl<'a> Payload<'a> {
 
     /// What makes the request's writes, once the content has been read.
     pub fn writer(&self) -> Writer {
-        let sender = match (self.grantee.clone(), &self.summary) {
-            (Some(Grantee::Token(serial)), Some(it)) => {
-                Some(Grantee::Encoder(serial, it.content.into()))
-            }
-            (grantee, _) => grantee,
-        };
         let hash = self.sha256.filter(|_| self.is_sealed).map(|hash| match &self.acl {
             Some(value) => Sha256::new_with_prefix(hash).chain_update(value).finalize().into(),
             None => hash,
         });
         let seal = hash.and_then(|it| it.first_chunk().copied());
-        Writer { sender, once: self.once.clone(), seal, target: self.target }
+        Writer { sender: self.grantee.clone(), once: self.once.clone(), seal, target: self.target }
     }
 
     /// Has the content hashed, whether or not it is signed. It must not have been read yet.
@@ -173,11 +163,7 @@ impl<'a> Payload<'a> {
         {
             upload.push_checksummed(bytes).await.map_err(from_service)?;
         }
-        let verified = self.verify()?;
-        if let Some(summary) = &mut self.summary {
-            upload_waits(Box::pin(summary.end()), &mut *upload, timer, &mut stalled).await?;
-        }
-        Ok((upload, verified))
+        Ok((upload, self.verify()?))
     }
 
     /// Streams the content to the service as the bytes of a value that has lost them.
@@ -220,9 +206,6 @@ impl<'a> Payload<'a> {
     async fn next(&mut self) -> S3Result<Option<Checksummed>> {
         let Some(arrived) = self.next_decoded().await? else { return Ok(None) };
         let bytes = &arrived.bytes;
-        if let Some(summary) = &mut self.summary {
-            Box::pin(summary.update(bytes)).await?;
-        }
         self.received_bytes += bytes.len() as u64;
         self.check_size()?;
         self.checksums.update(bytes);

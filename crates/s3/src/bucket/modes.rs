@@ -1,9 +1,11 @@
-//! The settings of a bucket that S3 lacks: `?wait`, `?stream` and `?redundant` set them, and `?modes`
-//! shows those of its prefixes.
+//! The settings of a bucket that S3 lacks: `?wait` and `?stream` set them, and `?modes` shows those of its
+//! prefixes. A prefix that an earlier release has made redundant can only be undone, by `?redundant=false`.
 
 use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{BucketConfig, BucketSetting, Change, Mode, Service};
+use shardwright_api::{
+    BucketConfig, BucketSetting, Change, Grantee, Mode, OWN_DIRECTORIES, Service,
+};
 
 use crate::bucket::config;
 use crate::query::Query;
@@ -22,7 +24,28 @@ pub async fn get(service: &dyn Service, bucket: &str, query: &Query<'_>) -> S3Re
     })
 }
 
-/// Answers a PUT with one of the three settings.
+/// Refuses a token's write under a redundant prefix, where the voters might keep other bytes than its own.
+pub async fn check_write(
+    service: &dyn Service,
+    sender: Option<&Grantee>,
+    bucket: &str,
+    key: &str,
+) -> S3Result<()> {
+    let is_redundant = |config: &BucketConfig| config.modes.is_redundant(key);
+    if matches!(sender, Some(Grantee::Token(_)))
+        && service.bucket(bucket).is_some_and(|config| is_redundant(&config))
+        && is_redundant(&*Box::pin(config::current(service, bucket)).await?)
+    {
+        return Err(s3_error!(
+            OperationAborted,
+            "this key is under a redundant prefix, and takes no token's write: {OWN_DIRECTORIES}. \
+             Then run `shardwright bucket ingest BUCKET PREFIX --off`"
+        ));
+    }
+    Ok(())
+}
+
+/// Answers a PUT with one of the settings.
 pub async fn put(
     service: &dyn Service,
     admin: Admin,
@@ -49,8 +72,15 @@ fn mode(query: &Query) -> S3Result<Mode> {
     if let Some(is_on) = query.parsed("stream")? {
         return Ok(Mode::Streamed(is_on));
     }
-    if let Some(is_on) = query.parsed("redundant")? {
-        return Ok(Mode::Redundant(is_on));
+    match query.parsed("redundant")? {
+        Some(true) => {
+            return Err(s3_error!(
+                InvalidArgument,
+                "no prefix can be redundant: {OWN_DIRECTORIES}"
+            ));
+        }
+        Some(false) => return Ok(Mode::Redundant(false)),
+        None => {}
     }
     if query.get("wait") == Some("default") {
         return Ok(Mode::Wait(None));

@@ -5,7 +5,6 @@
 //! which makes it a [waiting read](crate::waiting). A version is parsed and compressed once for all readers.
 
 use std::io::Write;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,14 +18,11 @@ use quick_cache::sync::Cache;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{BucketConfig, Download, Etag, Info, Key, Name, Position, Right, Service};
 
-use super::MAX_PLAYLIST_BYTES;
-use super::endings::Endings;
+use super::dash;
 use super::hls::{self, Outline, Progress};
-use super::spares::Spares;
 use crate::auth::caller::Caller;
 use crate::body::payload::Payload;
-use crate::budget::pool::{Pool, Reservation, UNCOUNTED_BYTES};
-use crate::connections::Connection;
+use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::object::{self, conditions::Read};
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
@@ -34,6 +30,8 @@ use crate::request::Request;
 use crate::version;
 use crate::waiting::{NotYet, Settled};
 
+/// A larger playlist is served like any value. This is a day of one-second segments.
+const MAX_PLAYLIST_BYTES: usize = 8 << 20;
 const CACHE_BYTES: u64 = 32 << 20;
 const ENTRY_BYTES: usize = 256;
 /// A smaller playlist fits in one packet anyway.
@@ -47,8 +45,6 @@ const TARGET_DURATIONS: u32 = 3;
 
 pub struct Playlists {
     digests: Cache<(Position, Etag), Digest, BySize>,
-    pub endings: Arc<Endings>,
-    pub spares: Arc<Spares>,
 }
 
 /// What is kept of one version.
@@ -70,16 +66,15 @@ impl Weighter<(Position, Etag), Digest> for BySize {
 }
 
 /// All of one version, in memory.
-pub struct Whole {
-    pub info: Info,
-    pub text: Bytes,
+struct Whole {
+    info: Info,
+    text: Bytes,
     memory: Reservation,
 }
 
 impl Playlists {
-    pub fn new(service: Arc<dyn Service>) -> Playlists {
-        let digests = Cache::with_weighter(256, CACHE_BYTES, BySize);
-        Playlists { digests, endings: Endings::new(service.clone()), spares: Spares::new(service) }
+    pub fn new() -> Playlists {
+        Playlists { digests: Cache::with_weighter(256, CACHE_BYTES, BySize) }
     }
 
     /// Answers a GET or a HEAD of a playlist or a manifest.
@@ -129,10 +124,6 @@ impl Playlists {
                 Ok(download) => download,
                 Err(error) => return Err(version::failed_read(service, &name, error).await),
             };
-            if let Name::Key(key) = &name {
-                download.ignored_end.inspect(|&end| self.endings.watch(key, end, None));
-                self.spares.resume(key, &download);
-            }
             // The cache may have gained or lost this version since its bytes were selected.
             match known(&download.info) {
                 Some(digest) if download.range == select(&download.info) => {
@@ -201,8 +192,10 @@ impl Digest {
         });
         let text = String::from_utf8_lossy(bytes);
         let outline = Outline::of(&text);
-        let window = outline.map(|it| it.window).or_else(|| super::dash::window(&text));
-        let is_settled = window.map_or_else(|| hls::is_multivariant(&text), |it| it.has_ended);
+        let is_settled = outline.map_or_else(
+            || hls::is_multivariant(&text) || dash::has_ended(&text),
+            |it| it.has_ended,
+        );
         Digest { outline, is_settled, gzip: gzip.filter(|it: &Bytes| it.len() <= MOST_GZIP_BYTES) }
     }
 
@@ -215,7 +208,7 @@ impl Digest {
                 Err(s3_error!(InvalidArgument, "that is too far beyond the end of the playlist"))
             }
             Progress::Coming => {
-                let target = Duration::from_millis(outline.window.target_ms.max(1000).into());
+                let target = Duration::from_millis(outline.target_ms.max(1000).into());
                 let longest = Duration::from_secs(BucketConfig::MAX_WAIT_S.into());
                 Err(NotYet((target * TARGET_DURATIONS).min(longest)).into())
             }
@@ -224,19 +217,6 @@ impl Digest {
 }
 
 impl Whole {
-    /// What a key holds now. Its text is empty if it is too large for a playlist.
-    pub async fn read(
-        service: &dyn Service,
-        connection: &Arc<Connection>,
-        pool: &Arc<Pool>,
-        key: &Key,
-    ) -> S3Result<Whole> {
-        let (name, select) =
-            (Name::Key(key.clone()), |it: &Info| 0..if fits(it) { it.size } else { 0 });
-        let download = service.get_selected(connection.client(), &name, &select).await;
-        Whole::of(download.map_err(from_service)?, pool.open(connection)).await
-    }
-
     async fn of(
         Download { info, range, mut body, .. }: Download,
         memory: Reservation,

@@ -5,7 +5,7 @@
 //! right as for the status.
 
 mod access_log;
-pub mod inputs;
+mod last_writes;
 mod request_log;
 mod requests;
 

@@ -12,7 +12,7 @@ use s3s::{S3Error, S3ErrorCode};
 use shardwright_api::{Meter, RequestCounters};
 use tokio::time::Instant;
 
-use super::inputs::Inputs;
+use super::last_writes::LastWrites;
 use crate::head::RESERVED;
 use crate::reply::Reply;
 use crate::request::Request;
@@ -107,7 +107,7 @@ pub struct Requests {
     received_bytes: IntCounter,
     /// Whoever sends a value counts its bytes here.
     pub sent_bytes: IntCounter,
-    pub inputs: Inputs,
+    pub last_writes: LastWrites,
     slow_downs: IntCounter,
     in_flight: IntGauge,
     waiting: IntGauge,
@@ -143,7 +143,7 @@ impl Requests {
             in_flight: gauge("requests_in_flight", "Requests that have no answer yet."),
             waiting: gauge("waiting_reads", "Reads that are waiting for their key to be put."),
             connections: gauge("client_connections", "Open HTTP connections."),
-            inputs: Inputs::new(&registry),
+            last_writes: LastWrites::new(&registry),
             registry,
         };
         // Prometheus's `rate` misses the first increase of a series unless the series existed at

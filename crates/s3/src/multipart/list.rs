@@ -61,7 +61,7 @@ pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -
         .text("UploadIdMarker", text("upload-id-marker"))
         .text_if("EncodingType", query.get("encoding-type"));
     let mut listing = service.uploads(request).await.map_err(from_service)?;
-    // One with no options is no client's: it holds a redundant encoder's spare segment.
+    // One with no options is no client's: below level 13, it may hold a redundant encoder's spare segment.
     listing.uploads.retain(|(_, pending)| !pending.headers.is_empty());
     let upload = |(key, pending): &(String, Pending)| {
         let document = Document::default().text("Key", encode(key));

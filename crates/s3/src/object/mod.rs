@@ -1,7 +1,6 @@
 //! PutObject, GetObject, HeadObject and DeleteObject. These are the hot path, and use no XML.
 
 pub mod attributes;
-mod caching;
 pub mod conditions;
 pub mod deletion;
 pub mod interim;
@@ -16,7 +15,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Attributes, Client, Command, Download, Error, Info, Key, Name, Refusal, Service, Standing,
+    Attributes, Client, Command, Download, Error, Info, Key, Name, Refusal, Service,
 };
 
 use self::conditions::Read;
@@ -29,9 +28,6 @@ use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::virtual_hosts;
 use crate::{checksum, encoder, second_reading, tags, version};
-
-/// By this header an encoder says that its segment is flawed.
-pub const DEFECT: &str = "x-shardwright-defect";
 
 pub async fn put(
     service: &dyn Service,
@@ -50,10 +46,7 @@ pub async fn put(
     if has_passed && !payload.is_patient {
         return Err(from_service(Refusal::RetentionPassed.into()));
     }
-    // Nobody should follow such a segment, and a sound rival must not wait for it.
-    if !request.contains_key(DEFECT) {
-        provisional::offer(service, &key, &headers, &condition, payload);
-    }
+    provisional::offer(service, &key, &headers, &condition, payload);
     let (upload, verified) = payload.upload(service).await?;
     let compose = |(condition, headers, lock, tags)| {
         let attributes = Attributes { lock, tags, ..stored::attributes(headers, &verified) };
@@ -125,10 +118,6 @@ pub async fn fetch(
 ) -> S3Result<Download> {
     let read = Read::of(&request.headers)?;
     let download = match request.method {
-        // Caches refresh what they keep from a HEAD too, so that needs the standing.
-        Method::HEAD if matches!(name, Name::Key(key) if is_redundant(service, key)) => {
-            service.get_selected(client, name, &|_| 0..0).await
-        }
         Method::HEAD => service.head(name).await.map(without_bytes),
         _ => service.get_selected(client, name, &|info| read.select(info)).await,
     };
@@ -138,23 +127,9 @@ pub async fn fetch(
     }
 }
 
-/// Whether several encoders may write a key, as far as this server has heard.
-pub fn is_redundant(service: &dyn Service, key: &Key) -> bool {
-    service.bucket(&key.bucket).is_some_and(|config| config.modes.is_redundant(&key.key))
-}
-
 /// A download of none of a version's bytes.
 pub fn without_bytes(info: Info) -> Download {
-    Download {
-        info,
-        range: 0..0,
-        body: Box::pin(futures::stream::empty()),
-        ignored_end: None,
-        foretold: Vec::new(),
-        is_uncounted: false,
-        inputs: Vec::new(),
-        standing: Standing::Settled,
-    }
+    Download { info, range: 0..0, body: Box::pin(futures::stream::empty()) }
 }
 
 /// Judges the request's conditions and its range against the version that [`fetch`] found. HTTP
@@ -166,14 +141,6 @@ pub fn answer(download: Download, request: &Parts, query: &Query) -> S3Result<Re
         true => authenticate(info, StatusCode::NOT_MODIFIED, request, query)?,
         false => describe(info, read.range_of(info)?, request, query)?,
     };
-    // A viewer must not be able to make a shared cache keep a stub.
-    let is_signed = request
-        .headers
-        .get(header::AUTHORIZATION)
-        .is_some_and(|it| it.as_bytes().starts_with(b"AWS4-"));
-    if !(is_signed && request.headers.contains_key(shardwright_api::AS_STORED_HEADER)) {
-        caching::limit(download.standing, reply.headers_mut());
-    }
     if request.method != Method::HEAD && !is_cached {
         *reply.body_mut() = reply::stream(download.body);
     }

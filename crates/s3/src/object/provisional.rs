@@ -13,8 +13,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{
-    Client, Condition, Key, Name, Provisional, Right, Service, Span, Standing, StreamedPut,
-    Streams, Wanted,
+    Client, Condition, Key, Name, Provisional, Right, Service, Span, StreamedPut, Streams, Wanted,
 };
 use tokio::time::sleep;
 
@@ -152,10 +151,6 @@ pub async fn read(
     let Provisional { headers, confirmed_at, body } = found;
     let mut reply = reply::empty(StatusCode::OK);
     super::add_stored(&headers, request.head, &request.query, reply.headers_mut())?;
-    if super::is_redundant(&**service, &key) {
-        // Nobody knows yet whether this upload will end as a stub.
-        super::caching::limit(Standing::Unconfirmed, reply.headers_mut());
-    }
     describe(wanted, &mut reply);
     reply.extensions_mut().insert(ConfirmedAt(confirmed_at));
 

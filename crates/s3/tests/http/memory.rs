@@ -268,16 +268,7 @@ impl Service for Memory {
                 held.wait_for(|is_held| !is_held).await.unwrap();
                 stream::iter(pieces)
             });
-            Ok(Download {
-                info,
-                range,
-                body: body.flatten().boxed(),
-                ignored_end: None,
-                foretold: Vec::new(),
-                is_uncounted: false,
-                inputs: Vec::new(),
-                standing: Default::default(),
-            })
+            Ok(Download { info, range, body: body.flatten().boxed() })
         })
     }
 

@@ -25,7 +25,7 @@ const SPARE: u16 = 2;
 
 impl Client {
     pub(super) async fn put_in_parts(&mut self, key: Key, whole: Attributes, condition: Condition) {
-        let begin = Step::Begin { headers: Vec::new() };
+        let begin = Step::Begin { headers: vec![0] };
         let Some(upload) = self.take(&key, begin, None).await else { return };
         let Some(layout) = self.send_parts(&key, upload, Value::of(whole.etag)).await else {
             if self.rng.chance(0.5) {

@@ -17,6 +17,7 @@
 //!    before, that line now describes the copy: conversions form a chain.
 //! 4. Keep writing the copy until the level is raised, as CONTRIBUTING.md says.
 
+pub mod contest;
 mod convert;
 mod v10;
 

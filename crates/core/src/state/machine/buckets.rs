@@ -158,6 +158,7 @@ impl Machine {
         setting: BucketSetting,
         author: Option<&Author>,
     ) -> std::result::Result<bool, Refusal> {
+        let setting = self.without_redundancy(setting);
         let Some(config) = self.meta.catalog.configured(&bucket, setting.clone(), author)? else {
             return Ok(false);
         };

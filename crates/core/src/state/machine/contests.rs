@@ -1,4 +1,5 @@
-//! Holding the [contest](crate::model::contest) for a key under a redundant prefix.
+//! Reading and writing the rows of a [contest](crate::model::migration::contest), for the records of levels 11
+//! and 12. From level 13 no prefix is redundant, so no write makes a bid.
 
 use shardwright_api::{
     Attributes, Command, Condition, Content, Etag, Grantee, Key, Name, Refusal, Step, TokenRecord,
@@ -7,10 +8,9 @@ use shardwright_api::{
 
 use super::Machine;
 use super::writes::{Incoming, Verdict};
-use crate::model::contest::{Bid, Contest, Ruling};
 use crate::model::index::Result;
+use crate::model::migration::contest::{Bid, Contest, Ruling};
 use crate::model::rows::{self, Value};
-use crate::model::stored::Format;
 use crate::state::read::Answer;
 
 impl Machine {
@@ -148,11 +148,10 @@ impl Machine {
         incoming: &Incoming,
     ) -> Answer<Option<Box<Contest>>> {
         let &Incoming { bid: Some(bid), time_ms, .. } = incoming else { return Ok(Ok(None)) };
-        let is_old = self.meta.format < Format::V12;
-        let open = if is_old { Contest::opened_at_11 } else { Contest::opened_by };
-        let decide = if is_old { Contest::decide_at_11 } else { Contest::decide };
+        let level = self.meta.format;
         let Some(mut held) = self.buffer.get::<Value>(row)? else {
-            let mut contest = bid.content.map(|it| open(bid.input, it, &key.key, time_ms));
+            let mut contest =
+                bid.content.map(|it| Contest::opened_by(level, bid.input, it, &key.key, time_ms));
             contest.iter_mut().for_each(|it| it.note_copy(bid.input, new));
             return Ok(Ok(contest.map(Box::new)));
         };
@@ -167,19 +166,17 @@ impl Machine {
             && new != etag
             && !matches!(condition, Condition::Matches(_))
         {
-            let age_at = |ms: u64| ms.saturating_sub(held.info.modified_ms);
-            let predates = |ms| contest.predates(content, age_at(ms));
-            // The first test spares a live stream's puts the lookup.
-            let is_of_later_show = !is_old
-                && predates(time_ms)
-                && (self.buffer.get::<TokenRecord>(&rows::token(bid.input))?)
-                    .is_some_and(|token| predates(token.created_ms));
-            if is_of_later_show || contest.is_reuse(bid.input, content, new, age_at(time_ms)) {
+            let token_ms = || {
+                let token = self.buffer.get::<TokenRecord>(&rows::token(bid.input))?;
+                Ok(token.map(|it| it.created_ms))
+            };
+            let times = (held.info.modified_ms, time_ms);
+            if contest.is_name_reused(level, (bid.input, content, new), times, token_ms)? {
                 return Ok(Err(Refusal::NameReused { position, etag }));
             }
         }
         let mut forgotten = Vec::from_iter(contest.spares());
-        let ruling = decide(contest, bid, &key.key, condition, time_ms);
+        let ruling = contest.decide(level, bid, &key.key, condition, time_ms);
         contest.note_copy(bid.input, new);
         forgotten.retain(|&spare| contest.spares().all(|it| it != spare));
         self.drop_spares(key, forgotten)?;

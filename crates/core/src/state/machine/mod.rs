@@ -18,6 +18,7 @@ mod contests;
 mod damage;
 mod dates;
 mod disaster;
+mod end_of_contests;
 mod expiry;
 mod id_table;
 mod known_uploads;

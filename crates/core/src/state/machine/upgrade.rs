@@ -27,6 +27,9 @@ impl Machine {
             self.list_old_tokens()?;
             self.suspend_former_owners()?;
         }
+        if before < Format::V13 && format >= Format::V13 {
+            self.end_contests()?;
+        }
         Ok(())
     }
 

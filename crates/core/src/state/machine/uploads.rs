@@ -14,7 +14,7 @@ use super::dates::Date;
 use super::quotas::Growth;
 use super::versions::Opening;
 use super::writes::{Incoming, Verdict};
-use super::{Machine, trim};
+use super::{Machine, end_of_contests, trim};
 use crate::flaws;
 use crate::model::index::{IndexError, Result};
 use crate::model::record::RECORD_EXTENTS;
@@ -272,6 +272,10 @@ impl Machine {
     /// Continues the oldest task, and returns whether it is finished. `seen` counts the extents
     /// visited.
     fn continue_part_gc(&mut self, kept: &Layout, seen: &mut usize) -> Result<bool> {
+        if kept.upload == end_of_contests::NEXT_PAGE {
+            *seen += trim::EXTENTS;
+            return self.free_hidden_uploads().map(|()| true);
+        }
         let Ok(first) = self.meta.retained.part_gc_cursor.try_into() else { return Ok(true) };
         let (from, to) = (rows::part(kept.upload, first), rows::after_parts(kept.upload));
         for row in self.view().scan(&from, &to) {

@@ -1,10 +1,12 @@
 //! The rules of contests below level 12. Logs of that level are replayed by them, so they never change.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Condition, Content, IgnoredEnd, TokenSerial, Window, is_playlist};
+use shardwright_api::{Condition, Content, TokenSerial, Window};
 
-use super::{Bid, Contest, DEFAULT_TARGET_MS, GRACE_MS, Input, MISSED_SEGMENTS, Report, Ruling};
-use crate::flaws::Flaw;
+use super::{
+    Bid, Contest, DEFAULT_TARGET_MS, GRACE_MS, IgnoredEnd, Input, MISSED_SEGMENTS, Report, Ruling,
+    is_playlist,
+};
 
 /// An input's last put, if that was a playlist which had not ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,14 +24,15 @@ impl Input {
 
 impl Contest {
     /// Like [`Contest::opened_by`].
-    pub fn opened_at_11(input: TokenSerial, content: Content, key: &str, now_ms: u64) -> Contest {
+    pub(super) fn opened_at_11(
+        input: TokenSerial,
+        content: Content,
+        key: &str,
+        now_ms: u64,
+    ) -> Contest {
         let mut contest = Contest { winner: Some(input), content, ..Contest::default() };
         contest.enter_at_11(input, content, key, now_ms);
         contest
-    }
-
-    pub(super) fn is_stub_at_11(&self) -> bool {
-        self.is_disowned() && self.disowned_by.len() == 1
     }
 
     /// Whether the key holds a stub, which this put should replace.
@@ -40,7 +43,7 @@ impl Contest {
     }
 
     /// Like [`Contest::decide`].
-    pub fn decide_at_11(
+    pub(super) fn decide_at_11(
         &mut self,
         bid: Bid,
         key: &str,
@@ -49,7 +52,7 @@ impl Contest {
     ) -> Ruling {
         self.inputs.retain(|it| it.token != bid.input);
         let Some(content) = bid.content else {
-            return Ruling::wins_if(self.inputs.is_empty() || Flaw::ObeyOneEncoder.is_planted());
+            return Ruling::wins_if(self.inputs.is_empty());
         };
         // An input that names its own value means to replace it. Some send a segment in many such puts.
         let amends = matches!(condition, Condition::Matches(_)) && self.winner == Some(bid.input);
@@ -98,7 +101,7 @@ impl Contest {
             let is_own = self.winner == Some(input);
             let is_news =
                 !held.has_ended || new.edge > held.edge || is_own && new.edge == held.edge;
-            is_news && (is_last || Flaw::ObeyOneEncoder.is_planted())
+            is_news && is_last
         } else if new.edge > held.edge {
             // An encoder that has just started lists few segments. For a lead of a moment it must not
             // take the others away from viewers.
@@ -110,10 +113,9 @@ impl Contest {
             !is_hasty && (!new.ends_short || is_last || self.inputs.iter().any(is_as_far))
         } else {
             new.edge == held.edge && !held.has_ended && !is_defended
-                || Flaw::PublishLaggingPlaylist.is_planted()
         };
         let goes_back = new.first < held.first || new.edge < held.edge;
-        match is_wanted && goes_back && !Flaw::PublishLaggingPlaylist.is_planted() {
+        match is_wanted && goes_back {
             true => Ruling::NeedsMerging,
             false => Ruling::wins_if(is_wanted),
         }

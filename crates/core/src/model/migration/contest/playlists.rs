@@ -8,10 +8,9 @@
 //! An end has no later puts. It is noted, and a gateway that has watched the silence offers it again.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Content, Edge, Foretold, IgnoredEnd, TokenSerial, Window};
+use shardwright_api::{Content, Edge, TokenSerial, Window};
 
-use super::{Contest, DEFAULT_TARGET_MS, GRACE_MS, MISSED_SEGMENTS, Report, Ruling};
-use crate::flaws::Flaw;
+use super::{Contest, DEFAULT_TARGET_MS, GRACE_MS, IgnoredEnd, MISSED_SEGMENTS, Report, Ruling};
 
 /// No playlist makes anything wait as if its segments were longer than this.
 const LONGEST_TARGET_MS: u64 = 600_000;
@@ -235,15 +234,12 @@ impl Contest {
         let is_offer =
             is_merged && new.has_ended && (has_come_so_far || reaches_it(held) || is_blind);
         let is_alone = rivals().all(|(_, it)| has_gone(it)) && !may_be_early
-            || is_offer && self.ignored_end.is_some_and(is_owed)
-            || new.has_ended && Flaw::ObeyOneEncoder.is_planted();
+            || is_offer && self.ignored_end.is_some_and(is_owed);
 
         let is_wanted = if new.has_ended {
             let is_own = self.winner == Some(input);
             let extends = new.edge > held.edge && has_come_so_far;
             is_alone && (!held.has_ended || extends || is_own && new.edge == held.edge)
-        } else if Flaw::PublishLaggingPlaylist.is_planted() {
-            return Ruling::Wins;
         } else if new.edge > held.edge {
             // An encoder that is stopped may list its stub, and yet write no end.
             !new.ends_short || is_alone || rivals().any(|(_, it)| it.window.edge >= new.edge)
@@ -319,11 +315,19 @@ impl Contest {
     fn lists(&self) -> impl Iterator<Item = (TokenSerial, Listed)> {
         self.inputs.iter().filter_map(|it| Some((it.token, it.report.listed()?)))
     }
+}
 
-    /// For each input, the latest segment that may be a stub, and that its playlist has overtaken.
-    pub fn foretold(&self) -> impl Iterator<Item = Foretold> {
-        self.lists().filter_map(|(_, it)| it.past.foretold)
-    }
+/// What an input's playlist has said of a segment that it had yet to put.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Foretold {
+    /// Whose copy it is.
+    input: TokenSerial,
+    /// HLS's number for it.
+    number: u64,
+    /// How long it is.
+    duration_ms: u32,
+    /// Whether that is less than usual.
+    is_short: bool,
 }
 
 impl Report {

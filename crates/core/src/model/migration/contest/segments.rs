@@ -6,13 +6,13 @@
 //! An input that follows a whole copy with other bytes has used a name again. That is no duplicate.
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Content, Etag, Standing, TokenSerial, UploadId};
+use shardwright_api::{Content, Etag, TokenSerial, UploadId};
 
 use super::{Contest, Input, Report, Ruling};
 
 /// Segments that are meant to be equally long may differ by this much, which is about a frame.
 const ROUNDING_MS: u32 = 50;
-/// No encoder that is locked to another lags by this much, so an older segment is left to caches.
+/// No encoder that is locked to another lags by this much.
 const SETTLING_MS: u64 = 60_000;
 
 /// An input's copy of a segment.
@@ -45,18 +45,6 @@ impl Contest {
     /// Whether only playlists can tell how long the value is.
     pub fn is_uncounted(&self) -> bool {
         self.content == Content::Unknown && self.copies().next().is_some()
-    }
-
-    /// Whether the value may yet be replaced as a stub, as far as its own row shows.
-    pub fn standing(&self, age_ms: u64) -> Standing {
-        let is_segment = self.is_uncounted() || matches!(self.content, Content::Frames(_));
-        let is_open = self.inputs.len() < 2 || self.spares().next().is_some();
-        match is_segment && is_open && age_ms <= SETTLING_MS {
-            true if self.is_disowned() => Standing::Stub,
-            true => Standing::Unconfirmed,
-            false if age_ms <= SETTLING_MS && !is_segment && self.is_stub_at_11() => Standing::Stub,
-            false => Standing::Settled,
-        }
     }
 
     /// The uploads that hold its spares.
@@ -93,7 +81,7 @@ impl Contest {
 
     /// Whether a put cannot be a copy of this segment, whose age was `age_ms` when the put's token was made.
     /// A backlog may be of any age, but it is younger than its token.
-    pub fn predates(&self, content: Content, age_ms: u64) -> bool {
+    pub(super) fn predates(&self, content: Content, age_ms: u64) -> bool {
         let is_segment = matches!(self.content, Content::Frames(_))
             || self.copies().any(|(_, it)| it.ms.is_some());
         is_segment && age_ms > SETTLING_MS && !self.content.is_stub_of(content)

@@ -1,4 +1,8 @@
-//! Choosing between redundant encoders. Each token is one *input*, and each key has its own contest,
+//! How levels 11 and 12 choose between redundant encoders. **These rules must never change:** logs are
+//! replayed by them, and until level 13 a server of the previous release may propose their records. Its
+//! gateways are the ones meant here. This release proposes none, and refuses a token's write under such a prefix.
+//!
+//! Each token is one *input*, and each key has its own contest,
 //! which is kept in its row. So a decision needs only that row, and is made at the write's position.
 //!
 //! - **A [segment](segments)** belongs to the first input that commits it. An encoder that is stopped
@@ -11,12 +15,13 @@ mod playlists;
 mod segments;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Condition, Content, IgnoredEnd, TokenSerial, is_playlist};
+use shardwright_api::{Condition, Content, Etag, TokenSerial};
 
 use self::level_11::Heard;
 use self::playlists::Listed;
 use self::segments::Sent;
-use crate::flaws::Flaw;
+use crate::model::index::Result;
+use crate::model::stored::Format;
 
 /// A key remembers this many inputs, and forgets the one that has been silent for longest.
 const MOST_INPUTS: usize = 8;
@@ -50,6 +55,17 @@ pub struct Contest {
     ignored_end: Option<IgnoredEnd>,
 }
 
+/// An input's end of a playlist, which was ignored because another input seemed to be publishing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IgnoredEnd {
+    /// Whose it was.
+    pub input: TokenSerial,
+    /// When it was ordered, or the latest playlist of a rival that was still behind it.
+    pub at_ms: u64,
+    /// It would win once the others have been silent for longer than this.
+    pub patience_ms: u64,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Input {
     token: TokenSerial,
@@ -81,7 +97,16 @@ pub enum Ruling {
 
 impl Contest {
     /// The contest of a key that had no value before this put.
-    pub fn opened_by(input: TokenSerial, content: Content, key: &str, now_ms: u64) -> Contest {
+    pub fn opened_by(
+        level: Format,
+        input: TokenSerial,
+        content: Content,
+        key: &str,
+        now_ms: u64,
+    ) -> Contest {
+        if level < Format::V12 {
+            return Contest::opened_at_11(input, content, key, now_ms);
+        }
         let mut contest = Contest { winner: Some(input), content, ..Contest::default() };
         let report = match is_playlist(key) {
             true => Report::Playlist(Listed::new(input, content, None, now_ms)),
@@ -89,16 +114,6 @@ impl Contest {
         };
         contest.enter(input, report);
         contest
-    }
-
-    /// What the key's value is.
-    pub fn content(&self) -> Content {
-        self.content
-    }
-
-    /// The inputs that have put the key, and have not deleted it.
-    pub fn inputs(&self) -> impl Iterator<Item = TokenSerial> {
-        self.inputs.iter().map(|it| it.token)
     }
 
     /// An end that should be offered again if no input is heard.
@@ -117,11 +132,38 @@ impl Contest {
         self.winner.is_some_and(|winner| self.disowned_by.contains(&winner))
     }
 
+    /// Whether a put with other bytes than the value's has used its name again. `token_ms` looks up when
+    /// the put's token was made.
+    pub fn is_name_reused(
+        &self,
+        level: Format,
+        (input, content, etag): (TokenSerial, Content, Etag),
+        (stored_ms, now_ms): (u64, u64),
+        token_ms: impl FnOnce() -> Result<Option<u64>>,
+    ) -> Result<bool> {
+        let age_at = |ms: u64| ms.saturating_sub(stored_ms);
+        let predates = |ms| self.predates(content, age_at(ms));
+        // The second test spares a live stream's puts the lookup.
+        let is_of_later_show =
+            level >= Format::V12 && predates(now_ms) && token_ms()?.is_some_and(predates);
+        Ok(is_of_later_show || self.is_reuse(input, content, etag, age_at(now_ms)))
+    }
+
     /// Decides a write to a key that has a value, and remembers it. Its condition holds.
-    pub fn decide(&mut self, bid: Bid, key: &str, condition: &Condition, now_ms: u64) -> Ruling {
+    pub fn decide(
+        &mut self,
+        level: Format,
+        bid: Bid,
+        key: &str,
+        condition: &Condition,
+        now_ms: u64,
+    ) -> Ruling {
+        if level < Format::V12 {
+            return self.decide_at_11(bid, key, condition, now_ms);
+        }
         let Some(content) = bid.content else {
             self.withdraw(bid.input);
-            return Ruling::wins_if(self.inputs.is_empty() || Flaw::ObeyOneEncoder.is_planted());
+            return Ruling::wins_if(self.inputs.is_empty());
         };
         if is_playlist(key) {
             return self.put_playlist(
@@ -160,6 +202,10 @@ impl Contest {
         self.inputs.push(Input { token, report });
         self.inputs.drain(..self.inputs.len().saturating_sub(MOST_INPUTS));
     }
+}
+
+fn is_playlist(key: &str) -> bool {
+    [".m3u8", ".mpd"].iter().any(|end| key.ends_with(end))
 }
 
 impl Ruling {
