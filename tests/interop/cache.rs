@@ -1,13 +1,16 @@
-//! The cache of `examples/browser`, against clients that try to poison it.
+//! nginx as a cache: that of `examples/browser`, against clients that try to poison it, and one that slices.
 
 use std::fs;
 use std::process::Command;
+use std::time::Duration;
 
+use tokio::io::AsyncWriteExt;
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::aws::require;
 use crate::harness::front::send_to;
+use crate::harness::streams::Viewer;
 use crate::harness::{Cluster, PATIENCE, Process, Request, eventually, shardwright, succeeds};
 
 #[tokio::test]
@@ -69,4 +72,44 @@ async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name(
     let url = Request::get(&format!("http://{origin}/video/private")).presigned(&key, PATIENCE);
     Request::get(&url.replace(origin, &cache)).send().await;
     assert_eq!(get("private").await.0, 403);
+}
+
+#[tokio::test]
+async fn a_cache_that_fetches_in_slices_serves_a_growing_segment_whole() {
+    require("nginx", "nginx", &["-v"]);
+    let cluster = Cluster::new(1).await;
+    let (key, origin) = (cluster.credentials(), cluster.endpoint(0));
+    cluster.client().create_bucket("video").await.unwrap();
+    succeeds(shardwright("bucket stream video live/ --cluster").arg(cluster.site.dir())).await;
+    cluster.at(0).open_bucket("video", &["live/".into()]).await.unwrap();
+    let cache = format!("127.0.0.1:{}", cluster.site.more_ports(2, 1));
+    let config = format!(
+        "daemon off; master_process off; pid nginx.pid; events {{}}
+        http {{
+            access_log off; client_body_temp_path tmp; proxy_temp_path tmp;
+            fastcgi_temp_path tmp; uwsgi_temp_path tmp; scgi_temp_path tmp;
+            proxy_cache_path slices keys_zone=slices:1m;
+            server {{ listen {cache}; location / {{
+                slice 1m; proxy_cache slices; proxy_cache_key $uri$slice_range;
+                proxy_set_header Range $slice_range; proxy_http_version 1.1;
+                proxy_pass http://{origin};
+            }} }}
+        }}"
+    );
+    fs::write(cluster.site.path("slices.conf"), config).unwrap();
+    let mut nginx = Command::new("nginx");
+    nginx.args(["-e", "stderr", "-c", "slices.conf", "-p"]).arg(cluster.site.dir());
+    let _nginx = Process::logged(&mut nginx, &cluster.site.path("nginx.log"));
+    eventually("the cache", async || Ok(TcpStream::connect(&cache).await?)).await;
+
+    let (url, value) = (format!("http://{origin}/video/live/1.m4s"), "0123456789".repeat(300_000));
+    let (start, rest) = value.split_at(2_500_000);
+    let head = Request::new("PUT", &url).signed(&key).head(value.len());
+    let mut put = send_to(origin, (head + start).as_bytes()).await;
+    Viewer::following(Request::get(&url)).await.receives(start.as_bytes()).await;
+    let viewer = tokio::spawn(Request::get(&url.replace(origin, &cache)).send());
+    // An answer without the length would have come by then, and made nginx hang up.
+    sleep(Duration::from_secs(1)).await;
+    put.write_all(rest.as_bytes()).await.unwrap();
+    assert!(viewer.await.unwrap() == (200, value));
 }

@@ -56,6 +56,8 @@ pub struct Wanted {
 impl Wanted {
     /// The whole value.
     pub const ALL: Wanted = Wanted { start: 0, end: u64::MAX, is_closed: false };
+    /// Bytes that never arrive. So the read waits for the upload to end, and gets nothing provisional.
+    pub const NOTHING: Wanted = Wanted { start: u64::MAX, end: u64::MAX, is_closed: true };
 }
 
 /// Bytes of one upload, which may never commit.

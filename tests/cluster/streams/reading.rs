@@ -81,6 +81,31 @@ async fn a_closed_range_comes_once_it_has_arrived_and_an_open_one_ends_with_the_
 }
 
 #[tokio::test]
+async fn a_caches_slice_waits_for_the_length_and_a_part_does_not() {
+    const SLICE: usize = 64 << 10;
+    let origin = &Origin::of_three().await;
+    let range = |id, first: usize, bytes: usize| {
+        origin.get(id, KEY).header(&format!("Range: bytes={first}-{}", first + bytes - 1))
+    };
+    let value = &Vec::from_iter((0..3 * SLICE).map(|at| (at % 251) as u8));
+    let put = origin.put(0, KEY, value).await;
+    origin.viewer(1, KEY, value).await;
+    let slices = [(0, 0), (1, 0), (1, SLICE)]
+        .map(|(id, first)| (first, tokio::spawn(Viewer::of(range(id, first, SLICE)))));
+    for (first, bytes) in [(0, SLICE + 1), (1, SLICE), (1024, 1024)] {
+        Viewer::following(range(1, first, bytes)).await.ends_with(&value[first..][..bytes]).await;
+    }
+
+    assert_eq!(put.finish().await, 200);
+    for (first, slice) in slices {
+        let slice = slice.await.unwrap();
+        let whole = format!("bytes {first}-{}/{}", first + SLICE - 1, value.len());
+        assert_eq!(slice.header("content-range"), Some(&*whole));
+        slice.ends_with(&value[first..][..SLICE]).await;
+    }
+}
+
+#[tokio::test]
 async fn a_thousand_viewers_cost_the_gateway_one_stream_for_each_server() {
     allow_open_files(2000);
     let origin = &Origin::of_three().await;

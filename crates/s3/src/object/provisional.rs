@@ -2,6 +2,7 @@
 //!
 //! The answer has no length and no ETag, and its last chunk is sent only once the put has committed.
 //! A closed range is the exception: it is sent when all its bytes have come, and no cache may keep it.
+//! A cache's slice needs the value's length, so it waits for the commit.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -30,6 +31,8 @@ const PROVISIONAL: HeaderName = HeaderName::from_static("x-shardwright-provision
 const LEAST_OPEN_END: u64 = i32::MAX as u64;
 /// The end that it recommends for that.
 const OPEN_END: u64 = (1 << 53) - 1;
+/// A slice's length is a multiple of one of these. See `journal/bug-slicing-cache-cuts-viewers.md`.
+const SLICE_UNITS: [u64; 3] = [64 << 10, 50 << 10, 100_000];
 /// A read that has waited this long for an upload's bytes begins to look out for other news.
 const GLANCE: Duration = Duration::from_millis(100);
 const LONGEST_WATCH: Duration = Duration::from_secs(60);
@@ -167,12 +170,24 @@ fn wanted(span: Option<Span>) -> Option<Wanted> {
     match span {
         // ffmpeg asks for `bytes=0-`, and takes a 206 of unknown length for an empty value.
         None | Some(Span::From { first: 0, last: None }) => Some(Wanted::ALL),
+        Some(Span::From { first, last: Some(last) }) if is_slice(first, last) => {
+            Some(Wanted::NOTHING)
+        }
         Some(Span::From { first, last }) => {
             let last = last.unwrap_or(OPEN_END).min(u64::MAX - 2);
             Some(Wanted { start: first, end: last + 1, is_closed: last < LEAST_OPEN_END })
         }
         Some(Span::Suffix { .. }) => None,
     }
+}
+
+/// Whether a closed range is one of the equal blocks in which a cache fetches a value. Any other may be
+/// an HLS part, which must not wait for the rest of its segment.
+fn is_slice(first: u64, last: u64) -> bool {
+    let length = last.saturating_sub(first).saturating_add(1);
+    last < LEAST_OPEN_END
+        && first.is_multiple_of(length)
+        && SLICE_UNITS.iter().any(|&unit| length.is_multiple_of(unit))
 }
 
 /// It omits `Accept-Ranges`, with which ffmpeg would read to the end before it played the first frame.
