@@ -1,4 +1,9 @@
-//! What a server offers its HTTP front end: commands, values, listings, status.
+//! The data model that servers and clients share, and the [`Service`] through which HTTP reaches a server.
+//!
+//! **Many of these types are stored formats.** A [`Command`] or a [`Change`] is written into the Raft log as
+//! it is, and [`Info`], [`BucketConfig`] and [`Keyring`] are rows of the index. To change one, follow
+//! "Change a format" in `CONTRIBUTING.md`. Others, such as [`Status`], are the JSON that clients read.
+//! The crate also has [`fair`], the semaphore by which HTTP and the server share their limits among clients.
 //!
 //! Nothing here mentions a pack or a share. Every read through [`Service`] is linearizable, and
 //! every write is durable and ordered by the time it returns.

@@ -1,5 +1,9 @@
-//! What every part of a server shares: its identity, its settings, its counters, and its
-//! connection to the other servers ([`rpc`]). The [`context::Context`] holds one of each.
+//! A server's standing among its peers, and the context that all its parts share.
+//!
+//! [`rpc`] has the messages between servers, and what a server concludes from them: who is up, which
+//! level and time the cluster has, and whether its own disk has gone back. **Safety rests on those rules,**
+//! since they halt a voter. [`divergence`] and [`dissent`] judge whether its state differs from the others'.
+//! The rest is shared state, such as its identity, settings and counters, which [`context::Context`] holds.
 //!
 //! Nothing here knows of Raft or of the parts that write, read and keep shares.
 
