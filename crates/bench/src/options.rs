@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
+use bytesize::{ParseOptions, UnitSystem};
 use clap::{Args, Subcommand};
 
 use crate::content::{MIN_BYTES, fraction};
@@ -289,17 +290,10 @@ impl FromStr for Sizes {
     }
 }
 
-/// Parses a size such as `64K` or `1.5G`.
+/// Parses a size such as `64K` or `1.5G`, whose units are powers of 1024.
 pub fn bytes(text: &str) -> Result<usize, String> {
-    let number = text.trim_end_matches(char::is_alphabetic);
-    let shift = match text[number.len()..].to_lowercase().as_str() {
-        "" | "b" => 0,
-        "k" | "kib" => 10,
-        "m" | "mib" => 20,
-        "g" | "gib" => 30,
-        _ => return Err("the units are K, M and G".into()),
-    };
-    Ok((non_negative(number)? * f64::from(1 << shift)) as usize)
+    let size = ParseOptions::default().short_units(UnitSystem::Iec).parse(text)?;
+    isize::try_from(size.0).map(isize::cast_unsigned).map_err(|_| "that is too large".into())
 }
 
 fn number(text: &str, wanted: &str, accept: fn(f64) -> bool) -> Result<f64, String> {

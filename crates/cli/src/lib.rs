@@ -8,9 +8,9 @@ mod client;
 mod files;
 mod process;
 mod progress;
-mod quantity;
 mod server;
 mod terminal;
+mod units;
 
 use std::io::{self, Write};
 use std::path::PathBuf;

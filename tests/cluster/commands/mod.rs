@@ -2,6 +2,7 @@
 
 mod directories;
 mod following;
+mod options;
 mod settings;
 mod transfers;
 

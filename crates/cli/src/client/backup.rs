@@ -18,9 +18,9 @@ use tracing::warn;
 
 use super::connect::Connect;
 use super::destination::{Destination, run_copying};
-use super::units::bytes;
 use crate::process::StopSignals;
 use crate::progress::bar;
+use crate::units::bytes;
 
 /// How often progress is drawn on a terminal, and printed anywhere else.
 const DRAW_INTERVAL: Duration = Duration::from_millis(200);

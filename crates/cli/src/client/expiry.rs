@@ -172,5 +172,5 @@ fn parse_expiry(text: &str) -> Result<Expiry, &'static str> {
     if text.starts_with('=') && prefix.is_empty() {
         return Err("the prefix is missing; for all keys, give only the age");
     }
-    Ok(Expiry { prefix: prefix.into(), after_s: super::units::parse_seconds(age)? })
+    Ok(Expiry { prefix: prefix.into(), after_s: crate::units::parse_seconds(age)? })
 }

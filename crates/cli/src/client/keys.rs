@@ -12,8 +12,9 @@ use shardwright_client::{
 };
 
 use super::connect::{Connect, Connected, write_failed};
-use super::{streams, units};
+use super::streams;
 use crate::terminal::{printable, printable_lines};
+use crate::units;
 
 pub type Key = Connected<KeyAction>;
 
@@ -81,9 +82,9 @@ pub struct NewKey {
 
 #[derive(Args)]
 pub struct NewToken {
-    /// What it may do: watch, read or write.
+    /// What it may do.
     #[arg(long, default_value = "write")]
-    right: RightName,
+    right: TokenRight,
     /// Only in this bucket. Leave it out with --right watch.
     #[arg(long, requires = "prefix")]
     bucket: Option<String>,
@@ -124,6 +125,26 @@ impl From<RightName> for Right {
             RightName::Put => Right::Put,
             RightName::Write => Right::Write,
             RightName::Admin => Right::Admin,
+        }
+    }
+}
+
+#[derive(Clone, Copy, ValueEnum)]
+enum TokenRight {
+    /// See status and metrics, but no data.
+    Watch,
+    /// Get the keys under its prefix.
+    Read,
+    /// Get, put and delete the keys under its prefix.
+    Write,
+}
+
+impl From<TokenRight> for Right {
+    fn from(name: TokenRight) -> Right {
+        match name {
+            TokenRight::Watch => Right::Watch,
+            TokenRight::Read => Right::Read,
+            TokenRight::Write => Right::Write,
         }
     }
 }

@@ -10,8 +10,9 @@ use shardwright_client::{
 };
 
 use super::connect::{Connected, write_failed};
-use super::{streams, units};
+use super::streams;
 use crate::terminal::printable;
+use crate::units;
 
 const PAGE_LINES: usize = 1000;
 /// How much of the past `tail` shows unless told where to begin.

@@ -9,8 +9,8 @@ use futures::TryStreamExt;
 use shardwright_client::{Loss, LostValue, ValueName};
 
 use super::connect::Connect;
-use super::units::bytes;
 use crate::terminal::printable;
+use crate::units::bytes;
 
 /// What an operator must know for as long as shares are kept after a recovery.
 pub(super) const KEPT_ADVICE: &str = "the leader searches them for values that seem lost, which needs \

@@ -12,8 +12,8 @@ use shardwright_mirror::{Options, Report, Store};
 
 use super::connect::Connect;
 use super::destination::{Destination, run_copying};
-use super::units::bytes;
 use crate::process::StopSignals;
+use crate::units::bytes;
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 /// How many of the keys with unanswered writes each report names.

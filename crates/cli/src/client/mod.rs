@@ -22,7 +22,6 @@ mod rewind;
 mod rm;
 mod status;
 mod streams;
-pub mod units;
 mod wait;
 
 use std::io;

@@ -13,9 +13,10 @@ use shardwright_client::{
 
 use super::connect::{Connect, write_failed};
 use super::interruption::Interruption;
-use super::{streams, units};
+use super::streams;
 use crate::progress::byte_bar;
 use crate::terminal::printable;
+use crate::units;
 
 #[derive(Args)]
 pub struct Put {

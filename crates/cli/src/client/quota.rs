@@ -3,8 +3,7 @@
 use clap::Args;
 use shardwright_client::{BucketUsage, Client, Result};
 
-use super::units::bytes;
-use crate::quantity;
+use crate::units::{self, bytes};
 
 #[derive(Args)]
 pub struct Quota {
@@ -56,7 +55,7 @@ fn parse_count(text: &str) -> Result<Limit, &'static str> {
 }
 
 fn parse_bytes(text: &str) -> Result<Limit, &'static str> {
-    let with_unit = quantity::convert(text, quantity::SIZE).and_then(|it| it.try_into().ok());
+    let with_unit = units::parse_bytes(text).and_then(|it| it.try_into().ok());
     parse_count(text)
         .ok()
         .or(with_unit.map(Some))

@@ -9,9 +9,9 @@ use shardwright_client::{Client, ListOptions, Listing, Versioning};
 
 use super::connect::{Connect, write_failed};
 use super::objects::{Name, at};
-use super::units;
 use crate::progress::bar;
 use crate::terminal::printable;
+use crate::units;
 
 const DELETES_AT_ONCE: usize = 32;
 

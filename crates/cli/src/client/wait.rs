@@ -12,8 +12,8 @@ use shardwright_client::{
 use tokio::time::sleep;
 
 use super::connect::Connect;
-use super::units::bytes;
 use crate::progress::bar;
+use crate::units::bytes;
 
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(3);

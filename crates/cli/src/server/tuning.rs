@@ -1,10 +1,12 @@
 //! Reads the `[tuning]` table, in which a value may have a unit.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, anyhow};
 use shardwright_node::Settings;
 use toml::{Table, Value};
 
-use crate::quantity::{LINK_RATE, SIZE, TIME, convert};
+use crate::units::{parse_bytes, parse_time};
 
 /// The settings that a table describes, once they have been checked.
 pub fn settings(tuning: &Table) -> Result<Settings> {
@@ -42,19 +44,27 @@ pub fn check_retired(tuning: &Table) -> Result<()> {
 pub fn plain(key: &str, value: &Value) -> Result<Value> {
     let Some(given) = value.as_str() else { return Ok(value.clone()) };
     let without_per_second = given.strip_suffix("/s").unwrap_or(given);
-    let (text, units) = match key {
-        _ if key.ends_with("_ms") => (given, TIME),
-        _ if key.ends_with("_bytes") => (given, SIZE),
-        _ if key.ends_with("_bytes_per_s") => (without_per_second, SIZE),
-        _ if key.ends_with("_mbit") => (without_per_second, LINK_RATE),
+    let size = "a size in B, KiB, MiB, GiB, TiB, kB, MB, GB or TB";
+    let (number, wanted) = match key {
+        _ if key.ends_with("_ms") => (
+            parse_time(given, Duration::from_millis(1)),
+            "a whole number of ms, given in ms, s, m, h or d",
+        ),
+        _ if key.ends_with("_bytes") => (parse_bytes(given), size),
+        _ if key.ends_with("_bytes_per_s") => (parse_bytes(without_per_second), size),
+        _ if key.ends_with("_mbit") => {
+            (parse_mbit(without_per_second), "a whole number of Mbit, given in Mbit or Gbit")
+        }
         _ => return Ok(value.clone()),
     };
-    convert(text, units).map(Value::Integer).with_context(|| {
-        let names = Vec::from_iter(units.iter().map(|&(name, _)| name));
-        format!("{key} is {given:?}, but its unit must be one of {}, and it must come to a whole number of {}",
-names.join(", "),
-names[0])
-    })
+    number.map(Value::Integer).with_context(|| format!("{key} is {given:?}, but must be {wanted}"))
+}
+
+/// Bits have the same prefixes as bytes.
+fn parse_mbit(text: &str) -> Option<i64> {
+    let amount = text.strip_suffix("bit").filter(|it| it.ends_with(['M', 'G']))?;
+    let bits = parse_bytes(&format!("{amount}B"))?;
+    (bits % 1_000_000 == 0).then_some(bits / 1_000_000)
 }
 
 #[cfg(test)]

@@ -20,9 +20,9 @@ use tokio::sync::Semaphore;
 use self::plan::{Change, Plan};
 use super::connect::write_failed;
 use super::objects::Name;
-use super::units;
 use crate::progress::bar;
 use crate::terminal::printable;
+use crate::units;
 
 const WRITES_AT_ONCE: usize = 32;
 /// What is copied at once. More would only wait in the servers, until those turn it away.

@@ -5,7 +5,7 @@ use shardwright_client::{Client, Error, LogLine, LogOp, LogQuery, LogScope, Posi
 use time::format_description::well_known::Rfc3339;
 use time::{Duration, OffsetDateTime};
 
-use crate::client::units;
+use crate::units;
 
 /// Clocks that count as right may differ by this much.
 const TOLERANCE: Duration = Duration::seconds(2);

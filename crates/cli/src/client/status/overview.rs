@@ -7,7 +7,7 @@ use shardwright_client::{IndexSpace, NodeState, RequestStats, SetStatus, Status,
 use super::tables::{Tables, join, sets};
 use crate::client::lost::KEPT_ADVICE;
 use crate::client::releases;
-use crate::client::units::{self, bytes};
+use crate::units::{self, bytes};
 
 pub struct Overview<'a> {
     pub status: &'a Status,

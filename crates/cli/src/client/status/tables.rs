@@ -7,8 +7,8 @@ use shardwright_client::{
     BucketUsage, DriveState, NodeState, NodeStatus, Phase, SetStatus, SnapshotProgress, Status,
 };
 
-use crate::client::units::{self, bytes};
 use crate::client::{quota, releases, wait};
+use crate::units::{self, bytes};
 
 /// In a cluster of several sets, at most this many servers are listed without `--all`.
 const FEW_SERVERS: usize = 25;

@@ -42,13 +42,13 @@ position  0
 disk      1.5 GB for 1.0 GB live: 1.50x, of which the index is 0.01x (full copies would be 3x)
 index     3.0 MB, with room for 8.0 GB more on server 1: full in 40 days at the recent rate
 upkeep    settling: 2.0 MB to repair (about 4s), 0 B to prune
-scrub     1 yet to finish a round; the others have in the last 20d
+scrub     1 yet to finish a round; the others have in the last 20days
 writes    5.0 MB/s, 2.5 a second, p50 12.3 ms, p99 80.0 ms, 3 failed in 10 s
 reads     none
 ";
     assert_eq!(Overview { status: &status, all: false }.to_string(), expected);
     let all = Overview { status: &status, all: true }.to_string();
-    assert!(all.contains("leader, scrubbed whole 20d ago"), "{all}");
+    assert!(all.contains("leader, scrubbed whole 20days ago"), "{all}");
 }
 
 #[test]

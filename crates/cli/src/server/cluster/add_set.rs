@@ -3,19 +3,20 @@
 //! A formatted server with the cluster's certificate adds its set to the cluster when it starts. So
 //! this command only has to reserve a set id that has never been used, and write the files.
 
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
-use shardwright_client::{Client, ClusterFile, ClusterNode, NodeState, Status};
+use shardwright_client::{Client, ClusterNode, NodeState, Status};
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::numbering::Numbering;
 use shardwright_erasure::Shape;
 use tokio::time::{sleep, timeout};
 
+use super::dir_option::DirOption;
 use super::directory::Directory;
 use super::hosts::{self, Host, Hosts, OnHost, Placement};
 use super::layout::Layout;
@@ -35,9 +36,8 @@ const POLL_PAUSE: Duration = Duration::from_millis(50);
 #[derive(clap::Args)]
 #[command(after_help = "Under `cluster up`, name no hosts: the new servers are started there too.")]
 pub struct Args {
-    /// The directory of `cluster up` or `cluster init`.
-    #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
-    dir: PathBuf,
+    #[command(flatten)]
+    dir: DirOption,
     /// Servers in the new set: an odd number, 2F+1, to survive F failures [default: as in the last set]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
@@ -63,7 +63,7 @@ struct Addition<'a> {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let dir = Directory::open(&args.dir)?;
+    let dir = args.dir.open()?;
     let hosts = args.hosts.list()?;
     let (voter, path) = (dir.read_config(ServerId(0))?, dir.path().display());
     let known = dir.numbering(&voter)?;

@@ -13,6 +13,7 @@ use anyhow::{Context, Result, ensure};
 use shardwright_net::{Authority, Credentials, Expiry};
 
 use super::deployment::{Deployment, Need};
+use super::dir_option::DirOption;
 use super::directory::{CA_CERT, CA_KEY, Directory};
 use super::https;
 use super::roster::RosterLock;
@@ -26,9 +27,8 @@ const RENEWING: &str = "tls/renewing";
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The directory of `cluster init` or `cluster up`.
-    #[arg(long)]
-    dir: PathBuf,
+    #[command(flatten)]
+    dir: DirOption,
     /// How long to wait for the servers to load the files that the directory has now.
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u64,
@@ -86,7 +86,7 @@ pub async fn rotate(step: Step) -> Result<()> {
 
 impl Cluster {
     fn open(args: Args) -> Result<Cluster> {
-        let dir = Directory::open(&args.dir)?;
+        let dir = args.dir.open()?;
         let has_cluster = dir.path().join(CA_CERT).exists() && !dir.read_members()?.is_empty();
         ensure!(has_cluster, "{} holds no cluster", dir.path().display());
         let _roster_lock = RosterLock::take(dir.path())?;
@@ -225,6 +225,6 @@ impl Cluster {
         if !self.is_on_this_machine() {
             say!("Copy {files} to the servers. They load new files without a restart.");
         }
-        say!("Next: shardwright cluster rotate-ca {step} --dir {}", self.args.dir.display());
+        say!("Next: shardwright cluster rotate-ca {step} --dir {}", self.args.dir.path().display());
     }
 }

@@ -14,6 +14,7 @@ use shardwright_client::ClusterFile;
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_store::OsDisk;
 
+use super::dir_option::DirOption;
 use super::directory::Directory;
 use super::hosts::{self, DEFAULT_PORT, Hosts, Placement};
 use super::layout::is_loopback;
@@ -25,9 +26,8 @@ use crate::server::config::Config;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The original's directory, of `cluster init` or `cluster up`. Nothing in it is changed.
-    #[arg(long, default_value = ClusterFile::DEFAULT_DIR)]
-    dir: PathBuf,
+    #[command(flatten)]
+    dir: DirOption,
     /// Where to write the clone's files.
     #[arg(long, value_name = "DIR")]
     to: PathBuf,
@@ -45,7 +45,7 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let source = Directory::open(&args.dir)?;
+    let source = args.dir.open()?;
 
     let originals = source.read_members()?;
     for set in originals.chunk_by(|a, b| a.set() == b.set()) {

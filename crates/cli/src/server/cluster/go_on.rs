@@ -9,10 +9,9 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use shardwright_client::ClusterFile;
 use shardwright_node::GO_ON;
 
-use super::recover::open_directory;
+use super::dir_option::DirOption;
 use super::terminal::say;
 use crate::server::config::Config;
 
@@ -22,9 +21,8 @@ const POLL: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The directory of a cluster on this machine, or its cluster.json [default: shardwright-data]
-    #[arg(long, visible_alias = "cluster", env = "SHARDWRIGHT_CLUSTER")]
-    dir: Option<PathBuf>,
+    #[command(flatten)]
+    dir: DirOption,
     /// Speak only to the running voter that has this configuration, on its host.
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -37,8 +35,8 @@ pub fn run(Args { dir, config, yes }: Args) -> Result<()> {
     let files = match config {
         Some(file) => vec![file],
         None => {
-            let dir = open_directory(dir.as_deref().unwrap_or(ClusterFile::DEFAULT_DIR.as_ref()))
-                .context("on a voter's host, name its configuration with --config")?;
+            let dir =
+                dir.open().context("on a voter's host, name its configuration with --config")?;
             dir.read_configs()?.iter().map(|config| dir.config_path(config.id)).collect()
         }
     };

@@ -5,14 +5,16 @@
 //! take 50 ports in a row, and 1,000 take 2,000.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::num::NonZero;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use rustls_pki_types::DnsName;
 use shardwright_api::Location;
 use shardwright_erasure::Shape;
 
+use super::spellings;
 use crate::files::read_text;
 
 /// The servers in a set, unless told otherwise.
@@ -34,6 +36,12 @@ pub struct Hosts {
 impl Hosts {
     /// Empty if neither option was given.
     pub fn list(&self) -> Result<Vec<Host>> {
+        let hosts = self.read()?;
+        spellings::check(&Vec::from_iter(hosts.iter().map(|host| host.location.clone())), &[])?;
+        Ok(hosts)
+    }
+
+    fn read(&self) -> Result<Vec<Host>> {
         let Some(path) = &self.hosts_file else {
             return self.hosts.iter().map(|line| Host::parse(line).context("--hosts")).collect();
         };
@@ -63,6 +71,10 @@ impl Host {
         let line = line.trim();
         let (address, labels) = line.split_once(char::is_whitespace).unwrap_or((line, ""));
         let (host, s3_port) = split(address)?;
+        ensure!(
+            is_address(host) || DnsName::try_from(host).is_ok(),
+            "{host:?} is neither a host's name nor an IP address"
+        );
         Ok(Host { location: Location::parse(host, labels).map_err(|why| anyhow!(why))?, s3_port })
     }
 }
@@ -177,9 +189,12 @@ fn split(given: &str) -> Result<(&str, Option<NonZero<u16>>)> {
         _ => (given, None),
     };
     let is_name = !host.is_empty() && !host.contains([':', '/', ' ', '[', ']']);
-    let is_address = format!("{host}:1").parse::<std::net::SocketAddr>().is_ok();
-    ensure!(is_name || is_address, message());
+    ensure!(is_name || is_address(host), message());
     Ok((host, port))
+}
+
+fn is_address(host: &str) -> bool {
+    format!("{host}:1").parse::<SocketAddr>().is_ok()
 }
 
 #[cfg(test)]

@@ -10,6 +10,7 @@ use shardwright_core::policy::domains::{self, Group};
 use shardwright_erasure::Shape;
 
 use super::hosts::Host;
+use super::spellings;
 
 /// With more than this many of 25 servers down, new values take 2.5 times their size or more.
 const MAX_PER_RACK: usize = 4;
@@ -32,6 +33,7 @@ impl Layout {
         always_spread: bool,
     ) -> Result<Vec<Host>> {
         let given = locations(&hosts);
+        spellings::check(&given, existing)?;
         let spread = domains::spread(hosts.clone(), shape, |host| &host.location);
         if given.iter().all(is_loopback) {
             return Ok(if always_spread { spread } else { hosts });
@@ -68,6 +70,9 @@ impl Layout {
         others: &[Location],
     ) -> Result<()> {
         let (shape, new) = (Shape::new(set.len())?, &set[place]);
+        if new != old {
+            spellings::check(std::slice::from_ref(new), others)?;
+        }
         if set.iter().all(is_loopback) {
             return Ok(());
         }

@@ -4,7 +4,6 @@
 //! newer certificate makes peers refuse the old machine, and it announces its address. That costs
 //! the set a disk, so a machine that still runs is replaced only if its set can spare it.
 
-use std::path::PathBuf;
 use std::slice;
 use std::time::Duration;
 
@@ -14,6 +13,7 @@ use shardwright_client::{Client, ClusterNode, Links, NodeState};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::policy::faults::cost_of_stop;
 
+use super::dir_option::DirOption;
 use super::directory::Directory;
 use super::hosts::{self, Host, OnHost, Placement};
 use super::https;
@@ -34,9 +34,8 @@ pub struct Args {
     /// new to the cluster is taken to be in the old machine's zone and rack.
     #[arg(long)]
     host: String,
-    /// The directory of `cluster init`.
-    #[arg(long)]
-    dir: PathBuf,
+    #[command(flatten)]
+    dir: DirOption,
     /// Replace a machine that still runs even if its set cannot spare it. That may lose data.
     #[arg(long)]
     force: bool,
@@ -47,7 +46,7 @@ pub struct Args {
 }
 
 pub async fn run(args: Args) -> Result<()> {
-    let dir = Directory::open(&args.dir)?;
+    let dir = args.dir.open()?;
     let id = ServerId(args.id);
     let path = dir.path().display();
     ensure!(

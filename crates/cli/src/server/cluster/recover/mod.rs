@@ -16,12 +16,12 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::de::DeserializeOwned;
-use shardwright_client::ClusterFile;
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
 use shardwright_core::model::numbering::{Numbering, Span};
 use shardwright_core::recovery::disaster::{Access, Admin, Admins, DiskReport, NoPlan, Plan};
 use shardwright_node::Stop;
 
+use super::dir_option::DirOption;
 use super::directory::Directory;
 use super::roster::{Roster, RosterLock};
 use super::terminal::{program, say};
@@ -48,9 +48,8 @@ For real machines:
   shardwright cluster recover --dir DIR --reports report-*.json [--yes]    # writes recovery.json
   shardwright cluster recover --config node.toml --plan recovery.json --yes  # on each voter's host")]
 pub struct Args {
-    /// The cluster's directory, or its cluster.json [default: shardwright-data]
-    #[arg(long, visible_alias = "cluster", env = "SHARDWRIGHT_CLUSTER")]
-    dir: Option<PathBuf>,
+    #[command(flatten)]
+    dir: DirOption,
     /// Compare these reports from the voters' hosts, and not data directories on this machine.
     #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with = "config")]
     reports: Vec<PathBuf>,
@@ -101,7 +100,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 fn recover_cluster(args: &Args) -> Result<()> {
-    let dir = open_directory(args.dir.as_deref().unwrap_or(ClusterFile::DEFAULT_DIR.as_ref()))?;
+    let dir = args.dir.open()?;
     let _roster_lock = args.yes.then(|| RosterLock::take(dir.path())).transpose()?;
     let configs = dir.read_configs()?;
     let set = args.set.map_or(configs[0].voters_span().set, SetId);
@@ -283,18 +282,6 @@ fn apply_on_host(config: &Config, plan: &Plan, is_confirmed: bool) -> Result<()>
         say!("Server {id} is in generation {generation} already. Start it.");
     }
     Ok(())
-}
-
-/// `cluster up` removes `cluster.json` when it stops, so that file need not exist.
-pub(super) fn open_directory(path: &Path) -> Result<Directory> {
-    let names_file = path.is_file() || !path.exists() && path.ends_with(ClusterFile::NAME);
-    let dir = match path.parent().filter(|_| names_file) {
-        Some(parent) if parent.as_os_str().is_empty() => Directory::open(".".as_ref())?,
-        parent => Directory::open(parent.unwrap_or(path))?,
-    };
-    let is_cluster = dir.config_path(ServerId(0)).exists();
-    ensure!(is_cluster, "there is no cluster in {}; name one with --dir", dir.path().display());
-    Ok(dir)
 }
 
 fn lock_voters(dir: &Directory, first: &Config) -> Result<Vec<Voter>> {

@@ -7,8 +7,8 @@ use shardwright_core::recovery::disaster::{DiskReport, History, Plan};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
-use crate::client::units;
 use crate::server::cluster::terminal::say;
+use crate::units;
 
 /// A line for each voter that has anything left, and then a list of the others.
 pub fn show_disks(voters: Span, reports: &[DiskReport]) {
