@@ -4,6 +4,6 @@
 
 **Cause.** Only unsigned requests were kept from naming versions.
 
-**Fix.** In a bucket with versions, a token gets 403 if it names one, in its query or as a copy's source. Keys are as before.
+**Fix.** In a bucket with versions, a token gets 403 if it names one, in its query or as a copy's source. Keys are as before. It may now [read the current version](bug-viewers-refused-too-much.md) by its id.
 
 **Test.** `a_token_neither_reads_nor_removes_a_deleted_version`.

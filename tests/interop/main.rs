@@ -11,6 +11,7 @@ mod harness;
 mod aws;
 mod balancers;
 mod cache;
+mod checksums;
 mod encoders;
 mod examples;
 mod front;

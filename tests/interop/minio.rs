@@ -183,3 +183,15 @@ async fn the_move_from_minio_keeps_locks() {
     }
     assert!(!stat(&cluster, "free").await.contains("Object-Lock"));
 }
+
+#[tokio::test]
+async fn an_anonymous_mc_reads_an_open_bucket_that_has_versions() {
+    let cluster = Cluster::new(1).await;
+    succeeds(&mut mc(&cluster, &format!("version enable s0/{BUCKET}"))).await;
+    succeeds(&mut mc(&cluster, &format!("anonymous set download s0/{BUCKET}"))).await;
+    for value in ["old", "new"] {
+        cluster.client().put(BUCKET, "film", value).await.unwrap();
+    }
+    let mut cat = mc(&cluster, &format!("cat stranger/{BUCKET}/film"));
+    assert_eq!(succeeds(cat.env("MC_HOST_stranger", url(&cluster, 0))).await, "new");
+}

@@ -174,7 +174,7 @@ pub enum Refusal {
     CalledOff,
     #[error("the cluster is full")]
     Full,
-    #[error("a token cannot name a version")]
+    #[error("a token cannot name a version, except to read the current one")]
     TokenNamesVersion,
     #[error("a retention must end in the future")]
     RetentionPassed,

@@ -7,10 +7,13 @@ use base64_simd::STANDARD as BASE64;
 use hyper::HeaderMap;
 use hyper::header::HeaderValue;
 use md5_many::Md5State;
-use s3s::crypto::{self, Crc32, Crc32c, Crc64Nvme, Sha1, Sha256};
+use s3s::crypto::{self, Crc32, Crc32c, Crc64Nvme, Md5, Sha1, Sha256};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
-use shardwright_api::Etag;
+use sha2::{Digest as _, Sha512};
+use shardwright_api::{Etag, Service};
+use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh64::Xxh64;
 
 use crate::head::header;
 use crate::reply;
@@ -19,13 +22,28 @@ type NewHasher = fn() -> Box<dyn Hasher>;
 
 /// Each algorithm's name, header and hasher. An entry's index is stored with objects, so add new
 /// ones at the end.
-const ALGORITHMS: [(&str, &str, NewHasher); 5] = [
+const ALGORITHMS: [(&str, &str, NewHasher); 10] = [
     ("CRC32", "x-amz-checksum-crc32", boxed::<Crc32>),
     ("CRC32C", "x-amz-checksum-crc32c", boxed::<Crc32c>),
     ("CRC64NVME", "x-amz-checksum-crc64nvme", boxed::<Crc64Nvme>),
     ("SHA1", "x-amz-checksum-sha1", boxed::<Sha1>),
     ("SHA256", "x-amz-checksum-sha256", boxed::<Sha256>),
+    ("SHA512", "x-amz-checksum-sha512", || {
+        by(Sha512::new(), |it, bytes| it.update(bytes), Sha512::finalize)
+    }),
+    ("MD5", "x-amz-checksum-md5", boxed::<Md5>),
+    ("XXHASH64", "x-amz-checksum-xxhash64", || {
+        by(Xxh64::new(0), Xxh64::update, |it| it.digest().to_be_bytes())
+    }),
+    ("XXHASH3", "x-amz-checksum-xxhash3", || {
+        by(Xxh3::new(), Xxh3::update, |it| it.digest().to_be_bytes())
+    }),
+    ("XXHASH128", "x-amz-checksum-xxhash128", || {
+        by(Xxh3::new(), Xxh3::update, |it| it.digest128().to_be_bytes())
+    }),
 ];
+/// The level from which the algorithms after SHA256 may be stored. Earlier servers cannot read them.
+const TEN_ALGORITHMS_LEVEL: u8 = 13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(try_from = "u8", into = "u8")]
@@ -49,8 +67,7 @@ impl Algorithm {
     pub const CRC32: Algorithm = Algorithm(0);
     pub const CRC32C: Algorithm = Algorithm(1);
     pub const CRC64NVME: Algorithm = Algorithm(2);
-    pub const SHA1: Algorithm = Algorithm(3);
-    pub const SHA256: Algorithm = Algorithm(4);
+    const SHA256: Algorithm = Algorithm(4);
 
     /// The algorithm that a copy or a multipart upload asks the server to compute.
     pub fn asked_by(request: &HeaderMap) -> S3Result<Option<Algorithm>> {
@@ -81,6 +98,11 @@ impl Algorithm {
 
     pub fn header(self) -> &'static str {
         ALGORITHMS[usize::from(self.0)].1
+    }
+
+    /// Whether it is meant to keep a sender from choosing other bytes with the same digest.
+    pub fn is_cryptographic(self) -> bool {
+        self.name().starts_with("SHA") || self.name() == "MD5"
     }
 
     fn hasher(self) -> Box<dyn Hasher> {
@@ -128,23 +150,61 @@ pub fn is_verified(name: &str) -> bool {
     Algorithm::all().any(|algorithm| algorithm.header() == name)
 }
 
+/// Refuses a request that names an algorithm which some server may not know yet.
+pub fn check_level(service: &dyn Service, request: &HeaderMap) -> S3Result<()> {
+    if service.level() >= TEN_ALGORITHMS_LEVEL {
+        return Ok(());
+    }
+    let has = |name, value: &str| {
+        request.get_all(name).iter().any(|it| it.as_bytes().eq_ignore_ascii_case(value.as_bytes()))
+    };
+    let mut newer = Algorithm::all().filter(|it| it.index() > Algorithm::SHA256.index());
+    match newer.find(|it| {
+        request.contains_key(it.header())
+            || has("x-amz-trailer", it.header())
+            || has("x-amz-checksum-algorithm", it.name())
+    }) {
+        Some(algorithm) => Err(s3_error!(
+            NotImplemented,
+            "the checksum {} needs level {TEN_ALGORITHMS_LEVEL}: run `shardwright cluster upgrade`",
+            algorithm.name()
+        )),
+        None => Ok(()),
+    }
+}
+
 trait Hasher: Send {
     fn update(&mut self, bytes: &[u8]);
     fn digest(self: Box<Self>) -> Vec<u8>;
 }
 
-impl<C: crypto::Checksum + Send> Hasher for C {
+/// A library's hash, with its two functions.
+struct Adapted<State, Digest> {
+    state: State,
+    update: fn(&mut State, &[u8]),
+    finish: fn(State) -> Digest,
+}
+
+impl<State: Send, Digest: AsRef<[u8]>> Hasher for Adapted<State, Digest> {
     fn update(&mut self, bytes: &[u8]) {
-        crypto::Checksum::update(self, bytes);
+        (self.update)(&mut self.state, bytes);
     }
 
     fn digest(self: Box<Self>) -> Vec<u8> {
-        self.finalize().as_ref().to_vec()
+        (self.finish)(self.state).as_ref().to_vec()
     }
 }
 
+fn by<State: Send + 'static, Digest: AsRef<[u8]> + 'static>(
+    state: State,
+    update: fn(&mut State, &[u8]),
+    finish: fn(State) -> Digest,
+) -> Box<dyn Hasher> {
+    Box::new(Adapted { state, update, finish })
+}
+
 fn boxed<C: crypto::Checksum + Send + 'static>() -> Box<dyn Hasher> {
-    Box::new(C::new())
+    by(C::new(), C::update, C::finalize)
 }
 
 /// A checksum that the client gave in a header, or else promised as a trailer.

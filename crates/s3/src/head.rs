@@ -7,6 +7,8 @@ use s3s::{S3Result, s3_error};
 
 /// The bucket name under which our own routes live.
 pub const RESERVED: &str = "shardwright";
+/// Temporary credentials have this header. Some clients send it empty with any other key.
+pub const SESSION_TOKEN: &str = "x-amz-security-token";
 /// The headers that are read here, and whose values are lists.
 const LISTS: &[&str] = &[
     "access-control-request-headers",

@@ -59,9 +59,10 @@ pub fn contains(head: &Parts, name: &str) -> bool {
 /// The JavaScript SDK presigns a PUT without its body, and by default adds the checksum of that
 /// empty body to the URL. S3 takes any body at such a URL, so this one value must not be enforced.
 ///
-/// That goes only for a CRC, which never keeps a URL's holder from choosing the body. A SHA is meant to.
+/// That goes only for a CRC or an xxHash, which never keeps a URL's holder from choosing the body. The
+/// others are meant to.
 fn is_placeholder(name: &HeaderName, value: &HeaderValue) -> bool {
-    [Algorithm::CRC32, Algorithm::CRC32C, Algorithm::CRC64NVME]
-        .into_iter()
-        .any(|crc| crc.header() == name && *value == BASE64.encode_to_string(crc.digest(&[])))
+    Algorithm::all()
+        .filter(|it| it.header() == name && !it.is_cryptographic())
+        .any(|it| *value == BASE64.encode_to_string(it.digest(&[])))
 }

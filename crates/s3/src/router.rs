@@ -45,10 +45,10 @@ use crate::reply::{self, Finding, Reply};
 use crate::request::Request;
 use crate::second_reading::Target;
 use crate::soup_sink::{self, Challenged};
-use crate::supported::Operation;
+use crate::supported::{self, Operation};
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
-use crate::{failure, hoisted, query, settling, virtual_hosts, write_id};
+use crate::{checksum, failure, hoisted, query, settling, virtual_hosts, write_id};
 
 pub struct Router {
     service: Arc<dyn Service>,
@@ -336,6 +336,7 @@ impl Router {
         let request = &Request::new(head, path)?;
         *kind = Kind::of(request);
         entry.routed(*kind, &head.uri);
+        supported::refuse_form(request)?;
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, raw_body, entry)).await;
         }
@@ -364,6 +365,10 @@ impl Router {
             self.admit(request, raw_body, entry).await?;
         head::check_singles(&head.headers)?;
         let operation = Operation::of(request)?;
+        checksum::check_level(service, &head.headers)?;
+        if let Some(name) = operation.name_by_position() {
+            Box::pin(entry.identify_object(service, name)).await?;
+        }
         object_acl::check_canned(service, request).await?;
         let caller = crate::backup::as_restorer(service, caller, &head.headers).await?;
         self.watch_for_revocation(raw_body, &caller);
@@ -402,7 +407,7 @@ impl Router {
                 .await?;
         }
         if let Some(caller) = bearer {
-            access::check_versions(service, &caller, request).await?;
+            access::check_versions(service, (&caller, basis), request).await?;
         }
         if let Some(caller) = waiter
             && let Some(keyring) = Box::pin(waiting::keyring_after(service, &outcome)).await?

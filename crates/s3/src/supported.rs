@@ -13,7 +13,7 @@ use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position, TAGS_HEADER, Ve
 
 use crate::auth::keys::KeyOperation;
 use crate::copy::Copy;
-use crate::head::RESERVED;
+use crate::head::{RESERVED, SESSION_TOKEN};
 use crate::multipart::Verb;
 use crate::object::lock;
 use crate::query::Query;
@@ -33,7 +33,7 @@ const FEATURE_HEADERS: &[&str] = &[
     "x-amz-mfa",
     "x-amz-object-",
     "x-amz-rename-source",
-    "x-amz-security-token",
+    SESSION_TOKEN,
     "x-amz-server-side-encryption",
     "x-amz-source-expected-bucket-owner",
     "x-amz-tagging",
@@ -131,6 +131,19 @@ impl Operation {
         }
     }
 
+    /// The value that it is about, if its path names only a position.
+    pub fn name_by_position(&self) -> Option<Name> {
+        match self {
+            Operation::Read(name @ (Name::Position(_) | Name::Version { .. })) => {
+                Some(name.clone())
+            }
+            &Operation::Mend(ref key, position) => {
+                Some(Name::Version { key: Some(key.clone()), position })
+            }
+            _ => None,
+        }
+    }
+
     /// A put that names a source is a copy.
     fn with_source(self, source: Option<(Key, Option<VersionId>)>) -> Operation {
         let ((source, version), target, is_part) = match (source, self) {
@@ -179,7 +192,7 @@ impl Operation {
             "x-amz-bucket-object-lock-enabled" => {
                 matches!(self, Operation::Xml) || value.eq_ignore_ascii_case(b"false")
             }
-            TAGS_HEADER if value.is_empty() => true,
+            TAGS_HEADER | SESSION_TOKEN if value.is_empty() => true,
             _ if lock::HEADERS.contains(&header) || header == TAGS_HEADER => match self {
                 Operation::Copy(copy) => !copy.is_part,
                 _ => matches!(self, Put(_) | Multipart(Verb::Begin, _)),
@@ -198,7 +211,7 @@ impl Operation {
 /// of a completion, whose list of parts would then replace the object.
 fn check_posted_value(Request { head, query, .. }: &Request) -> S3Result<()> {
     if is_form(&head.headers) {
-        return Err(s3_error!(NotImplemented, "uploads from forms are not supported"));
+        return Err(form_unsupported());
     }
     if head.headers.contains_key("amz-sdk-invocation-id")
         || query.as_sent().any(|(name, _)| name == "x-id")
@@ -209,6 +222,19 @@ fn check_posted_value(Request { head, query, .. }: &Request) -> S3Result<()> {
         ));
     }
     Ok(())
+}
+
+/// Refuses S3's PostObject. Its signature is in its body, so it would otherwise be refused as unsigned.
+pub fn refuse_form(Request { head, bucket, key, query, .. }: &Request) -> S3Result<()> {
+    let posts_to_bucket = head.method == Method::POST && !bucket.is_empty() && key.is_empty();
+    match posts_to_bucket && query.beyond(&[]).is_none() && is_form(&head.headers) {
+        true => Err(form_unsupported()),
+        false => Ok(()),
+    }
+}
+
+fn form_unsupported() -> S3Error {
+    s3_error!(NotImplemented, "uploads from forms are not supported; use a presigned PUT")
 }
 
 /// A form wraps its file in other fields, which must not be stored as the value.

@@ -1,8 +1,10 @@
 //! Requests and commands mean what their senders meant, and answers have what clients look for.
 
+mod checksums;
 mod commands;
 mod followers;
 mod keys;
+mod public;
 mod quotas;
 mod sdks;
 mod tags;

@@ -1,8 +1,10 @@
 //! Quotas, as an operator and a customer meet them.
 
 use shardwright_client::{CredentialKind, Grant, NewCredential, Right, Versioning};
+use tokio::io::AsyncReadExt;
 
 use super::ask;
+use crate::harness::front::send_to;
 use crate::harness::{BUCKET, Cluster, Request, eventually, fails, shardwright, succeeds};
 
 #[tokio::test]
@@ -70,4 +72,21 @@ async fn a_refused_copy_onto_itself_is_told_why() {
         Ok(answer)
     });
     assert_eq!(answer.await.expect(403).texts("Code"), ["QuotaExceeded"]);
+}
+
+#[tokio::test]
+async fn a_put_that_is_larger_than_the_quota_is_refused_before_its_body() {
+    let cluster = &Cluster::new(1).await;
+    ask(cluster, "PUT /old", &[], &"a".repeat(2000)).await.expect(200);
+    ask(cluster, "PUT ?quota&bytes=1000", &[], "").await.expect(204);
+    let first_answer = async |key: &str, bytes| {
+        let put = Request::new("PUT", &format!("http://{}/{BUCKET}/{key}", cluster.endpoint(0)));
+        let head = put.signed(&cluster.credentials()).header("expect: 100-continue").head(bytes);
+        let mut start = [0; 12];
+        send_to(cluster.endpoint(0), head.as_bytes()).await.read_exact(&mut start).await.unwrap();
+        String::from_utf8_lossy(&start).into_owned()
+    };
+    assert_eq!(first_answer("new", 300_000_000).await, "HTTP/1.1 403");
+    assert_eq!(first_answer("old", 2001).await, "HTTP/1.1 403");
+    assert_eq!(first_answer("old", 2000).await, "HTTP/1.1 100", "it adds nothing");
 }

@@ -1,7 +1,8 @@
 //! What S3 accepts from SDKs, and what they look for in its answers.
 
 use super::{ask, send};
-use crate::harness::{BUCKET, Cluster};
+use crate::harness::front::Front;
+use crate::harness::{BUCKET, Cluster, PATIENCE, Request};
 
 const CRC_OF_ABC: &str = "x-amz-checksum-crc32: NSRBwg==";
 
@@ -119,4 +120,34 @@ async fn a_lifecycle_configuration_is_read_back_with_the_header_that_it_was_put_
         }
     }
     ask(cluster, "PUT ?lifecycle", &[&format!("{NAME}: other")], rules).await.expect(400);
+}
+
+#[tokio::test]
+async fn an_empty_session_token_is_as_if_absent_also_through_a_front() {
+    let cluster = &with_objects().await;
+    let (front, key) = (Front::start(&cluster.site, "").await, &cluster.credentials());
+    let direct = format!("http://{}/{BUCKET}", cluster.endpoint(0));
+    for bucket in [direct, front.url(&format!("/{BUCKET}"))] {
+        for (method, rest) in [("PUT", "/new?a=b"), ("GET", "/abc?a=b"), ("GET", "?list-type=2")] {
+            for (token, status) in [("", 200), ("temporary", 501)] {
+                let request = |more: &str| {
+                    let request = Request::new(method, &format!("{bucket}{rest}{more}"));
+                    request.header("content-length: 0")
+                };
+                let header = &format!("x-amz-security-token: {token}");
+                let parameter = &format!("&X-Amz-Security-Token={token}");
+                let url = request(parameter).presigned(key, PATIENCE);
+                for request in [
+                    request("").header(header).signed(key),
+                    request(parameter).signed(key),
+                    Request::new(method, &url).header("content-length: 0"),
+                ] {
+                    let answer = request.send().await;
+                    assert_eq!(answer.0, status, "{method} {bucket}{rest}: {}", answer.1);
+                }
+                let unsigned = request("").signed(key).header(header).send().await;
+                assert_eq!(unsigned.0, if token.is_empty() { 200 } else { 403 }, "{}", unsigned.1);
+            }
+        }
+    }
 }

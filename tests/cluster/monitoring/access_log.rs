@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
+use http_body_util::BodyExt;
 use rustix::fs::{CWD, FileType, Mode, mknodat};
 use serde_json::{Value as Json, json};
 
@@ -174,4 +175,29 @@ async fn failed_uploads_are_logged_by_default_and_strangers_neither_flood_nor_hi
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_download_by_position_is_filed_under_its_objects_bucket() {
+    let mut cluster = with_access_log().await;
+    cluster.open().await;
+    let url = |path: &str| format!("http://{}/{path}", cluster.endpoint(0));
+    let key = &cluster.credentials();
+    let write = async |method, path: &str, value| {
+        let answer = Request::new(method, &url(path)).signed(key).chunked(value).begin().await;
+        answer.headers()["x-shardwright-position"].to_str().unwrap().to_owned()
+    };
+    let put = write("PUT", &format!("{BUCKET}/film"), "1234567").await;
+    let append = write("POST", "shardwright/log", "123").await;
+    for (route, bucket, name, sent_bytes) in [
+        (format!("log/{put}"), BUCKET, "film", 7),
+        (format!("log/{append}"), "shardwright", &format!("log/{append}"), 3),
+        (format!("backup/value/{put}?bucket={BUCKET}&key=film"), BUCKET, "film", 7),
+    ] {
+        let answer = Request::get(&url(&format!("shardwright/{route}"))).signed(key).begin().await;
+        let id = answer.headers()["x-amz-request-id"].to_str().unwrap().to_owned();
+        answer.collect().await.unwrap();
+        let line = logged(&cluster, json!({ "id": id, "sent_bytes": sent_bytes })).await;
+        assert_eq!([&line["bucket"], &line["key"]], [bucket, name]);
+    }
 }

@@ -55,6 +55,7 @@ async fn a_token_cannot_name_a_version_at_a_server_that_has_yet_to_hear_of_versi
     let client = cluster.client_of(&cluster.all_but(&[late]));
     client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
     let id = client.put(BUCKET, "live/k", "value").await.unwrap().version_id.unwrap();
+    client.put(BUCKET, "live/k", "newer").await.unwrap();
     let url = format!("http://{}/{BUCKET}/live/k?versionId={id}", cluster.endpoint(late));
     let mut waiting = Vec::new();
     for method in ["GET", "DELETE"].repeat(4) {

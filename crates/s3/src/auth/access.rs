@@ -5,10 +5,13 @@
 //! rule here needs an admin of the whole cluster. The list of buckets and the lines of the log are
 //! filtered by [`tenure`].
 
+use std::sync::Arc;
+
 use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Error, Grant, Keyring, LogRequest, Position, Refusal, Right, Service, Versioning,
+    BucketConfig, Error, Grant, Info, Key, Keyring, LogRequest, Name, Position, Refusal, Right,
+    Service, Versioning,
 };
 
 use crate::aliases;
@@ -72,16 +75,12 @@ impl<'a> Need<'a> {
 
     /// Whether the bucket's policy or ACL lets anyone make this request. Only the listed query
     /// parameters are allowed: most others turn a GET into another operation, and `response-*`
-    /// would let an anonymous client change an object's media type.
+    /// would let an anonymous client change an object's media type. [`check_versions`] judges a `versionId`.
     fn is_public(self, service: &dyn Service, query: &Query) -> bool {
         let has_only = |known: &[&str]| query.beyond(known).is_none();
         match self {
             Need::Object(Right::Read, bucket, key) if has_only(&["partNumber", "versionId"]) => {
-                // What has been deleted or overwritten is no longer public, and its id is easy to guess.
-                service.bucket(bucket).is_some_and(|config| {
-                    config.is_open(key)
-                        && (config.versioning == Versioning::Off || !query.has("versionId"))
-                })
+                service.bucket(bucket).is_some_and(|config| config.is_open(key))
             }
             Need::Bucket(Right::Read, bucket) if has_only(&["list-type"]) => {
                 let prefix = query.get("prefix").unwrap_or_default();
@@ -119,23 +118,64 @@ fn only_adds(Request { head, query, .. }: &Request) -> bool {
     (head.method != Method::DELETE || query.has("uploadId")) && query.beyond(&known).is_none()
 }
 
-/// Ids are easy to guess. A viewer must not read what has been deleted, nor an encoder destroy it.
-/// Versioning may begin at any moment, so a read is checked again afterwards, and a write in the log.
+/// Ids are easy to guess. A viewer must not read what has been deleted or overwritten, nor an encoder
+/// destroy it. So tokens and the public may name only the current version, and only to read it, as `mc` does.
+/// That can change at any moment, so a read is checked again afterwards, and a write in the log.
 pub async fn check_versions(
     service: &dyn Service,
-    caller: &Caller,
+    (caller, basis): (&Caller, Basis),
     request: &Request<'_>,
 ) -> S3Result<()> {
-    let Caller::Token(_) = caller else { return Ok(()) };
-    let source = copy_source(&request.head.headers)?.filter(|(_, id)| id.is_some());
-    let target = request.query.has("versionId").then_some(request.bucket);
-    for bucket in [target, source.as_ref().map(|(key, _)| &*key.bucket)].into_iter().flatten() {
-        let config = service.current_bucket(bucket).await.map_err(from_service)?;
-        if config.is_some_and(|config| config.versioning != Versioning::Off) {
-            return Err(from_service(Refusal::TokenNamesVersion.into()));
-        }
+    let refusal = || match basis {
+        Basis::Credential => from_service(Refusal::TokenNamesVersion.into()),
+        Basis::OpenBucket => denied(caller),
+    };
+    if basis == Basis::Credential && !matches!(caller, Caller::Token(_)) {
+        return Ok(());
     }
-    Ok(())
+    let has_versions = async |bucket| {
+        let config = service.current_bucket(bucket).await.map_err(from_service)?;
+        Ok::<_, S3Error>(config.is_some_and(|config| config.versioning != Versioning::Off))
+    };
+    let source = copy_source(&request.head.headers)?;
+    if let Some((source, Some(_))) = &source
+        && has_versions(&source.bucket).await?
+    {
+        return Err(refusal());
+    }
+    let Some(id) = request.query.get("versionId") else { return Ok(()) };
+    if !has_versions(request.bucket).await? {
+        return Ok(());
+    }
+    if !request.reads() {
+        return Err(refusal());
+    }
+    match Box::pin(current_value(service, request)).await? {
+        Ok(info) if info.state().id.to_string() == id => Ok(()),
+        _ => Err(refusal()),
+    }
+}
+
+async fn current_value(
+    service: &dyn Service,
+    &Request { bucket, key, .. }: &Request<'_>,
+) -> S3Result<Result<Info, Refusal>> {
+    match service.head(&Name::Key(Key { bucket: bucket.into(), key: key.into() })).await {
+        Ok(info) => Ok(Ok(info)),
+        Err(Error::Refused(refusal)) => Ok(Err(refusal)),
+        Err(error) => Err(from_service(error)),
+    }
+}
+
+/// Whether a read is of a missing key that anyone could see to be missing in a listing. S3 then answers
+/// 404, even to a caller who may not read the key.
+async fn is_visibly_missing(service: &dyn Service, request: &Request<'_>) -> S3Result<bool> {
+    let is_listable = |config: Arc<BucketConfig>| config.is_listable(request.key);
+    Ok(request.query.beyond(&["partNumber"]).is_none()
+        && service.bucket(request.bucket).is_some_and(is_listable)
+        && current_value(service, request).await? == Err(Refusal::NoSuchKey)
+        // The bucket may have been closed before the lookup.
+        && service.current_bucket(request.bucket).await.map_err(from_service)?.is_some_and(is_listable))
 }
 
 /// Why a request is allowed.
@@ -164,7 +204,13 @@ pub async fn authorise(
                 caller.confirm_now(service).await?;
             }
             if need.is_public(service, query) {
+                check_versions(service, (caller, Basis::OpenBucket), request).await?;
                 return Ok(Basis::OpenBucket);
+            }
+            if matches!(need, Need::Object(..))
+                && Box::pin(is_visibly_missing(service, request)).await?
+            {
+                return Err(from_service(Refusal::NoSuchKey.into()));
             }
         }
         return Err(denied(caller));
@@ -180,7 +226,7 @@ pub async fn authorise(
         ));
     }
     let source = copy_source(&head.headers)?;
-    check_versions(service, caller, request).await?;
+    check_versions(service, (caller, Basis::Credential), request).await?;
     if let Some((source, _)) = &source
         && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
     {

@@ -24,6 +24,7 @@ use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
 use crate::auth::expiry;
+use crate::head::SESSION_TOKEN;
 use crate::head::header;
 use crate::hoisted;
 use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
@@ -250,6 +251,7 @@ impl<'a> Signature<'a> {
             "x-amz-content-sha256" | "x-amz-date" if self.lifetime.is_none() => true,
             // CloudFront adds this to what it forwards, and nothing here reads it.
             "x-amz-cf-id" => true,
+            SESSION_TOKEN if head.headers.get_all(name).iter().all(|it| it.is_empty()) => true,
             _ => hoisted::contains(head, name),
         };
         let names = head.headers.keys().map(|name| name.as_str());

@@ -62,7 +62,8 @@ pub struct Payload<'a> {
     pub grantee: Option<Grantee>,
     /// The put that stores it, if readers may follow that.
     pub streamed: Option<Box<(Box<dyn Streams>, StreamedPut)>>,
-    declared_bytes: Option<u64>,
+    /// The length of the content, if the client has stated it.
+    pub declared_bytes: Option<u64>,
     received_bytes: u64,
     limit_bytes: u64,
 }

@@ -13,8 +13,9 @@ use hyper::body::Body;
 use hyper::{Method, Uri};
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
-use s3s::S3Error;
+use s3s::{S3Error, S3Result};
 use serde::Serialize;
+use shardwright_api::{Error, Key, LogRequest, Name, Position, Service};
 use time::OffsetDateTime;
 use time::macros::format_description;
 use tokio::time::Instant;
@@ -24,6 +25,7 @@ use super::requests::{ABANDONED, Kind};
 use crate::auth::caller::Caller;
 use crate::head;
 use crate::redact;
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
@@ -74,6 +76,7 @@ impl RequestLog {
             began,
             client,
             target: may_be_logged.then(|| (method.clone(), uri.clone())),
+            object: None,
             kind: Kind::Other,
             caller: Caller::Anonymous,
             status: ABANDONED,
@@ -91,6 +94,8 @@ pub struct Entry<'a> {
     client: IpAddr,
     /// It is `None` for a request that will not be logged whatever its outcome.
     target: Option<(Method, Uri)>,
+    /// The object that it is about, if its path names only a position.
+    object: Option<Box<Key>>,
     kind: Kind,
     caller: Caller,
     status: u16,
@@ -145,6 +150,22 @@ impl Entry<'_> {
         if let Some((_, target)) = &mut self.target {
             target.clone_from(uri);
         }
+    }
+
+    /// Finds the object behind a position, so that bills and audits by bucket have the request.
+    pub async fn identify_object(&mut self, service: &dyn Service, name: Name) -> S3Result<()> {
+        let object = match name {
+            _ if self.log.file.is_none() => None,
+            Name::Position(shown) => match put_at(service, shown).await {
+                // The read will be refused too.
+                Err(Error::Refused(_)) => None,
+                found => found.map_err(from_service)?,
+            },
+            Name::Version { key, .. } => key,
+            _ => None,
+        };
+        self.object = object.map(Box::new);
+        Ok(())
     }
 
     pub fn authenticated(&mut self, caller: &Caller) {
@@ -211,7 +232,10 @@ impl Entry<'_> {
         );
         let time = OffsetDateTime::from(SystemTime::now()).format(format).unwrap_or_default();
         let path = percent_decode_str(uri.path()).decode_utf8_lossy();
-        let (bucket, key) = head::split(without_secrets(&path));
+        let (bucket, key) = match &self.object {
+            Some(object) => (without_secrets(&object.bucket), without_secrets(&object.key)),
+            None => head::split(without_secrets(&path)),
+        };
         let line = Line {
             time,
             id: None,
@@ -241,6 +265,13 @@ impl Drop for Entry<'_> {
             self.warn(uri);
         }
     }
+}
+
+/// The key that was put at a position, as readers of the log count them.
+async fn put_at(service: &dyn Service, shown: Position) -> Result<Option<Key>, Error> {
+    let from = service.stored_position(shown).await?;
+    let line = service.log(LogRequest { from, limit: 1, appends_only: false }).await?.pop();
+    Ok(line.filter(|line| line.position == from).and_then(|line| line.op.key().cloned()))
 }
 
 /// Shortens a client's text, and ends it where a signature or a token would begin.

@@ -6,8 +6,8 @@ use std::collections::BTreeMap;
 use hyper::HeaderMap;
 use md5_many::Md5State;
 use percent_encoding::utf8_percent_encode;
-use s3s::dto::{CompletedMultipartUpload, CompletedPart};
-use s3s::xml::{Deserialize, Deserializer};
+use s3s::dto::ETag;
+use s3s::xml::{DeError, DeResult, Deserializer};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
     Attributes, Condition, Error, Etag, Info, Key, Layout, Name, PartsRequest, Pending, Receipt,
@@ -34,6 +34,36 @@ const ATTEMPTS: usize = 4;
 
 /// The parts that the client wants, by number.
 type Wanted = BTreeMap<u16, CompletedPart>;
+
+/// An entry of the client's list. `s3s` has such a type, which lacks half of the checksums.
+#[derive(Default)]
+struct CompletedPart {
+    part_number: Option<i32>,
+    e_tag: Option<ETag>,
+    checksums: Vec<(Algorithm, String)>,
+}
+
+impl CompletedPart {
+    fn read(reader: &mut Deserializer) -> DeResult<CompletedPart> {
+        let mut part = CompletedPart::default();
+        reader.for_each_element(|reader, name| {
+            let is_named =
+                |it: &Algorithm| name.strip_prefix(b"Checksum") == Some(it.name().as_bytes());
+            let is_repeated = match (name, Algorithm::all().find(is_named)) {
+                (b"PartNumber", _) => part.part_number.replace(reader.content()?).is_some(),
+                (b"ETag", _) => part.e_tag.replace(reader.content()?).is_some(),
+                (_, Some(algorithm)) => {
+                    let is_repeated = part.checksums.iter().any(|(known, _)| *known == algorithm);
+                    part.checksums.push((algorithm, reader.content()?));
+                    is_repeated
+                }
+                _ => return Err(DeError::UnexpectedTagName),
+            };
+            if is_repeated { Err(DeError::DuplicateField) } else { Ok(()) }
+        })?;
+        Ok(part)
+    }
+}
 
 pub async fn complete(
     service: &dyn Service,
@@ -114,10 +144,16 @@ fn parse(document: &[u8]) -> S3Result<Wanted> {
     let malformed = || s3_error!(MalformedXML, "expected a list of parts, with numbers and tags");
     let document = xml::canonical(document)?;
     let mut reader = Deserializer::new(&document);
-    let parsed = CompletedMultipartUpload::deserialize(&mut reader).map_err(|_| malformed())?;
-    reader.expect_eof().map_err(|_| malformed())?;
+    let mut parts = Vec::new();
+    // The schema has let only parts into the root.
+    let read = reader.named_element("CompleteMultipartUpload", |reader| {
+        reader.for_each_element(|reader, _| CompletedPart::read(reader).map(|it| parts.push(it)))
+    });
+    if read.and_then(|()| reader.expect_eof()).is_err() || parts.is_empty() {
+        return Err(malformed());
+    }
     let mut wanted = Wanted::new();
-    for part in parsed.parts.filter(|parts| !parts.is_empty()).ok_or_else(malformed)? {
+    for part in parts {
         let number = part.part_number.filter(|_| part.e_tag.is_some()).ok_or_else(malformed)?;
         let valid = u16::try_from(number).ok().filter(|number| (1..=MAX_PARTS).contains(number));
         let number = valid.ok_or_else(|| s3_error!(InvalidPart, "there is no part {number}"))?;
@@ -170,23 +206,12 @@ fn choose<'a>(wanted: &Wanted, held: &'a BTreeMap<u16, Info>) -> S3Result<Vec<&'
         }
         let sums = stored::checksums(&part.attributes.headers)?;
         let sums: Vec<_> = sums.iter().map(|sum| (sum.algorithm, sum.to_string())).collect();
-        if checksums_of(wanted).any(|claim| !sums.contains(&claim)) {
+        if wanted.checksums.iter().any(|claim| !sums.contains(claim)) {
             return Err(invalid("was not uploaded with that checksum"));
         }
         Ok(part)
     };
     wanted.iter().map(find).collect()
-}
-
-fn checksums_of(part: &CompletedPart) -> impl Iterator<Item = (Algorithm, String)> {
-    let claims = [
-        (Algorithm::CRC32, &part.checksum_crc32),
-        (Algorithm::CRC32C, &part.checksum_crc32c),
-        (Algorithm::CRC64NVME, &part.checksum_crc64nvme),
-        (Algorithm::SHA1, &part.checksum_sha1),
-        (Algorithm::SHA256, &part.checksum_sha256),
-    ];
-    claims.into_iter().filter_map(|(algorithm, text)| Some((algorithm, text.clone()?)))
 }
 
 fn check_size(parts: &[&Info], request: &HeaderMap) -> S3Result<()> {

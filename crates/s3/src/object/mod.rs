@@ -5,6 +5,7 @@ pub mod conditions;
 pub mod deletion;
 pub mod interim;
 pub mod lock;
+mod oversized;
 pub mod provisional;
 pub mod stored;
 
@@ -15,7 +16,7 @@ use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Attributes, Client, Command, Download, Error, Info, Key, Name, Refusal, Service,
+    Attributes, Client, Command, Condition, Download, Error, Info, Key, Name, Refusal, Service,
 };
 
 use self::conditions::Read;
@@ -45,6 +46,10 @@ pub async fn put(
     let has_passed = lock::has_passed(service, lock);
     if has_passed && !payload.is_patient {
         return Err(from_service(Refusal::RetentionPassed.into()));
+    }
+    // A failed condition takes precedence over the quota.
+    if condition == Condition::Always {
+        oversized::check(service, &key.bucket, request, payload).await?;
     }
     provisional::offer(service, &key, &headers, &condition, payload);
     let (upload, verified) = payload.upload(service).await?;

@@ -42,7 +42,7 @@ position  0
 disk      1.5 GB for 1.0 GB live: 1.50x, of which the index is 0.01x (full copies would be 3x)
 index     3.0 MB, with room for 8.0 GB more on server 1: full in 40 days at the recent rate
 upkeep    settling: 2.0 MB to repair (about 4s), 0 B to prune
-scrub     1 yet to finish a round; the others have in the last 20days
+scrub     1 yet to finish a round; the others have in the last 20days 1s
 writes    5.0 MB/s, 2.5 a second, p50 12.3 ms, p99 80.0 ms, 3 failed in 10 s
 reads     none
 ";
