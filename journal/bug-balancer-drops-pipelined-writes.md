@@ -1,5 +1,7 @@
 # A balancer drops an encoder's pipelined writes when it hangs up
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): the printed files refuse a token's write. What follows is from before that.
+
 This is mended for ffmpeg through both, and for any client of HAProxy. Other clients that pipeline through nginx need [a front](front.md).
 
 **How it shows.** An encoder sends several writes on one connection to HAProxy or nginx and closes it, as ffmpeg does with `-http_persistent` at the end of a stream. Only the first one or two reach a server. None of the others was acknowledged, but an encoder does not look.

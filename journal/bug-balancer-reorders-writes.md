@@ -1,5 +1,7 @@
 # A balancer reorders the writes of a key that is no playlist
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): the printed files refuse a token's write. What follows is from before that.
+
 **Found by** a model that tested clients and connectors.
 
 **How it showed.** Through nginx, ffmpeg's `-update 1` left an older picture, and a fast conversion with `-http_persistent` left segments that it had deleted.

@@ -1,5 +1,7 @@
 # Through a front, a persistent ffmpeg's delete passes its put
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): `-http_persistent` is refused, and so is any client's pipelined write that another may have passed. The test is now `a_put_that_a_full_spool_has_left_unread_does_not_undo_its_delete`. What follows is from before that.
+
 **Found by** a model that tested live video.
 
 **How it showed.** With `-http_persistent`, `delete_segments`, a spool of 32 MiB and an outage of 45 s, 25 deleted segments stayed with ffmpeg 5, and 1 or 2 with ffmpeg 9.

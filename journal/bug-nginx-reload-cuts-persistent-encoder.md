@@ -1,5 +1,7 @@
 # A reload of nginx cuts a persistent encoder off
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): nginx refuses a token's write, and fronts and servers refuse `-http_persistent`. What follows is from before that.
+
 **Found by** a model that tested clients and connectors.
 
 **How it showed.** After one SIGHUP, ffmpeg's DASH muxer exited with 1. Its HLS muxer connects again.

@@ -1,5 +1,7 @@
 # A second run of a `souphttpclientsink` with one token can get 412
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): fronts and servers refuse this sink, and name `curlhttpsink`. What follows is from before that.
+
 **Found by** the model that [kept two sinks from mixing their streams](bug-soup-sinks-splice.md), as the cost of that fix.
 
 **How it shows.** A pipeline is run again with its token, key and address. If one of its pieces begins where an earlier run stopped, that gets 412. After 16 runs that stopped at different sizes, every piece but the first does.

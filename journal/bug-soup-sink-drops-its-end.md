@@ -1,5 +1,7 @@
 # GStreamer's `souphttpclientsink` drops its last buffer
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): fronts and servers refuse this sink, and name `curlhttpsink`. What follows is from before that.
+
 **Found by** a model that tested clients and connectors. It is the sink's bug, and not ours.
 
 **How it showed.** A stream that went through a front lacked its last buffer, and the pipeline exited with 0.

@@ -1,5 +1,7 @@
 # GStreamer's `souphttpclientsink` dropped its stream when a server froze
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): fronts and servers refuse this sink, and name `curlhttpsink`. What follows is from before that.
+
 **How it showed.** With one server of three frozen for 1.9 s, 12 of 12 streams through the front were cut short. The sink reports no error, and its pipeline exits with 0.
 
 **Cause.** Version 1.22 gives up on a request once it has heard nothing for a second, and then sends nothing more. It does the same to a stand-in server. With [quorums that share two voters](quorums.md), that freeze holds every write for 1.1 s or more.

@@ -1,5 +1,7 @@
 # Two `souphttpclientsink`s on one key spliced their streams
 
+**Ended by** [one path for encoders](one-path-for-encoders.md): fronts and servers refuse this sink, and name `curlhttpsink`. What follows is from before that.
+
 **How it showed.** With buffers of one size, the key held the first buffer of one sink and the rest of the other.
 
 **Cause.** Only a piece's offset was checked. Version 1.22 opens a new connection for each piece, and returns no cookie, so nothing names its stream.

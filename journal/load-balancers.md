@@ -1,5 +1,7 @@
 # Load balancers, and routing by key
 
+**The printed files no longer carry encoders' writes:** see [one path for encoders](one-path-for-encoders.md). What this says of reads still holds. What follows is from before that.
+
 **What holds now.** `cluster balancer` prints a configuration for HAProxy or nginx that hashes by path, bounds each server's load, and sends a failed
 request again only if it is a read or an encoder's write. Our client can route by key too. A server takes a client's address from the
 PROXY protocol or `X-Forwarded-For`, from configured proxies only. [The guide](../docs/load-balancers.md) says what users get.

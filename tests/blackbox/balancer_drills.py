@@ -1,4 +1,4 @@
-"""Drills of an encoder's writes through the printed configurations of both balancers. It sends each write once."""
+"""Drills of the printed configurations of both balancers, beside a front. An encoder sends each write once."""
 
 import contextlib
 import subprocess
@@ -6,18 +6,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import features
+from client import Client
 from drill import plan, wait_for
 from recorder import succeeded
 
-FRONT = "127.0.0.1:8080"
+FRONT, BALANCER = "127.0.0.1:8080", "127.0.0.1:8081"
 KEYS = 24
 PATIENCE_S = 70
-"""A balancer waits 20 s for a server before it tries another."""
 
 
 @contextlib.contextmanager
 def _balancer(drill, program):
-    text = drill.ask("cluster", "balancer", program, "--listen", FRONT).stdout
+    text = drill.ask("cluster", "balancer", program, "--listen", BALANCER).stdout
     home = drill.cluster.directory
     config = home / f"{program}.conf"
     if program == "nginx":
@@ -29,7 +29,7 @@ def _balancer(drill, program):
     config.write_text(text)
     with subprocess.Popen(command) as process:
         try:
-            drill.felt("balancers that served", wait_for(lambda: drill.target.healthy(FRONT), 15))
+            drill.felt("balancers that served", wait_for(lambda: drill.target.healthy(BALANCER), 15))
             yield
         finally:
             process.terminate()
@@ -39,6 +39,7 @@ def _write_through(drill, program):
     reader, rights = drill.reader("granted"), []
     with reader.open() as recorder:
         reader.insist(features.grant, recorder, "token", rights)
+        bucket = recorder.bucket
     token = rights[-1]
 
     def encode(phase, name, deletes=False):
@@ -47,11 +48,22 @@ def _write_through(drill, program):
             key = f"{token.prefix}{name}"
             return recorder.delete(FRONT, key) if deletes else recorder.put(FRONT, key, 50_000)
 
+    def ask_balancer(method, key, body=b""):
+        client = Client("", "", PATIENCE_S)
+        client.keys = token.credential
+        return client.request(BALANCER, method, f"/{bucket}/{key}", body=body)
+
+    drill.cluster.spawn("front", "front", "--listen", FRONT, "--cluster", drill.cluster.directory)
+    drill.felt("fronts that served", wait_for(lambda: drill.target.healthy(FRONT), 15))
     with _balancer(drill, program), ThreadPoolExecutor(KEYS) as pool:
+        for method in ("PUT", "POST", "DELETE"):
+            answer = ask_balancer(method, f"{token.prefix}refused", b"x")
+            drill.saw("a token's writes at a balancer", method, (answer.status, b"shardwright front" in answer.body), (403, True))
+        drill.saw("a token's reads at a balancer", "of a refused write", ask_balancer("GET", f"{token.prefix}refused").status, 404)
         paused = drill.others([drill.await_leader()])[:1]
         drill.do("pause", paused)
         firsts = list(pool.map(lambda n: encode("balanced", n, deletes=n % 2), range(KEYS)))
-        drill.felt("writes sent twice", sum(succeeded(w) and w["end"] - w["begin"] > 10**9 for w in firsts))
+        drill.felt("writes sent twice", sum(succeeded(w) and w["end"] - w["begin"] > 5 * 10**8 for w in firsts))
         reader = drill.reader("balanced", drill.others(paused))
         with reader.open() as recorder:
             for first in firsts:
@@ -63,12 +75,12 @@ def _write_through(drill, program):
         time.sleep(0.2)
         drill.do("kill", paused)
         for segment in segments:
-            segment.result()
+            drill.saw("a token's reads at a balancer", "of a segment", ask_balancer("GET", segment.result()["key"]).status, 200)
 
 
 @plan(nodes=3)
 def write_through_haproxy(drill):
-    """A server sleeps on a token's writes, which HAProxy repeats elsewhere. The keys are written again, and it wakes. Then it dies."""
+    """HAProxy refuses a token's writes. A server sleeps on them, and a front repeats them elsewhere. The keys are written again, and it wakes. Then it dies."""
     _write_through(drill, "haproxy")
 
 

@@ -1,14 +1,13 @@
 //! A bucket's configuration (CORS, anonymous reads and expiry), and writes by video encoders.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use futures::{StreamExt, stream};
 use shardwright_client::{LogLine, LogOp, LogQuery};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
 
-use crate::harness::front::{ffmpegs_put, send_to};
-use crate::harness::{BUCKET, Cluster, MIB, PATIENCE, eventually, fails, shardwright, succeeds};
+use crate::harness::front::send_to;
+use crate::harness::{BUCKET, Cluster, eventually, fails, shardwright, succeeds};
 
 async fn run(cluster: &Cluster, arguments: &str) -> String {
     succeeds(shardwright(arguments).arg("--cluster").arg(cluster.site.dir())).await
@@ -216,38 +215,14 @@ async fn an_encoders_pipelined_writes_are_all_made_in_order_though_it_has_hung_u
     let mut cluster = Cluster::new(3).await;
     let token = run(&cluster, "token create --bucket test --prefix live/").await;
     let put = |name: &str, version: usize| whole_put(&token, name, &"x".repeat(version));
-    let playlists: String = (1..VERSIONS).map(|version| put("index.m3u8", version)).collect();
+    let playlists: String = (1..=VERSIONS).map(|version| put("index.m3u8", version)).collect();
     let segments: String = (1..=VERSIONS).map(|n| put(&format!("{n}.ts"), n)).collect();
     cluster.pause(&[0]);
-    for requests in [segments, playlists, put("index.m3u8", VERSIONS)] {
+    for requests in [segments, playlists] {
         drop(send(&cluster, 0, &requests).await);
     }
     cluster.resume(&[0]);
     assert_playlists_are_in_order(&logged_puts(&cluster, 2 * VERSIONS).await);
-}
-
-/// The paused server stands for a slow link: the encoder closes with bytes that it has yet to send.
-#[tokio::test]
-async fn an_encoders_last_write_is_made_though_it_reads_no_answer() {
-    let mut cluster = Cluster::new(3).await;
-    let token = run(&cluster, "token create --bucket test --prefix live/").await;
-    let put = |name, bytes| ffmpegs_put(token.trim(), name, &vec![b'x'; bytes]);
-    let first = [put("1.ts", 1), put("index.m3u8", 1)].concat();
-    let mut stream = send_to(cluster.endpoint(0), &first).await;
-    logged_puts(&cluster, 2).await;
-    cluster.pause(&[0]);
-    let sent = timeout(PATIENCE, stream.write_all(&put("2.ts", MIB))).await;
-    sent.expect("the kernel takes the segment").unwrap();
-    drop(stream);
-    cluster.resume(&[0]);
-
-    // A playlist waits for the segments that came before it.
-    drop(send_to(cluster.endpoint(0), &put("last.m3u8", 1)).await);
-    let client = cluster.client();
-    let read = async |name| client.get(BUCKET, &format!("live/{name}")).await;
-    eventually("the playlist", async || read("last.m3u8").await?.context("absent")).await;
-    let segment = eventually("a read", async || Ok(read("2.ts").await?)).await;
-    assert_eq!(segment.expect("the last segment is lost").bytes.len(), MIB);
 }
 
 /// A playlist of N bytes is the Nth version, and names the segments up to `N.ts`.

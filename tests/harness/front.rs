@@ -59,7 +59,7 @@ impl Front {
     }
 }
 
-/// A whole write under `live/`, as ffmpeg sends it with `-http_persistent`.
+/// A whole write under `live/`, in chunks as ffmpeg sends it. Others may follow it on its connection.
 pub fn ffmpegs_put(token: &str, name: &str, value: &[u8]) -> Vec<u8> {
     let head = format!(
         "PUT /{BUCKET}/live/{name} HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\

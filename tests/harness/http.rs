@@ -71,6 +71,14 @@ impl Request {
         self.sign(key, settings, SignableBody::UnsignedPayload)
     }
 
+    /// Signs even the headers that SDKs usually leave out.
+    pub fn signed_with_all_headers(self, key: &Config) -> Request {
+        let mut settings = SigningSettings::default();
+        settings.payload_checksum_kind = PayloadChecksumKind::XAmzSha256;
+        settings.excluded_headers = None;
+        self.sign(key, settings, SignableBody::UnsignedPayload)
+    }
+
     /// Signs the hash of a body without declaring it, as generic signers do.
     pub fn signed_with_body(self, key: &Config, body: &[u8]) -> Request {
         self.sign(key, SigningSettings::default(), SignableBody::Bytes(body))

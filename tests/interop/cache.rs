@@ -11,11 +11,27 @@ use tokio::time::{sleep, timeout};
 use crate::aws::require;
 use crate::harness::front::send_to;
 use crate::harness::streams::Viewer;
-use crate::harness::{Cluster, PATIENCE, Process, Request, eventually, shardwright, succeeds};
+use crate::harness::{
+    Cluster, PATIENCE, Process, Request, Site, eventually, shardwright, succeeds,
+};
+
+/// It also serves the site's directory `page`. Returns it with its address.
+pub async fn start_example_cache(site: &Site, port: u16, origin: &str) -> (Process, String) {
+    require("nginx", "nginx", &["-v"]);
+    let config =
+        include_str!("../../examples/browser/cache.conf").replace("CACHE_PORT", &port.to_string());
+    let config = config.replace("127.0.0.1:BALANCER_PORT", origin);
+    fs::write(site.path("cache.conf"), config).unwrap();
+    let mut nginx = Command::new("nginx");
+    nginx.args(["-e", "stderr", "-c", "cache.conf", "-p"]).arg(site.dir());
+    let nginx = Process::logged(&mut nginx, &site.path("nginx.log"));
+    let cache = format!("127.0.0.1:{port}");
+    eventually("the cache", async || Ok(TcpStream::connect(&cache).await?)).await;
+    (nginx, cache)
+}
 
 #[tokio::test]
 async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name() {
-    require("nginx", "nginx", &["-v"]);
     let cluster = Cluster::new(3).await;
     let (client, key, origin) = (cluster.client(), cluster.credentials(), cluster.endpoint(0));
     client.create_bucket("video").await.unwrap();
@@ -28,15 +44,8 @@ async fn the_example_cache_keeps_nothing_private_and_nothing_under_another_name(
         assert_eq!(put.send().await.0, 200);
     }
 
-    let port = cluster.site.more_ports(6, 1).to_string();
-    let config = include_str!("../../examples/browser/cache.conf").replace("CACHE_PORT", &port);
-    let config = config.replace("127.0.0.1:BALANCER_PORT", origin);
-    fs::write(cluster.site.path("cache.conf"), config).unwrap();
-    let mut nginx = Command::new("nginx");
-    nginx.args(["-e", "stderr", "-c", "cache.conf", "-p"]).arg(cluster.site.dir());
-    let _nginx = Process::logged(&mut nginx, &cluster.site.path("nginx.log"));
-    let cache = format!("127.0.0.1:{port}");
-    eventually("the cache", async || Ok(TcpStream::connect(&cache).await?)).await;
+    let port = cluster.site.more_ports(6, 1);
+    let (_nginx, cache) = start_example_cache(&cluster.site, port, origin).await;
 
     let get = async |name: &str| Request::get(&format!("http://{cache}/video/{name}")).send().await;
     for name in ["live/a/../b", "live/b?viewer=1"] {

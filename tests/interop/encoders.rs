@@ -91,35 +91,27 @@ async fn ffmpegs_dash_muxer_publishes_with_a_token_in_its_url() {
 #[tokio::test]
 async fn ffmpegs_hls_muxer_loses_nothing_to_a_paused_server_and_its_last_playlist_stays() {
     let mut studio = Studio::new().await;
-    for persistent in ["0", "1"] {
-        let url = format!("http://{}/{BUCKET}/live/{persistent}", studio.cluster.endpoint(1));
-        let mut command = ffmpeg("-i");
-        command.arg(&studio.film).args("-c copy -f hls -hls_time 1 -method PUT".split(' '));
-        command.args(["-headers", &format!("Authorization: Bearer {}\r\n", studio.token)]);
-        command.args([
-            "-hls_segment_filename",
-            &format!("{url}/%d.ts"),
-            "-http_persistent",
-            persistent,
-        ]);
-        studio.cluster.pause(&[1]);
-        succeeds(command.arg(format!("{url}/index.m3u8"))).await;
-        studio.cluster.resume(&[1]);
+    let url = format!("http://{}/{BUCKET}/live", studio.cluster.endpoint(1));
+    let mut command = ffmpeg("-i");
+    command.arg(&studio.film).args("-c copy -f hls -hls_time 1 -method PUT".split(' '));
+    command.args(["-headers", &format!("Authorization: Bearer {}\r\n", studio.token)]);
+    command.args(["-hls_segment_filename", &format!("{url}/%d.ts")]);
+    studio.cluster.pause(&[1]);
+    succeeds(command.arg(format!("{url}/index.m3u8"))).await;
+    studio.cluster.resume(&[1]);
 
-        let client = studio.cluster.client();
-        let keys = eventually("a playlist for each segment", async || {
-            let lines = client.read_log(LogQuery::from(1)).await?.into_iter();
-            let prefix = format!("live/{persistent}/");
-            let keys = lines.filter_map(|line| Some(line.key?.strip_prefix(&prefix)?.to_owned()));
-            let keys: Vec<_> = keys.collect();
-            ensure!(keys.len() == 2 * SEGMENTS, "{keys:?}");
-            Ok(keys)
-        })
-        .await;
-        assert_eq!(keys.last().unwrap(), "index.m3u8", "{keys:?}");
-        let playlist = studio.stored(&format!("{persistent}/index.m3u8")).await.1;
-        assert!(playlist.ends_with(b"#EXT-X-ENDLIST\n"), "{}", String::from_utf8_lossy(&playlist));
-    }
+    let client = studio.cluster.client();
+    let keys = eventually("a playlist for each segment", async || {
+        let lines = client.read_log(LogQuery::from(1)).await?.into_iter();
+        let keys = lines.filter_map(|line| Some(line.key?.strip_prefix("live/")?.to_owned()));
+        let keys: Vec<_> = keys.collect();
+        ensure!(keys.len() == 2 * SEGMENTS, "{keys:?}");
+        Ok(keys)
+    })
+    .await;
+    assert_eq!(keys.last().unwrap(), "index.m3u8", "{keys:?}");
+    let playlist = studio.stored("index.m3u8").await.1;
+    assert!(playlist.ends_with(b"#EXT-X-ENDLIST\n"), "{}", String::from_utf8_lossy(&playlist));
 }
 
 #[tokio::test]

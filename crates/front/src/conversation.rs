@@ -11,13 +11,13 @@ use std::time::Duration;
 
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
-use shardwright_s3::proxying::{Arrivals, CloseSignal, Host, Latest, Link, Silence, may_drop_body};
+use shardwright_s3::proxying::{
+    Arrivals, CloseSignal, HOP_HEADER_COPIES, Host, Latest, Link, RefusedEncoder,
+};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::unconstrained;
-use tokio::time::timeout;
 
-use crate::challenged::Challenged;
 use crate::credentials;
 use crate::gateway::{Awaited, Gateway, ready};
 use crate::http1::{self, Framing, Head, Input};
@@ -35,9 +35,6 @@ const WRITE_BYTES: usize = 4 << 10;
 const MAX_DISCARDED_BYTES: usize = 32 << 20;
 /// After a stop, an encoder that keeps its connection busy may begin further writes for this long.
 const STOP_GRACE: Duration = Duration::from_secs(5);
-/// GStreamer's `souphttpclientsink` silently drops the rest of its stream once it has heard nothing for
-/// a second. So it gets an interim answer this often.
-const REASSURANCE_PERIOD: Duration = Duration::from_millis(200);
 
 pub struct Conversations(pub Arc<Gateway>);
 
@@ -46,22 +43,12 @@ impl Host for Conversations {
         &self.0.order.arrivals
     }
 
-    fn trusts(&self, peer: std::net::IpAddr) -> bool {
-        self.0.is_balancers && peer.is_loopback()
-    }
-
-    fn gets_requests_with_connections(&self) -> bool {
-        self.0.is_balancers
-    }
-
     fn is_holding_back(&self) -> bool {
         self.0.spool.holds_back_proven()
     }
 
     fn begin_closing(&self) {
-        if !self.0.is_balancers {
-            self.0.stopped_at.get_or_init(tokio::time::Instant::now);
-        }
+        self.0.stopped_at.get_or_init(tokio::time::Instant::now);
     }
 
     async fn converse<S>(
@@ -75,12 +62,7 @@ impl Host for Conversations {
     {
         let (input, mut output) = tokio::io::split(stream);
         let (owe, owed) = mpsc::channel(MAX_UNANSWERED);
-        let conversation = Conversation {
-            gateway: &self.0,
-            link,
-            silence: Silence::default(),
-            unanswered: AtomicUsize::new(0),
-        };
+        let conversation = Conversation { gateway: &self.0, link, unanswered: AtomicUsize::new(0) };
         let read = async {
             conversation.read(Input::new(input), owe, close).await?;
             std::future::pending().await
@@ -97,7 +79,6 @@ impl Host for Conversations {
 struct Conversation<'a> {
     gateway: &'a Arc<Gateway>,
     link: Link<'a>,
-    silence: Silence,
     unanswered: AtomicUsize,
 }
 
@@ -109,7 +90,7 @@ struct Owed {
     is_spooled: bool,
     is_last: bool,
     awaits_continue: bool,
-    is_impatient: bool,
+    refused: Option<RefusedEncoder>,
     /// The body, which is of no more use once the answer has been sent.
     tape: Tape,
     /// It is dropped then.
@@ -125,30 +106,29 @@ impl Conversation<'_> {
         close: &mut CloseSignal,
     ) -> io::Result<()> {
         let mut predecessors = Predecessors::default();
-        let mut challenged: Option<Challenged> = None;
         while self.await_request(&mut input, close).await {
-            let mut head = match self.gateway.patiently(input.head()).await {
+            let head = match self.gateway.patiently(input.head()).await {
                 Ok(head) => head,
                 Err(error) => {
                     if error.kind() == ErrorKind::InvalidData {
                         self.unanswered.fetch_add(1, Ordering::Relaxed);
-                        let _ = owe.send(refusal(&error)).await;
+                        let _ = owe.send(last_answer(invalid(&error.to_string()), None)).await;
                     }
                     break;
                 }
             };
-            if let Some(challenged) = challenged.take() {
-                challenged.restore(&mut head.parts, &mut input);
+            if let Some(encoder) = RefusedEncoder::of(&head.parts, input.has_bytes()) {
+                let reply = self.gateway.refuse(&head.parts, invalid(encoder.message()));
+                self.unanswered.fetch_add(1, Ordering::Relaxed);
+                let _ = owe.send(last_answer(reply, Some(encoder))).await;
+                break;
             }
-            challenged = Challenged::keep(&head, &mut input, self.gateway).await;
             let head_bytes = head.bytes;
             let (mut recorder, owed, mut sent) = self.begin(head, &mut predecessors).await;
             let (is_spooled, is_last, is_read) =
                 (owed.is_spooled, owed.is_last, owed.method.is_safe());
             // Yielding here would let a later connection's write be taken before this one's next.
-            if self.silence.is_kept() {
-                self.unanswered.fetch_sub(1, Ordering::Relaxed);
-            } else if unconstrained(owe.send(owed)).await.is_err() {
+            if unconstrained(owe.send(owed)).await.is_err() {
                 break;
             }
             let tape = recorder.tape().clone();
@@ -177,10 +157,6 @@ impl Conversation<'_> {
             if is_last {
                 break;
             }
-        }
-        // A stopping HAProxy waits for its connections. In a container, this front would end with it.
-        if self.gateway.is_balancers {
-            predecessors.settled().await;
         }
         Ok(())
     }
@@ -213,22 +189,20 @@ impl Conversation<'_> {
         Head { mut parts, version, mut is_last, mut awaits_continue, .. }: Head,
         predecessors: &mut Predecessors,
     ) -> (Recorder, Owed, oneshot::Receiver<()>) {
-        let Conversation { gateway, link, silence, unanswered } = self;
+        let Conversation { gateway, link, unanswered } = self;
         let write = gateway.write_in(&parts);
         let is_spooled = write.is_some();
         let turn = link.note_request(write.as_ref());
-        let is_pipelined = unanswered.fetch_add(1, Ordering::Relaxed) > 0;
-        silence.note_request(&parts.headers, is_spooled, is_pipelined);
+        let follows_unanswered = unanswered.fetch_add(1, Ordering::Relaxed) > 0;
         let method = parts.method.clone();
-        let is_impatient =
-            is_spooled && version == Version::HTTP_11 && may_drop_body(&parts.headers);
         self.prepare(&mut parts);
         let (recorder, reply) = if let Some(write) = write {
             // It may be a stranger's, so it must not hold its key's place while it waits.
             if !credentials::is_checkable(&parts) {
                 predecessors.settled().await;
             }
-            gateway.spool(parts, write, turn, predecessors)
+            let admitted = link.admit(&write, turn, follows_unanswered);
+            gateway.spool(parts, write, turn, admitted, predecessors)
         } else if let Some(reply) = gateway.own_answer(&parts) {
             // Whether the client sends its body all the same cannot be known.
             is_last |= std::mem::take(&mut awaits_continue);
@@ -246,7 +220,7 @@ impl Conversation<'_> {
             is_spooled,
             is_last,
             awaits_continue,
-            is_impatient,
+            refused: None,
             tape,
             _sent,
         };
@@ -255,19 +229,15 @@ impl Conversation<'_> {
 
     /// Makes a head fit to be passed on. A signature covers the rest, so that stays as it is.
     fn prepare(&self, head: &mut Parts) {
+        for (name, copy) in HOP_HEADER_COPIES {
+            if credentials::signs_header(head, name) && !head.headers.contains_key(copy) {
+                let values = Vec::from_iter(head.headers.get_all(name).iter().cloned());
+                values.into_iter().for_each(|value| _ = head.headers.append(copy, value));
+            }
+        }
         http1::remove_hop_headers(&mut head.headers);
         let address = self.link.client_address().to_canonical().to_string();
         head.headers.append("x-forwarded-for", address.try_into().expect("an address is ASCII"));
-    }
-
-    async fn send_interim(
-        &self,
-        output: &mut (impl AsyncWrite + Unpin),
-        status: &str,
-    ) -> io::Result<()> {
-        self.link.set_latest(Latest::Unanswered);
-        output.write_all(format!("HTTP/1.1 {status}\r\n\r\n").as_bytes()).await?;
-        output.flush().await
     }
 
     async fn answer(
@@ -275,32 +245,27 @@ impl Conversation<'_> {
         output: &mut (impl AsyncWrite + Unpin),
         mut all_owed: mpsc::Receiver<Owed>,
     ) -> io::Result<()> {
-        let Conversation { gateway, link, silence, unanswered } = self;
-        while let Some(mut owed) = all_owed.recv().await {
+        let Conversation { gateway, link, unanswered } = self;
+        while let Some(owed) = all_owed.recv().await {
             if owed.awaits_continue {
-                self.send_interim(output, "100 Continue").await?;
+                link.set_latest(Latest::Unanswered);
+                output.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
+                output.flush().await?;
             }
-            let period = if owed.is_impatient { REASSURANCE_PERIOD } else { Duration::MAX };
-            let reply = loop {
-                match timeout(period, &mut owed.reply).await {
-                    Ok(reply) => break reply,
-                    Err(_) => self.send_interim(output, "102 Processing").await?,
-                }
-            };
+            let reply = owed.reply.await;
             let is_followed = unanswered.fetch_sub(1, Ordering::Relaxed) > 1;
-            if silence.is_kept() {
-                continue;
-            }
             let framing = Framing::of(&reply, &owed.method, owed.version);
-            link.set_latest(match (owed.is_spooled, framing) {
+            let latest = match (owed.is_spooled, framing) {
                 (true, _) if is_followed => Latest::Followed,
                 (true, _) => Latest::Answered,
                 (false, Framing::Unframed) => Latest::Unframed,
                 (false, _) => Latest::Ordinary,
-            });
+            };
+            link.set_latest(owed.refused.map_or(latest, RefusedEncoder::latest));
             // An encoder would not see that it should close, and may have sent its next write.
             let is_last = owed.is_last || !owed.is_spooled && gateway.stopped_at.get().is_some();
-            http1::send(output, reply, framing, is_last).await?;
+            http1::send(output, reply, framing, is_last, owed.refused.map(RefusedEncoder::reason))
+                .await?;
             owed.tape.settle();
             if is_last {
                 break;
@@ -333,16 +298,20 @@ async fn record(
     Err(ErrorKind::FileTooLarge.into())
 }
 
-/// The answer to a head that cannot be parsed.
-fn refusal(error: &io::Error) -> Owed {
+fn invalid(why: &str) -> Reply {
+    Reply::error(StatusCode::BAD_REQUEST, "InvalidRequest", why)
+}
+
+/// An answer after which the connection ends, with the request's body unread.
+fn last_answer(reply: Reply, refused: Option<RefusedEncoder>) -> Owed {
     Owed {
-        reply: ready(Reply::error(StatusCode::BAD_REQUEST, "InvalidRequest", &error.to_string())),
+        reply: ready(reply),
         method: Method::GET,
         version: Version::HTTP_11,
         is_spooled: false,
         is_last: true,
         awaits_continue: false,
-        is_impatient: false,
+        refused,
         tape: Recorder::new(None).tape().clone(),
         _sent: oneshot::channel().0,
     }

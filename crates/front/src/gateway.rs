@@ -12,13 +12,13 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
-use shardwright_s3::proxying::{self, ObjectWrite, StreamStops, Turn, is_playlist};
+use shardwright_s3::proxying::{self, CROSSED, ObjectWrite, Turn, is_playlist};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::credentials;
 use crate::delivery::{Delivery, Pieces, Repeat};
 use crate::download;
-use crate::order::{Order, Place, Predecessors};
+use crate::order::{Order, Predecessors};
 use crate::reply::Reply;
 use crate::servers::Servers;
 use crate::spool::Spool;
@@ -40,15 +40,12 @@ pub type Awaited = BoxFuture<'static, Reply<Pieces>>;
 pub struct Gateway {
     domains: Vec<String>,
     pub order: Arc<Order>,
-    /// See [`crate::Options::is_balancers`].
-    pub is_balancers: bool,
     /// Whether it has been told to stop. Its port closes a little later.
     pub is_leaving: AtomicBool,
     pub stopped_at: OnceLock<Instant>,
     servers: Arc<Servers>,
     pub spool: Arc<Spool>,
     writer: Writer,
-    stops: StreamStops,
     stored_writes: AtomicU64,
     failed_writes: AtomicU64,
     /// When the present second began, and its warnings.
@@ -65,16 +62,13 @@ impl Gateway {
         domains: Vec<String>,
         servers: Arc<Servers>,
         spool_bytes: usize,
-        is_balancers: bool,
     ) -> Self {
         Gateway {
-            is_balancers,
             domains,
             order: Arc::default(),
             is_leaving: AtomicBool::new(false),
             stopped_at: OnceLock::new(),
             writer: Writer::new(name, servers.clone()),
-            stops: StreamStops::default(),
             servers,
             spool: Spool::new(spool_bytes),
             stored_writes: AtomicU64::new(0),
@@ -83,11 +77,15 @@ impl Gateway {
         }
     }
 
-    /// The write that a request is, if it is to be spooled. A balancer's front repeats only what that would.
+    /// The write that a request is, if it is to be spooled.
     pub fn write_in(&self, head: &Parts) -> Option<ObjectWrite> {
-        let is_part = head.uri.query().is_some_and(|query| query.contains("uploadId"));
-        let may_repeat = !self.is_balancers || credentials::has_token(head) && !is_part;
-        ObjectWrite::of(head, &self.domains).filter(|_| may_repeat)
+        ObjectWrite::of(head, &self.domains)
+    }
+
+    /// Counts and logs a write that is refused here.
+    pub fn refuse(&self, head: &Parts, reply: Reply) -> Reply {
+        self.count(head.uri.path(), &reply);
+        reply
     }
 
     /// The answer to a request that no server is asked about.
@@ -121,10 +119,8 @@ impl Gateway {
             "stored_writes": self.stored_writes.load(Ordering::Relaxed),
             "failed_writes": self.failed_writes.load(Ordering::Relaxed),
         });
-        // Balancers go by this status. An outage or a full spool is no reason to pass the front by.
-        let is_useless = self.is_leaving.load(Ordering::Relaxed)
-            || self.is_balancers && self.servers.are_unverifiable();
-        let status = if is_useless { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
+        let is_leaving = self.is_leaving.load(Ordering::Relaxed);
+        let status = if is_leaving { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
         Reply::new(status, "application/json", format!("{report}\n"))
     }
 
@@ -134,6 +130,7 @@ impl Gateway {
         head: Parts,
         write: ObjectWrite,
         turn: Turn,
+        admitted: impl Future<Output = bool> + Send + 'static,
         predecessors: &mut Predecessors,
     ) -> (Recorder, Awaited) {
         let recorder = Recorder::new(Some(self.spool.room(is_playlist(&write.path))));
@@ -141,19 +138,22 @@ impl Gateway {
         let is_checkable = credentials::is_checkable(&head);
         let place = self.order.enter(write, is_checkable, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
-        let mut request = http::Request::from_parts(head, ());
-        let piece = self.stops.begin(&mut request);
-        let (head, ()) = request.into_parts();
         let gateway = self.clone();
         let stored = tokio::spawn(async move {
+            let write = async {
+                match admitted.await {
+                    true => gateway.writer.write(&head, &tape, &place).await,
+                    false => {
+                        place.await_connection().await;
+                        Reply::error(StatusCode::CONFLICT, "OperationAborted", CROSSED)
+                    }
+                }
+            };
             let reply = tokio::select! {
-                reply = gateway.writer.write(&head, &tape, &place) => reply,
+                reply = write => reply,
                 () = tape.cut() => Reply::cut_short(),
             };
-            if let Some(piece) = piece {
-                gateway.stops.end(piece, reply.status, &reply.headers);
-            }
-            gateway.count(&place, &reply);
+            gateway.count(place.path(), &reply);
             reply.map(download::whole)
         });
         let panicked = |_| Reply::unavailable("the front has failed").map(download::whole);
@@ -182,7 +182,7 @@ impl Gateway {
     }
 
     /// An encoder reads no answer, so this is the only trace of a write that has failed.
-    fn count(&self, place: &Place, reply: &Reply) {
+    fn count(&self, path: &str, reply: &Reply) {
         if reply.status.is_success() {
             self.stored_writes.fetch_add(1, Ordering::Relaxed);
         } else if reply.status != StatusCode::PRECONDITION_FAILED {
@@ -195,7 +195,7 @@ impl Gateway {
             if warnings.1 <= WARNINGS_PER_S {
                 tracing::warn!(
                     event = "upload_failed",
-                    path = proxying::without_secrets(place.path()),
+                    path = proxying::without_secrets(path),
                     status = reply.status.as_u16(),
                     error = reply.field("Code"),
                     reason = reply.field("Message"),

@@ -12,7 +12,6 @@
 //! The front checks no credential: each request keeps its own, and the servers judge it. Until they
 //! have, a write gets little memory (`credentials`).
 
-mod challenged;
 mod conversation;
 mod credentials;
 mod delivery;
@@ -23,7 +22,6 @@ mod ids;
 mod mpd;
 mod order;
 mod reply;
-mod ring;
 mod servers;
 mod spool;
 mod tape;
@@ -45,18 +43,14 @@ pub use crate::spool::MIN_SPOOL_BYTES;
 
 /// At a stop, a connection stays open for another request until it has been silent for this long.
 const LAST_REQUEST_WAIT: Duration = Duration::from_millis(500);
-/// The same for a balancer's connections.
-const BALANCERS_WAIT: Duration = Duration::from_hours(24);
-/// Before a stop, it fails its health checks for this long, so that no balancer finds its port closed.
+/// Before a stop, it fails its health checks for this long, so that whoever polls them is warned.
 const STOP_NOTICE: Duration = Duration::from_millis(500);
-const VERIFICATION_POLL: Duration = Duration::from_millis(10);
 
 /// The settings of a front.
 pub struct Options {
     /// What tells this front from those on other machines. It is one word, and outlasts a restart.
     pub name: String,
     /// The servers' addresses, as the operator lists them. It is asked again every second.
-    /// Each may end with `#` and the server's `id` in HAProxy's file.
     pub listing: Addresses,
     /// How to reach the servers. Its key is used only to ask for their status, and may be empty.
     pub config: Config,
@@ -68,20 +62,6 @@ pub struct Options {
     pub connections: usize,
     /// If given, only HTTPS is served.
     pub https: Option<Arc<Https>>,
-    /// Whether its connections come from a balancer on this machine that has started it. That names their
-    /// clients, and ends them itself: a stop may be a reload, which no encoder must notice.
-    pub is_balancers: bool,
-}
-
-/// Waits until a server has been verified, if they use HTTPS. A balancer may accept certificates that a front
-/// does not, such as those that lack the servers' addresses, and must then carry the writes itself.
-pub async fn until_verified(options: &Options) -> io::Result<()> {
-    let servers = Servers::new(options.config.clone());
-    servers.set(&(options.listing)()?, &[]).map_err(io::Error::other)?;
-    while !servers.has_verified_one() {
-        tokio::time::sleep(VERIFICATION_POLL).await;
-    }
-    Ok(())
 }
 
 /// Serves until `stop`. It then closes the port, and returns once every write that it has taken has
@@ -91,19 +71,17 @@ pub async fn serve(
     options: Options,
     stop: impl Future<Output = ()>,
 ) -> io::Result<()> {
-    let Options { name, listing, config, domains, spool_bytes, connections, https, is_balancers } =
-        options;
+    let Options { name, listing, config, domains, spool_bytes, connections, https } = options;
     let servers = Arc::new(Servers::new(config));
     let listed = listing()?;
     servers.set(&listed, &[]).map_err(io::Error::other)?;
     let following = tokio::spawn(membership::follow(servers.clone(), listing, listed));
-    let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes, is_balancers));
-    let last_request_wait = if is_balancers { BALANCERS_WAIT } else { LAST_REQUEST_WAIT };
-    let limits = Limits { connections, last_request_wait, ..Limits::default() };
+    let gateway = Arc::new(Gateway::new(name, domains, servers, spool_bytes));
+    let limits = Limits { connections, last_request_wait: LAST_REQUEST_WAIT, ..Limits::default() };
     let host = Arc::new(conversation::Conversations(gateway.clone()));
     let stop = async {
         stop.await;
-        gateway.is_leaving.store(!is_balancers, Ordering::Relaxed);
+        gateway.is_leaving.store(true, Ordering::Relaxed);
         tokio::time::sleep(STOP_NOTICE).await;
     };
     let served = proxying::accept(listener, host, https, limits, stop).await;
@@ -141,7 +119,6 @@ mod tests {
             spool_bytes: MIN_SPOOL_BYTES,
             connections: 100,
             https: None,
-            is_balancers: false,
         };
         serve(listener, options, async {}).await.unwrap();
         let [_, health] = answers.await.unwrap();

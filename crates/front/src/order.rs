@@ -172,9 +172,7 @@ impl Place {
     /// Waits until the write may take effect.
     pub async fn await_turn(&self) {
         self.order.arrivals.read_before(self.turn.before).await;
-        for tape in &self.on_connection {
-            tape.settled().await;
-        }
+        self.await_connection().await;
         while let Some(tape) = self.earlier_version() {
             tape.settled().await;
         }
@@ -194,6 +192,13 @@ impl Place {
         let named = named_in(&self.tape.text().await, arriving);
         for neighbour in named {
             neighbour.tape.settled().await;
+        }
+    }
+
+    /// Waits for the writes that it follows on its connection.
+    pub async fn await_connection(&self) {
+        for tape in &self.on_connection {
+            tape.settled().await;
         }
     }
 

@@ -14,8 +14,6 @@ use shardwright_client::membership::{self, Reported};
 use shardwright_client::{Config, Endpoint, Error, KeyRouter, Routed};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::ring::{self, Points};
-
 /// A server that has not answered a health check for this long is silent.
 const SILENCE: Duration = Duration::from_millis(500);
 /// The check goes on for this long, since a distant server may need it.
@@ -28,8 +26,6 @@ const TRUSTED_FOR: Duration = Duration::from_millis(250);
 
 /// A server has recovered once it has been healthy for this long.
 const RECOVERY: Duration = Duration::from_secs(1);
-/// What rustls says when it cannot verify a server.
-const BAD_CERTIFICATE: &str = "invalid peer certificate";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -48,8 +44,6 @@ pub struct Server {
     passed_at: Mutex<Option<Instant>>,
     /// When it last failed one, and not only by being slow.
     failed_at: Mutex<Option<Instant>>,
-    /// Whether its last health check failed at its certificate.
-    is_unverified: AtomicBool,
     is_watched: AtomicBool,
 }
 
@@ -65,14 +59,12 @@ struct Members {
     servers: Vec<(String, Arc<Server>)>,
     preferred: usize,
     router: KeyRouter,
-    /// The indexes of those that have ids in HAProxy's file.
-    ring: Vec<(usize, Points)>,
 }
 
 impl Servers {
     pub fn new(config: Config) -> Servers {
         let router = KeyRouter::new([]);
-        let members = Members { servers: Vec::new(), preferred: 0, router, ring: Vec::new() };
+        let members = Members { servers: Vec::new(), preferred: 0, router };
         // Health checks find a server that has failed. A request itself may take any time.
         let config = config.with_timeout(Duration::MAX);
         Servers { config, vain_copies: Mutex::default(), members: RwLock::new(members) }
@@ -84,10 +76,8 @@ impl Servers {
             return Err(Error::Invalid("no server is listed".into()));
         }
         let known: BTreeMap<_, _> = self.members.read().servers.iter().cloned().collect();
-        let (mut servers, mut ring) = (Vec::new(), Vec::new());
-        for listed in preferred.iter().chain(spares) {
-            let (address, id) = listed.split_once('#').unwrap_or((listed, ""));
-            ring.extend(id.parse().map(|id| (servers.len(), Points::of(id))));
+        let mut servers = Vec::new();
+        for address in preferred.iter().chain(spares) {
             let server = match known.get(address) {
                 Some(server) => server.clone(),
                 None => Server::new(Endpoint::new(address, &self.config)?),
@@ -95,7 +85,7 @@ impl Servers {
             servers.push((address.to_owned(), server));
         }
         let router = KeyRouter::new(servers.iter().map(|(_, server)| server.endpoint.address()));
-        *self.members.write() = Members { servers, preferred: preferred.len(), router, ring };
+        *self.members.write() = Members { servers, preferred: preferred.len(), router };
         Ok(())
     }
 
@@ -107,7 +97,7 @@ impl Servers {
         worst: Health,
         is_allowed: impl Fn(&Arc<Server>) -> bool,
     ) -> Option<(Arc<Server>, Routed)> {
-        let Members { servers, preferred, router, ring } = &*self.members.read();
+        let Members { servers, preferred, router } = &*self.members.read();
         let all = servers.len();
         let tiers = [
             (Health::Good, *preferred),
@@ -115,17 +105,12 @@ impl Servers {
             (Health::Unready, all),
             (Health::Silent, all),
         ];
-        let point = ring::point_of(path);
         let route = |(health, among)| {
             let is_usable = |index: usize| {
                 let (_, server) = &servers[index];
                 index < among && server.health() == health && is_allowed(server)
             };
-            let usable = ring.iter().filter(|&&(index, _)| is_usable(index));
-            match usable.min_by_key(|(_, points)| points.distance_to(point)) {
-                Some(&(nearest, _)) => router.route(path, |index| index == nearest),
-                None => router.route(path, is_usable),
-            }
+            router.route(path, is_usable)
         };
         let routed = tiers.into_iter().filter(|&(health, _)| health <= worst).find_map(route)?;
         Some((servers[routed.server].1.clone(), routed))
@@ -147,27 +132,6 @@ impl Servers {
             }
         };
         timeout(CHECK_TIMEOUT, found).await.is_ok()
-    }
-
-    /// Whether one has answered a health check, or needs no certificate. All are checked, so a later call may know more.
-    pub fn has_verified_one(&self) -> bool {
-        self.members.read().servers.iter().any(|(_, server)| {
-            server.watch();
-            !server.is_secure()
-                || server.passed_at.lock().is_some()
-                || server.health() == Health::Unready
-        })
-    }
-
-    /// Whether none answers, and a certificate is at fault. One is checked, so a later call may know more.
-    pub fn are_unverifiable(&self) -> bool {
-        let best = self.choose("", Health::Silent, |it| it.is_secure());
-        let are_silent = best.is_some_and(|(server, _)| {
-            server.watch();
-            server.health() == Health::Silent
-        });
-        let servers = &self.members.read().servers;
-        are_silent && servers.iter().any(|(_, it)| it.is_unverified.load(Ordering::Relaxed))
     }
 }
 
@@ -203,17 +167,12 @@ impl Server {
             heard_at: None.into(),
             passed_at: None.into(),
             failed_at: None.into(),
-            is_unverified: false.into(),
             is_watched: false.into(),
         })
     }
 
     pub fn health(&self) -> Health {
         self.health.lock().0
-    }
-
-    fn is_secure(&self) -> bool {
-        self.endpoint.scheme() == "https"
     }
 
     pub fn is_silent_for(&self, time: Duration) -> bool {
@@ -262,9 +221,6 @@ impl Server {
             self.set_health(Health::Silent, "it does not answer");
             outcome = timeout(patience - SILENCE, ask).await;
         }
-        let is_unverified =
-            matches!(&outcome, Ok(Err(error)) if error.to_string().contains(BAD_CERTIFICATE));
-        self.is_unverified.store(is_unverified, Ordering::Relaxed);
         match outcome {
             Ok(Ok(status)) if status.is_success() => self.set_health(Health::Good, ""),
             Ok(Ok(_)) => self.set_health(Health::Unready, "it fails its health check"),

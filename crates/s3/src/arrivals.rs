@@ -6,7 +6,7 @@
 //! its task has run. Requests that were already waiting behind one another share a number.
 //!
 //! Whatever a client does, its connection is unread with one number only until its task's next poll, or the one
-//! after the end of a write. Only a proxy's may be [reserved](Arrival::reserve) for longer.
+//! after the end of a write.
 
 use std::collections::BTreeSet;
 use std::future::poll_fn;
@@ -17,11 +17,14 @@ use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::backlog::Crossings;
+
 /// The numbers of all connections.
 #[derive(Default)]
 pub struct Arrivals {
     numbers: Mutex<Numbers>,
     first_read: Notify,
+    crossings: Crossings,
 }
 
 #[derive(Default)]
@@ -52,8 +55,6 @@ struct State {
     is_unnoticed: bool,
     /// A write has ended in this poll, which may stop short of the request behind it.
     needs_another_poll: bool,
-    /// It stays unread, and keeps its number, until its first request has been read.
-    is_reserved: bool,
     is_closed: bool,
 }
 
@@ -118,7 +119,7 @@ impl Arrival {
             let mut state = arrival.state.lock();
             if std::mem::take(&mut state.needs_another_poll) {
                 cx.waker().wake_by_ref();
-            } else if !state.is_unnoticed && !state.is_reserved {
+            } else if !state.is_unnoticed {
                 let newer = Some(state.number).filter(|&latest| latest != number);
                 arrival.set_unread(&mut state, newer);
             }
@@ -157,11 +158,6 @@ impl Arrival {
         state.read_number = state.number;
     }
 
-    /// Says whether a new connection keeps its place for a request that is on its way.
-    pub fn reserve(&self, is_reserved: bool) {
-        self.state.lock().is_reserved = is_reserved;
-    }
-
     pub fn first_number(&self) -> u64 {
         self.state.lock().first_number
     }
@@ -169,12 +165,31 @@ impl Arrival {
     /// The turn of a request whose head has just been read.
     pub fn take_turn(&self) -> Turn {
         let mut state = self.state.lock();
-        state.is_reserved = false;
         let before = match std::mem::replace(&mut state.is_used, true) {
             true => self.all.numbers.lock().last + 1,
             false => state.read_number,
         };
         Turn { number: state.read_number, before }
+    }
+
+    /// Whether a credential's write of a key can be given [its place](crate::backlog) among the others. One that
+    /// is not pipelined can, and is noted at once.
+    pub fn admit(
+        &self,
+        (sender, path): (&[u8; 32], &str),
+        turn: Turn,
+        sent_after: Option<u64>,
+    ) -> impl Future<Output = bool> + use<> {
+        let (all, name) = (self.all.clone(), self.all.crossings.name(sender, path));
+        let connection = self.first_number();
+        let is_admitted =
+            sent_after.is_none() && all.crossings.admit(name, connection, None, turn.before);
+        async move {
+            is_admitted || {
+                all.read_before(turn.before).await;
+                all.crossings.admit(name, connection, sent_after, turn.before)
+            }
+        }
     }
 
     /// Notes that a request can now be found by those that come after it, which need not wait for
@@ -234,7 +249,7 @@ impl Wake for Arrival {
     fn wake(self: Arc<Self>) {
         let mut state = self.state.lock();
         // Such bytes have their number already.
-        if !state.is_unnoticed && !state.is_reserved {
+        if !state.is_unnoticed {
             self.renumber(&mut state);
         }
         drop(state);

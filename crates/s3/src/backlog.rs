@@ -2,17 +2,29 @@
 //!
 //! `hyper` reads its socket only when it has parsed all that it holds. So nothing lies behind a request once
 //! a read has found no bytes.
+//!
+//! Nobody can tell when such a *pipelined* write was sent: it may have lain in its sender's kernel. If its
+//! credential has meanwhile written its key on another connection, either may be the last. So it is
+//! [refused](Crossings), and is not given a place by a guess.
 
+use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use hyper::HeaderMap;
 use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
+use parking_lot::Mutex;
 
-use crate::agent::{FFMPEG, is_agent};
+use crate::head;
 
 /// The bytes behind the start of a longer body are taken for its rest, unless its client is known to pipeline.
 const SHORT_BODY_BYTES: u64 = 32 << 10;
+/// At least so many of the latest keys are remembered.
+const REMEMBERED_KEYS: usize = 1 << 16;
+/// Why a write is refused by [`Crossings`].
+pub const CROSSED: &str = "this write was pipelined, and its key may meanwhile have been written on another \
+     connection: wait for each answer, or keep a key's writes to one connection";
 
 #[derive(Default)]
 pub struct Backlog {
@@ -23,7 +35,12 @@ pub struct Backlog {
     is_waiting: AtomicBool,
     is_last: AtomicBool,
     pipelines: AtomicBool,
-    has_written: AtomicBool,
+    /// An answer has been sent, with no bytes waiting behind its request.
+    has_answered: AtomicBool,
+    /// No bytes have been read since such an answer, so whatever is parsed next was pipelined.
+    is_ahead: AtomicBool,
+    /// The [number](crate::arrivals) of its latest write that was not pipelined.
+    series_start: AtomicU64,
 }
 
 impl Backlog {
@@ -31,25 +48,39 @@ impl Backlog {
     pub fn note_read(&self, bytes: usize) {
         self.read_bytes.fetch_add(bytes as u64, Relaxed);
         self.has_bytes.store(bytes > 0, Relaxed);
+        if bytes > 0 && self.has_answered.load(Relaxed) {
+            self.is_ahead.store(false, Relaxed);
+        }
+    }
+
+    /// Notes that an answer is ready, and whether it is sent with no bytes waiting behind its request.
+    pub fn note_answer(&self, is_caught_up: bool) {
+        self.has_answered.store(is_caught_up, Relaxed);
+        self.is_ahead.store(true, Relaxed);
+    }
+
+    /// Notes the head of a write. If that is pipelined, this gives a number after which it was sent. A client
+    /// that waits for each answer never gets one.
+    pub fn note_write(&self, number: u64, follows_unanswered: bool) -> Option<u64> {
+        self.has_answered.store(false, Relaxed);
+        if self.is_ahead.swap(true, Relaxed) || follows_unanswered {
+            return Some(self.series_start.load(Relaxed));
+        }
+        self.series_start.store(number, Relaxed);
+        None
     }
 
     pub fn read_bytes(&self) -> u64 {
         self.read_bytes.load(Relaxed)
     }
 
-    /// Says whether the request is one of a *series*: its client did not wait for the answer to the one before.
-    pub fn note_request(&self, headers: &HeaderMap, is_pipelined: bool) -> bool {
-        let says = |word: &[u8]| {
-            headers.get(CONNECTION).is_some_and(|it| it.as_bytes().eq_ignore_ascii_case(word))
-        };
+    pub fn note_request(&self, headers: &HeaderMap, is_pipelined: bool) {
         let length = headers.get(CONTENT_LENGTH).and_then(|it| it.to_str().ok()?.parse().ok());
         let is_long = length > Some(SHORT_BODY_BYTES) || headers.contains_key(EXPECT);
         self.is_in_long_body.store(is_long, Relaxed);
         self.wants_body.store(false, Relaxed);
-        self.is_last.store(says(b"close"), Relaxed);
-        let is_persistent_ffmpeg = says(b"keep-alive") && is_agent(headers, FFMPEG);
-        self.pipelines.store(is_pipelined || is_persistent_ffmpeg, Relaxed);
-        self.has_written.swap(true, Relaxed) && is_persistent_ffmpeg || is_pipelined
+        self.is_last.store(head::says(headers, CONNECTION, "close"), Relaxed);
+        self.pipelines.store(is_pipelined, Relaxed);
     }
 
     /// Notes that the request waits for more of its body, until [`Backlog::note_body`].
@@ -85,5 +116,73 @@ impl Backlog {
         self.has_bytes.load(Relaxed)
             && !self.is_last.load(Relaxed)
             && (self.pipelines.load(Relaxed) || !may_be_body)
+    }
+}
+
+/// Which connection wrote each key last, and when.
+#[derive(Default)]
+pub struct Crossings {
+    hasher: RandomState,
+    generations: Mutex<Generations>,
+}
+
+#[derive(Default)]
+struct Generations {
+    /// For the hash of a credential and a key, a connection and a number before which its write came.
+    newer: HashMap<u64, (u64, u64)>,
+    older: HashMap<u64, (u64, u64)>,
+    /// The highest number that has been forgotten.
+    forgotten: u64,
+}
+
+impl Crossings {
+    /// What stands for a credential's hash and a key.
+    pub fn name(&self, sender: &[u8; 32], path: &str) -> u64 {
+        self.hasher.hash_one((sender, path))
+    }
+
+    /// Notes a write that came before a number, unless it is pipelined and another connection may have written
+    /// its key since the number after which it was sent.
+    pub fn admit(
+        &self,
+        name: u64,
+        connection: u64,
+        sent_after: Option<u64>,
+        came_before: u64,
+    ) -> bool {
+        let Generations { newer, older, forgotten } = &mut *self.generations.lock();
+        let latest = match newer.get(&name).or_else(|| older.get(&name)) {
+            Some(&(by, number)) => (by != connection).then_some(number),
+            None => Some(*forgotten),
+        };
+        if latest.zip(sent_after).is_some_and(|(latest, sent_after)| latest > sent_after) {
+            return false;
+        }
+        if newer.len() >= REMEMBERED_KEYS {
+            let dropped = std::mem::replace(older, std::mem::take(newer));
+            *forgotten = dropped.into_values().map(|it| it.1).fold(*forgotten, u64::max);
+        }
+        newer.insert(name, (connection, came_before));
+        true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pipelined_write_is_refused_if_a_write_that_may_have_crossed_it_is_forgotten() {
+        let crossings = Crossings::default();
+        let admit = |key: &str, connection, after, before| {
+            crossings.admit(crossings.name(&[0; 32], key), connection, after, before)
+        };
+        assert!(admit("key", 2, None, 5));
+        assert!(!admit("key", 1, Some(4), 6) && admit("other", 1, Some(4), 6));
+        for number in 0..2 * REMEMBERED_KEYS {
+            assert!(admit(&number.to_string(), 2, None, 7));
+        }
+        assert!(!admit("key", 1, Some(4), 8));
+        assert!(admit("key", 1, Some(7), 8) && admit("key", 1, Some(7), 9));
     }
 }

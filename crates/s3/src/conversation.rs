@@ -8,7 +8,7 @@ use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use bytes::Bytes;
@@ -24,6 +24,7 @@ use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::agent::RefusedEncoder;
 use crate::arrivals::Arrivals;
 use crate::budget::porch::{APPEND_PATH, Verdict};
 use crate::connections::{CloseSignal, Connection};
@@ -32,9 +33,7 @@ use crate::encoder;
 use crate::host::{Host, Link, Reception};
 use crate::reply::Reply;
 use crate::router::{Answered, Router};
-use crate::silence::{Silence, Silenced};
 use crate::socket::Latest;
-use crate::soup_sink::{self, Challenged};
 use crate::suspension::{Pause, Suspension, WaitingRead, stand_in_of};
 
 /// The largest single read, which also bounds a request's headers. A connection keeps about twice
@@ -85,8 +84,6 @@ impl Host for Router {
         let router = self;
         let header_timeout = router.limits.header_timeout;
         let Link { connection, arrival, latest } = link;
-        let silence = &Silence::default();
-        let challenged = &OnceLock::new();
         let detached = &DetachedWrite::default();
         let suspension = &Suspension::default();
         let send = |mut reply: Reply| {
@@ -95,22 +92,23 @@ impl Host for Router {
         };
         let sender = connection.client_address();
         let is_from_proxy = router.trusted_proxies.contains(sender);
-        let answer = |mut request: hyper::Request<_>| {
+        let answer = |request: hyper::Request<Incoming>| {
             connection.note_request();
-            if soup_sink::is_direct(request.headers()) {
-                request
-                    .extensions_mut()
-                    .insert(challenged.get_or_init(Challenged::default).clone());
-            }
             if is_from_proxy {
                 let address = router.trusted_proxies.client_address(sender, request.headers());
                 if address != connection.client_address() {
                     connection.attribute_to_address(address);
                 }
             }
+            let (head, body) = request.into_parts();
+            // This cannot wait for the first poll, which never comes if the encoder has hung up.
+            if let Some(encoder) = RefusedEncoder::of(&head, suspension.has_body_begun()) {
+                *latest.lock() = encoder.latest();
+                return Either::Left(ok(send(router.refuse_encoder(connection, encoder, head))));
+            }
+            let request = hyper::Request::from_parts(head, body);
             let lacks_chunks = request.version() == Version::HTTP_10;
             let is_encoder = encoder::is_writing(&request);
-            silence.note_request(request.headers(), is_encoder, silence.is_answer_held());
             *latest.lock() = if is_encoder { Latest::Unanswered } else { Latest::Ordinary };
             let ordinary = if is_encoder {
                 detached.hold(Box::pin(router.answer_encoder(connection, arrival, request)));
@@ -118,7 +116,7 @@ impl Host for Router {
             } else {
                 Some(request)
             };
-            async move {
+            Either::Right(async move {
                 let reply = match ordinary {
                     Some(request) => {
                         let brake = brake(router, &request);
@@ -137,13 +135,13 @@ impl Host for Router {
                     *latest.lock() = Latest::Unframed;
                 }
                 Ok::<_, Infallible>(send(reply))
-            }
+            })
         };
         let answer_or_resume = |request| match suspension.note_request() {
             Some(reply) => Either::Left(ok(send(reply))),
-            None => Either::Right(answer(request)),
+            None => answer(request),
         };
-        let mut socket = suspension.wrap(Silenced::new(socket, silence));
+        let mut socket = suspension.wrap(socket);
         // Postponing a timer costs far less than setting a new one.
         let mut timer = pin!(sleep(header_timeout));
         let outcome = loop {

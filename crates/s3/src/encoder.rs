@@ -6,9 +6,8 @@
 //! - is completed even if its sender has disconnected, provided that its whole body arrived;
 //! - gets [the defaults](with_defaults) for its name, even if it says `application/octet-stream`;
 //! - waits for the writes to the same key that the same token sent earlier to this server, so that an
-//!   older playlist which was held up does not replace a newer one. Such a write may still lie
-//!   [unread](crate::backlog) on another connection. A delete waits until the token has no such connection,
-//!   and a put until it has none that is writing to its directory;
+//!   older playlist which was held up does not replace a newer one. If it was pipelined,
+//!   its place is not known, and it is [refused](crate::backlog) if another connection has written its key;
 //! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
 //!   there only waiting reads help. It does not wait for a segment that can be read while it grows.
@@ -29,9 +28,9 @@ use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
 use shardwright_api::is_playlist;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
-use crate::agent::{FFMPEG, is_agent};
+use crate::agent::is_ffmpeg;
 use crate::arrivals::{Arrival, Arrivals, Turn};
 use crate::auth::token;
 use crate::connections::Connection;
@@ -40,7 +39,6 @@ use crate::named::Arriving;
 use crate::overtaking::Races;
 use crate::query;
 use crate::reply::Reply;
-use crate::stream_stops::StreamStops;
 
 /// By this a front says that it keeps a write's end back until those before it are stored. Any other that is
 /// under way here may be waiting for this one, and is not waited for.
@@ -106,6 +104,10 @@ fn posts_value(uri: &Uri) -> bool {
         && !parameters.any(|(name, _)| matches!(&*name, "uploads" | "uploadId" | "delete"))
 }
 
+/// Marks a request that is to be refused as [`CROSSED`](crate::backlog::CROSSED).
+#[derive(Clone)]
+pub struct Crossed;
+
 /// A token's hash, and the number that one of its writes [arrived](crate::arrivals) with.
 type Ticket = ([u8; 32], u64);
 
@@ -121,7 +123,6 @@ pub struct Encoders {
     /// The writes with tokens that are under way. There is at most one for each connection.
     writes: Mutex<BTreeMap<Ticket, Queued>>,
     races: Arc<Races>,
-    stops: StreamStops,
 }
 
 struct Write {
@@ -129,8 +130,6 @@ struct Write {
     turn: Turn,
     path: String,
     is_delete: bool,
-    /// Its client did not wait for the answer to the write before it on its connection.
-    is_in_series: bool,
     /// If it is ffmpeg's, the number with which its connection was accepted.
     ffmpegs_since: Option<u64>,
     /// It is `None` if that is a front's, which does not pipeline.
@@ -169,12 +168,12 @@ impl Write {
         is_playlist(&playlist.path) && !is_playlist(&self.path) && self.is_below(playlist)
     }
 
-    /// Whether it must wait for a write of its token that may have arrived before it. Where the order is not
-    /// known, segments go first, then playlists, and then deletes, so that no two backlogs hold each other up.
+    /// Whether it must wait for a write of its token that may have arrived before it. A playlist also waits
+    /// for a connection whose further segments may lie unread.
     fn follows(&self, other: &Write, is_growing: IsGrowing<'_>) -> bool {
         other.path == self.path && self.follows_version(other)
             || self.may_name(other) && !is_growing(&other.path)
-            || self.follows_backlog(other) && other.has_backlog()
+            || !self.is_delete && other.is_segment_of(self) && other.has_backlog()
     }
 
     fn follows_version(&self, other: &Write) -> bool {
@@ -197,16 +196,6 @@ impl Write {
             && other.is_below(self)
             && (other.turn.number < self.turn.number || !other.is_playlist())
             && !needs_naming
-    }
-
-    fn follows_backlog(&self, other: &Write) -> bool {
-        let may_replace = !self.is_in_series
-            && other.directory() == self.directory()
-            && (self.is_playlist() || !other.is_playlist());
-        match self.is_delete {
-            true => !other.is_delete,
-            false => may_replace || other.is_segment_of(self),
-        }
     }
 }
 
@@ -277,8 +266,12 @@ impl Encoders {
         let is_ordered = request.headers().contains_key(ORDERED_HEADER);
         let turn = arrival.take_turn();
         let Connection { backlog, arriving, .. } = &**connection;
-        let is_in_series = backlog.note_request(request.headers(), turn.is_pipelined());
-        let ffmpegs_since = is_agent(request.headers(), FFMPEG).then(|| arrival.first_number());
+        backlog.note_request(request.headers(), turn.is_pipelined());
+        let sent_after = backlog.note_write(turn.number, false);
+        let is_part = request.uri().query().is_some_and(|query| query.contains("uploadId"));
+        let admitted =
+            (!is_ordered && !is_part).then(|| arrival.admit((&token, &path), turn, sent_after));
+        let ffmpegs_since = is_ffmpeg(request.headers()).then(|| arrival.first_number());
         let is_delete = request.method() == Method::DELETE;
         let runner = (!is_ordered).then(|| {
             let host = request.headers().get(HOST).map(|it| it.as_bytes().into());
@@ -293,7 +286,6 @@ impl Encoders {
             turn,
             path,
             is_delete,
-            is_in_series,
             ffmpegs_since,
             connection,
             was_passed,
@@ -302,6 +294,12 @@ impl Encoders {
         self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, &write);
         arrival.note_entered();
+        if let Some(admitted) = admitted
+            && !admitted.await
+        {
+            request.extensions_mut().insert(Crossed);
+            return Box::pin(answer(request)).await;
+        }
         let mut overtaker = None;
         let follows = |other: &Write| write.follows(other, is_growing);
         if !is_ordered && self.earlier(&write, follows).is_none_or(|earlier| !earlier.is_empty()) {
@@ -321,15 +319,9 @@ impl Encoders {
         if request.headers().get(CONTENT_TYPE).is_some_and(|given| given == DEFAULT_MEDIA_TYPE) {
             request.headers_mut().remove(CONTENT_TYPE);
         }
-        // A front sees all of a stream's pieces, and this server perhaps only some.
-        let stops = Some(&self.stops).filter(|_| !is_ordered);
-        let piece = stops.and_then(|it| it.begin(&mut request));
         let reply = answer(request).await;
         if let Some(overtaker) = overtaker.filter(|_| reply.status().is_success()) {
             overtaker.overtake();
-        }
-        if let Some(piece) = piece {
-            self.stops.end(piece, reply.status(), reply.headers());
         }
         reply
     }
@@ -353,13 +345,6 @@ impl Encoders {
                 }
             };
             let _ = timeout(RECHECK, ended).await;
-            // Hundreds of ffmpeg's deletes may wait for one backlog, and must not all look after each of its writes.
-            if write.is_delete
-                && write.ffmpegs_since.is_some()
-                && patience.began.elapsed() > RECHECK
-            {
-                sleep(RECHECK).await;
-            }
         }
     }
 

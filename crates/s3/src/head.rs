@@ -1,6 +1,6 @@
 //! Reading single facts from a request's head: its method, its path, or one header.
 
-use hyper::header::HeaderValue;
+use hyper::header::{HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 use s3s::{S3Result, s3_error};
@@ -60,6 +60,13 @@ pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> S3Result<Option<&'a str
         Some(Ok(text)) if values.all(|value| value == text) => Ok(Some(text)),
         _ => Err(s3_error!(InvalidArgument, "the header {name} must have one value, in ASCII")),
     }
+}
+
+/// Whether a header that is a list has this word, in any case.
+pub fn says(headers: &HeaderMap, name: HeaderName, word: &str) -> bool {
+    let lines = headers.get_all(name).into_iter();
+    let mut words = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b','));
+    words.any(|given| given.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))
 }
 
 pub fn is_list(name: &str) -> bool {

@@ -22,11 +22,6 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
-    /// Whether its peer is a proxy that connects only once it has a request, which thus came when the connection did.
-    fn gets_requests_with_connections(&self) -> bool {
-        false
-    }
-
     /// Something to keep for as long as a new connection is open.
     fn count_connection(&self) -> Box<dyn Send> {
         Box::new(())

@@ -8,23 +8,23 @@ use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 use sha2::{Digest, Sha256};
 
-pub use crate::agent::has_dropped_body;
+pub use crate::agent::RefusedEncoder;
 pub use crate::arrivals::{Arrivals, Turn};
+pub use crate::auth::hops::COPIES as HOP_HEADER_COPIES;
 use crate::auth::sigv4::Signature;
 pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented_token};
+pub use crate::backlog::CROSSED;
 pub use crate::connections::CloseSignal;
 pub use crate::conversation::{BUFFER_BYTES as MAX_HEAD_BYTES, MAX_HEADERS};
 pub use crate::encoder::ORDERED_HEADER;
 use crate::head::RESERVED;
+pub use crate::head::says;
 pub use crate::host::{Host, Link};
 pub use crate::named::whole_files;
 pub use crate::redact::without_secrets;
 use crate::request::{COPY_SOURCE, Request};
 pub use crate::server::accept;
-pub use crate::silence::Silence;
 pub use crate::socket::Latest;
-pub use crate::soup_sink::is_direct as may_drop_body;
-pub use crate::stream_stops::StreamStops;
 pub use crate::write_id::{HEADER as WRITE_ID_HEADER, is_playlist};
 use crate::{hoisted, query, virtual_hosts};
 
@@ -86,6 +86,17 @@ impl Link<'_> {
         let sender = write.map(|write| String::from_utf8_lossy(&write.sender));
         self.connection.attribute(sender.as_deref(), None);
         self.arrival.take_turn()
+    }
+
+    /// Whether a write can be given its place among those of its key. It is refused as [`CROSSED`] if not.
+    pub fn admit(
+        &self,
+        write: &ObjectWrite,
+        turn: Turn,
+        follows_unanswered: bool,
+    ) -> impl Future<Output = bool> + use<> {
+        let sent_after = self.connection.backlog.note_write(turn.number, follows_unanswered);
+        self.arrival.admit((&write.sender, &write.path), turn, sent_after)
     }
 
     /// Tells the socket what kind of answer it is about to be given.

@@ -8,7 +8,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use futures::{Stream, TryStreamExt};
 use hyper::HeaderMap;
 use hyper::body::{Body, Incoming};
 use hyper::header::EXPECT;
@@ -214,45 +213,6 @@ impl RawBody {
         memory.await_server();
         self.held_memory = Some(memory);
         hash.map_err(|_| s3_error!(RequestTimeout, "the body took too long to arrive"))?
-    }
-
-    /// Like [`RawBody::hold`], for a body that is then kept for as long as its client likes.
-    pub async fn hold_for_client(&mut self) -> S3Result<()> {
-        self.hold().await?;
-        self.held_memory.iter().for_each(Reservation::await_client);
-        Ok(())
-    }
-
-    /// Has the first `length` bytes of a stream yielded before the body, which must have a declared
-    /// length, and have yielded nothing.
-    pub async fn prepend(
-        &mut self,
-        mut earlier: impl Stream<Item = S3Result<Bytes>> + Unpin,
-        length: u64,
-    ) -> S3Result<()> {
-        let limit = self.limits.held_body_bytes as u64;
-        if length > limit {
-            return Err(s3_error!(
-                EntityTooLarge,
-                "a value over {limit} bytes cannot be continued"
-            ));
-        }
-        self.length = self.length.map(|own| own.saturating_add(length));
-        let memory = self.budgets.held_bodies.open(&self.connection);
-        let own = std::mem::take(&mut self.held);
-        let mut left = length as usize;
-        while left > 0 {
-            let bytes = earlier.try_next().await?.ok_or_else(|| s3_error!(InternalError))?;
-            let wanted = &bytes[..left.min(bytes.len())];
-            self.keep(wanted, &memory).await?;
-            left -= wanted.len();
-        }
-        for block in own {
-            self.keep(&block, &memory).await?;
-        }
-        memory.await_client();
-        self.held_memory = Some(memory);
-        Ok(())
     }
 
     async fn hold_all(&mut self, memory: &Reservation) -> S3Result<[u8; 32]> {

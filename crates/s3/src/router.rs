@@ -10,28 +10,31 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use hyper::body::{Body, Incoming};
+use hyper::ext::ReasonPhrase;
 use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method, StatusCode};
+use hyper::{HeaderMap, Method};
 use s3s::{S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
-    CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, Key, LEVEL_HEADER, Right, Service, Time,
+    CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, LEVEL_HEADER, Right, Service, Time,
 };
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use crate::agent::RefusedEncoder;
 use crate::arrivals::Arrival;
 use crate::auth::access::Basis;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
 use crate::auth::{access, tenure, token};
+use crate::backlog::CROSSED;
 use crate::body::payload::Payload;
 use crate::bucket::{config, modes, object_acl};
 use crate::budget::Budgets;
 use crate::budget::documents::{self, STATUS_BYTES};
 use crate::connections::Connection;
 use crate::dispatch::Dispatcher;
-use crate::encoder::Encoders;
+use crate::encoder::{Crossed, Encoders};
 use crate::monitor::{self, Counted, Entry, Kind, Monitor, RequestLog, Requests, View};
 use crate::raw_body::RawBody;
 
@@ -44,7 +47,6 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Finding, Reply};
 use crate::request::Request;
 use crate::second_reading::Target;
-use crate::soup_sink::{self, Challenged};
 use crate::supported::{self, Operation};
 use crate::suspension::{self, WaitingRead};
 use crate::waiting::{self, Wait};
@@ -259,13 +261,7 @@ impl Router {
         self.add_common_headers(&mut reply);
         counted.answered(&reply, raw_body.sent_bytes());
         entry.answered(&mut reply, raw_body.sent_bytes());
-        let is_reusable = match head.extensions.get::<Challenged>() {
-            Some(challenged) if reply.status() == StatusCode::UNAUTHORIZED => {
-                Box::pin(challenged.keep(&head, raw_body)).await
-            }
-            _ => raw_body.drain().await,
-        };
-        if !is_reusable || self.is_closing.load(Ordering::Relaxed) {
+        if !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply
@@ -300,6 +296,32 @@ impl Router {
         reply::as_last_bytes(&reply)
     }
 
+    /// The last answer on the connection of an encoder that is not served. Its body is left unread.
+    pub fn refuse_encoder(
+        &self,
+        connection: &Connection,
+        encoder: RefusedEncoder,
+        mut head: Parts,
+    ) -> Reply {
+        let began = Instant::now();
+        let mut counted = self.requests.begin(self.service.meter(), began);
+        let mut entry =
+            self.request_log.begin(connection.client_address(), &head.method, &head.uri, began);
+        let path = self.decoded_path(&mut head).unwrap_or_default();
+        counted.kind = if head.method == Method::DELETE { Kind::Delete } else { Kind::Put };
+        entry.routed(counted.kind, &head.uri);
+        let failure = s3_error!(InvalidRequest, "{}", encoder.message());
+        entry.refused(&failure);
+        let mut reply = failure::answer(&head, &path, failure);
+        self.add_common_headers(&mut reply);
+        reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+        reply.extensions_mut().insert(ReasonPhrase::from_static(encoder.reason().as_bytes()));
+        self.requests.refused_encoders.inc();
+        counted.answered(&reply, 0);
+        entry.answered(&mut reply, 0);
+        reply
+    }
+
     fn decoded_path(&self, head: &mut Parts) -> S3Result<String> {
         virtual_hosts::rewrite(head, &self.domains)?;
         Ok(query::decode(head.uri.path())?.into_owned())
@@ -332,23 +354,17 @@ impl Router {
             }
             return config::preflight(service, head, path);
         }
-        Challenged::restore(head, raw_body);
         let request = &Request::new(head, path)?;
         *kind = Kind::of(request);
         entry.routed(*kind, &head.uri);
         supported::refuse_form(request)?;
+        // This must not wait for the cluster, since its client soon stops waiting for it.
+        if token::awaits_challenge(head) {
+            return Err(s3_error!(AccessDenied, "the request must have a token"));
+        }
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, raw_body, entry)).await;
         }
-        if let Some(start) = soup_sink::start_of(request) {
-            let key = Key { bucket: request.bucket.into(), key: request.key.into() };
-            let caller = Box::pin(self.admit(request, raw_body, entry)).await?.0.caller;
-            let headers = &mut head.headers;
-            Box::pin(soup_sink::make_whole(service, &caller, key, start, headers, raw_body))
-                .await?;
-            return Box::pin(self.serve(&Request::new(head, path)?, raw_body, entry)).await;
-        }
-
         self.serve(request, raw_body, entry).await
     }
 
@@ -363,6 +379,9 @@ impl Router {
         let head = request.head;
         let (Authenticated { caller, claim, .. }, basis) =
             self.admit(request, raw_body, entry).await?;
+        if head.extensions.get::<Crossed>().is_some() {
+            return Err(s3_error!(OperationAborted, "{CROSSED}"));
+        }
         head::check_singles(&head.headers)?;
         let operation = Operation::of(request)?;
         checksum::check_level(service, &head.headers)?;

@@ -43,6 +43,8 @@ pub enum Latest {
     /// It is such a request in HTTP/1.0, and only the end of the connection will end its answer. Until
     /// the answer is whole, the connection is set to end with a reset, even if the server dies.
     Unframed,
+    /// It is refused, and its client reads no answers. The connection ends with a reset.
+    Reset,
 }
 
 impl Latest {
@@ -171,6 +173,7 @@ impl AsyncRead for Socket<'_> {
             }
             if !self.held.is_empty() {
                 ready!(self.quiet.get_or_insert_with(|| Box::pin(sleep(QUIET))).as_mut().poll(cx));
+                self.connection.backlog.note_answer(true);
                 ready!(self.poll_send_held(cx))?;
                 self.connection.note_flushed();
             }
@@ -197,10 +200,14 @@ impl AsyncWrite for Socket<'_> {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let is_more_coming = match *self.latest.lock() {
+        let latest = *self.latest.lock();
+        let is_more_coming = match latest {
             Latest::Answered => !self.held.is_empty() || peek(self.stream).is_ok_and(|it| it > 0),
             latest => latest == Latest::Followed,
         };
+        if latest != Latest::Unanswered {
+            self.connection.backlog.note_answer(!is_more_coming);
+        }
         if is_more_coming && self.held.len() + total_bytes(slices) <= MAX_HELD_BYTES {
             slices.iter().for_each(|slice| self.held.extend_from_slice(slice));
             // The read that will end the wait may have been made already, and must be made again.

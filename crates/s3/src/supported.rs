@@ -101,12 +101,6 @@ impl Operation {
         if method == Method::POST && matches!(operation, Operation::Put(_)) {
             check_posted_value(request)?;
         }
-        if agent::has_dropped_body(request.head) {
-            return Err(s3_error!(
-                IncompleteBody,
-                "the body was not sent again after the challenge"
-            ));
-        }
         let operation = operation.with_source(copy_source(headers)?);
         if let Some(name) = query.beyond(parameters) {
             return Err(s3_error!(NotImplemented, "the parameter {name:?} is not supported here"));
@@ -124,6 +118,9 @@ impl Operation {
             })
             .find(|(name, value)| !operation.supports(name.as_str(), value.as_ref()))
         {
+            Some((name, _)) if name == "content-range" => {
+                Err(s3_error!(NotImplemented, "{}", agent::PIECES))
+            }
             Some((name, _)) => {
                 Err(s3_error!(NotImplemented, "this {name} header is not supported"))
             }

@@ -3,7 +3,7 @@
 
 mod long_uploads;
 mod passing;
-mod sinks;
+mod refusals;
 mod spool;
 mod strangers;
 

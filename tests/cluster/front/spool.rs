@@ -6,14 +6,14 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_api::Refusal;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
 use super::Origin;
 use crate::harness::front::Front;
 use crate::harness::{
-    BUCKET, KIB, MIB, PATIENCE, Request, Site, Value, eventually, expect_failure, shardwright,
+    BUCKET, KIB, MIB, Request, Site, Value, eventually, expect_failure, shardwright,
 };
 
 #[tokio::test]
@@ -47,6 +47,9 @@ async fn segments_are_stored_once_though_the_leader_is_frozen_and_then_wakes() {
 async fn a_stream_outlasts_the_death_of_every_server_and_a_stop_and_keeps_its_order() {
     const VERSIONS: usize = 20;
     let mut origin = Origin::new("").await;
+    // The front reads only so many writes ahead for a token that no server has accepted.
+    drop(origin.send(&origin.put("first", b"x")).await);
+    origin.front.until("stored_writes", 1).await;
     let all = origin.cluster.all();
     origin.cluster.pause(&all);
     // A playlist of N bytes is the Nth version, and names the segments up to `N.ts`.
@@ -74,7 +77,7 @@ async fn a_stream_outlasts_the_death_of_every_server_and_a_stop_and_keeps_its_or
     assert!(origin.front.process.exit().await.success());
 
     let puts = origin.logged().await;
-    assert_eq!(puts.len(), 4 * VERSIONS);
+    assert_eq!(puts.len(), 1 + 4 * VERSIONS);
     for channel in ["apart", "pipelined"] {
         let at = |name: &str, bytes| {
             puts.iter().position(|put| *put == (format!("{channel}/{name}"), bytes)).unwrap()
@@ -148,37 +151,6 @@ async fn a_full_spool_holds_its_encoders_back_says_so_and_loses_nothing() {
     assert!(origin.stored("large").await == Some(value.bytes()));
 }
 
-/// An answer that ffmpeg left unread would make its kernel drop the end of its last write.
-#[tokio::test]
-async fn once_ffmpeg_has_pipelined_neither_a_server_nor_the_front_answers_it() {
-    let origin = Origin::new("").await;
-    let mut sent = 0;
-    for address in [origin.cluster.endpoint(0), &origin.front.address] {
-        for (agent, batches, answers) in
-            [("Lavf/", [2, 1], 0), ("Lavf/", [1, 1], 2), ("curl/", [2, 1], 3)]
-        {
-            let put = String::from_utf8(origin.put("1.ts", b"x")).unwrap().replace("Lavf/", agent);
-            let mut encoder = TcpStream::connect(address).await.unwrap();
-            for writes in batches {
-                encoder.write_all(put.repeat(writes).as_bytes()).await.unwrap();
-                sent += writes;
-                eventually("the writes", async || {
-                    ensure!(origin.logged().await.len() == sent);
-                    Ok(())
-                })
-                .await;
-                if answers > 0 {
-                    encoder.peek(&mut [0]).await.unwrap();
-                }
-            }
-            encoder.shutdown().await.unwrap();
-            let mut text = String::new();
-            encoder.read_to_string(&mut text).await.unwrap();
-            assert_eq!(text.matches("HTTP/1.1 200").count(), answers, "{agent} at {address}");
-        }
-    }
-}
-
 /// A real server says this only of an upload that has lasted ten minutes, or a million other writes.
 #[tokio::test]
 async fn a_write_whose_id_is_too_old_gets_a_new_one_unless_it_may_have_taken_effect() {
@@ -209,28 +181,6 @@ async fn a_write_whose_id_is_too_old_gets_a_new_one_unless_it_may_have_taken_eff
     let answer = tokio::spawn(delete().send());
     assert_eq!(next_id(503, "there is no leader").await, next_id(503, &too_late).await);
     assert_eq!(answer.await.unwrap().0, 503);
-}
-
-#[tokio::test]
-async fn gstreamers_impatient_sink_gets_interim_answers_until_its_write_is_stored() {
-    let mut origin = Origin::new("").await;
-    origin.cluster.pause(&[0, 1, 2]);
-    let put = String::from_utf8(origin.put("1.ts", b"frames")).unwrap();
-    let put =
-        put.replace("Lavf/59.27.100", "GStreamer souphttpclientsink\r\nConnection: Keep-Alive");
-    let mut lines = BufReader::new(origin.send(put.as_bytes()).await).lines();
-    let mut line = async || timeout(PATIENCE, lines.next_line()).await.unwrap().unwrap().unwrap();
-    const INTERIM: [&str; 2] = ["HTTP/1.1 102 Processing", ""];
-    for expected in INTERIM.repeat(2) {
-        assert_eq!(line().await, expected);
-    }
-    origin.cluster.resume(&[0, 1, 2]);
-    let mut answer = line().await;
-    while INTERIM.contains(&&*answer) {
-        answer = line().await;
-    }
-    assert_eq!(answer, "HTTP/1.1 200 OK");
-    assert_eq!(origin.stored("1.ts").await.unwrap(), "frames");
 }
 
 #[tokio::test]
@@ -285,9 +235,9 @@ async fn a_full_spool_loses_no_segment_though_more_wait_than_the_front_has_conne
     origin.front.until("stored_writes", SEGMENTS + 1).await;
 }
 
-/// A persistent ffmpeg sends its segments on one connection, and its deletes on another.
+/// The client pipelines its segments on one connection, and sends its deletes on another.
 #[tokio::test]
-async fn a_delete_follows_its_put_that_a_full_spool_has_left_unread() {
+async fn a_put_that_a_full_spool_has_left_unread_does_not_undo_its_delete() {
     let mut origin = Origin::new("--spool 16M").await;
     let mut encoder = origin.send(&origin.put("0.ts", b"x")).await;
     origin.front.until("stored_writes", 1).await;
@@ -313,7 +263,12 @@ async fn a_delete_follows_its_put_that_a_full_spool_has_left_unread() {
     );
     drop(origin.send(delete.as_bytes()).await);
     origin.cluster.resume(&all);
-    origin.front.until("stored_writes", spooled + 3).await;
-    let verdict = origin.stored("last.ts").await.is_none().then_some(()).context("it has stayed");
-    expect_failure("front-lets-delete-pass-unread-put", "it has stayed", verdict);
+    origin.front.until("failed_writes", 1).await;
+    origin.front.until("stored_writes", spooled + 2).await;
+    assert_eq!(origin.stored("last.ts").await, None);
+    encoder.shutdown().await.unwrap();
+    let mut answers = String::new();
+    encoder.read_to_string(&mut answers).await.unwrap();
+    let last = answers.rsplit("HTTP/1.1 ").next().unwrap();
+    assert!(last.starts_with("409") && last.contains("pipelined"), "{last}");
 }

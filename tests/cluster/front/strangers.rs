@@ -75,23 +75,3 @@ async fn in_an_outage_strangers_leave_the_spool_to_an_encoder_that_has_been_acce
     origin.cluster.resume(&[0, 1, 2]);
     origin.front.until("stored_writes", 9).await;
 }
-
-#[tokio::test]
-async fn a_strangers_challenged_body_makes_way_for_a_sinks() {
-    let origin = Origin::new("").await;
-    let head = |more: &str, bytes: usize| {
-        format!(
-            "PUT /{BUCKET}/live/1.ts HTTP/1.1\r\nHost: h\r\nUser-Agent: GStreamer\r\n\
-             Connection: Keep-Alive\r\n{more}Content-Length: {bytes}\r\n\r\n"
-        )
-    };
-    let mut stranger = origin.send(head("", 64 * MIB).as_bytes()).await;
-    stranger.write_all(&vec![0; 64 * MIB]).await.unwrap();
-    assert_eq!(status_on(&mut stranger).await, 401);
-
-    let bearer = format!("Authorization: Bearer {}\r\n", origin.token);
-    let mut sink = origin.send((head("", 6) + "frames" + &head(&bearer, 0)).as_bytes()).await;
-    sink.shutdown().await.unwrap();
-    sink.read_to_end(&mut Vec::new()).await.unwrap();
-    assert_eq!(origin.stored("1.ts").await.unwrap(), "frames");
-}

@@ -1,4 +1,4 @@
-//! An encoder's writes that lie behind one another on a connection keep their place among its others.
+//! An encoder's writes that lie behind one another on a connection never undo a later one on another connection.
 
 use anyhow::ensure;
 use shardwright_client::LogQuery;
@@ -17,16 +17,30 @@ fn delete(token: &str, name: &str) -> Vec<u8> {
     format!("DELETE /{BUCKET}/live/{name} HTTP/1.1\r\n{rest}\r\n\r\n").into()
 }
 
-/// Pipelines puts, and then deletes one and replaces one on other connections. Returns those two keys.
-async fn send_backlog_and_later_writes(address: &str, token: &str) -> [String; 2] {
+/// Pipelines puts, and then deletes one and replaces one on other connections. Returns the first connection.
+async fn send_backlog_and_later_writes(address: &str, token: &str) -> TcpStream {
     let put = |number, value: &[u8]| ffmpegs_put(token, &format!("{number}.ts"), value);
-    let pipelined = Vec::from_iter((1..=SEGMENTS).flat_map(|number| put(number, &[7; 400])));
-    for bytes in
-        [pipelined, delete(token, &format!("{}.ts", SEGMENTS - 1)), put(SEGMENTS, b"later")]
-    {
+    let mut puts = Vec::from_iter((1..=SEGMENTS).flat_map(|number| put(number, &[7; 400])));
+    puts.extend(b"GET /shardwright/health HTTP/1.1\r\nHost: h\r\nConnection: close\r\n\r\n");
+    let pipelined = send_to(address, &puts).await;
+    for bytes in [delete(token, &format!("{}.ts", SEGMENTS - 1)), put(SEGMENTS, b"later")] {
         send_to(address, &bytes).await;
     }
-    [SEGMENTS - 1, SEGMENTS].map(|number| format!("live/{number}.ts"))
+    pipelined
+}
+
+/// Nobody can tell whether the last two puts were sent before the other writes of their keys.
+async fn assert_only_the_crossed_puts_are_refused(cluster: &Cluster, mut pipelined: TcpStream) {
+    let mut answers = String::new();
+    timeout(PATIENCE, pipelined.read_to_string(&mut answers)).await.unwrap().unwrap();
+    let statuses = Vec::from_iter(answers.split("HTTP/1.1 ").skip(1).map(|answer| &answer[..3]));
+    assert_eq!(statuses[..SEGMENTS], [vec!["200"; SEGMENTS - 2], vec!["409"; 2]].concat());
+    let [deleted, replaced] = [SEGMENTS - 1, SEGMENTS].map(|number| format!("live/{number}.ts"));
+    for key in [&deleted, &replaced] {
+        until_written(cluster, key, 1).await;
+    }
+    assert!(cluster.client().head(BUCKET, &deleted).await.unwrap().is_none());
+    assert_eq!(cluster.client().get(BUCKET, &replaced).await.unwrap().unwrap().bytes, "later");
 }
 
 async fn until_written(cluster: &Cluster, key: &str, times: usize) {
@@ -56,15 +70,12 @@ async fn pipelined_writes_keep_their_places_however_long_they_are_held_up() {
     let cluster = Cluster::new(1).await;
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
     let _open = open_put(cluster.endpoint(0), &token, "2.ts").await;
-    let [deleted, replaced] = send_backlog_and_later_writes(cluster.endpoint(0), &token).await;
+    let pipelined = send_backlog_and_later_writes(cluster.endpoint(0), &token).await;
     send_to(cluster.endpoint(0), &ffmpegs_put(&token, "a.m3u8", b"#EXTM3U\n")).await;
 
+    assert_only_the_crossed_puts_are_refused(&cluster, pipelined).await;
+    until_written(&cluster, "live/a.m3u8", 1).await;
     let client = cluster.client();
-    for (key, times) in [(&*deleted, 2), (&replaced, 2), ("live/a.m3u8", 1)] {
-        until_written(&cluster, key, times).await;
-    }
-    assert!(client.head(BUCKET, &deleted).await.unwrap().is_none());
-    assert_eq!(client.get(BUCKET, &replaced).await.unwrap().unwrap().bytes, "later");
     let lines = client.read_log(LogQuery::from(1)).await.unwrap();
     assert_eq!(lines.iter().rev().find_map(|line| line.key.as_deref()), Some("live/a.m3u8"));
 }
@@ -76,12 +87,13 @@ async fn two_backlogs_that_write_one_key_do_not_wait_for_each_other() {
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
     let put = |name| ffmpegs_put(&token, name, b"x");
     cluster.pause(&[0]);
-    for _ in 0..2 {
+    for last in ["last-1", "last-2"] {
         let writes = [put("a.ts"), delete(&token, "a.ts")].concat().repeat(SEGMENTS);
-        send_to(cluster.endpoint(0), &[writes, put("last")].concat()).await;
+        send_to(cluster.endpoint(0), &[writes, put(last)].concat()).await;
     }
     cluster.resume(&[0]);
-    until_written(&cluster, "live/last", 2).await;
+    until_written(&cluster, "live/last-1", 1).await;
+    until_written(&cluster, "live/last-2", 1).await;
 }
 
 #[tokio::test]
@@ -101,23 +113,14 @@ async fn a_backlog_that_never_ends_does_not_hold_a_delete_up_for_ever() {
 }
 
 #[tokio::test]
-async fn no_write_overtakes_a_put_that_is_pipelined_on_another_connection() {
+async fn a_pipelined_put_does_not_undo_a_write_on_another_connection() {
     let mut cluster = Cluster::new(1).await;
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
     cluster.pause(&[0]);
-    let [deleted, replaced] = send_backlog_and_later_writes(cluster.endpoint(0), &token).await;
+    let pipelined = send_backlog_and_later_writes(cluster.endpoint(0), &token).await;
     cluster.resume(&[0]);
 
-    let client = cluster.client();
-    eventually("all the writes", async || {
-        let lines = client.read_log(LogQuery::from(1)).await?;
-        let count = lines.iter().filter(|line| line.key.is_some()).count();
-        ensure!(count == SEGMENTS + 2, "the log has {count}");
-        Ok(())
-    })
-    .await;
-    assert!(client.head(BUCKET, &deleted).await.unwrap().is_none());
-    assert_eq!(client.get(BUCKET, &replaced).await.unwrap().unwrap().bytes, "later");
+    assert_only_the_crossed_puts_are_refused(&cluster, pipelined).await;
 }
 
 #[tokio::test]

@@ -1,4 +1,4 @@
-//! ffmpeg with `-http_persistent` has a connection for its segments, one for playlists and one for deletes, and waits on none.
+//! ffmpeg opens a connection for each write, has several open at once, and waits on none.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::harness::{BUCKET, Cluster, eventually};
 const SEGMENTS: u64 = 60;
 const END: &str = "0\r\n\r\n";
 
-/// Its connections open when they are first used.
+/// It has at most one write open for each purpose.
 struct Ffmpeg {
     address: String,
     token: String,
@@ -35,13 +35,16 @@ impl Ffmpeg {
             self.connections.insert(on, stream);
         }
         self.connections.get_mut(on).unwrap().write_all(text.as_bytes()).await.unwrap();
+        if text == END {
+            self.connections.remove(on);
+        }
     }
 
     /// Sends all of a request but its end.
     async fn begin(&mut self, on: &'static str, method: &str, name: &str, value: &str) {
         let mut text = format!(
             "{method} /{BUCKET}/live/{name} HTTP/1.1\r\nTransfer-Encoding: chunked\r\nHost: h\r\n\
-             User-Agent: Lavf/63.1.100\r\nConnection: keep-alive\r\nAuthorization: Bearer {}\r\n\r\n",
+             User-Agent: Lavf/63.1.100\r\nConnection: close\r\nAuthorization: Bearer {}\r\n\r\n",
             self.token
         );
         if !value.is_empty() {
@@ -76,15 +79,16 @@ async fn written(cluster: &Cluster, count: u64) -> Vec<String> {
     .await
 }
 
-async fn convert_a_file(playlists_on: &'static str) {
+#[tokio::test]
+async fn a_fast_muxer_leaves_no_segment_undeleted_and_lists_none_early() {
     let cluster = Cluster::new(1).await;
     let mut ffmpeg = Ffmpeg::new(&cluster).await;
     for number in 0..SEGMENTS {
         ffmpeg.put_segment(number).await;
-        ffmpeg.list(playlists_on, number + 1).await;
+        ffmpeg.list("playlists", number + 1).await;
         ffmpeg.begin("deletes", "DELETE", &format!("{number}.ts"), "").await;
         if number % 20 == 0 {
-            // The server catches up, so the next requests come behind the last bytes of this one.
+            // The server catches up, with the delete still open.
             written(&cluster, 3 * number + 2).await;
         }
         ffmpeg.send("deletes", END).await;
@@ -102,25 +106,13 @@ async fn convert_a_file(playlists_on: &'static str) {
 }
 
 #[tokio::test]
-async fn a_fast_hls_muxer_leaves_no_segment_undeleted() {
-    convert_a_file("segments").await;
-}
-
-#[tokio::test]
-async fn a_fast_dash_muxer_leaves_no_segment_undeleted_and_lists_none_early() {
-    convert_a_file("playlists").await;
-}
-
-/// ffmpeg 5 opens a connection for each delete, while the put may still wait in its own kernel.
-#[tokio::test]
-async fn a_delete_on_a_new_connection_follows_a_put_that_the_server_has_held_back() {
+async fn a_delete_follows_a_put_that_a_frozen_server_has_held_back() {
     let mut cluster = Cluster::new(1).await;
     let mut ffmpeg = Ffmpeg::new(&cluster).await;
     cluster.pause(&[0]);
     for name in (0..SEGMENTS).map(|number| format!("{number}.ts")) {
         ffmpeg.write("segments", "PUT", &name, &"x".repeat(10_000)).await;
         ffmpeg.write("deletes", "DELETE", &name, "").await;
-        ffmpeg.connections.remove("deletes");
     }
     cluster.resume(&[0]);
     let names = written(&cluster, 2 * SEGMENTS).await;
@@ -129,7 +121,7 @@ async fn a_delete_on_a_new_connection_follows_a_put_that_the_server_has_held_bac
 
 /// The DASH muxer opens a segment's request just after the playlists that list the one before.
 #[tokio::test]
-async fn pipelined_playlists_do_not_wait_for_a_segment_that_was_opened_after_them() {
+async fn playlists_do_not_wait_for_a_segment_that_was_opened_after_them() {
     let cluster = Cluster::new(1).await;
     let mut ffmpeg = Ffmpeg::new(&cluster).await;
     ffmpeg.begin("segments", "PUT", "0.ts", "value").await;

@@ -13,36 +13,31 @@ use tokio::net::TcpStream;
 use super::https::with_certificate;
 use super::{Balancer, Program, Way, in_each_way, with_each_program};
 use crate::aws::require;
+use crate::harness::front::Front;
 use crate::harness::{
     BUCKET, Clocks, MIB, Process, Request, Up, eventually, fails, shardwright, succeeds, tls,
 };
 
 const SEGMENTS: usize = 40;
 
-in_each_way!(
-    a_server_that_wakes_from_a_pause_undoes_no_later_write,
-    playlists_are_taken_after_the_balancers_clock_is_set_back,
-    signed_requests_pass_unchanged_over_https,
-);
+in_each_way!(a_server_that_wakes_from_a_pause_undoes_no_later_write,);
 
 with_each_program!(
-    ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies,
-    the_last_of_a_burst_of_playlists_is_the_one_that_stays,
+    signed_requests_pass_unchanged_over_https,
+    viewers_find_every_listed_segment_of_ffmpegs_although_the_leader_dies,
     a_stranger_cannot_make_the_servers_look_dead,
 );
 
-#[tokio::test]
-async fn ffmpeg_outlasts_the_leader_behind_an_haproxy_whose_front_is_down() {
-    ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(Way::HAPROXY_ALONE).await;
-}
-
-async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(
-    way: impl Into<Way>,
-) {
+/// ffmpeg publishes through a front, and is watched through the program.
+async fn viewers_find_every_listed_segment_of_ffmpegs_although_the_leader_dies(program: Program) {
     require("ffmpeg", "ffmpeg", &["-version"]);
     let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
-    let balancer = Balancer::start(way, &up.site, 3, "").await;
-    for command in ["create video", "open video --prefix live/", "wait video 20s"] {
+    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    let front = match program {
+        Program::Front => None,
+        _ => Some(Front::start(&up.site, "").await),
+    };
+    for command in ["create video", "open video --prefix live/"] {
         succeeds(&mut up.command(&format!("bucket {command}"))).await;
     }
     let token = up.create_token("--bucket video --prefix live/").await;
@@ -52,7 +47,8 @@ async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(
         .await;
 
     // The command in examples/README.md, but faster, and with a playlist that keeps all segments.
-    let live = balancer.url("/video/live");
+    let watched = balancer.url("/video/live");
+    let live = front.as_ref().map_or(watched.clone(), |front| front.url("/video/live"));
     let mut publish = Command::new("ffmpeg");
     publish
         .args(["-readrate", "8", "-i"])
@@ -67,10 +63,10 @@ async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(
     let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
     let mut seen = BTreeSet::new();
     let watch = eventually("the stream to end", async || {
-        let (_, playlist) = Request::get(&format!("{live}/index.m3u8")).send().await;
+        let (_, playlist) = Request::get(&format!("{watched}/index.m3u8")).send().await;
         for name in playlist.lines().filter(|line| line.ends_with(".ts")).rev() {
             if seen.insert(name.to_owned()) {
-                let (status, _) = Request::get(&format!("{live}/{name}")).send().await;
+                let (status, _) = Request::get(&format!("{watched}/{name}")).send().await;
                 assert_eq!(status, 200, "{name} is listed");
             }
         }
@@ -110,10 +106,10 @@ async fn ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies(
     .await;
 }
 
-/// The balancer sends a write elsewhere after a while. The first copy waits in the paused server's socket.
+/// The front sends a write elsewhere after a while. The first copy waits in the paused server's socket.
 async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(way: Way) {
     let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
-    let balancer = Balancer::start(way, &up.site, 3, "").await;
+    let balancer = Balancer::start(Program::Front, &up.site, 3, "").await;
     let token = format!(
         "Authorization: Bearer {}",
         up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await
@@ -130,7 +126,7 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(way: Way) {
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     };
 
-    // A slow balancer may notice the pause before it has passed any write on. Every round is checked.
+    // A slow front may notice the pause before it has passed any write on. Every round is checked.
     eventually("a write that went to the paused server", async || {
         let before = deletes_there().await;
         up.signal(&[paused], Signal::STOP);
@@ -164,10 +160,11 @@ async fn a_server_that_wakes_from_a_pause_undoes_no_later_write(way: Way) {
 }
 
 /// Like ffmpeg at the end of a stream, this sends each version without waiting for the last one's answer.
-async fn the_last_of_a_burst_of_playlists_is_the_one_that_stays(program: Program) {
+#[tokio::test]
+async fn the_last_of_a_burst_of_playlists_is_the_one_that_stays() {
     const VERSIONS: usize = 6;
     let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
-    let balancer = Balancer::start(program, &up.site, 3, "").await;
+    let balancer = Balancer::start(Program::Front, &up.site, 3, "").await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     let token = format!("Authorization: Bearer {token}");
     let client = Client::new(&up.file.endpoints(), &up.founding_key()).unwrap();
@@ -191,10 +188,11 @@ async fn the_last_of_a_burst_of_playlists_is_the_one_that_stays(program: Program
     }
 }
 
-async fn playlists_are_taken_after_the_balancers_clock_is_set_back(way: Way) {
+#[tokio::test]
+async fn playlists_are_taken_after_the_fronts_clock_is_set_back() {
     let up = Up::new(1, "--trusted-proxies 127.0.0.1").await;
     let clocks = Clocks::new(&up.site).await;
-    let balancer = Balancer::start_with(way, &up.site, 3, "", Some(&clocks)).await;
+    let balancer = Balancer::start_with(Program::Front, &up.site, 3, "", Some(&clocks)).await;
     let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
     let put = Request::new("PUT", &balancer.url(&format!("/{BUCKET}/live/index.m3u8")));
     let put = put.header(&format!("Authorization: Bearer {token}")).head(1) + "x";
@@ -212,19 +210,14 @@ async fn playlists_are_taken_after_the_balancers_clock_is_set_back(way: Way) {
     succeed(&put).await.unwrap();
 
     clocks.set(0, -7200);
-    // HAProxy carries a proxy's writes itself too.
-    let not_last = if way.closes { "via: 1.1 proxy\r\n" } else { "" };
-    let other = put.replace("index", "other").replace("connection: close\r\n", not_last);
+    let other = put.replace("index", "other").replace("connection: close\r\n", "");
     succeed(&(other + &put)).await.unwrap();
 }
 
-async fn signed_requests_pass_unchanged_over_https(way: Way) {
+async fn signed_requests_pass_unchanged_over_https(program: Program) {
     let up = Up::new(1, "--https --trusted-proxies 127.0.0.0/8").await;
     assert!(fails(&mut up.command("cluster balancer nginx")).await.contains("--cert"));
-    let balancer = with_certificate(way, &up, "").await;
-
-    // An encoder that closes its socket with a ticket unread loses the end of its segment.
-    assert_eq!(tls::tickets_sent_by(&balancer.address, up.file.ca.as_ref().unwrap()).await, 0);
+    let balancer = with_certificate(program, &up).await;
 
     let client = Client::new(&[&balancer.address], &up.founding_key()).unwrap();
     for (key, bytes) in [("empty", 0), ("a//b/./c d+é%2F?", 1000), ("large", 9 * MIB)] {
@@ -232,34 +225,18 @@ async fn signed_requests_pass_unchanged_over_https(way: Way) {
         client.put(BUCKET, key, value.clone()).await.unwrap();
         assert!(client.get(BUCKET, key).await.unwrap().unwrap().bytes == value, "{key}");
     }
-    let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
-    if way.has_own_front {
-        // A persistent ffmpeg's connection goes to HAProxy's own front.
-        let url = |path: &str| format!("https://{}/{path}", balancer.address);
-        let mut curl = std::process::Command::new("curl");
-        let ca = up.file.ca.as_ref().unwrap();
-        curl.args(["-m", "5", "--noproxy", "*", "--cacert"]).arg(ca);
-        curl.args(["-X", "PUT", "-d", "x", "--oauth2-bearer", &token, "-H", "Icy-MetaData: 1"]);
-        curl.args(["-H", "Connection: keep-alive", &url(&format!("{BUCKET}/live/1.ts")), "--next"]);
-        curl.args(["--noproxy", "*", "--cacert"]).arg(ca).arg(url("shardwright/front"));
-        eventually("HAProxy's front to store a write", async || {
-            let report = String::from_utf8(curl.output()?.stdout)?;
-            let stored =
-                serde_json::from_str::<serde_json::Value>(&report)?["stored_writes"].as_u64();
-            ensure!(stored > Some(0), "{report}");
-            Ok(())
-        })
-        .await;
+    if program == Program::Front {
+        // An encoder that closes its socket with a ticket unread loses the end of its segment.
+        assert_eq!(tls::tickets_sent_by(&balancer.address, up.file.ca.as_ref().unwrap()).await, 0);
+        let token = up.create_token(&format!("--bucket {BUCKET} --prefix live/")).await;
+        let url = format!("https://{}/{BUCKET}/live//a/./b%20c%252F", balancer.address);
+        let put = Request::new("PUT", &url).header(&format!("Authorization: Bearer {token}"));
+        let (status, body) =
+            put.chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
+        assert_eq!(status, 200, "{body}");
+        let stored = client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap();
+        assert!(stored.bytes == vec![7; 9 * MIB]);
     }
-
-    // An encoder's write takes another way through the balancer.
-    let url = format!("https://{}/{BUCKET}/live//a/./b%20c%252F", balancer.address);
-    let put = way.request("PUT", &url).header(&format!("Authorization: Bearer {token}"));
-    let (status, body) = put.chunked(vec![7; 9 * MIB]).trusting(up.file.ca.as_deref()).send().await;
-    assert_eq!(status, 200, "{body}");
-    assert!(
-        client.get(BUCKET, "live//a/./b c%2F").await.unwrap().unwrap().bytes == vec![7; 9 * MIB]
-    );
 
     let url = format!("https://{}/{BUCKET}/empty", balancer.address);
     let put = Request::new("PUT", &url).header("x-amz-meta-under_score: kept").chunked("x");
@@ -323,7 +300,7 @@ async fn haproxy_can_name_its_client_by_either_version_of_the_proxy_protocol() {
     for version in ["send-proxy", "send-proxy-v2"] {
         let address = format!("127.0.0.1:{}", up.site.more_ports(6, 1));
         let config = format!("listen tcp\n bind {address}\n server s {server} {version}\n");
-        let balancer = Balancer::run(Program::Haproxy, &up.site, address, config, None).await;
+        let balancer = Balancer::run(Program::Haproxy, &up.site, address, config).await;
         let client = Client::new(&[&balancer.address], &up.founding_key()).unwrap();
         client.put(BUCKET, version, "value").await.unwrap();
         // The proxy is on this machine, but that does not make its clients local.

@@ -1,4 +1,4 @@
-//! Real ffmpeg behind a balancer, and other clients that must not harm it.
+//! Real ffmpeg behind a front, its refusal by a balancer, and other clients that must not harm it.
 
 use std::fs;
 use std::process::Command;
@@ -6,20 +6,18 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::time::{sleep, timeout};
 
-use super::{Balancer, Program, Way, in_each_way, with_each_program};
+use super::{Balancer, Program, with_each_program};
 use crate::encoders::{Studio, ffmpeg};
-use crate::harness::front::{Front, send_to};
+use crate::harness::front::send_to;
 use crate::harness::streams::{Broadcast, Viewer};
 use crate::harness::{
-    BUCKET, Cluster, MIB, Request, eventually, expect_failure, shardwright, succeeds,
+    BUCKET, Cluster, MIB, Request, eventually, expect_failure, fails, shardwright, succeeds,
 };
 
-in_each_way!(odd_requests_do_what_they_say_and_harm_no_other_write,);
-
-with_each_program!(ffmpeg_stores_what_it_would_write_to_a_disk,);
+with_each_program!(odd_requests_do_what_they_say_and_harm_no_other_write,);
 
 /// Publishes HLS at full speed, and waits until the cluster has what ffmpeg writes to a directory.
 async fn publish(studio: &Studio, name: &str, options: &[&str]) {
@@ -41,14 +39,12 @@ async fn publish(studio: &Studio, name: &str, options: &[&str]) {
     }
 }
 
-async fn publish_in_every_way(studio: &mut Studio) {
-    publish(studio, "persistent", &["-http_persistent", "1"]).await;
-    publish(studio, "tiny", &["-http_persistent", "1", "-bsf:v", "filter_units=remove_types=1"])
-        .await;
-    publish_without_persistence(studio).await;
-}
-
-async fn publish_without_persistence(studio: &mut Studio) {
+#[tokio::test]
+async fn ffmpeg_stores_through_a_front_what_it_would_write_to_a_disk() {
+    let studio = &mut Studio::new().await;
+    let front = Balancer::start(Program::Front, &studio.cluster.site, 3, "").await;
+    studio.address = front.address.clone();
+    publish(studio, "tiny", &["-bsf:v", "filter_units=remove_types=1"]).await;
     publish(studio, "single", &["-hls_flags", "single_file"]).await;
     publish(studio, "large", &["-hls_segment_options", "muxrate=20M"]).await;
     let conditional = ["-hls_playlist_type", "vod", "-headers", "If-None-Match: *\r\n"];
@@ -57,35 +53,54 @@ async fn publish_without_persistence(studio: &mut Studio) {
     publish(studio, "frozen", &[]).await;
 }
 
-async fn ffmpeg_stores_what_it_would_write_to_a_disk(program: Program) {
+#[tokio::test]
+async fn a_balancer_refuses_a_tokens_write_with_a_message_and_passes_its_reads_and_presigned_writes()
+ {
     let mut studio = Studio::new().await;
-    let options = if program == Program::Haproxy { "--largest-segment 2M" } else { "" };
-    let balancer = Balancer::start(program, &studio.cluster.site, 3, options).await;
-    if program == Program::Haproxy {
-        balancer.until_own_front_is_used().await;
+    let (client, key) = (studio.cluster.client(), studio.cluster.credentials());
+    for (program, place) in [(Program::Haproxy, 3), (Program::Nginx, 4)] {
+        let balancer = Balancer::start(program, &studio.cluster.site, place, "").await;
+        let url = balancer.url(&format!("/{BUCKET}/live/key"));
+        let presigned = Request::new("PUT", &url).presigned(&key, Duration::from_secs(600));
+        assert_eq!(Request::new("PUT", &presigned).chunked("kept").send().await.0, 200);
+
+        let (token, film) = (&studio.token, format!("@{}", studio.film.display()));
+        let (lower, user) = (format!("authorization: bEARER  {token}"), format!("any:{token}"));
+        for credential in [&["--oauth2-bearer", token][..], &["-H", &lower], &["-u", &user]] {
+            let curl = async |words: &[&str]| {
+                let mut curl = Command::new("curl");
+                succeeds(
+                    curl.args(["--noproxy", "*", "-w", " %{http_code}"])
+                        .args(credential)
+                        .args(words),
+                )
+                .await
+            };
+            assert_eq!(curl(&[&url]).await, "kept 200");
+            for words in [
+                &["-X", "PUT", "--data-binary", &film, &url][..],
+                &["-X", "PUT", "-d", "x", &format!("{url}?tagging")],
+                &["-d", "x", &url],
+                &["-d", "x", &format!("{url}?uploads")],
+                &["-X", "DELETE", &url],
+            ] {
+                let answer = curl(words).await;
+                assert!(
+                    answer.ends_with(" 403") && answer.contains("shardwright front"),
+                    "{answer}"
+                );
+            }
+        }
+        balancer.until_logged("/live/key").await;
+
+        // With the token in its URL, ffmpeg begins with no credential, and reads that answer.
+        studio.address = balancer.address.clone();
+        let mut publish = ffmpeg("-i");
+        publish.arg(&studio.film).args(["-c", "copy", &studio.url("index.m3u8")]);
+        assert!(fails(&mut publish).await.contains("403"));
     }
-    studio.address = balancer.address.clone();
-    publish_in_every_way(&mut studio).await;
-}
-
-#[tokio::test]
-async fn haproxy_carries_ffmpegs_writes_itself_while_its_front_is_down() {
-    let mut studio = Studio::new().await;
-    let site = &studio.cluster.site;
-    let balancer = Balancer::start(Way::HAPROXY_ALONE, site, 3, "--largest-segment 2M").await;
-    studio.address = balancer.address.clone();
-    publish_without_persistence(&mut studio).await;
-}
-
-#[tokio::test]
-async fn haproxy_passes_ffmpegs_connections_to_its_front() {
-    let mut studio = Studio::new().await;
-    let front = Front::start(&studio.cluster.site, "").await;
-    let options = format!("--largest-segment 0 --front {}", front.address);
-    let balancer = Balancer::start(Program::Haproxy, &studio.cluster.site, 3, &options).await;
-    studio.address = balancer.address.clone();
-    publish_in_every_way(&mut studio).await;
-    assert!(front.figure("stored_writes").await > 0);
+    assert_eq!(client.list_all(BUCKET, "").await.unwrap().len(), 1);
+    assert_eq!(client.get(BUCKET, "live/key").await.unwrap().unwrap().bytes, "kept");
 }
 
 /// A cluster, and a token for `live/`, which is streamed and open.
@@ -106,10 +121,10 @@ pub async fn answer_to(address: &str, request: &str) -> String {
     answer
 }
 
-async fn odd_requests_do_what_they_say_and_harm_no_other_write(way: Way) {
+async fn odd_requests_do_what_they_say_and_harm_no_other_write(program: Program) {
     let (cluster, token) = small_cluster_of(1).await;
-    let balancer = Balancer::start(way, &cluster.site, 1, "").await;
-    let bearer = format!("Authorization: Bearer {token}");
+    let balancer = Balancer::start(program, &cluster.site, 1, "").await;
+    let (bearer, key) = (format!("Authorization: Bearer {token}"), cluster.credentials());
     let url = |number: usize| balancer.url(&format!("/{BUCKET}/live/{number}.ts"));
     let stranger = async {
         let rest = "Host: h\r\nAuthorization: Bearer x\r\nConnection: close\r\nContent-Length: 1";
@@ -120,7 +135,9 @@ async fn odd_requests_do_what_they_say_and_harm_no_other_write(way: Way) {
     };
     let encoders = join_all((0..4).map(async |number| {
         for _ in 0..5 {
-            let put = way.request("PUT", &url(number)).header(&bearer);
+            let put = Request::new("PUT", &url(number));
+            let put =
+                if program == Program::Front { put.header(&bearer) } else { put.signed(&key) };
             assert_eq!(put.chunked(vec![7; 2 * MIB]).send().await.0, 200);
         }
     }));
@@ -130,8 +147,9 @@ async fn odd_requests_do_what_they_say_and_harm_no_other_write(way: Way) {
     }
 
     let mut curl = Command::new("curl");
-    curl.args(["--noproxy", "*", "--http2", "-X", "DELETE", "-w", "%{http_code}", "-H", &bearer]);
-    assert_eq!(succeeds(curl.arg(url(0))).await, "204");
+    curl.args(["--noproxy", "*", "--http2", "-X", "DELETE", "-w", "%{http_code}"]);
+    let delete = Request::new("DELETE", &url(0)).presigned(&key, Duration::from_secs(600));
+    assert_eq!(succeeds(curl.arg(delete)).await, "204");
     assert!(cluster.client().head(BUCKET, "live/0.ts").await.unwrap().is_none());
 }
 
@@ -159,7 +177,7 @@ async fn a_read_of_any_object_leaves_a_frozen_server() {
     let (mut cluster, _) = small_cluster_of(3).await;
     for (program, place) in [(Program::Haproxy, 3), (Program::Nginx, 4)] {
         cluster.recovered().await;
-        let balancer = Balancer::start(program, &cluster.site, place, "--largest-segment 0").await;
+        let balancer = Balancer::start(program, &cluster.site, place, "").await;
         cluster.pause(&[1]);
         let read = |number| Request::get(&balancer.url(&format!("/{BUCKET}/live/{number}"))).send();
         let verdict = timeout(Duration::from_secs(8), join_all((0..30).map(read))).await;
@@ -170,20 +188,26 @@ async fn a_read_of_any_object_leaves_a_frozen_server() {
 }
 
 #[tokio::test]
-async fn haproxy_takes_an_upload_that_lasts_over_a_minute() {
-    let (cluster, token) = small_cluster_of(1).await;
-    let balancer = Balancer::start(Program::Haproxy, &cluster.site, 1, "").await;
-    balancer.until_own_front_is_used().await;
-    let record = async |way: Way| {
-        let key = format!("live/show-{}.ts", way.closes);
-        let mut upload = Broadcast::begin(&balancer.address, &token, &key, way.header_line()).await;
-        for _ in 0..63 {
-            upload.send(b"x").await;
+async fn each_program_takes_an_upload_that_lasts_over_a_minute() {
+    const BYTES: usize = 63;
+    let (cluster, _) = small_cluster_of(1).await;
+    let mut balancers = Vec::new();
+    for (program, place) in [(Program::Haproxy, 1), (Program::Nginx, 2), (Program::Front, 3)] {
+        balancers.push(Balancer::start(program, &cluster.site, place, "").await);
+    }
+    let record = async |balancer: &Balancer| {
+        let key = balancer.address.replace(':', "-");
+        let put = Request::new("PUT", &balancer.url(&format!("/{BUCKET}/{key}")));
+        let head = put.signed(&cluster.credentials()).head(BYTES);
+        let mut upload = send_to(&balancer.address, head.as_bytes()).await;
+        for _ in 0..BYTES {
             sleep(Duration::from_secs(1)).await;
+            upload.write_all(b"x").await.unwrap();
         }
-        assert_eq!(upload.finish().await, 200);
-        let stored = cluster.client().get(BUCKET, &key).await.unwrap().unwrap();
-        assert_eq!(stored.bytes.len(), 63);
+        let mut answer = String::new();
+        upload.read_to_string(&mut answer).await.unwrap();
+        assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+        assert_eq!(cluster.client().get(BUCKET, &key).await.unwrap().unwrap().bytes.len(), BYTES);
     };
-    join_all([Way::closing(Program::Haproxy), Way::kept_alive(Program::Haproxy)].map(record)).await;
+    join_all(balancers.iter().map(record)).await;
 }

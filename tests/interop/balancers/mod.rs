@@ -1,13 +1,15 @@
 //! HAProxy and nginx, with the configurations that `cluster balancer` prints. Our own front must do
-//! whatever they do.
+//! whatever they do, and also carry encoders' writes, which they refuse.
 
 mod cluster;
 mod encoders;
 mod https;
+mod main_job;
 mod open_uploads;
 mod order;
 mod repeats;
 mod scripted;
+mod signatures;
 mod streams;
 
 use std::fs;
@@ -18,9 +20,7 @@ use anyhow::ensure;
 use rustix::process::Signal;
 use tokio::net::TcpStream;
 
-use self::encoders::answer_to;
-use self::repeats::PERSISTENT;
-use self::scripted::TOKEN;
+use self::scripted::{SIGNATURE, TOKEN};
 use crate::aws::require;
 use crate::harness::front::Front;
 use crate::harness::{Clocks, Process, Request, Site, eventually, shardwright, succeeds};
@@ -32,30 +32,14 @@ enum Program {
     Front,
 }
 
-/// How a token's write gets through a balancer.
+/// How an encoder uses its connection to a front.
 #[derive(Clone, Copy)]
 struct Way {
-    program: Program,
-    /// It says `Connection: close`, as ffmpeg does by default. HAProxy leaves any other to its own front.
+    /// It says `Connection: close`, as ffmpeg does.
     closes: bool,
-    has_own_front: bool,
 }
 
 impl Way {
-    const fn closing(program: Program) -> Way {
-        Way { program, closes: true, has_own_front: matches!(program, Program::Haproxy) }
-    }
-
-    const fn kept_alive(program: Program) -> Way {
-        Way { closes: false, ..Way::closing(program) }
-    }
-
-    const HAPROXY_ALONE: Way = Way { has_own_front: false, ..Way::kept_alive(Program::Haproxy) };
-
-    fn reaches_a_front(self) -> bool {
-        self.program == Program::Front || self.has_own_front && !self.closes
-    }
-
     fn header_line(self) -> &'static str {
         if self.closes { "Connection: close\r\n" } else { "" }
     }
@@ -65,36 +49,28 @@ impl Way {
     }
 }
 
-impl From<Program> for Way {
-    fn from(program: Program) -> Way {
-        Way::closing(program)
+impl Program {
+    /// The credential of a write that it passes on to [stand-in servers](scripted).
+    fn credential(self) -> &'static str {
+        if self == Program::Front { TOKEN } else { SIGNATURE }
     }
 }
 
 /// Makes a test of each of these functions for each way.
 macro_rules! in_each_way {
     ($($name:ident),* $(,)?) => {$(
-        super::in_each_way!(@ $name:
-            haproxy = Way::closing(Program::Haproxy),
-            nginx = Way::closing(Program::Nginx),
-            front = Way::closing(Program::Front),
-            haproxy_kept_alive = Way::kept_alive(Program::Haproxy),
-            nginx_kept_alive = Way::kept_alive(Program::Nginx),
-            front_kept_alive = Way::kept_alive(Program::Front),
-            haproxy_alone = Way::HAPROXY_ALONE
-        );
-    )*};
-    (@ $name:ident: $($test:ident = $way:expr),*) => {
         mod $name {
-            use crate::balancers::{Program, Way};
-            $(
-                #[tokio::test]
-                async fn $test() {
-                    super::$name($way).await
-                }
-            )*
+            #[tokio::test]
+            async fn front() {
+                super::$name(super::Way { closes: true }).await
+            }
+
+            #[tokio::test]
+            async fn front_kept_alive() {
+                super::$name(super::Way { closes: false }).await
+            }
         }
-    };
+    )*};
 }
 use in_each_way;
 
@@ -129,13 +105,13 @@ struct Balancer {
 
 impl Balancer {
     /// Starts one for the `cluster.json` in a site, on the port after those of its servers.
-    async fn start(way: impl Into<Way>, site: &Site, servers: usize, options: &str) -> Balancer {
-        Balancer::start_with(way.into(), site, servers, options, None).await
+    async fn start(program: Program, site: &Site, servers: usize, options: &str) -> Balancer {
+        Balancer::start_with(program, site, servers, options, None).await
     }
 
-    /// The same, with the first of these clocks.
+    /// The same. A front gets the first of these clocks.
     async fn start_with(
-        way @ Way { program, .. }: Way,
+        program: Program,
         site: &Site,
         servers: usize,
         options: &str,
@@ -151,24 +127,10 @@ impl Balancer {
         let name = if program == Program::Haproxy { "haproxy" } else { "nginx" };
         let mut print = shardwright(&format!("cluster balancer {name} --listen {address}"));
         print.args(options.split_whitespace()).arg("--cluster").arg(site.dir());
-        let mut config = succeeds(&mut print).await;
-        if !way.has_own_front {
-            config = config.replace("version_before(3.3)", "version_before(1.0)");
-        }
-        let balancer = Balancer::run(program, site, address, config, clocks).await;
-        if way.reaches_a_front() && !options.contains("--cert") {
-            balancer.until_own_front_is_used().await;
-        }
-        balancer
+        Balancer::run(program, site, address, succeeds(&mut print).await).await
     }
 
-    async fn run(
-        program: Program,
-        site: &Site,
-        address: String,
-        config: String,
-        clocks: Option<&Clocks>,
-    ) -> Balancer {
+    async fn run(program: Program, site: &Site, address: String, config: String) -> Balancer {
         let path = site.path("balancer.conf");
         let mut command = match program {
             Program::Haproxy => {
@@ -182,14 +144,13 @@ impl Balancer {
                 require("nginx", "nginx", &["-v"]);
                 fs::write(&path, confined(&config)).unwrap();
                 let mut command = Command::new("nginx");
-                let directives = "daemon off; pid nginx.pid; user root; env SHIM_CLOCK;";
+                let directives = "daemon off; pid nginx.pid; user root;";
                 command.args(["-e", "stderr", "-g", directives, "-p"]).arg(site.dir());
                 command.arg("-c").arg(&path);
                 command
             }
             Program::Front => unreachable!("it has no configuration"),
         };
-        clocks.inspect(|clocks| clocks.give(0, &mut command));
         let mut process = Process::logged(&mut command, &site.path("balancer.log"));
         eventually("the balancer", async || {
             assert_eq!(process.ended(), None, "the balancer refuses its configuration");
@@ -197,32 +158,6 @@ impl Balancer {
         })
         .await;
         Balancer { address, process, log: site.path("balancer.log") }
-    }
-
-    /// Waits until a persistent ffmpeg's connection gets to HAProxy's own front, which alone has this report.
-    async fn until_own_front_is_used(&self) {
-        let put =
-            format!("PUT /shardwright/none HTTP/1.1\r\n{PERSISTENT}{TOKEN}\r\ncontent-length: 0");
-        let get = "GET /shardwright/front HTTP/1.1\r\nconnection: close";
-        let probe = format!("{put}\r\nhost: h\r\n\r\n{get}\r\nhost: h\r\n\r\n");
-        eventually("HAProxy's front", async || {
-            ensure!(answer_to(&self.address, &probe).await.contains("spool_bytes"));
-            Ok(())
-        })
-        .await;
-    }
-
-    /// Having started its worker, HAProxy's master blocks its signals, runs itself anew, and drops those that came.
-    async fn until_master_takes_signals(&self) {
-        let read = |name| fs::read(format!("/proc/{}/{name}", self.process.pid()));
-        eventually("HAProxy's master", async || {
-            ensure!(
-                String::from_utf8_lossy(&read("environ")?).contains("HAPROXY_MWORKER_WAIT_ONLY")
-            );
-            ensure!(String::from_utf8(read("status")?)?.contains("SigBlk:\t0000000000000000"));
-            Ok(())
-        })
-        .await;
     }
 
     async fn until_logged(&self, text: &str) {
@@ -236,23 +171,6 @@ impl Balancer {
     fn url(&self, path: &str) -> String {
         format!("http://{}{path}", self.address)
     }
-}
-
-/// Starts an HAProxy whose front waits for a file `go`. Its clock is set back, so it stays newly started.
-async fn with_late_front(site: &Site, address: String, options: &str) -> (Balancer, Clocks) {
-    let wildcard = address.replace("127.0.0.1", "0.0.0.0");
-    let print = format!(
-        "cluster balancer haproxy {options} --largest-segment 0 --listen {wildcard} --cluster"
-    );
-    let config = succeeds(shardwright(&print).arg(site.dir())).await;
-    let wait = format!("USR1; until [ -e {} ]; do sleep 0.05; done;", site.path("go").display());
-    let (config, clocks) = (config.replace("USR1;", &wait), Clocks::new(site).await);
-    // A rule that waits for this to pass then fails the test.
-    let config = config.replace("inspect-delay 20s", "inspect-delay 1h");
-    let balancer = Balancer::run(Program::Haproxy, site, address, config, Some(&clocks)).await;
-    clocks.set(0, -3600);
-    balancer.until_logged("own_front/front is DOWN").await;
-    (balancer, clocks)
 }
 
 /// Keeps nginx's files to the test's directory.

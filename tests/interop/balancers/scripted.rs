@@ -13,7 +13,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use super::{Balancer, Program, Way, in_each_way, with_each_program};
+use super::{Balancer, Program, with_each_program};
 use crate::harness::{KIB, MIB, Request, Site, eventually};
 
 pub const SERVERS: usize = 5;
@@ -21,16 +21,14 @@ pub const TOKEN: &str = "Authorization: Bearer token";
 pub const SIGNATURE: &str = "Authorization: AWS4-HMAC-SHA256 Credential=key/20270101/r/s3/aws4_request, \
     SignedHeaders=host, Signature=0";
 
-in_each_way!(
+with_each_program!(
     a_key_has_one_server_and_a_crowd_is_spread,
-    only_reads_and_encoders_writes_are_sent_twice,
-    a_segment_of_16_mib_is_sent_twice,
+    only_reads_and_a_fronts_writes_are_sent_twice,
     a_write_that_is_cut_short_reaches_no_server_as_a_whole_one,
     a_write_that_no_server_has_received_goes_to_another,
     a_server_that_cannot_serve_is_left_out,
+    a_write_that_is_arriving_outlasts_a_graceful_stop,
 );
-
-with_each_program!(a_write_that_is_arriving_outlasts_a_graceful_stop,);
 
 #[derive(Default)]
 struct Record {
@@ -53,6 +51,9 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
             stream.read_line(&mut head).await.ok().filter(|&read| read > 0)?;
         }
         let head = head.to_lowercase();
+        if head.contains("\nexpect: 100-continue") {
+            stream.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await.ok()?;
+        }
         if let Some(length) = head.lines().find_map(|line| line.strip_prefix("content-length: ")) {
             stream.read_exact(&mut vec![0; length.parse().unwrap()]).await.ok()?;
         } else if head.contains("chunked") {
@@ -110,21 +111,13 @@ impl Record {
 
 pub struct Stage {
     pub balancer: Balancer,
-    way: Way,
-    _front: Option<Balancer>,
+    program: Program,
     record: Arc<Mutex<Record>>,
     pub site: Site,
 }
 
 impl Stage {
-    /// Hundreds of requests at once would take gigabytes of HAProxy's default buffers.
-    pub async fn new(way: impl Into<Way>, dead: &[usize]) -> Stage {
-        let way = way.into();
-        let options = if way.program == Program::Haproxy { "--largest-segment 2M" } else { "" };
-        Stage::with(way, dead, options).await
-    }
-
-    async fn with(way: Way, dead: &[usize], options: &str) -> Stage {
+    pub async fn new(program: Program, dead: &[usize]) -> Stage {
         let (site, record) = (Site::new(SERVERS).await, Arc::<Mutex<Record>>::default());
         let mut nodes = Vec::new();
         for id in 0..SERVERS {
@@ -142,26 +135,12 @@ impl Stage {
         }
         let file = json!({ "access_key": "", "secret_key": "", "nodes": nodes });
         std::fs::write(site.path("cluster.json"), file.to_string()).unwrap();
-        let balancer = Balancer::start(way, &site, SERVERS, options).await;
-        Stage { balancer, way, _front: None, record, site }
-    }
-
-    pub async fn with_front(program: Program) -> Stage {
-        let Stage { balancer: front, record, site, .. } = Stage::new(Program::Front, &[]).await;
-        let options = format!("--largest-segment 0 --front {}", front.address);
-        let balancer = Balancer::start(program, &site, SERVERS, &options).await;
-        Stage { balancer, way: program.into(), _front: Some(front), record, site }
+        let balancer = Balancer::start(program, &site, SERVERS, "").await;
+        Stage { balancer, program, record, site }
     }
 
     pub fn request(&self, method: &str, path: &str) -> Request {
-        let url = self.balancer.url(path);
-        let request =
-            if method == "GET" { Request::get(&url) } else { self.way.request(method, &url) };
-        request.header("x-amz-date: 20270101T000000Z")
-    }
-
-    pub fn set_unhealthy(&self, servers: std::ops::Range<usize>) {
-        self.record.lock().unwrap().unhealthy = servers.collect();
+        Request::new(method, &self.balancer.url(path)).header("x-amz-date: 20270101T000000Z")
     }
 
     pub fn servers_of(&self, path: &str) -> Vec<usize> {
@@ -169,11 +148,12 @@ impl Stage {
     }
 }
 
-async fn a_key_has_one_server_and_a_crowd_is_spread(way: Way) {
-    let stage = Stage::new(way, &[]).await;
+async fn a_key_has_one_server_and_a_crowd_is_spread(program: Program) {
+    let stage = Stage::new(program, &[]).await;
     let (mut used, mut kept_together) = (BTreeSet::new(), 0);
     for path in (0..100).map(|number| format!("/b/{number}.ts")) {
-        let written = stage.request("PUT", &path).header(TOKEN).chunked("value").send().await;
+        let written =
+            stage.request("PUT", &path).header(program.credential()).chunked("value").send().await;
         let signed = stage.request("PUT", &path).header(SIGNATURE).send().await;
         let read = stage.request("GET", &format!("{path}?CMCD=bl%3D0")).send().await;
         kept_together += usize::from(signed == written && read == written);
@@ -184,7 +164,8 @@ async fn a_key_has_one_server_and_a_crowd_is_spread(way: Way) {
     // By chance alone, 4 keys would be kept together.
     assert!(kept_together >= 60, "{kept_together}");
 
-    let write = async || stage.request("PUT", "/b/popular").header(TOKEN).send().await;
+    let write =
+        async || stage.request("PUT", "/b/popular").header(program.credential()).send().await;
     let usual = write().await;
     let mut crowd = JoinSet::new();
     for count in 1..=200 {
@@ -198,7 +179,10 @@ async fn a_key_has_one_server_and_a_crowd_is_spread(way: Way) {
     let load = |id| servers[1..].iter().filter(|&&server| server == id).count();
     let loads: Vec<_> = (0..SERVERS).map(load).collect();
     assert!(loads.iter().all(|&load| load <= 200 / SERVERS * 3 / 2 + 1), "{loads:?}");
-    assert_eq!(write().await, usual, "the crowd has moved the encoder's writes");
+    // A balancer counts a write towards a server's load like any other request.
+    if program == Program::Front {
+        assert_eq!(write().await, usual, "the crowd has moved the encoder's writes");
+    }
 
     stage.request("GET", "/b/who").header("X-Forwarded-For: 192.0.2.1").send().await;
     let (_, head) = stage.record.lock().unwrap().requests.pop().unwrap();
@@ -206,22 +190,10 @@ async fn a_key_has_one_server_and_a_crowd_is_spread(way: Way) {
     assert!(last.ends_with(" 127.0.0.1"), "{head}");
 }
 
-/// The servers take all of its clients for 127.0.0.1, which they may trust.
-#[tokio::test]
-async fn a_client_cannot_claim_an_address_through_haproxys_bypass() {
-    let stage = Stage::new(Way::HAPROXY_ALONE, &[]).await;
-    let config = std::fs::read_to_string(stage.site.path("balancer.conf")).unwrap();
-    let bypass = config.split_once(" name bypass").unwrap().0.rsplit(' ').next().unwrap();
-    let get = Request::get(&format!("http://{bypass}/b/who"));
-    get.header("X-Forwarded-For: 192.0.2.1").send().await;
-    let (_, head) = stage.record.lock().unwrap().requests.pop().unwrap();
-    assert!(!head.contains("192.0.2.1"), "{head}");
-}
-
-async fn only_reads_and_encoders_writes_are_sent_twice(way: Way) {
-    let stage = Stage::new(way, &[]).await;
+async fn only_reads_and_a_fronts_writes_are_sent_twice(program: Program) {
+    let stage = Stage::new(program, &[]).await;
     // The front gives an id to every write that the servers can tell the copies of.
-    let by_front = if way.program == Program::Front { 2 } else { 1 };
+    let by_front = if program == Program::Front { 2 } else { 1 };
     let cases = [
         ("PUT", &[SIGNATURE][..], by_front),
         ("DELETE", &[SIGNATURE], by_front),
@@ -243,16 +215,18 @@ async fn only_reads_and_encoders_writes_are_sent_twice(way: Way) {
         ("GET", &[], 2),
     ];
     for (number, (method, headers, attempts)) in cases.into_iter().enumerate() {
+        let is_refused = program != Program::Front && method != "GET" && headers != [SIGNATURE];
+        let attempts = if is_refused { 0 } else { attempts };
         let (method, query) = method.split_at(method.find('?').unwrap_or(method.len()));
         let path = format!("/b/fatal/{number}{query}");
         let mut request = stage.request(method, &path);
         if method == "PUT" {
-            request = request.chunked(vec![b'x'; 1500 * KIB]);
+            request = request.chunked(vec![b'x'; if is_refused { 0 } else { 1500 * KIB }]);
         }
         let (status, _) = headers.iter().fold(request, |it, line| it.header(line)).send().await;
         let case = format!("{method} with {headers:?} got {status}");
         assert_eq!(stage.servers_of(&path).len(), attempts, "{case}");
-        assert!(if attempts == 2 { status == 200 } else { status >= 500 }, "{case}");
+        assert!([403..404, 500..600, 200..201][attempts].contains(&status), "{case}");
         if attempts == 2 && method != "GET" {
             let ids = stage.record.lock().unwrap().write_ids_of(&path);
             assert!(ids.len() == 2 && ids[0] == ids[1], "{ids:?}");
@@ -269,7 +243,11 @@ async fn only_reads_and_encoders_writes_are_sent_twice(way: Way) {
         })
         .await;
     }
+}
 
+#[tokio::test]
+async fn a_front_repeats_a_write_whose_encoder_has_gone() {
+    let stage = Stage::new(Program::Front, &[]).await;
     let send = async |path: &str| {
         let request = stage.request("PUT", path).header(TOKEN).head(1) + "x";
         let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
@@ -293,22 +271,14 @@ async fn only_reads_and_encoders_writes_are_sent_twice(way: Way) {
     stage.record.lock().unwrap().are_failures_held_back = false;
     attempts("/b/fatal/unattended", 2).await;
 
-    // Like ffmpeg, these go at once, which HAProxy could take for an abort in a few cases of a hundred.
-    // nginx would soon have left out every server.
-    let mut hasty = Vec::new();
-    for number in 0..if way.program == Program::Haproxy { 200 } else { 1 } {
-        let path = format!("/b/fatal/hasty-{number}");
-        drop(send(&path).await);
-        sleep(Duration::from_millis(2)).await;
-        hasty.push(path);
-    }
-    for path in hasty {
-        attempts(&path, 2).await;
-    }
+    // Like ffmpeg, this one goes at once.
+    drop(send("/b/fatal/hasty").await);
+    attempts("/b/fatal/hasty", 2).await;
 }
 
-async fn a_segment_of_16_mib_is_sent_twice(way: Way) {
-    let stage = Stage::with(way, &[], "").await;
+#[tokio::test]
+async fn a_front_sends_a_segment_of_16_mib_twice() {
+    let stage = Stage::new(Program::Front, &[]).await;
     let post = stage.request("POST", "/b/fatal/large").header(TOKEN);
     assert_eq!(post.chunked(vec![b'x'; 16 * MIB]).send().await.0, 200);
     let ids = stage.record.lock().unwrap().write_ids_of("/b/fatal/large");
@@ -316,9 +286,9 @@ async fn a_segment_of_16_mib_is_sent_twice(way: Way) {
 }
 
 #[tokio::test]
-async fn haproxy_repeats_a_request_although_all_servers_have_since_failed_their_checks() {
+async fn haproxy_repeats_a_read_although_all_servers_have_since_failed_their_checks() {
     let stage = Stage::new(Program::Haproxy, &[]).await;
-    let requests = [("PUT", "/b/fatal/1.ts"), ("GET", "/b/fatal/2.ts"), ("GET", "/b/fatal/3")];
+    let requests = [("GET", "/b/fatal/2.ts"), ("GET", "/b/fatal/3")];
     let have_had = async |attempts: usize| {
         for (_, path) in requests {
             ensure!(stage.servers_of(path).len() >= attempts, "{path}");
@@ -333,7 +303,7 @@ async fn haproxy_repeats_a_request_although_all_servers_have_since_failed_their_
     stage.record.lock().unwrap().unhealthy.extend(0..SERVERS);
     eventually("all checks to fail", async || {
         let log = std::fs::read_to_string(stage.site.path("balancer.log"))?;
-        ensure!(log.contains("'encoders' has no server"));
+        ensure!(log.contains("'checked' has no server"));
         Ok(())
     })
     .await;
@@ -368,20 +338,25 @@ async fn haproxy_repeats_the_reads_that_are_connecting_when_a_frozen_server_dies
     }
 }
 
-async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(way: Way) {
-    let stage = Stage::new(way, &[]).await;
-    let head = format!("PUT /b/cut HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\n{TOKEN}");
-    // The larger does not fit in HAProxy's buffer, so it is passed on before it has ended.
+async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(program: Program) {
+    let stage = Stage::new(program, &[]).await;
+    let head = format!(
+        "PUT /b/cut HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked\r\n{}",
+        program.credential()
+    );
+    // The larger does not fit in nginx's memory.
     for bytes in [KIB, 3000 * KIB].repeat(10) {
         let mut encoder = TcpStream::connect(&stage.balancer.address).await.unwrap();
-        let start =
-            format!("{head}\r\n{}\r\n{bytes:x}\r\n{}\r\n", way.header_line(), "x".repeat(bytes));
+        let start = format!("{head}\r\n\r\n{bytes:x}\r\n{}\r\n", "x".repeat(bytes));
         encoder.write_all(start.as_bytes()).await.unwrap();
         sleep(Duration::from_millis(50)).await;
         encoder.shutdown().await.unwrap();
         _ = encoder.read_to_end(&mut Vec::new()).await;
     }
-    let whole = stage.request("PUT", "/b/whole").header(TOKEN).chunked(vec![b'x'; 3000 * KIB]);
+    let whole = stage
+        .request("PUT", "/b/whole")
+        .header(program.credential())
+        .chunked(vec![b'x'; 3000 * KIB]);
     assert_eq!(whole.send().await.0, 200);
     assert_eq!(stage.servers_of("/b/cut"), [0; 0]);
 }
@@ -389,7 +364,7 @@ async fn a_write_that_is_cut_short_reaches_no_server_as_a_whole_one(way: Way) {
 /// Begins a write, and returns once the balancer waits for its body.
 pub async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
     let head = format!("PUT {path} HTTP/1.1\r\nhost: h\r\ntransfer-encoding: chunked");
-    let head = format!("{head}\r\nexpect: 100-continue\r\n{TOKEN}\r\n\r\n");
+    let head = format!("{head}\r\nexpect: 100-continue\r\n{}\r\n\r\n", stage.program.credential());
     let mut encoder = BufReader::new(TcpStream::connect(&stage.balancer.address).await.unwrap());
     encoder.write_all(head.as_bytes()).await.unwrap();
     let mut answer = String::new();
@@ -399,11 +374,8 @@ pub async fn begin_write(stage: &Stage, path: &str) -> BufReader<TcpStream> {
 }
 
 /// A reload stops the old process in this way.
-pub async fn stop_gracefully(stage: &Stage, program: Program) {
-    if program == Program::Haproxy {
-        stage.balancer.until_master_takes_signals().await;
-    }
-    stage.balancer.process.signal(match program {
+pub async fn stop_gracefully(stage: &Stage) {
+    stage.balancer.process.signal(match stage.program {
         Program::Haproxy => Signal::USR1,
         Program::Nginx => Signal::QUIT,
         Program::Front => Signal::TERM,
@@ -415,27 +387,27 @@ pub async fn stop_gracefully(stage: &Stage, program: Program) {
     .await;
 }
 
-/// A DASH encoder always has a write open.
 async fn a_write_that_is_arriving_outlasts_a_graceful_stop(program: Program) {
     let stage = Stage::new(program, &[]).await;
     let (mut encoder, mut answers) = (begin_write(&stage, "/b/open").await, String::new());
-    stop_gracefully(&stage, program).await;
+    stop_gracefully(&stage).await;
     encoder.write_all(b"1\r\nx\r\n0\r\n\r\n").await.unwrap();
     _ = encoder.read_to_string(&mut answers).await;
     assert!(!stage.servers_of("/b/open").is_empty(), "{answers}");
 }
 
-async fn a_write_that_no_server_has_received_goes_to_another(way: Way) {
-    let stage = Stage::new(way, &[1, 2]).await;
+async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
+    let stage = Stage::new(program, &[1, 2]).await;
     for number in 0..40 {
-        let (path, credential) = (format!("/b/{number}"), [SIGNATURE, TOKEN][number % 2]);
+        let (path, credential) =
+            (format!("/b/{number}"), [SIGNATURE, program.credential()][number % 2]);
         let (status, _) = stage.request("PUT", &path).header(credential).chunked("x").send().await;
         assert_eq!((status, stage.servers_of(&path).len()), (200, 1));
     }
 }
 
-async fn a_server_that_cannot_serve_is_left_out(way: Way) {
-    let stage = Stage::new(way, &[]).await;
+async fn a_server_that_cannot_serve_is_left_out(program: Program) {
+    let stage = Stage::new(program, &[]).await;
     let (_, usual) = stage.request("GET", "/b/key").send().await;
     let is_asked = async |id: usize| {
         stage.record.lock().unwrap().requests.clear();
@@ -462,7 +434,7 @@ async fn a_server_that_cannot_serve_is_left_out(way: Way) {
     for number in 0..3 {
         let path = format!("/b/election-{number}");
         // A front does not answer until a server has taken the write.
-        tokio::spawn(stage.request("PUT", &path).header(TOKEN).send());
+        tokio::spawn(stage.request("PUT", &path).header(program.credential()).send());
         eventually("an attempt", async || {
             ensure!(!stage.servers_of(&path).is_empty());
             Ok(())

@@ -13,7 +13,6 @@ use shardwright_s3::{Https, Limits};
 use tokio::sync::{oneshot, watch};
 use tracing::info;
 
-use super::beside::Beside;
 use super::config::default_domains;
 use super::logging::{self, LogFormat, LogLevel};
 use super::port::ReservedPort;
@@ -45,9 +44,9 @@ pub struct Args {
     /// Log one JSON object a line.
     #[arg(long)]
     log_json: bool,
-    /// For HAProxy's file: the shell that runs this front, and HAProxy's master.
-    #[arg(long, hide = true, value_name = "PID,PID", value_delimiter = ',')]
-    beside: Vec<u32>,
+    /// It is refused.
+    #[arg(long, hide = true)]
+    beside: Option<String>,
     #[command(flatten)]
     connect: Connect,
 }
@@ -55,20 +54,18 @@ pub struct Args {
 /// Runs `front`.
 pub fn run(args: Args) -> Result<()> {
     let Args { listen, spool: spool_bytes, cert, key, domains, log_json, beside, connect } = args;
+    ensure!(
+        beside.is_none(),
+        "HAProxy starts no front any more: give each encoder a `shardwright front` of its own, and \
+         print HAProxy's file again with `shardwright cluster balancer haproxy`"
+    );
     ensure!(spool_bytes >= MIN_SPOOL_BYTES, "--spool must be at least {MIN_SPOOL_BYTES} bytes");
     let https = cert.map(|cert| Https::load(&cert, key.as_ref().unwrap_or(&cert))).transpose()?;
-    let (endpoints, config) = connect.resolve_keyless()?;
+    let (_, config) = connect.resolve_keyless()?;
     logging::start(if log_json { LogFormat::Json } else { LogFormat::Text }, LogLevel::Info);
     let has_panicked = process::prepare_to_outlive_panics();
-    let beside = match beside[..] {
-        [] => None,
-        [shell, master] => Some(Beside { shell, master, listen: listen.clone() }),
-        _ => bail!("--beside takes two processes"),
-    };
-    let listing: Addresses = match beside.clone() {
-        Some(beside) => beside.listing(endpoints),
-        None => Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0)),
-    };
+    let listing: Addresses =
+        Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0));
     let options = Options {
         name: machine_name(),
         listing,
@@ -79,59 +76,31 @@ pub fn run(args: Args) -> Result<()> {
             .connections
             .min(process::open_file_limit() / FILES_PER_CLIENT),
         https,
-        is_balancers: beside.is_some(),
     };
-    let serving = serve(&listen, beside, options, has_panicked);
+    let serving = serve(&listen, options, has_panicked);
     ManuallyDrop::new(tokio::runtime::Runtime::new()?).block_on(serving)
 }
 
 /// Whatever ends a front, if that can be caught, it first stores what it holds.
 async fn serve(
     listen: &str,
-    beside: Option<Beside>,
     options: Options,
     mut has_panicked: watch::Receiver<bool>,
 ) -> Result<()> {
     let hang_up = process::catch_hang_up()?;
     let mut signals = process::StopSignals::catch()?;
-    let mut claim = None;
-    if let Some(haproxy) = &beside {
-        let turn = async {
-            shardwright_front::until_verified(&options).await?;
-            io::Result::Ok(haproxy.stand_by(&options.domains).await)
-        };
-        claim = tokio::select! {
-            biased;
-            claim = turn => claim?,
-            () = haproxy.until_dismissed() => return Ok(()),
-            () = signals.next() => return Ok(()),
-        };
-    }
-    let listener =
-        ReservedPort::bind(listen, options.is_balancers).await.and_then(ReservedPort::open);
+    let listener = ReservedPort::reserve(listen).await.and_then(ReservedPort::open);
     let listener = listener.with_context(|| format!("cannot listen on {listen}"))?;
     info!(address = %listener.local_addr()?, spool_bytes = options.spool_bytes, "listening");
     let (stop, stopped) = oneshot::channel::<()>();
     let second_signal = async {
-        let dismissal = async {
-            beside.as_ref()?.until_dismissed().await;
-            beside.as_ref()
-        };
-        let dismissed_by = tokio::select! {
-            () = signals.next() => None,
-            () = hang_up => None,
-            _ = has_panicked.changed() => None,
-            Some(haproxy) = dismissal => Some(haproxy),
-        };
-        if let Some(haproxy) = dismissed_by {
-            info!("stopping once HAProxy has ended, or a different front has taken over");
-            tokio::select! {
-                () = signals.next() => {}
-                () = haproxy.until_relieved() => {}
-            }
+        tokio::select! {
+            () = signals.next() => {}
+            () = hang_up => {}
+            _ = has_panicked.changed() => {}
         }
         info!("stopping once the spool is empty; a second signal abandons it");
-        drop((stop, claim));
+        drop(stop);
         while signals.count() < 2 {
             signals.next().await;
         }

@@ -1,6 +1,5 @@
 //! The commands that set up and run servers.
 
-mod beside;
 mod bookmark;
 mod certificates;
 pub mod cluster;

@@ -16,14 +16,8 @@ pub(super) struct ReservedPort(TcpSocket);
 
 impl ReservedPort {
     pub(super) async fn reserve(address: &str) -> io::Result<ReservedPort> {
-        ReservedPort::bind(address, false).await
-    }
-
-    /// If it `is_shared`, other processes of the same user that ask for that can listen on it too.
-    pub(super) async fn bind(address: &str, is_shared: bool) -> io::Result<ReservedPort> {
         let address = lookup_host(address).await?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
         let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseport(is_shared)?;
         // If an unused port is first bound with the option, the kernel remembers it as one to share.
         if socket.bind(address).is_err() {
             socket.set_reuseaddr(true)?;

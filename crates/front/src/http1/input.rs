@@ -7,7 +7,7 @@ use http::header::{CONNECTION, CONTENT_LENGTH, EXPECT, TRANSFER_ENCODING};
 use http::request::Parts;
 use http::{HeaderMap, Version};
 use httparse::Status;
-use shardwright_s3::proxying::{MAX_HEAD_BYTES, MAX_HEADERS};
+use shardwright_s3::proxying::{MAX_HEAD_BYTES, MAX_HEADERS, says};
 use tokio::io::{AsyncRead, AsyncReadExt};
 use tokio::time::Instant;
 
@@ -53,9 +53,14 @@ impl<R: AsyncRead + Unpin> Input<R> {
         Input { stream, buffer: BytesMut::new(), next: Next::Rest(0), caught_up_at: Instant::now() }
     }
 
+    /// Whether bytes have been read that have not been parsed.
+    pub fn has_bytes(&self) -> bool {
+        !self.buffer.is_empty()
+    }
+
     /// Waits, for however long, until there are bytes. Returns `false` if the client has gone.
     pub async fn await_bytes(&mut self) -> bool {
-        if !self.buffer.is_empty() {
+        if self.has_bytes() {
             return true;
         }
         self.buffer = BytesMut::with_capacity(HEAD_READ_BYTES);
@@ -90,13 +95,6 @@ impl<R: AsyncRead + Unpin> Input<R> {
             }
             self.read_more(HEAD_READ_BYTES).await?;
         }
-    }
-
-    /// Has these bytes read as the body of a request that has declared none.
-    pub fn insert_body(&mut self, body: &[u8]) {
-        let following = std::mem::replace(&mut self.buffer, body.into());
-        self.buffer.extend_from_slice(&following);
-        self.next = Next::Rest(body.len() as u64);
     }
 
     /// The next bytes of the body, and whether they are its last. Only the last can be empty. They are
@@ -167,14 +165,10 @@ fn parse_head(buffer: &[u8]) -> io::Result<Option<Head>> {
     if parts.method == http::Method::CONNECT {
         return Err(malformed("this is not a forward proxy"));
     }
-    let says = |name, word: &str| {
-        let lines = parts.headers.get_all(name).iter();
-        let mut words = lines.flat_map(|line| line.as_bytes().split(|&byte| byte == b','));
-        words.any(|given| given.trim_ascii().eq_ignore_ascii_case(word.as_bytes()))
-    };
     let version = if parsed.version == Some(0) { Version::HTTP_10 } else { Version::HTTP_11 };
-    let is_last = version == Version::HTTP_10 || says(CONNECTION, "close");
-    let awaits_continue = version == Version::HTTP_11 && says(EXPECT, "100-continue");
+    let is_last = version == Version::HTTP_10 || says(&parts.headers, CONNECTION, "close");
+    let awaits_continue =
+        version == Version::HTTP_11 && says(&parts.headers, EXPECT, "100-continue");
     Ok(Some(Head { parts, bytes, version, is_last, awaits_continue }))
 }
 

@@ -38,6 +38,7 @@ pub async fn send(
     reply: Reply<impl Stream<Item = io::Result<bytes::Bytes>> + Unpin>,
     framing: Framing,
     is_last: bool,
+    reason: Option<&str>,
 ) -> io::Result<()> {
     let Reply { status, mut headers, mut body } = reply;
     super::remove_hop_headers(&mut headers);
@@ -48,7 +49,8 @@ pub async fn send(
     if is_last {
         headers.insert(CONNECTION, HeaderValue::from_static("close"));
     }
-    let mut head = format!("HTTP/1.1 {status}\r\n").into_bytes();
+    let reason = reason.or(status.canonical_reason()).unwrap_or_default();
+    let mut head = format!("HTTP/1.1 {} {reason}\r\n", status.as_u16()).into_bytes();
     for (name, value) in &headers {
         head.extend([name.as_ref(), &b": "[..], value.as_bytes(), b"\r\n"].concat());
     }

@@ -6,6 +6,7 @@
 pub mod access;
 pub mod caller;
 mod expiry;
+pub mod hops;
 pub mod issuers;
 pub mod keys;
 pub mod sigv4;

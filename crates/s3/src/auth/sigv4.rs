@@ -24,6 +24,7 @@ use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
 use crate::auth::expiry;
+use crate::auth::hops;
 use crate::head::SESSION_TOKEN;
 use crate::head::header;
 use crate::hoisted;
@@ -267,9 +268,14 @@ impl<'a> Signature<'a> {
     fn covers(&self, key: &SigningKey, request: &Request, body: &str) -> bool {
         let Request { head, path, query, .. } = request;
         let covers_target = |path: &str, query: &str| {
-            let digits = &mut [0; 64];
-            let request = hex_in(digits, &self.hash_request(head, path, query, body));
-            signs(key, &[ALGORITHM, &self.time, self.scope, request], self.hex)
+            hops::holds_as_sent(&head.headers, self.signed_headers, |headers| {
+                let hash = self.hash_request([head.method.as_str(), path, query], headers, body);
+                signs(
+                    key,
+                    &[ALGORITHM, &self.time, self.scope, hex_in(&mut [0; 64], &hash)],
+                    self.hex,
+                )
+            })
         };
         let escaped = |text| Cow::from(escape(text, ESCAPED));
         let mut pairs: Vec<_> = query
@@ -284,16 +290,16 @@ impl<'a> Signature<'a> {
             || covers_target(as_sent(head, head.uri.path()), head.uri.query().unwrap_or_default())
     }
 
-    fn hash_request(&self, head: &Parts, path: &str, query: &str, body: &str) -> [u8; 32] {
+    fn hash_request(&self, first_lines: [&str; 3], headers: &HeaderMap, body: &str) -> [u8; 32] {
         let mut text = Vec::with_capacity(512);
-        for line in [head.method.as_str(), path, query] {
+        for line in first_lines {
             text.extend_from_slice(line.as_bytes());
             text.push(b'\n');
         }
         for name in self.signed_headers.split(';') {
             text.extend_from_slice(name.as_bytes());
             text.push(b':');
-            for (index, value) in head.headers.get_all(name).iter().enumerate() {
+            for (index, value) in headers.get_all(name).iter().enumerate() {
                 text.extend((index > 0).then_some(b','));
                 let words = value.as_bytes().split(u8::is_ascii_whitespace);
                 for (index, word) in words.filter(|word| !word.is_empty()).enumerate() {

@@ -15,7 +15,6 @@ use sha2::Sha256;
 use shardwright_api::{Keyring, Secret, Terms, TokenSerial, token_id, token_serial};
 use subtle::ConstantTimeEq;
 
-use crate::agent::{SOUP_SINK, is_agent};
 use crate::head::credentials;
 use crate::reply::Reply;
 
@@ -89,13 +88,13 @@ pub fn password(headers: &HeaderMap) -> Option<String> {
 ///
 /// Such encoders give up at a 403, which S3 clients must still get. ffmpeg and GStreamer's
 /// `curlhttpsink` begin each write with `Expect: 100-continue`, and either chunks or a POST, whereas
-/// S3 clients put a stated length or `x-amz-content-sha256`. `souphttpclientsink` differs from those
-/// only by its name. A browser does neither, so no viewer is ever asked for a password.
+/// S3 clients put a stated length or `x-amz-content-sha256`. A browser sends no `Expect`, so no viewer
+/// is ever asked for a password.
 pub fn awaits_challenge(head: &Parts) -> bool {
     let has = |name: &str| head.headers.contains_key(name);
     let asks_first =
         has(EXPECT.as_str()) && (has(TRANSFER_ENCODING.as_str()) || head.method == Method::POST);
-    (asks_first || head.method == Method::PUT && is_agent(&head.headers, SOUP_SINK))
+    asks_first
         && !has(AUTHORIZATION.as_str())
         && !has("x-amz-content-sha256")
         && head.uri.query().is_none()

@@ -108,6 +108,7 @@ pub struct Requests {
     /// Whoever sends a value counts its bytes here.
     pub sent_bytes: IntCounter,
     pub last_writes: LastWrites,
+    pub refused_encoders: IntCounter,
     slow_downs: IntCounter,
     in_flight: IntGauge,
     waiting: IntGauge,
@@ -140,6 +141,10 @@ impl Requests {
             ),
             sent_bytes: counter("sent_bytes_total", "The bytes of values that clients have read."),
             slow_downs: counter("slow_downs_total", "Requests refused for overload."),
+            refused_encoders: counter(
+                "refused_encoder_writes_total",
+                "Writes refused for their encoder's way of sending, such as ffmpeg's -http_persistent.",
+            ),
             in_flight: gauge("requests_in_flight", "Requests that have no answer yet."),
             waiting: gauge("waiting_reads", "Reads that are waiting for their key to be put."),
             connections: gauge("client_connections", "Open HTTP connections."),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use shardwright_s3::Limits;
 
-use crate::access::{encoder, open_by_acl, set_acl};
+use crate::access::{open_by_acl, set_acl};
 use crate::client::{Request, Server, request};
 
 fn waiting(line: &str) -> Request {
@@ -72,22 +72,6 @@ fn until_a_lookup_is_held(server: &Server) {
         server.memory.holds_lookups.receiver_count() > 0
     };
     assert!((0..6000).any(is_looking));
-}
-
-#[test]
-fn a_piece_of_a_stream_tells_nothing_of_a_value_that_was_put_after_its_token_was_revoked() {
-    let server = Server::start();
-    let piece = encoder(&server)("PUT /pail/live/a").header("user-agent", "GStreamer").body("x");
-    server.memory.holds_lookups.send_replace(true);
-    let mut connection = server.connect();
-    connection.write(&piece.header("content-range", "bytes 7-7/*").bytes());
-    until_a_lookup_is_held(&server);
-    let token = shardwright_api::token_id(1);
-    let revocation = server.send(request(&format!("DELETE /shardwright/keys/{token}")));
-    revocation.expect(204);
-    server.send(request("PUT /pail/live/a").body("secret")).expect(200);
-    server.memory.holds_lookups.send_replace(false);
-    connection.answer(false).expect(403);
 }
 
 #[test]

@@ -2,9 +2,8 @@
 //!
 //! The two templates beside this file explain their own choices. In them, `{name}` stands for a
 //! value, and a line with `{endpoint}` is repeated for each server. One with `{streamed}` is repeated
-//! for each streamed prefix, and a paragraph with `{front}` is left out if there is none.
+//! for each streamed prefix, and one with `{copy}` for each header that a signature may cover and a proxy changes.
 
-mod own_front;
 mod streamed;
 
 use std::io::{self, Write};
@@ -12,10 +11,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use shardwright_bench::parse_bytes;
 use shardwright_client::{ClusterFile, ClusterNode, Phase};
 use shardwright_core::model::ids::SetId;
 use shardwright_core::model::seal::checksum;
+use shardwright_s3::proxying::HOP_HEADER_COPIES;
 
 use crate::client::connect::Connect;
 use crate::client::fetch_status::fetch_status;
@@ -24,10 +23,10 @@ use crate::server::config::Config;
 const DEFAULT_PORT: u16 = 8080;
 /// How the names of segments and playlists end.
 const MEDIA_SUFFIXES: &str = "m3u8|mpd|ts|m4s|mp4|m4v|m4a|cmfv|cmfa|aac|vtt|webm";
-/// The parameters by which a write of an object changes something other than its value.
-const SUBRESOURCES: &str = "acl|delete|encryption|legal-hold|renameObject|restore|retention|select|tagging|uploadId|uploads";
-/// HAProxy cannot have a buffer of twice this.
-const MAX_SEGMENT_BYTES: usize = 128 << 20;
+/// What both files answer to a write with a token, or with no credential until it is asked for one.
+const REFUSAL: &str = "<Error><Code>AccessDenied</Code><Message>This load balancer takes only signed writes, and \
+    none with a token. Connect each encoder directly to a shardwright front, or to one server. A browser \
+    can use a presigned URL, or a front.</Message></Error>";
 /// Where Debian and its relatives keep the CA certificates that the system trusts.
 const SYSTEM_AUTHORITIES: &str = "/etc/ssl/certs/ca-certificates.crt";
 
@@ -50,20 +49,23 @@ pub struct Args {
     /// If the servers speak HTTPS, a name that all their certificates have: one of their `domains`.
     #[arg(long, value_name = "NAME", default_value = "localhost")]
     server_name: String,
-    /// The largest write that HAProxy can send again. It costs this much memory for each request.
-    #[arg(long, value_name = "BYTES", default_value = "16M", value_parser = parse_bytes)]
-    largest_segment: usize,
-    /// A `shardwright front` on the balancer's machine, without TLS. HAProxy passes encoders'
-    /// connections to it, and nginx their chunked uploads under streamed prefixes.
-    #[arg(long, value_name = "ADDRESS:PORT")]
-    front: Option<SocketAddr>,
+    /// It is refused.
+    #[arg(long, hide = true)]
+    largest_segment: Option<String>,
+    /// It is refused.
+    #[arg(long, hide = true)]
+    front: Option<String>,
     #[command(flatten)]
     connect: Connect,
 }
 
 pub async fn run(args: Args) -> Result<()> {
+    ensure!(
+        args.largest_segment.is_none() && args.front.is_none(),
+        "a balancer carries no encoder's writes any more: connect each encoder directly to a \
+         `shardwright front`, and leave out --front and --largest-segment"
+    );
     ensure!(args.connect.cluster_file_path().is_some(), "this needs --cluster, not --endpoints");
-    ensure!(args.largest_segment <= MAX_SEGMENT_BYTES, "--largest-segment can be at most 128M");
     let mut cluster = args.connect.cluster_file()?;
     ensure!(
         args.cert.is_some() || !cluster.https,
@@ -75,9 +77,6 @@ pub async fn run(args: Args) -> Result<()> {
     ensure!(!cluster.nodes.is_empty(), "cluster.json lists no server that holds values");
     let text = render(&args, &cluster)?;
     let paths = streamed::paths(&cluster).await;
-    if args.front.is_none() {
-        streamed::warn(&paths);
-    }
     Ok(io::stdout().write_all(streamed::repeat_for(&text, &paths).as_bytes())?)
 }
 
@@ -103,13 +102,11 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     let authority = cluster.ca.as_deref().unwrap_or(Path::new(SYSTEM_AUTHORITIES));
     let authority = cluster.https.then(|| quoted(authority)).transpose()?;
     let name = &args.server_name;
-    // TLS 1.3 sends session tickets that ffmpeg leaves unread, so that closing its socket resets the
-    // connection and cuts its segment. nginx can do without them, but HAProxy only without TLS 1.3.
     let (template, certificate, tls) = match args.program {
         Program::Haproxy => (
             include_str!("haproxy.cfg"),
-            cert.map(|cert| format!(" ssl crt {cert} ssl-max-ver TLSv1.2")),
-            authority.map(|ca| format!(" ssl verify required ca-file {ca} verifyhost {name}")),
+            cert.map(|cert| format!(" ssl crt {cert} alpn http/1.1")),
+            authority.map(|ca| format!(" ssl verify required ca-file {ca} sni str({name}) check-sni {name} verifyhost {name}")),
         ),
         Program::Nginx => (
             include_str!("nginx.conf"),
@@ -117,7 +114,6 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
                 format!(
                     " ssl;
         ssl_protocols TLSv1.2 TLSv1.3;
-        ssl_conf_command NumTickets 0;
         ssl_certificate {cert};
         ssl_certificate_key {cert}"
                 )
@@ -137,29 +133,10 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
     let listen = args.listen.unwrap_or_else(|| default_address(&cluster.nodes));
     // nginx keeps each server's state in shared memory, with a TLS session if there is one.
     let zone_kib = 256 + 8 * cluster.nodes.len();
-    // A buffer also holds the headers, and eight bytes for each block of the body.
-    let buffer_bytes =
-        (args.largest_segment + args.largest_segment / 128 + (64 << 10)).next_multiple_of(4096);
-    ensure!(
-        args.front.is_none_or(|it| it.ip().is_loopback()),
-        "--front must be a loopback address"
-    );
-    ensure!(
-        args.front.is_none_or(|it| it.port() != listen.port()),
-        "--front and the balancer need different ports"
-    );
-    let carrier = carrier_address(listen);
-    let read_carrier = carrier_address(carrier);
-    let bypass = carrier_address(read_carrier);
-    let template = own_front::fill(template, cluster, name)?;
-    Ok(repeat_for_servers(&streamed::with_front(&template, args.front), &cluster.nodes)
+    Ok(repeat_for_servers(&repeat_for_copies(template), &cluster.nodes)
         .replace("{listen}", &listen.to_string())
-        .replace("{carrier}", &carrier.to_string())
-        .replace("{read_carrier}", &read_carrier.to_string())
-        .replace("{bypass}", &bypass.to_string())
-        .replace("{own_front}", &own_front_address(bypass).to_string())
-        .replace("{subresources}", SUBRESOURCES)
-        .replace("{buffer_bytes}", &buffer_bytes.to_string())
+        .replace("{carrier}", &carrier_address(listen).to_string())
+        .replace("{refusal}", REFUSAL)
         .replace("{media}", MEDIA_SUFFIXES)
         .replace("{zone_kib}", &zone_kib.to_string())
         .replace("{s}", if cluster.https { "s" } else { "" })
@@ -167,34 +144,34 @@ fn render(args: &Args, cluster: &ClusterFile) -> Result<String> {
         .replace("{tls}", &tls.unwrap_or_default()))
 }
 
-/// Where a balancer reaches itself. It takes no further port, and differs for each balancer on a machine.
+/// Where HAProxy reaches itself. It takes no further port, and differs for each balancer on a machine.
 fn carrier_address(listen: SocketAddr) -> SocketAddr {
     let [a, b, c, _] = checksum(listen.to_string().as_bytes()).to_be_bytes();
     (Ipv4Addr::new(127, a | 128, b, c.clamp(1, 254)), listen.port()).into()
 }
 
-/// It has a port of its own, above those that Linux gives out. On the balancer's port, a wildcard address
-/// would take its connections while it is down.
-fn own_front_address(bypass: SocketAddr) -> SocketAddr {
-    let port = 61_000 + checksum(bypass.to_string().as_bytes()) % 4000;
-    (carrier_address(bypass).ip(), port as u16).into()
+fn repeat_for_copies(template: &str) -> String {
+    repeat(template, "{copy}", &HOP_HEADER_COPIES, |line, (name, copy)| {
+        let variable = format!("$http_{}", name.replace('-', "_"));
+        line.replace("{copy}", copy).replace("{header}", name).replace("{variable}", &variable)
+    })
 }
 
 fn repeat_for_servers(template: &str, servers: &[ClusterNode]) -> String {
-    let mut text = String::new();
-    for line in template.split_inclusive('\n') {
-        if !line.contains("{endpoint}") {
-            text += line;
-            continue;
-        }
-        for server @ ClusterNode { id, endpoint, .. } in servers {
-            text += &line
-                .replace("{id}", &id.to_string())
-                .replace("{number}", &number_of(server).to_string())
-                .replace("{endpoint}", endpoint);
-        }
-    }
-    text
+    repeat(template, "{endpoint}", servers, |line, server| {
+        line.replace("{id}", &server.id.to_string())
+            .replace("{number}", &number_of(server).to_string())
+            .replace("{endpoint}", &server.endpoint)
+    })
+}
+
+/// Repeats each line that has this placeholder, filled in for each item.
+fn repeat<T>(template: &str, name: &str, items: &[T], fill: impl Fn(&str, &T) -> String) -> String {
+    let repeat = |line: &str| match line.contains(name) {
+        true => items.iter().map(|item| fill(line, item)).collect(),
+        false => line.to_owned(),
+    };
+    template.split_inclusive('\n').map(repeat).collect()
 }
 
 /// HAProxy numbers its servers from 1.

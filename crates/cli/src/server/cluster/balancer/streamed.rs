@@ -1,6 +1,5 @@
-//! The paths whose uploads a balancer should pass to a front as they arrive.
+//! The paths whose viewers nginx must let wait between chunks.
 
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -8,7 +7,6 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_client::{Client, ClusterFile};
 
 use crate::client::fetch_status::fetch_status;
-use crate::terminal::printable;
 
 const PARALLEL_BUCKETS: usize = 32;
 /// Only so much of a path is compared, since a word of nginx's configuration may have 4 KiB.
@@ -23,16 +21,6 @@ pub(super) async fn paths(cluster: &ClusterFile) -> Vec<String> {
     })
 }
 
-pub(super) fn warn(paths: &[String]) {
-    if !paths.is_empty() {
-        eprintln!(
-            "Uploads to {}* are received whole, so that none is lost if a server dies. For viewers to \
-             get each chunk at once, run `shardwright front` beside the balancer, and give --front.",
-            printable(&paths.join("*, "))
-        );
-    }
-}
-
 async fn fetch(cluster: &ClusterFile) -> Result<Vec<String>> {
     let (endpoints, config) = (cluster.endpoints(), cluster.into());
     ensure!(fetch_status(&endpoints, &config).await?.leader.is_some(), "there is no leader");
@@ -45,20 +33,11 @@ async fn fetch(cluster: &ClusterFile) -> Result<Vec<String>> {
     buckets.map(of_bucket).buffered(PARALLEL_BUCKETS).try_concat().await
 }
 
-pub(super) fn with_front(template: &str, front: Option<SocketAddr>) -> String {
-    match front {
-        Some(front) => template.replace("{front}", &front.to_string()),
-        None => template.split_inclusive("\n\n").filter(|it| !it.contains("{front}")).collect(),
-    }
-}
-
 /// Repeats each line that has `{streamed}` for each path, with a regular expression for it.
 pub(super) fn repeat_for(template: &str, paths: &[String]) -> String {
-    let repeat = |line: &str| match line.contains("{streamed}") {
-        true => paths.iter().map(|path| line.replace("{streamed}", &escaped(path))).collect(),
-        false => line.to_owned(),
-    };
-    template.split_inclusive('\n').map(repeat).collect()
+    super::repeat(template, "{streamed}", paths, |line, path| {
+        line.replace("{streamed}", &escaped(path))
+    })
 }
 
 /// A bucket's owner chooses its prefixes, so none may add anything to a configuration.

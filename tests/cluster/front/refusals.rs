@@ -1,0 +1,135 @@
+//! The ways of publishing that a front and a server refuse, and the clients that resemble them.
+
+use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
+
+use anyhow::ensure;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::Origin;
+use crate::harness::front::send_to;
+use crate::harness::monitoring::total;
+use crate::harness::{BUCKET, PATIENCE, eventually, fails, shardwright};
+
+const SOUP_SINK: &str = "User-Agent: GStreamer souphttpclientsink libsoup/3.2.3\r\n";
+
+fn write(origin: &Origin, method: &str, headers: &str, value: &str) -> String {
+    format!(
+        "{method} /{BUCKET}/live/key HTTP/1.1\r\nHost: h\r\n{headers}Authorization: Bearer {}\r\n\
+         Content-Length: {}\r\n\r\n{value}",
+        origin.token,
+        value.len()
+    )
+}
+
+fn addresses(origin: &Origin) -> [&str; 2] {
+    [origin.cluster.endpoint(0), &origin.front.address]
+}
+
+async fn answer(stream: &mut TcpStream) -> String {
+    let mut answer = String::new();
+    while !answer.ends_with(if answer.starts_with("HTTP/1.1 2") { "\r\n\r\n" } else { "</Error>" })
+    {
+        answer.push(timeout(PATIENCE, stream.read_u8()).await.unwrap().unwrap().into());
+    }
+    answer
+}
+
+#[tokio::test]
+async fn a_persistent_ffmpeg_is_reset_at_its_first_write_whatever_it_is_called() {
+    let origin = Origin::new("").await;
+    origin.cluster.client().put(BUCKET, "live/key", "earlier").await.unwrap();
+    let names = ["User-Agent: Lavf/59.27.100", "User-Agent: libobs/31\r\nIcy-MetaData: 1"];
+    for address in addresses(&origin) {
+        for (name, method) in names.iter().flat_map(|it| ["PUT", "POST", "DELETE"].map(|m| (it, m)))
+        {
+            let write =
+                write(&origin, method, &format!("{name}\r\nConnection: keep-alive\r\n"), "");
+            let mut encoder = send_to(address, write.as_bytes()).await;
+            let answer = answer(&mut encoder).await;
+            assert!(answer.starts_with("HTTP/1.1 400 Leave out -http_persistent"), "{answer}");
+            // A connection that is merely closed would go on taking bytes, and discard them.
+            let mut taken = 0;
+            let error = loop {
+                match encoder.write(&[0; 64 << 10]).await {
+                    Ok(bytes) => taken += bytes,
+                    Err(error) => break error,
+                }
+            };
+            assert!([BrokenPipe, ConnectionReset].contains(&error.kind()) && taken < 16 << 20);
+        }
+    }
+    assert_eq!(origin.stored("key").await.unwrap(), "earlier");
+    assert_eq!(origin.front.figure("failed_writes").await, 6);
+    assert_eq!(total(&origin.cluster, &[0], "refused_encoder_writes_total").await, 6);
+    eventually("the warnings", async || {
+        for log in [origin.front.log(), origin.cluster.log(0)] {
+            ensure!(
+                log.lines()
+                    .any(|it| it.contains("upload_failed") && it.contains("-http_persistent"))
+            );
+        }
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn no_piece_of_gstreamers_soup_sink_is_stored() {
+    let origin = Origin::new("").await;
+    origin.cluster.client().put(BUCKET, "live/key", "a").await.unwrap();
+    let range = "Content-Range: bytes 1-1/*\r\n";
+    for address in addresses(&origin) {
+        for headers in [SOUP_SINK, &format!("{SOUP_SINK}{range}"), range] {
+            let put = write(&origin, "PUT", headers, "b");
+            let answer = answer(&mut send_to(address, put.as_bytes()).await).await;
+            assert!(answer.contains("use curlhttpsink"), "{answer}");
+        }
+    }
+    assert_eq!(origin.stored("key").await.unwrap(), "a");
+}
+
+#[tokio::test]
+async fn gstreamers_curl_sink_is_challenged_only_before_it_has_begun_its_stream() {
+    let origin = Origin::new("").await;
+    let head = format!(
+        "POST /{BUCKET}/live/key HTTP/1.1\r\nHost: h\r\nAccept: */*\r\nTransfer-Encoding: chunked\r\n\
+         Expect: 100-continue\r\n\r\n"
+    );
+    for address in addresses(&origin) {
+        for (body, status) in [("", "401"), ("1\r\nx\r\n", "400")] {
+            let answer =
+                answer(&mut send_to(address, (head.clone() + body).as_bytes()).await).await;
+            assert_eq!(&answer[9..12], status, "{answer}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn clients_that_wait_for_each_answer_may_keep_their_connections_and_share_a_key() {
+    let origin = Origin::new("").await;
+    let headers = "User-Agent: python-requests/2.32\r\nAccept: */*\r\nConnection: keep-alive\r\n";
+    let put = write(&origin, "PUT", headers, "x");
+    let client = async |address| {
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        for _ in 0..50 {
+            stream.write_all(put.as_bytes()).await.unwrap();
+            let answer = answer(&mut stream).await;
+            assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+        }
+    };
+    futures::future::join_all(addresses(&origin).repeat(4).into_iter().map(client)).await;
+}
+
+#[tokio::test]
+async fn the_options_of_a_balancers_front_are_refused_with_the_step_to_take() {
+    for words in [
+        "cluster balancer haproxy --front 127.0.0.1:1",
+        "cluster balancer nginx --largest-segment 0",
+        "front --beside 1,2 --endpoints 127.0.0.1:1",
+    ] {
+        let error = fails(&mut shardwright(words)).await;
+        assert!(error.contains("each encoder") && error.contains("`shardwright front`"), "{error}");
+    }
+}
