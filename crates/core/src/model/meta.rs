@@ -98,7 +98,7 @@ impl ClusterMeta {
         let phases = [(SetId::FIRST, Phase::Active)].into();
         let voters = Span::first(shape).servers().map(|server| raft_id(server, Incarnation::FIRST));
         ClusterMeta {
-            format: Format::V10,
+            format: Format::UNMARKED,
             numbering: Numbering::uniform(shape),
             applied: 0,
             term: 0,
@@ -191,7 +191,7 @@ impl ClusterMeta {
         Some(SetView {
             span: self.numbering.span(set),
             numbering: self.numbering.clone(),
-            level: self.format.max(Format::V11),
+            level: self.format,
             applied,
             changed_at,
             epoch: self.lineage.current(),

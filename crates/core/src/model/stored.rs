@@ -19,16 +19,10 @@ use crate::model::index::{IndexError, Result};
 pub struct Format(pub u8);
 
 impl Format {
-    /// Formats 7 to 10, each of which only added to the one before.
-    pub const V10: Format = Format(10);
-    /// The first with marks.
-    pub const V11: Format = Format(11);
-    /// The first that a cluster reaches without stopping.
-    pub const V12: Format = Format(12);
     /// The first in which no prefix is redundant, and values have hash trees.
     pub const V13: Format = Format(13);
     /// The lowest level at which this program runs. It writes this format until the level is raised.
-    pub const BASE: Format = Format::V12;
+    pub const BASE: Format = Format(12);
     /// The highest, at which a new cluster begins.
     pub const CURRENT: Format = Format::V13;
 
@@ -36,7 +30,7 @@ impl Format {
     pub fn of(bytes: &[u8]) -> (Format, &[u8]) {
         match bytes {
             [first @ 0x80..=0xff, 0, body @ ..] => (Format(first & 0x7f), body),
-            _ => (Format::V10, bytes),
+            _ => (Format::UNMARKED, bytes),
         }
     }
 }
@@ -44,7 +38,7 @@ impl Format {
 /// The type of a row or a record.
 pub trait Stored: DeserializeOwned {
     /// The format in which its encoding last changed.
-    const SINCE: Format = Format::V10;
+    const SINCE: Format = Format::UNMARKED;
 
     /// Decodes and converts what was stored in a format before [`Stored::SINCE`].
     fn take_earlier(_format: Format, _body: &[u8]) -> Option<(Self, &[u8])> {
@@ -69,7 +63,7 @@ pub fn encode<T: Stored + Serialize>(value: &T) -> Vec<u8> {
 
 /// Adds those bytes to others.
 pub(crate) fn encode_to<T: Stored + Serialize>(value: &T, bytes: &mut Vec<u8>) {
-    if T::SINCE > Format::V10 {
+    if T::SINCE > Format::UNMARKED {
         bytes.extend([0x80 | T::SINCE.0, 0]);
     }
     *bytes = postcard::to_extend(value, std::mem::take(bytes)).expect("a row serializes");

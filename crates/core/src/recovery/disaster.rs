@@ -28,6 +28,7 @@ use crate::model::ids::{Generation, Incarnation, Owner, ServerId, SetId};
 use crate::model::lineage::{Lineage, Relation};
 use crate::model::membership::{Membership, raft_id};
 use crate::model::meta::ClusterMeta;
+use crate::model::migration::Old;
 use crate::model::numbering::Numbering;
 use crate::model::set::Size;
 use crate::model::stored::Format;
@@ -190,7 +191,7 @@ impl Admins {
         Admins {
             issued: admins.map(|key| (key.id.clone(), fingerprint(&key.secret.0))).collect(),
             barred: keyring.retired.union(&keyring.suspended.keys).cloned().collect(),
-            is_old: format < Format::V11,
+            is_old: Old::AdminsAreUncertain.holds_in(format),
         }
     }
 

@@ -1,4 +1,5 @@
 //! Reading what earlier formats stored. No other code knows how they encoded rows and records.
+//! [`rules`] lists what their records did differently.
 //!
 //! An upgrade rewrites neither the index nor the Raft log, so it needs no time and no room, and a
 //! crash cannot leave it half done. Old bytes stay until they are overwritten, travel in snapshots
@@ -19,6 +20,7 @@
 
 pub mod contest;
 mod convert;
+mod rules;
 mod v10;
 
 use shardwright_api::{
@@ -26,6 +28,7 @@ use shardwright_api::{
 };
 
 use self::convert::Upgrade;
+pub(crate) use self::rules::Old;
 use crate::model::doubts::Doubts;
 use crate::model::forgotten::{Forgotten, Sender};
 use crate::model::id_page::{Held, IdClock, IdPage, PageHead};

@@ -13,6 +13,7 @@ use super::Machine;
 use super::writes::{Incoming, Verdict};
 use crate::model::ids::SetId;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::stored::{self, Format};
 use crate::state::audit::{self, Event};
 use crate::state::read::Answer;
@@ -146,7 +147,7 @@ impl Machine {
         change(&mut keyring)?;
         let count = keyring.credentials.len();
         let most = self.meta.catalog.keyring.credentials.len().max(MAX_KEYS_IN_FORMAT_10);
-        if self.meta.format < Format::V11 && count > most {
+        if self.meta.follows(Old::KeysAreFew) && count > most {
             return Err(Refusal::TooManyCredentials);
         }
         let has_changed = keyring.revision != self.meta.catalog.keyring.revision;

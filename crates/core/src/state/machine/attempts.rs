@@ -12,8 +12,8 @@ use super::Machine;
 use super::writes::{Incoming, Verdict};
 use crate::model::backups::{Attempt, BucketMark, Table, interim};
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::rows;
-use crate::model::stored::Format;
 use crate::state::read::Answer;
 
 impl Incoming {
@@ -34,7 +34,7 @@ impl Machine {
             return Ok(Ok(()));
         }
         let last = self.buffer.get::<Attempt>(&Attempt::row())?.map(|it| it.id);
-        if last != after || last == Some(id) || self.meta.format < Format::V12 {
+        if last != after || last == Some(id) || self.meta.follows(Old::RestoresHaveNoAttempts) {
             return Ok(Err(Refusal::ConditionFailed));
         }
         last.map_or(Ok(()), |last| self.close_attempt(last))?;

@@ -8,8 +8,8 @@ use super::Machine;
 use super::writes::Verdict;
 use crate::model::catalog::{BucketEntry, Catalog};
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::rows::{self, Usage};
-use crate::model::stored::Format;
 
 // Buckets are limited, because every server has the whole catalog in memory.
 const MOST_BUCKETS: usize = 10_000;
@@ -54,14 +54,15 @@ impl Machine {
         if buckets.len() >= MOST_BUCKETS {
             return Verdict::Refused(Refusal::TooManyBuckets);
         }
-        let has_identity = self.meta.format >= Format::V11;
+        let has_identity = !self.meta.follows(Old::BucketsAreNames);
         let created_at = if has_identity { self.meta.position + 1 } else { Position(0) };
         self.catalog()
             .buckets
             .insert(bucket.clone(), BucketEntry { created_at, created_ms: time_ms });
         let locks = has_locks.then_some(BucketSetting::Versioning(Versioning::Locked(None)));
         let tags = (!tags.is_empty()).then_some(BucketSetting::Tags(tags));
-        let acl = if self.meta.format >= Format::V12 { Acl::Listable } else { Acl::Open };
+        let acl =
+            if self.meta.follows(Old::NewPublicBucketsAreOpen) { Acl::Open } else { Acl::Listable };
         for setting in [is_public.then_some(acl.setting()), locks, tags].into_iter().flatten() {
             if let Err(refusal) = self.configure(bucket.clone(), setting, None) {
                 self.catalog().buckets.remove(&bucket);
@@ -90,7 +91,7 @@ impl Machine {
         let by = by.filter(|_| self.meta.catalog.quota(&bucket).is_none());
         self.catalog().buckets.remove(&bucket);
         self.catalog().set_config(&bucket, BucketConfig::default());
-        if self.meta.format >= Format::V11 {
+        if !self.meta.follows(Old::BucketsAreNames) {
             self.revoke_tokens_for(&bucket)?;
             if self.meta.catalog.keyring.has_key_for(&bucket) {
                 let lines = [created_at, self.meta.position + 1];
@@ -144,7 +145,9 @@ impl Machine {
             let version_bytes = old.version_bytes.wrapping_add_signed(change.version_bytes);
             // An old directory may lack counts. Even then, changes must add up alike in any grouping.
             match (objects, versions) {
-                (0, 0) if bytes == 0 || self.meta.format < Format::V11 => self.buffer.remove(row),
+                (0, 0) if bytes == 0 || self.meta.follows(Old::UsageEndsWithObjects) => {
+                    self.buffer.remove(row)
+                }
                 _ => self.buffer.put(row, &Usage { objects, bytes, versions, version_bytes }),
             }
         }

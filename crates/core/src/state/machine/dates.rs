@@ -13,8 +13,8 @@ use shardwright_api::{LineTime, Time};
 use super::Machine;
 use crate::model::doubts::Doubts;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::rows;
-use crate::model::stored::Format;
 
 /// Two leaders' times, or one's at two moments, may differ by this much while all clocks are right.
 const JITTER_MS: u64 = 2000;
@@ -72,7 +72,7 @@ impl Machine {
 
     /// The time of a record's lines.
     pub(super) fn line_time(&self, date_ms: u64, ordered: Option<Time>) -> LineTime {
-        LineTime::new(date_ms, ordered.filter(|_| self.meta.format >= Format::V12))
+        LineTime::new(date_ms, ordered.filter(|_| !self.meta.follows(Old::DoubtsAreNotNoted)))
     }
 
     pub(super) fn doubts(&self) -> Result<Doubts> {
@@ -80,7 +80,7 @@ impl Machine {
     }
 
     pub(super) fn change_doubts(&mut self, change: impl FnOnce(&mut Doubts)) -> Result<()> {
-        if self.meta.format >= Format::V12 {
+        if !self.meta.follows(Old::DoubtsAreNotNoted) {
             let mut doubts = self.doubts()?;
             change(&mut doubts);
             self.buffer.put(rows::DOUBTS, &doubts);
@@ -91,7 +91,7 @@ impl Machine {
     /// Whether the date of this batch's writes may lie so far ahead that no retention may count from it.
     pub(super) fn is_date_in_doubt(&self, date_ms: u64) -> bool {
         let time = Time { earliest_ms: self.meta.passed_ms, latest_ms: date_ms };
-        self.meta.format >= Format::V12 && self.is_batch_timed && time.is_in_doubt()
+        !self.meta.follows(Old::DoubtsAreNotNoted) && self.is_batch_timed && time.is_in_doubt()
     }
 
     /// The date of an object that is written to `row` at `now_ms`. `replaced_ms` is the date of the
@@ -107,18 +107,23 @@ impl Machine {
         }
         let last_ms = replaced_ms.max(self.take_tombstone(&rows::tombstone_name(row))?);
         let Some(last_ms) = last_ms else { return Ok(Date::first(now_ms)) };
-        // Before format 12, each overwrite of a date that lay ahead added a second, so it could run away.
-        let is_ahead = self.meta.format < Format::V12 && last_ms > now_ms.saturating_add(JITTER_MS);
+        let is_ahead =
+            self.meta.follows(Old::DatesRunAhead) && last_ms > now_ms.saturating_add(JITTER_MS);
         let ms = if is_ahead { last_ms.saturating_add(1000) } else { now_ms.max(last_ms) };
         Ok(Date {
             ms,
-            shares_second: self.meta.format >= Format::V11 && ms / 1000 == last_ms / 1000,
+            shares_second: !self.meta.follows(Old::SecondsAreNotKeptApart)
+                && ms / 1000 == last_ms / 1000,
         })
     }
 
     /// The start of the earliest second in which a write can still be dated.
     fn open_second_ms(&self, passed_ms: u64) -> u64 {
-        if self.meta.format >= Format::V11 { passed_ms - passed_ms % 1000 } else { passed_ms }
+        if self.meta.follows(Old::SecondsAreNotKeptApart) {
+            passed_ms
+        } else {
+            passed_ms - passed_ms % 1000
+        }
     }
 
     /// Remembers the date of an object that is deleted, unless every later date is in a later second.
@@ -126,7 +131,8 @@ impl Machine {
         let meta = &self.meta;
         let keeps_time = self.is_batch_timed || meta.passed_ms > 0;
         let may_recur = date_ms > meta.passed_ms
-            || self.meta.format >= Format::V11 && date_ms >= self.open_second_ms(meta.passed_ms);
+            || !self.meta.follows(Old::SecondsAreNotKeptApart)
+                && date_ms >= self.open_second_ms(meta.passed_ms);
         if keeps_time && may_recur {
             let name = rows::tombstone_name(row);
             let date_ms = date_ms.max(self.take_tombstone(&name)?.unwrap_or(0));

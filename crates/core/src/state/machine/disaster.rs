@@ -23,7 +23,7 @@ impl Machine {
     pub fn begin_generation(&mut self, plan: &Plan) -> index::Result<()> {
         let ClusterMeta { term, last_upload, .. } = self.meta;
         let tail = self.end_rehearsal()?;
-        self.enter_format(Format::V11)?;
+        self.enter_format(Format::BASE)?;
         let meta = &mut self.meta;
         assert!(plan.generation > meta.generation(), "generations only rise");
         let generations = plan.generation.0 - meta.generation().0;
@@ -67,14 +67,12 @@ impl Machine {
 
         let voters = meta.voters();
         let position = meta.position;
-        // A server of the last release would show other positions than the rest.
-        let may_renumber = meta.format >= Format::V12;
         let restored_to = meta.retained.skipped_before;
         let catalog = self.catalog();
         // No line before the last gap is shown anew, so that those which are fit into this one.
         let last_gap = catalog.recoveries.last().map(|it| it.position + 1).max(Some(restored_to));
         let disputed = plan.disputed_from.and(plan.disputed_from.max(last_gap));
-        let disputed = disputed.filter(|&from| may_renumber && from < lost_from);
+        let disputed = disputed.filter(|&from| from < lost_from);
         catalog.recoveries.extend(disputed.map(|from| Recovery::fork(plan.generation, from)));
         catalog.recoveries.push(Recovery { generation: plan.generation, lost_from, position });
         // A new machine cannot announce its address until there is a leader, so the voters must

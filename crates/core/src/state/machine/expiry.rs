@@ -1,7 +1,5 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use std::borrow::Cow;
-
 use shardwright_api::{
     BucketConfig, Condition, Key, Name, Op, Pending, Position, Tags, Versioning, Writer,
 };
@@ -11,11 +9,11 @@ use super::writes::Incoming;
 use crate::model::catalog::Catalog;
 use crate::model::doubts::Birth;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
 use crate::model::schedule::{ExpiryRule, ExpiryTarget, JOINED_RUNS, Run, Schedule};
 use crate::model::stamps::Stamps;
-use crate::model::stored::Format;
 use crate::model::versions;
 
 /// The most runs that one record removes from the schedule of a rule that is no longer in force.
@@ -34,7 +32,7 @@ impl Machine {
 
     pub(super) fn reschedule_scanned(&mut self, expiry: &Expiry) -> Result<()> {
         let Expiry { nonce, rule, scanned, .. } = expiry;
-        if self.meta.format < Format::V11 || expiry.may_follow(self.meta.last_expiry) {
+        if self.meta.follows(Old::AnyExpiryIsTheLast) || expiry.may_follow(self.meta.last_expiry) {
             self.meta.last_expiry = *nonce;
         }
         // If the rule has been removed, the keys are not deleted. Their runs must then stay due, in
@@ -85,7 +83,8 @@ impl Machine {
                     self.free_object(bucket, &row, &Condition::Always)?
                         .expect("there is no condition");
                     // A rule with a date can delete an object whose own second has not passed.
-                    if self.meta.format >= Format::V11 || info.modified_ms > time_ms {
+                    if !self.meta.follows(Old::SecondsAreNotKeptApart) || info.modified_ms > time_ms
+                    {
                         self.leave_tombstone(&row, info.modified_ms)?;
                     }
                     self.buffer.remove(row);
@@ -118,20 +117,6 @@ impl Machine {
             }
         }
         Ok(())
-    }
-
-    /// The catalog by which a bucket's objects expire. Before format 11 a rule's id stated no suffix, and
-    /// the records of that time must be replayed as they were applied.
-    fn rules_of(&self, bucket: &str) -> Cow<'_, Catalog> {
-        let mut catalog = Cow::Borrowed(&*self.meta.catalog);
-        if self.meta.format < Format::V11
-            && let Some(config) = self.meta.catalog.configs.get(bucket)
-        {
-            let mut config = BucketConfig::clone(config);
-            config.lifecycle.iter_mut().for_each(|rule| rule.id.clear());
-            catalog.to_mut().configs.insert(bucket.into(), config.into());
-        }
-        catalog
     }
 
     /// Gives the next position to a delete that expiry has made.

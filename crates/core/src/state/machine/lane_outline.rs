@@ -12,11 +12,11 @@ use super::{Committed, Machine, Payload};
 use crate::flaws::Flaw;
 use crate::model::id_page::IdClock;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::record::{Action, Batch, Expiry, Record};
 use crate::model::row_map;
 use crate::model::rows::{self, ByKey};
 use crate::model::schedule::ExpiryTarget;
-use crate::model::stored::Format;
 
 pub(super) struct Decoded<'a> {
     pub(super) entry: &'a Committed,
@@ -116,7 +116,7 @@ impl Machine {
         let clock = self.id_clock()?;
         let oldest_id_ms = self.oldest_id_ms()?.unwrap_or(clock.at(self.meta.passed_ms));
         let meta = &self.meta;
-        let is_usual = meta.format >= Format::V11
+        let is_usual = !meta.follows(Old::OneLane)
             && meta.losses.replays == 0
             && meta.term < meta.lineage.next_era()
             && meta.retained.skipped_before <= meta.position + 1
@@ -140,7 +140,8 @@ impl Machine {
                 let age_at = |passed_ms| clock.at(passed_ms).abs_diff(oldest_id_ms);
                 let age_ms = age_at(passed_ms).max(age_at(meta.passed_ms));
                 if passed_ms < before_ms
-                    || meta.format >= Format::V12 && IdClock::is_leap(meta.passed_ms, passed_ms)
+                    || !meta.follows(Old::IdsAgeByLeaps)
+                        && IdClock::is_leap(meta.passed_ms, passed_ms)
                     || meta.tombstones > 0
                         && self.are_tombstones_due(meta.tombstones_from_ms, passed_ms)
                     || self.ids_to_forget(age_ms, ids, 1, false) > 0

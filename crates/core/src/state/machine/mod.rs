@@ -27,14 +27,13 @@ mod lane_keys;
 mod lane_ledgers;
 mod lane_outline;
 mod lane_run;
-mod old_recovery;
+mod migration;
 mod overruled;
 mod pins;
 mod quotas;
 mod repeats;
 mod replays;
 mod restores;
-mod reused_names;
 mod round;
 mod senders;
 mod sessions;
@@ -73,6 +72,7 @@ use crate::model::index::{Index, Result, View};
 use crate::model::losses::Losses;
 use crate::model::membership::Membership;
 use crate::model::meta::ClusterMeta;
+use crate::model::migration::Old;
 use crate::model::record::{Batch, Record, Rejoin};
 use crate::model::rows::Pack;
 use crate::model::session::{Decision, Outcome};
@@ -89,7 +89,7 @@ pub type PackChanges = BTreeMap<(SetId, PackId), Option<Pack>>;
 pub enum Payload {
     /// Nothing: a new leader's first entry.
     Empty,
-    /// A record with the mark of format 11, which later levels keep.
+    /// A record with a mark, which is the same at every level.
     Record(Record),
     /// A record of an earlier format, whose rules it is applied by.
     Earlier(Format, Record),
@@ -102,7 +102,7 @@ impl Payload {
     pub fn decode(bytes: &[u8]) -> Option<Payload> {
         Some(match Format::of(bytes).0 {
             _ if bytes.is_empty() => Payload::Empty,
-            Format::V11 => Payload::Record(Record::decode(bytes)?),
+            Format::OF_RECORDS => Payload::Record(Record::decode(bytes)?),
             earlier => Payload::Earlier(earlier, Record::decode(bytes)?),
         })
     }
@@ -173,7 +173,7 @@ impl Machine {
     /// Applies the next entry. Nobody sees its effect until [`Machine::publish`].
     pub fn apply(&mut self, index: u64, term: u64, payload: Payload) -> Result<()> {
         let (format, record) = match payload {
-            Payload::Record(record) => (Format::V11, Some(record)),
+            Payload::Record(record) => (Format::OF_RECORDS, Some(record)),
             Payload::Earlier(format, record) => (format, Some(record)),
             Payload::Empty => (self.meta.format, None),
             Payload::Membership(membership) => {
@@ -205,7 +205,7 @@ impl Machine {
         let nonce = if let Some(&Record::Lead(nonce)) = record { Some(nonce) } else { None };
         let begins_era = term >= self.meta.lineage.next_era();
         self.meta.lineage.extend(term, nonce);
-        if self.meta.format < Format::V11 {
+        if self.meta.follows(Old::LineageIsShort) {
             self.meta.lineage.forget_as_before_format_11();
         } else if begins_era {
             // An operator has abandoned another history.

@@ -18,8 +18,8 @@ use super::lane_keys::Lane;
 use super::writes::Incoming;
 use crate::flaws::Flaw;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::rows::{self, UploadUsage, Usage};
-use crate::model::stored::Format;
 use crate::model::versions;
 
 /// What a write adds to its bucket, beyond what it frees.
@@ -158,7 +158,7 @@ impl Machine {
         pending: &mut Pending,
         bytes: Option<u64>,
     ) -> Result<()> {
-        if self.meta.format < Format::V11 {
+        if self.meta.follows(Old::UploadsAreNotCounted) {
             return Ok(());
         }
         let before = std::mem::replace(&mut pending.counted_bytes, bytes);

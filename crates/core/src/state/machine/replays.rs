@@ -15,11 +15,11 @@ use super::tail::Note;
 use super::writes::Incoming;
 use crate::flaws::Flaw;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::record::Action;
 use crate::model::replays::{self, Decision, Replay};
 use crate::model::rows::{self, ByKey, Value};
 use crate::model::stamps::Stamps;
-use crate::model::stored::Format;
 use crate::state::read::Answer;
 use crate::state::undecided::replays_under;
 
@@ -108,7 +108,7 @@ impl Machine {
             }
             _ => false,
         };
-        Ok((ends_it && self.meta.format >= Format::V12).then_some(nulls))
+        Ok((ends_it && !self.meta.follows(Old::UndecidedWritesAreIgnored)).then_some(nulls))
     }
 
     /// Replays the undecided versions that an unconditional write is about to follow, or to delete. That
@@ -127,7 +127,10 @@ impl Machine {
             }
             _ => false,
         };
-        if self.meta.format < Format::V12 || !is_wanted || self.depends_on_replay(command, false)? {
+        if self.meta.follows(Old::UndecidedWritesAreIgnored)
+            || !is_wanted
+            || self.depends_on_replay(command, false)?
+        {
             return Ok(());
         }
         let steps = Vec::from_iter(replays.iter().filter_map(Replay::step));
@@ -142,14 +145,14 @@ impl Machine {
 
     /// Whether a key may hold a value that is yet to be replayed.
     pub(super) fn may_hold_undecided(&self, key: &Key) -> Result<bool> {
-        Ok(self.meta.format >= Format::V12
+        Ok(!self.meta.follows(Old::UndecidedWritesAreIgnored)
             && self.replays_of(&Name::Key(key.clone()))?.iter().any(Replay::changes_object))
     }
 
     /// A write's growth, with all that its bucket's undecided writes may add to the same counts.
     pub(super) fn with_undecided(&mut self, bucket: &str, growth: Growth) -> Result<Growth> {
         let mut total = growth;
-        if self.meta.losses.replays > 0 && self.meta.format >= Format::V12 {
+        if self.meta.losses.replays > 0 && !self.meta.follows(Old::UndecidedWritesAreIgnored) {
             for replay in self.replays_under(&ByKey::Objects.start(bucket, ""))? {
                 let Some(held) = self.buffer.get::<Value>(&replay.held_row())? else { continue };
                 total.objects += u64::from(growth.objects > 0 && replay.changes_object());

@@ -18,8 +18,8 @@ use super::writes::{Incoming, Verdict};
 use crate::model::backups::{BucketMark, revoked_key};
 use crate::model::ids::COUNTER_LIMIT;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::rows::{self, ByPosition, Value};
-use crate::model::stored::Format;
 use crate::state::read::Answer;
 
 /// A restore may raise no counter beyond this, which leaves room for any number of recoveries.
@@ -97,7 +97,8 @@ impl Machine {
         }
         let (backups, next) = (&mut self.meta.backups, self.meta.position + 1);
         let unfinished = backups.restoring.replace(head);
-        let goes_on = unfinished.is_some_and(|it| it == head || self.meta.format >= Format::V12);
+        let goes_on = unfinished
+            .is_some_and(|it| it == head || !self.meta.follows(Old::RestoresHaveNoAttempts));
         if !goes_on && backups.skipped.is_empty() {
             backups.skipped = next..next;
         }

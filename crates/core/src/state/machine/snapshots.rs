@@ -19,8 +19,9 @@ use super::{Machine, trim};
 use crate::flaws::Flaw;
 use crate::model::backups::{Former, Hold, Landmark, Table};
 use crate::model::index::{IndexError, Result};
+use crate::model::migration::Old;
 use crate::model::rows::{self, Value};
-use crate::model::stored::{self, Format};
+use crate::model::stored;
 use crate::state::read::Answer;
 
 const MOST_SNAPSHOTS: usize = 64;
@@ -122,7 +123,8 @@ impl Machine {
     /// Remembers a snapshot. Any of a series' last few may be its head, since runs overlap and are killed.
     /// One of no known series takes the place of its parent.
     fn add_landmark(&mut self, id: SnapshotId, point: Point, parent: Option<Point>) {
-        let (backups, has_series) = (&self.meta.backups, self.meta.format >= Format::V12);
+        let (backups, has_series) =
+            (&self.meta.backups, !self.meta.follows(Old::SnapshotsHaveNoSeries));
         let series = Some(series_of(id)).filter(|&it| it != 0 && has_series);
         let all = || backups.landmarks.iter().enumerate();
         let kin = || all().filter(|(_, it)| Some(series_of(it.id)) == series);
@@ -164,7 +166,7 @@ impl Machine {
 
     fn end_snapshot(&mut self, id: SnapshotId) {
         self.buffer.remove(Table::Snapshots.key(id));
-        if self.meta.format >= Format::V12 && self.meta.backups.hold(id).is_some() {
+        if !self.meta.follows(Old::SnapshotsHaveNoSeries) && self.meta.backups.hold(id).is_some() {
             // The head of a long run is as new as its end.
             Arc::make_mut(&mut self.meta.backups.landmarks).sort_by_key(|it| it.id == id);
         }
@@ -214,7 +216,7 @@ impl Machine {
         Attributes { tags, lock, .. }: Attributes,
     ) -> Result<()> {
         let Some(newest) = self.meta.backups.holds.last() else { return Ok(()) };
-        if written_at >= newest.positions.end || self.meta.format < Format::V12 {
+        if written_at >= newest.positions.end || self.meta.follows(Old::SnapshotsShowLaterTags) {
             return Ok(());
         }
         let row = Table::Former.key(written_at.0);

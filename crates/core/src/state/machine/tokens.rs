@@ -15,8 +15,8 @@ use shardwright_api::{Keyring, MAX_TOKENS, Refusal, Secret, TokenRecord, TokenSe
 
 use super::Machine;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::rows;
-use crate::model::stored::Format;
 use crate::recovery::disaster::skip_ahead;
 use crate::state::read::Answer;
 
@@ -51,7 +51,7 @@ impl Machine {
     }
 
     fn ends_with_term(&self, key: &Secret) -> bool {
-        self.meta.format >= Format::V12 && key.is_for_one_term()
+        !self.meta.follows(Old::SigningKeysLast) && key.is_for_one_term()
     }
 
     /// Limits the last leader's signing key to the tokens that this history knows of.
@@ -98,7 +98,7 @@ impl Machine {
 
     /// Revokes all the tokens for a bucket.
     pub(super) fn revoke_tokens_for(&mut self, bucket: &str) -> Result<()> {
-        if self.meta.format < Format::V12 {
+        if self.meta.follows(Old::TokensAreUnlisted) {
             return self.revoke_in_one_pass(bucket);
         }
         let [from, to] = [0, TokenSerial::MAX].map(|serial| rows::bucket_token(bucket, serial));
@@ -117,16 +117,7 @@ impl Machine {
         Ok(())
     }
 
-    /// Lists the tokens from before level 12 under their buckets.
-    pub(super) fn list_old_tokens(&mut self) -> Result<()> {
-        for row in self.view().scan(&rows::token(0), &rows::token(TokenSerial::MAX)) {
-            let (key, row) = row?;
-            self.list_token(rows::token_in(&key)?, &rows::decode(&row)?);
-        }
-        Ok(())
-    }
-
-    fn list_token(&mut self, serial: TokenSerial, token: &TokenRecord) {
+    pub(super) fn list_token(&mut self, serial: TokenSerial, token: &TokenRecord) {
         for row in self.bucket_rows(serial, token) {
             self.buffer.put(row, &());
         }
@@ -134,7 +125,8 @@ impl Machine {
 
     /// The rows that list a token under the buckets that it names.
     fn bucket_rows(&self, serial: TokenSerial, token: &TokenRecord) -> Vec<Vec<u8>> {
-        let buckets = token.terms.grant.buckets.iter().filter(|_| self.meta.format >= Format::V12);
+        let buckets =
+            token.terms.grant.buckets.iter().filter(|_| !self.meta.follows(Old::TokensAreUnlisted));
         buckets.flatten().map(|bucket| rows::bucket_token(bucket, serial)).collect()
     }
 

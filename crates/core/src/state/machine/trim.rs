@@ -6,9 +6,10 @@ use shardwright_api::{Etag, Op, Position};
 
 use super::Machine;
 use crate::model::index::{IndexError, Result};
+use crate::model::migration::Old;
 use crate::model::retained::Caps;
 use crate::model::rows::{self, ByPosition, Value};
-use crate::model::stored::{self, Format};
+use crate::model::stored;
 
 /// The most rows that one record removes from each table. The leader proposes one such record at a
 /// time, some 25 a second under load, and 1,000 gateways add 50,000 rows of history in a second.
@@ -128,9 +129,8 @@ impl Machine {
         for run in ops.chunk_by(|a, b| a.bucket() == b.bucket()) {
             next = next.saturating_add(run.len() as u64);
             match &run[run.len() - 1] {
-                // Any key may read one bucket's lines, so from format 12 on its note outlasts it.
                 Op::DeleteBucket { bucket }
-                    if self.meta.format < Format::V12
+                    if self.meta.follows(Old::NotesEndWithBuckets)
                         && !self.meta.catalog.keyring.has_reader_of(bucket) =>
                 {
                     self.buffer.remove(ByPosition::History.last_removed(bucket));
@@ -144,7 +144,7 @@ impl Machine {
     }
 
     fn note_removed(&mut self, table: ByPosition, bucket: &str, position: Position) {
-        if self.meta.format >= Format::V11 {
+        if !self.meta.follows(Old::TrimsLeaveNoNotes) {
             self.buffer.put(table.last_removed(bucket), &position.0);
         }
     }

@@ -17,10 +17,10 @@ use super::writes::{Incoming, Verdict};
 use super::{Machine, end_of_contests, trim};
 use crate::flaws;
 use crate::model::index::{IndexError, Result};
+use crate::model::migration::Old;
 use crate::model::record::RECORD_EXTENTS;
 use crate::model::rows::{self, PartGc, Value};
 use crate::model::seal::checksum;
-use crate::model::stored::Format;
 
 /// Deleting a bucket aborts up to this many pending uploads. With more, it counts as not empty.
 const MOST_ABORTED: usize = 1024;
@@ -163,15 +163,15 @@ impl Machine {
         );
         self.buffer.remove(upload_row);
         self.count_upload(&key.bucket, &mut pending, None)?;
-        let version = incoming.version.filter(|_| self.meta.format >= Format::V12);
+        let version = incoming.version.filter(|_| !self.meta.follows(Old::AnswersAreBrief));
         self.remember_completion(receipt + suffix_for(version), etag)?;
         Ok(Verdict::New(Op::Put { key, size, etag }))
     }
 
-    /// Gives a key to the completion that is about to get the next position. From format 12 on it takes
+    /// Gives a key to the completion that is about to get the next position. It takes
     /// the place of the oldest completion's, and never of an append's.
     fn remember_completion(&mut self, key: String, etag: Etag) -> Result<()> {
-        if self.meta.format < Format::V12 {
+        if self.meta.follows(Old::CompletionsDisplaceAppends) {
             self.record_idempotency_key(key, etag);
             return Ok(());
         }

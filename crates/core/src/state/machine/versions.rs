@@ -13,8 +13,9 @@ use super::buckets::UsageChange;
 use super::writes::{Incoming, Verdict};
 use crate::flaws::Flaw;
 use crate::model::index::Result;
+use crate::model::migration::Old;
 use crate::model::rows::{self, Value};
-use crate::model::stored::{self, Format};
+use crate::model::stored;
 use crate::model::versions::{self, Anchors};
 use crate::state::read::Answer;
 
@@ -60,7 +61,7 @@ impl Machine {
             }
             let null = versions::find(&self.buffer, key, Some(VersionId::Null))?;
             let current = self.buffer.get::<Info>(row)?;
-            let hides_value = self.meta.format >= Format::V12
+            let hides_value = !self.meta.follows(Old::NullVersionsMayHide)
                 && current.as_ref().is_some_and(|it| !it.state().is_marker);
             if hides_value || null.is_some_and(|null| !null.info.state().is_marker) {
                 return Ok(Err(condition.refusal(current.as_ref()).unwrap_or(Refusal::MayOnlyAdd)));
@@ -86,7 +87,7 @@ impl Machine {
         {
             // The version under it was never current again, so its time as a noncurrent one goes on.
             if let VersionState { older: Some(older), successor: None, .. } = null.info.state()
-                && self.meta.format >= Format::V12
+                && !self.meta.follows(Old::NullVersionsRenewAge)
                 && let Some(it) = versions::linked(&self.buffer, key, older)?.info.state().successor
             {
                 since_ms = it.since_ms.min(since_ms);
@@ -158,7 +159,7 @@ impl Machine {
             _ if incoming.has_token
                 && id.is_some()
                 && versioning != Versioning::Off
-                && self.meta.format >= Format::V12 =>
+                && !self.meta.follows(Old::TokensNameVersions) =>
             {
                 return refused(Refusal::TokenNamesVersion);
             }
@@ -193,7 +194,10 @@ impl Machine {
                     return refused(refusal);
                 }
                 // A marker has no ETag, though its row has one of zeros.
-                if state.is_marker && names_etag(&condition) && self.meta.format >= Format::V12 {
+                if state.is_marker
+                    && names_etag(&condition)
+                    && !self.meta.follows(Old::MarkersHaveEtags)
+                {
                     return refused(Refusal::ConditionFailed);
                 }
                 if version.is_locked(passed_ms, may_bypass) {

@@ -16,6 +16,7 @@ use crate::flaws::Flaw;
 use crate::model::forgotten::Forgotten;
 use crate::model::id_page::{Brief, Held, IdClock, IdPage, PageHead, Remembered};
 use crate::model::index::{IndexError, Result};
+use crate::model::migration::Old;
 use crate::model::row_map::RowMap;
 use crate::model::rows;
 use crate::model::stored::Format;
@@ -100,7 +101,7 @@ impl Machine {
         if let (Some(series), Ok(_)) = (id.series, remembered.result) {
             self.buffer.put(rows::series(series), &id.sent);
         }
-        if self.meta.format < Format::V11 {
+        if self.meta.follows(Old::IdsHaveNoPages) {
             self.buffer.put(rows::write_result(&id), &remembered.brief());
         }
         let new = NewId { id, remembered, ordered_ms: self.id_clock()?.at(self.meta.passed_ms) };
@@ -114,7 +115,7 @@ impl Machine {
     pub(super) fn add_ids(&mut self, new: &[NewId]) -> Result<()> {
         self.id_table()?;
         let Machine { write_ids: ids, meta, buffer, .. } = self;
-        let has_pages = meta.format >= Format::V11;
+        let has_pages = !meta.follows(Old::IdsHaveNoPages);
         let pages = Vec::from_iter(new.iter().map(|&NewId { id, remembered, ordered_ms }| {
             if !ids.last.as_ref().is_some_and(|(_, page)| has_pages && page.is_open(ordered_ms)) {
                 ids.save(buffer);
@@ -122,12 +123,7 @@ impl Machine {
             }
             let (number, page) =
                 ids.last.get_or_insert_with(|| (meta.write_ids.end, IdPage::new(ordered_ms)));
-            let held = match meta.format {
-                format if format >= Format::V12 => Held::Whole(remembered),
-                Format::V11 => Held::Brief(remembered.brief()),
-                _ => Held::Apart,
-            };
-            page.ids.push((id, held));
+            page.ids.push((id, Held::in_format(meta.format, remembered)));
             ids.is_unsaved = true;
             meta.write_ids.end += 1;
             (IdHash::of(&id), *number)
@@ -152,7 +148,7 @@ impl Machine {
 
     /// Keeps the ids from ageing by a leap of the time, which was `before_ms` until this entry.
     pub(super) fn skip_leap(&mut self, before_ms: u64) -> Result<()> {
-        if self.meta.format >= Format::V12
+        if !self.meta.follows(Old::IdsAgeByLeaps)
             && IdClock::is_leap(before_ms, self.meta.passed_ms)
             && self.meta.write_ids.end > 0
         {
@@ -226,7 +222,7 @@ impl Machine {
         if let Some(table) = self.write_ids.table_mut() {
             table.sweep(&self.meta.write_ids);
         }
-        if self.meta.format >= Format::V12 {
+        if !self.meta.follows(Old::SendersShareRows) {
             self.bound_senders(&forgotten)?;
         }
         let lanes = &self.lanes;
@@ -300,7 +296,7 @@ impl Machine {
         let (slack_ms, slack_ids) =
             if has_begun { (0, 0) } else { (BULK_MS, count / BULK_DIVISOR) };
         let is_old = age_ms >= LEAST_MS + slack_ms;
-        let has_pages = self.meta.format >= Format::V11;
+        let has_pages = !self.meta.follows(Old::IdsHaveNoPages);
         if has_pages && count - slack_ids > if is_old { USUAL_IDS } else { MOST_IDS } {
             (count / BULK_DIVISOR) as usize + 2 * writes
         } else if age_ms >= USUAL_MS || !has_pages && count > USUAL_IDS {
@@ -320,7 +316,7 @@ fn traces_of(mut ids: Vec<&WriteId>, buffer: &WriteBuffer, format: Format) -> Re
     let mut changes = RowMap::default();
     ids.sort_by_key(|id| id.token);
     for of_token in ids.chunk_by(|one, other| one.token == other.token) {
-        if format < Format::V12 && is_listed(of_token[0].token, buffer)? {
+        if Old::SendersShareRows.holds_in(format) && is_listed(of_token[0].token, buffer)? {
             let row = rows::forgotten_writes(of_token[0].token);
             let mut forgotten: Forgotten = buffer.get(&row)?.unwrap_or_default();
             of_token.iter().for_each(|id| forgotten.add(id.sent));

@@ -12,12 +12,12 @@ use super::tail::Note;
 use crate::flaws::Flaw;
 use crate::model::ids::{PackId, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
+use crate::model::migration::Old;
 use crate::model::migration::contest::{Bid, Contest};
 use crate::model::record::{Action, Batch, Slice};
 use crate::model::rows::{self, ByPosition, Extent, Pack, Unlisted, Value};
 use crate::model::set::Set;
 use crate::model::stamps::Stamps;
-use crate::model::stored::Format;
 use crate::model::versions;
 use crate::state::read::Answer;
 
@@ -189,7 +189,7 @@ impl Machine {
         };
         Ok(Receipt {
             position,
-            version: incoming.version.filter(|_| self.meta.format >= Format::V12),
+            version: incoming.version.filter(|_| !self.meta.follows(Old::AnswersAreBrief)),
         })
     }
 
@@ -198,7 +198,7 @@ impl Machine {
         if !ops.is_empty() {
             let mut row = rows::encode(ops);
             self.absorb(&row);
-            if let Some(stamps) = stamps.filter(|_| self.meta.format >= Format::V11) {
+            if let Some(stamps) = stamps.filter(|_| !self.meta.follows(Old::LinesHaveNoStamps)) {
                 row.extend(stamps.finish(ops.len()));
             }
             self.meta.retained.history_bytes += row.len() as u64;
@@ -421,7 +421,9 @@ impl Machine {
     /// Gives an idempotency key to the write that is about to get the next position.
     pub(super) fn record_idempotency_key(&mut self, key: String, etag: Etag) {
         let position = self.meta.position + 1;
-        let key = rows::abridged(&key).filter(|_| self.meta.format >= Format::V12).unwrap_or(key);
+        let key = rows::abridged(&key)
+            .filter(|_| !self.meta.follows(Old::IdempotencyKeysAreWhole))
+            .unwrap_or(key);
         self.buffer.put(rows::idempotency(&key), &(position, etag));
         self.buffer.put(ByPosition::IdempotencyKeys.key(position), &key);
         self.meta.retained.idempotency_keys += 1;

@@ -7,8 +7,7 @@ use std::collections::BTreeMap;
 
 use shardwright_api::{Credential, Grant, Op, TokenRecord, TokenSerial};
 
-use super::Machine;
-use super::upgrade::SEARCHED_LINES;
+use super::{Machine, SEARCHED_LINES};
 use crate::model::index::Result;
 use crate::model::rows::{self, ByPosition};
 use crate::state::read::written;

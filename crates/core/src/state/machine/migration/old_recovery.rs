@@ -4,16 +4,16 @@
 
 use shardwright_api::{Pending, Position, Refusal};
 
-use super::Machine;
-use super::writes::Verdict;
 use crate::model::index::Result;
 use crate::model::losses::{Fallback, Settlement};
 use crate::model::rows::{self, ByPosition, Value};
+use crate::state::machine::Machine;
+use crate::state::machine::writes::Verdict;
 
 impl Machine {
     /// The answer to a repeat of the append or the completion that has this position. Its client
     /// will take that to mean that the bytes are safe, so it must wait while they are in doubt.
-    pub(super) fn answer_repeat(&mut self, first: Position) -> Result<Verdict> {
+    pub(in super::super) fn answer_repeat(&mut self, first: Position) -> Result<Verdict> {
         if self.meta.losses.fallbacks > 0 {
             for row in self.view().scan(b"b", b"c") {
                 if let Fallback::Receipt { written, .. } = rows::decode(&row?.1)?
@@ -28,7 +28,10 @@ impl Machine {
 
     /// Removes a fallback, and frees whichever side of it is not wanted. A write is undone only if
     /// nothing has replaced it since. That takes no position: the write is as if it had been lost.
-    pub(super) fn settle(&mut self, Settlement { number, is_gone }: Settlement) -> Result<()> {
+    pub(in super::super) fn settle(
+        &mut self,
+        Settlement { number, is_gone }: Settlement,
+    ) -> Result<()> {
         let Some(fallback) = self.buffer.get::<Fallback>(&rows::fallback(number))? else {
             return Ok(());
         };
