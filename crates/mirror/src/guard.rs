@@ -10,15 +10,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use anyhow::{Context, Result};
-use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_client::{Client, Mark};
 use tokio::sync::Mutex;
 
+use crate::stores::Doubt;
 use crate::{history, state};
 
 const NAME: &str = "mark";
-/// Earlier releases kept their marks among other lines in these files, the newer one first.
+/// Earlier releases kept their marks in these files.
 const OLD_NAMES: [&str; 2] = ["trail", "trail.old"];
 
 #[derive(Serialize, Deserialize)]
@@ -53,20 +53,22 @@ impl Guard {
         *self.confirmed.lock()
     }
 
-    /// The last mark of earlier runs. There is none if they were of a version that took none.
+    /// The last mark of earlier runs.
     pub fn last_mark(&self) -> Result<Option<Mark>> {
-        Ok(self.lines()?.pop().map(|Line { mark }| mark))
+        let path = self.dir.join(NAME);
+        let bytes = if_found(fs::read(&path));
+        let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
+        Ok(serde_json::from_slice(&bytes).ok().map(|Line { mark }| mark))
     }
 
-    /// The lines of this kind that earlier runs have left, oldest first.
-    pub fn lines<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
-        let mut lines = Vec::new();
-        for path in [NAME].iter().chain(&OLD_NAMES).rev().map(|name| self.dir.join(name)) {
-            let bytes = if_found(fs::read(&path));
-            let bytes = bytes.with_context(|| format!("cannot read {}", path.display()))?;
-            lines.extend(bytes.split(|&byte| byte == b'\n').flat_map(serde_json::from_slice::<T>));
+    /// Fails with a [`Doubt`] if the state is from a release that left no marks in the copy.
+    pub fn check_release(&self) -> Result<()> {
+        let why = "the state directory is from a release before ef3e5266, and cannot show that it is \
+                   current; one run of that release's mirror converts it";
+        match OLD_NAMES.iter().any(|name| self.dir.join(name).exists()) {
+            true => Err(Doubt(why.into()).into()),
+            false => Ok(()),
         }
-        Ok(lines)
     }
 
     /// Begins to follow the history that continues from `mark`, or else whichever the source has.

@@ -32,7 +32,6 @@ mod schedule;
 mod state;
 mod stores;
 mod unanswered;
-mod unmarked;
 mod witness;
 mod workers;
 

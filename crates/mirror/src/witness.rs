@@ -22,7 +22,7 @@ use crate::history::lacks_write;
 use crate::schedule::Key;
 use crate::state::Known;
 use crate::stores::Doubt;
-use crate::{Mirror, listing, sample, unmarked};
+use crate::{Mirror, listing, sample};
 
 pub const PREFIX: &str = ".shardwright-mark-";
 const LEAVING: &str = "leaving a mark in the copy";
@@ -68,25 +68,20 @@ impl Witness {
 
     /// Fails with a [`Doubt`] if a copy that has been begun has got further than the source.
     pub async fn check(&self, mirror: &Mirror, copier: &Copier, known: &Known) -> Result<()> {
-        let trail = mirror.shared.guard.lines()?;
-        let is_listing = mirror.schedule.lock().done().listing.is_some();
+        mirror.shared.guard.check_release()?;
         let check = async |bucket: &String| {
             let Some(name) = known.target.copy_of(bucket) else { return Ok(()) };
             let (found, date) = (list(copier, name).await?, known.marked.get(name));
             self.verify(copier, &found, |_| false).await?;
             let check = async {
-                // Earlier releases stored an empty date if the store showed none.
-                let Some(date) = date.filter(|date| !date.is_empty()) else {
-                    return unmarked::check(copier, (known, is_listing), &trail, (bucket, name))
-                        .await;
-                };
+                let Some(date) = date else { return Ok(()) };
                 if found.iter().all(|it| it.date < *date) {
                     check_unchanged(copier, known, (bucket, name), date).await?;
                     if mirror.options.copy_of(bucket) == Some(name) {
                         sample::check_whole(mirror, copier, bucket.clone()).await?;
                     }
                 }
-                Ok(())
+                anyhow::Ok(())
             };
             match check.await {
                 Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => {

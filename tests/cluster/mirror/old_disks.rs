@@ -2,7 +2,7 @@
 //! that would give it away.
 
 use std::fs;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::ensure;
 use futures::future::try_join_all;
@@ -245,7 +245,7 @@ async fn nothing_is_written_to_the_copy_until_a_mark_that_covers_it_is_on_disk()
 }
 
 #[tokio::test]
-async fn the_mark_in_an_earlier_releases_state_is_taken_up() {
+async fn a_state_from_before_the_marks_in_the_copy_is_refused() {
     let (source, copy) = source_with_an_old_disk().await;
     let mark = fs::read_to_string(source.site.path("mirror/mark")).unwrap();
     forget_marks(&source);
@@ -255,9 +255,9 @@ async fn the_mark_in_an_earlier_releases_state_is_taken_up() {
     )
     .unwrap();
     source.client().delete(BUCKET, "fresh").await.unwrap();
-    write_and_trim(&source).await;
-    succeeds(&mut command(&source, &copy, "--once")).await;
-    assert_copied(&source, &copy).await;
+    let complaint = fails(&mut command(&source, &copy, "--once")).await;
+    assert!(complaint.contains("from a release before ef3e5266"), "{complaint}");
+    assert!(value(&copy, "fresh").await.is_some());
 }
 
 #[tokio::test]
@@ -436,32 +436,4 @@ async fn an_old_state_is_noticed_in_a_store_that_refuses_to_begin_list_or_abort_
         let uploads = copy.client().unfinished(BUCKET, ".shardwright-mark").await.unwrap();
         assert!(uploads.len() <= 6, "{method}: {uploads:?}");
     }
-}
-
-#[tokio::test]
-async fn an_old_state_is_noticed_although_only_an_earlier_release_has_written_the_copy() {
-    let (mut source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
-    let copy_without_mark = async |source: &Cluster, value| {
-        put(source, "key", value).await;
-        succeeds(&mut command(source, &copy, "--once")).await;
-        abort_marks(&copy).await;
-        let path = source.site.path("mirror/progress.json");
-        fs::write(&path, fs::read_to_string(&path).unwrap().replace("marked", "unknown")).unwrap();
-        let line = fs::read_to_string(source.site.path("mirror/mark")).unwrap();
-        let end = async |it: &Cluster| it.client().history(None).await.unwrap().mark.position;
-        let stage = serde_json::json!({"stage": {
-            "complete": end(source).await,
-            "position": end(&copy).await,
-            "time_s": UNIX_EPOCH.elapsed().unwrap().as_secs(),
-        }});
-        forget_marks(source);
-        fs::write(source.site.path("mirror/trail"), format!("{line}\n{stage}\n")).unwrap();
-    };
-    copy_without_mark(&source, "first").await;
-    keep_both(&mut source).await;
-    copy_without_mark(&source, "lost").await;
-    take_both_back(&mut source).await;
-    let complaint = fails(&mut command(&source, &copy, "--once")).await;
-    assert!(complaint.contains("may be old copies"), "{complaint}");
-    assert_holds(&copy, "key=lost").await;
 }
