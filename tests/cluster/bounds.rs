@@ -50,16 +50,6 @@ async fn a_setting_that_would_repeat_appends_or_exhaust_memory_is_refused() {
 }
 
 #[tokio::test]
-async fn a_number_of_idempotency_keys_that_was_once_valid_stops_no_server_and_repeats_no_append() {
-    let mut cluster = Cluster::tuned(1, &[("idempotency_keys", 1)]).await;
-    let first = cluster.client().append_once("a", "a").await.unwrap();
-    cluster.client().append_once("b", "b").await.unwrap();
-    cluster.settled().await;
-    assert_eq!(cluster.client().append_once("a", "a").await.unwrap(), first);
-    assert!(cluster.log(0).contains("remove them from [tuning]: idempotency_keys"));
-}
-
-#[tokio::test]
 async fn a_server_that_would_keep_less_history_than_the_leader_still_says_settled() {
     let mut cluster = Cluster::formatted_sets(2, 3).await;
     cluster.tune(&[3], &[("history_bytes", 4096)]);

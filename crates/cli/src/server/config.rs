@@ -299,12 +299,6 @@ impl Config {
             .map_err(|why| anyhow!("trusted_proxies: {why}"))
     }
 
-    /// The keys in `[tuning]` that [`Config::settings`] ignores.
-    pub fn retired_keys(&self) -> Vec<&str> {
-        let retired = self.tuning.iter().filter(|(key, value)| tuning::is_retired(key, value));
-        retired.map(|(key, _)| key.as_str()).collect()
-    }
-
     /// Reads the TLS files, so the configuration must have come from [`Config::load`].
     pub fn mesh_options(&self) -> Result<shardwright_net::Options> {
         Ok(shardwright_net::Options {
@@ -388,16 +382,6 @@ pub(super) mod tests {
         secret_key = "secret"
         tls = { ca = "/etc/ca.pem", cert = "tls/me.pem", key = "tls/me.key" }
     "#;
-
-    #[test]
-    fn retired_settings_are_ignored_and_unknown_ones_refused() {
-        let with = |key| -> Config {
-            toml::from_str(&format!("{SHORTEST}\ntuning = {{ {key} = 0 }}")).unwrap()
-        };
-        assert_eq!(with("idempotency_keys").settings().unwrap(), Settings::default());
-        assert_eq!(with("idempotency_keys").retired_keys(), ["idempotency_keys"]);
-        assert!(with("idempotency_keyes").settings().is_err());
-    }
 
     #[test]
     fn paths_are_relative_to_the_file() {

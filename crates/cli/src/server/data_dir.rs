@@ -67,7 +67,6 @@ pub fn run(args: Args) -> Result<()> {
             let path = config.data_dir.display();
             ensure!(args.allow_unsupported_file_system, "cannot format {path}: {why}");
         }
-        crate::server::tuning::check_retired(&config.tuning)?;
         config.drives.iter().try_for_each(|path| args.mounts.check(&config, path))?;
         format(&args.config, &config, args.late)?;
     }

@@ -65,12 +65,6 @@ pub fn run(args: Args) -> Result<()> {
         warn!("{}: its files are now its successor's", Stop::Replaced);
         return Ok(());
     }
-    if let keys @ [_, ..] = &config.retired_keys()[..] {
-        warn!(
-            "ignoring settings that are no longer allowed; remove them from [tuning]: {}",
-            keys.join(", ")
-        );
-    }
     let unborn = args.config.with_file_name(UNBORN);
     if unborn.is_file() {
         files::remove(&unborn)?;

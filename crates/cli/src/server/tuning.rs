@@ -10,13 +10,7 @@ use crate::units::{parse_bytes, parse_time};
 
 /// The settings that a table describes, once they have been checked.
 pub fn settings(tuning: &Table) -> Result<Settings> {
-    parse(tuning, false)
-}
-
-/// Reads either the retired keys of a table, or all its others.
-fn parse(tuning: &Table, are_retired: bool) -> Result<Settings> {
     let mut tuning = tuning.clone();
-    tuning.retain(|key, value| is_retired(key, value) == are_retired);
     for (key, value) in &mut tuning {
         *value = plain(key, value)?;
     }
@@ -24,19 +18,6 @@ fn parse(tuning: &Table, are_retired: bool) -> Result<Settings> {
     super::memory::divide(&mut settings, &tuning);
     settings.check().map_err(|why| anyhow!(why))?;
     Ok(settings)
-}
-
-/// Whether an earlier release took this setting, and this one ignores it. A server warns of it, since an
-/// upgrade must not stop every server.
-pub fn is_retired(key: &str, value: &Value) -> bool {
-    let fewer = 0..Settings::default().idempotency_keys as i64;
-    key == "ping_ms"
-        || key == "idempotency_keys" && value.as_integer().is_some_and(|it| fewer.contains(&it))
-}
-
-/// Checks the values of the retired settings, where they are newly given.
-pub fn check_retired(tuning: &Table) -> Result<()> {
-    parse(tuning, true).map(drop)
 }
 
 /// Converts a value such as `"6h"` to a number in the unit that its key ends with. Any other value
@@ -116,7 +97,7 @@ mod tests {
 
     #[test]
     fn no_file_gives_its_server_a_pace_of_pings_that_the_others_lack() {
-        assert_eq!(read("ping_ms = 50").unwrap(), Settings::default());
+        assert!(read("ping_ms = 50").unwrap_err().to_string().contains("unknown field `ping_ms`"));
     }
 
     #[test]

@@ -6,7 +6,6 @@ use toml::{Table, Value};
 
 use super::https;
 use crate::server::config::Config;
-use crate::server::tuning::check_retired;
 
 const FIRST_SET_HOLDS_VALUES: &str = "first_set_holds_values";
 
@@ -69,7 +68,6 @@ impl Overrides {
             config.trusted_proxies = proxies.clone();
         }
         for tuning in &self.tune {
-            check_retired(tuning)?;
             merge(&mut config.tuning, tuning);
         }
         config.check()
