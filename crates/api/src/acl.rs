@@ -29,9 +29,6 @@ enum Text {
 }
 
 impl Acl {
-    /// The level from which a bucket can be [`Acl::Listable`].
-    pub const LISTABLE_LEVEL: u8 = 12;
-
     /// Whether S3's name for it is `public-read`.
     pub fn is_public(self) -> bool {
         self != Acl::Private

@@ -165,7 +165,7 @@ pub enum BackupChange {
     Merge(Access),
     /// Finishes the restore of the head at this point.
     Finish(Point),
-    /// Opens an attempt at a restore, and closes the last, which must be `after`. It needs level 12.
+    /// Opens an attempt at a restore, and closes the last, which must be `after`.
     Open { id: AttemptId, after: Option<AttemptId> },
     /// Closes an attempt: none of its writes takes effect from now on, and its uploads are aborted.
     Close(AttemptId),
@@ -175,20 +175,6 @@ pub enum BackupChange {
     KeepVersions { bucket: String, versioning: Versioning },
     /// Sets a bucket's [`BucketOrigin`]. Without an `identity`, it keeps the one that it has.
     Mark { bucket: String, identity: Option<Digest>, is_half_configured: bool },
-}
-
-impl BackupChange {
-    /// Whether a release before level 12 would not understand it.
-    pub fn needs_level_12(&self) -> bool {
-        matches!(
-            self,
-            Self::Open { .. }
-                | Self::Close(_)
-                | Self::Within(..)
-                | Self::KeepVersions { .. }
-                | Self::Mark { .. }
-        ) || matches!(self, Self::Configure { config, .. } if config.acl == crate::Acl::Listable)
-    }
 }
 
 /// What a backup or a restore wants to know.
@@ -209,25 +195,13 @@ pub enum BackupQuery {
     /// One page of the tokens and the revoked keys. The last has the rest of the [`Access`].
     Access { with_secrets: bool, from: Vec<u8> },
     /// The last attempt at a restore, and one page of the [`RestoredRun`]s that begin at `from` or later.
-    /// It needs level 12.
     Restores { from: Position },
-    /// One page of `Values`, or of `Writes`, with the tags that the values have in the snapshot. It needs
-    /// level 12.
+    /// One page of `Values`, or of `Writes`, with the tags that the values have in the snapshot.
     Tagged { id: SnapshotId, from: Vec<u8>, only_writes: bool },
-    /// The [`BucketOrigin`] of each bucket that there is now. It needs level 12.
+    /// The [`BucketOrigin`] of each bucket that there is now.
     Origins,
-    /// The head whose restore is unfinished. It needs level 12.
+    /// The head whose restore is unfinished.
     Restoring,
-}
-
-impl BackupQuery {
-    /// Whether a release before level 12 would not understand it.
-    pub fn needs_level_12(&self) -> bool {
-        matches!(
-            self,
-            Self::Restores { .. } | Self::Tagged { .. } | Self::Origins | Self::Restoring
-        )
-    }
 }
 
 /// The answer to a [`BackupQuery`]. A page comes with the `from` of the next, if there is one.

@@ -68,9 +68,9 @@ pub enum BucketSetting {
     QuotaOfBytes(Option<u64>),
     QuotaOfObjects(Option<u64>),
     Tags(Tags),
-    /// Makes the ACL [`Acl::Listable`]. It needs level 12.
+    /// Makes the ACL [`Acl::Listable`].
     Listable,
-    /// Both limits at once, from level 12 on.
+    /// Both limits at once.
     Quota(Quota),
 }
 

@@ -89,9 +89,7 @@ pub use read::{
     Bucket, Download, Info, Line, ListRequest, Listing, LogFilter, LogRequest, Name, Op, Select,
     Span, UNCOUNTED_PIECE_BYTES,
 };
-pub use receipt::{
-    CALL_OFF_HEADER, LEVEL_HEADER, ONCE_HEADER, Receipt, SETTLED_HEADER, SETTLING_LEVEL,
-};
+pub use receipt::{CALL_OFF_HEADER, LEVEL_HEADER, ONCE_HEADER, Receipt, SETTLED_HEADER};
 pub use renumbering::{Fork, Renumbering, STORED_POSITIONS_HEADER};
 pub use stamp::{LineTime, Stamp, Writer};
 pub use status::{

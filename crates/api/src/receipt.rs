@@ -4,8 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Position, VersionId};
 
-/// From this level on, every write can have an id or be called off, and a [`Receipt`] has its version.
-pub const SETTLING_LEVEL: u8 = 12;
 /// The header in which every answer gives the cluster's level.
 pub const LEVEL_HEADER: &str = "x-shardwright-level";
 /// The header in which a client gives its own id of a write. Proxies leave it alone.

@@ -23,7 +23,7 @@ pub enum Grantee {
     Encoder(TokenSerial, Box<Content>),
     /// The id of a key whose right does not end with any bucket. Only the log needs it.
     Unlimited(String),
-    /// The id of an admin key, and the attempt at a restore with which its right ends. It needs level 12.
+    /// The id of an admin key, and the attempt at a restore with which its right ends.
     Restore(Box<str>, crate::AttemptId),
     /// The same, and what its [`Fence`] has seen.
     RestoreOver(Box<(Box<str>, crate::AttemptId, crate::Digest)>),

@@ -10,7 +10,7 @@ use shardwright_api::{
     Ancestry, BackupAnswer, BackupChange, BackupQuery, BucketOrigin, ClusterIdentity, Item,
     LostValue, Point, Position, Series, Snapshot, SnapshotId, Tags, ValueName, Version,
 };
-use shardwright_client::{Client, Error};
+use shardwright_client::Client;
 use tokio::time::{sleep, timeout};
 
 use crate::format::Slot;
@@ -27,8 +27,8 @@ pub type Versions = BTreeMap<Slot, Option<Version>>;
 /// What a snapshot lists.
 pub struct Listing {
     pub versions: Versions,
-    /// The tags of the values at these positions; the others have none. A cluster below level 12 does not tell.
-    pub tags: Option<BTreeMap<Position, Tags>>,
+    /// The tags of the values at these positions; the others have none.
+    pub tags: BTreeMap<Position, Tags>,
 }
 
 /// A snapshot that the cluster is holding.
@@ -102,8 +102,7 @@ impl Held<'_> {
         Ok(())
     }
 
-    /// The origins of its buckets, other than those that have been deleted since. A cluster below level 12
-    /// does not tell.
+    /// The origins of its buckets, other than those that have been deleted since.
     pub async fn origins(&self) -> Result<BTreeMap<String, BucketOrigin>> {
         match self.client.ask_for_backup(&BackupQuery::Origins).await {
             Ok(BackupAnswer::Origins(mut origins)) => {
@@ -111,7 +110,6 @@ impl Held<'_> {
                 Ok(origins)
             }
             Ok(_) => bail!(UNEXPECTED),
-            Err(error) if is_below_level_12(&error) => Ok(BTreeMap::new()),
             Err(error) => Err(error.into()),
         }
     }
@@ -119,24 +117,16 @@ impl Held<'_> {
     /// All its values; or, if `since` is given, the last write to each slot after that position.
     pub async fn list(&self, since: Option<Position>, progress: &Progress) -> Result<Listing> {
         progress.begin("listing the cluster", Amount::default());
-        let (id, mut versions, mut tags) = (self.id, Versions::new(), Some(BTreeMap::new()));
+        let (id, mut versions, mut tags) = (self.id, Versions::new(), BTreeMap::new());
         let mut next = Some(since.map_or(Vec::new(), |it| (it.0 + 1).to_be_bytes().into()));
-        while let Some(from) = next.clone() {
-            let query = match (since, &tags) {
-                (_, Some(_)) => BackupQuery::Tagged { id, from, only_writes: since.is_some() },
-                (Some(_), None) => BackupQuery::Writes { id, from },
-                (None, None) => BackupQuery::Values { id, from },
+        while let Some(from) = next {
+            let query = BackupQuery::Tagged { id, from, only_writes: since.is_some() };
+            let BackupAnswer::Tagged(items, more, from) =
+                self.client.ask_for_backup(&query).await?
+            else {
+                bail!(UNEXPECTED)
             };
-            let (items, from) = match self.client.ask_for_backup(&query).await {
-                Ok(BackupAnswer::Items(items, from)) => (items, from),
-                Ok(BackupAnswer::Tagged(items, more, from)) => {
-                    tags.get_or_insert_default().extend(more);
-                    (items, from)
-                }
-                Ok(_) => bail!(UNEXPECTED),
-                Err(error) if is_below_level_12(&error) && tags.take().is_some() => continue,
-                Err(error) => return Err(error.into()),
-            };
+            tags.extend(more);
             progress.advance(items.len(), 0);
             versions.extend(items.into_iter().map(|item| match item {
                 Item::Value(version) => (Slot::of(&version), Some(version)),
@@ -147,11 +137,6 @@ impl Held<'_> {
         }
         Ok(Listing { versions, tags })
     }
-}
-
-/// Whether a query was refused for its level, or by a server that does not know it.
-pub fn is_below_level_12(error: &Error) -> bool {
-    error.has_code("NotUpgraded") || error.has_code("InvalidArgument")
 }
 
 pub async fn ancestry(client: &Client) -> Result<Ancestry> {

@@ -9,7 +9,7 @@ use futures::TryFutureExt;
 use futures::future::select_ok;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
-use shardwright_api::{CALL_OFF_HEADER, ONCE_HEADER, SETTLING_LEVEL};
+use shardwright_api::{CALL_OFF_HEADER, ONCE_HEADER};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::answer::Answer;
@@ -32,7 +32,7 @@ const HEALTHY_FOR: Duration = Duration::from_secs(1);
 /// A request that no server received, or that was turned away with `503 SlowDown`, is always
 /// tried again, with backoff.
 ///
-/// A cluster at level 12 or above lets a write to an object or a bucket be *settled*. Its attempts share an
+/// A cluster lets a write to an object or a bucket be *settled*. Its attempts share an
 /// id, and it is repeated until one gets the log's answer. If a repeat is refused, or time runs out, the
 /// write is called off. So unless the result is [`Error::Unknown`], no attempt can take effect later.
 ///
@@ -108,7 +108,7 @@ impl Route for Failover {
             let attempt = async {
                 let is_news = plain.effect == Effect::Overwrite && self.level.lock().is_none();
                 let chosen = self.choose(plain, !may_repeat || is_news).await?;
-                if wants_id && *self.level.lock() >= Some(SETTLING_LEVEL) {
+                if wants_id && *self.level.lock() > Some(0) {
                     let id = WriteId::new();
                     let request = plain.clone().header_if(ONCE_HEADER, Some(&id.text));
                     identified = Some((id, request));

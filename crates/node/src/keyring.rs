@@ -50,6 +50,10 @@ impl KeyringCache {
     pub(crate) fn start(self: &Arc<Self>, order: &Order) {
         self.adopt(&order.set_view().catalog.keyring);
         self.env.spawn(self.clone().follow(order.clone()));
+    }
+
+    /// No copy counts as recent before this.
+    pub(crate) fn start_renewing(self: &Arc<Self>, order: &Order) {
         self.env.spawn(self.clone().renew(order.clone()));
     }
 

@@ -60,6 +60,8 @@ impl Node {
             };
             starting.keyring_cache.start(&server.order);
             starting.server.set(Some(server.clone()));
+            startup::level_reached(&server.order).await;
+            starting.keyring_cache.start_renewing(&server.order);
             if context.peers.generation().0 > 0 {
                 replays::awaited(context, &server.order).await;
             }

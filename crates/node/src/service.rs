@@ -79,11 +79,6 @@ impl Node {
         .await
     }
 
-    async fn require_level(&self, level: Format) -> Result<()> {
-        let has_it = self.serve(async |server| Ok(server.order.has_level(level).await)).await?;
-        if has_it { Ok(()) } else { Err(Refusal::NotUpgraded.into()) }
-    }
-
     fn timed_out(&self) -> Error {
         unavailable::timed_out(
             &self.context,
@@ -105,7 +100,7 @@ impl Service for Node {
 
     fn level(&self) -> u8 {
         let applied = self.server.peek(|server| Some(server.as_ref()?.order.set_view().level));
-        applied.unwrap_or(Format::V11).max(self.context.peers.level()).0
+        applied.unwrap_or(Format::BASE).max(self.context.peers.level()).0
     }
 
     async fn commit(&self, command: Command) -> Result<Receipt> {
@@ -150,9 +145,6 @@ impl Service for Node {
             {
                 return Err(Refusal::NotUpgraded.into());
             }
-        }
-        if matches!(change.plain(), Change::Backup { change, .. } if change.needs_level_12()) {
-            self.require_level(Format::V12).await?;
         }
         if let Change::GiveUpLostWrites = change.plain() {
             self.serve(async |server| rescue::check_over(server.loss_search()).await).await?;
@@ -340,9 +332,6 @@ impl Service for Node {
     }
 
     async fn backup(&self, query: BackupQuery) -> Result<BackupAnswer> {
-        if query.needs_level_12() {
-            self.require_level(Format::V12).await?;
-        }
         self.serve(async |server| server.order.ask(query).await).await
     }
 

@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures::future::{join, join_all};
 use shardwright_api::{BucketConfig, BucketSetting, Phase};
 use shardwright_consensus::order::Order;
-use shardwright_core::model::stored::Format;
 use shardwright_env::Lane;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request};
@@ -33,9 +32,6 @@ pub(crate) fn is_news(old: &BucketConfig, setting: BucketSetting) -> bool {
 /// Has every server catch up.
 pub(crate) async fn to_all(context: &Context, order: &Order) {
     let (Context { env, identity, peers, .. }, view) = (context, order.set_view());
-    if view.level < Format::V12 {
-        return;
-    }
     let tell = |set| {
         let request = (Lane::Read, || Request::CatchUp { with_set: true });
         let is_done = |reply| matches!(reply, Reply::Echo).then_some(());

@@ -61,11 +61,6 @@ pub trait Bookmark: Send + Sync {
     fn get(&self) -> Option<LogMark>;
     /// Replaces it. If that fails, the old mark is lost too. It waits for no disk.
     fn set(&self, mark: Option<LogMark>);
-    /// Whether the data directory has been neither mounted again nor replaced since the mark was set.
-    /// Later marks belong to the directory as it is now. It blocks on the disk.
-    fn renew_directory(&self) -> bool {
-        true
-    }
 }
 
 /// A lasting note outside the data directory, which says that the server's set has stopped voting for

@@ -77,11 +77,7 @@ fn unfenced(change: &mut BackupChange) -> &mut BackupChange {
 }
 
 /// The caller, with the attempt at a restore that its request names, if it names one.
-pub async fn as_restorer(
-    service: &dyn Service,
-    caller: Caller,
-    request: &HeaderMap,
-) -> S3Result<Caller> {
+pub fn as_restorer(caller: Caller, request: &HeaderMap) -> S3Result<Caller> {
     let Some(fence) = header(request, RESTORE_HEADER)? else { return Ok(caller) };
     // Whoever holds a presigned URL could add the header.
     let is_admin = request.contains_key(AUTHORIZATION)
@@ -92,9 +88,6 @@ pub async fn as_restorer(
     }
     let fence =
         fence.parse().map_err(|_| s3_error!(InvalidArgument, "{RESTORE_HEADER} is malformed"))?;
-    // This fails below level 12, where some voters may not understand the write.
-    let last = service.backup(BackupQuery::Restores { from: Position(u64::MAX) });
-    last.await.map_err(from_service)?;
     Ok(Caller::Restore(Box::new(caller), fence))
 }
 

@@ -35,7 +35,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Finding, Reply};
 use crate::request::COPY_SOURCE;
 use crate::writer::Writer;
-use crate::{tags, version, write_id};
+use crate::{tags, version};
 
 /// A copy of this size or more is a bulk write. The threshold is lower than for a PUT, because a
 /// client can request any number of copies without sending their bytes.
@@ -187,17 +187,6 @@ fn guarded(asked: Condition, source: &Info, keeps_tags: bool) -> S3Result<Condit
     }
 }
 
-/// Before level 12 the log cannot compare tags, so they are compared at the last moment before it.
-async fn for_level(service: &dyn Service, source: &Name, guard: Condition) -> S3Result<Condition> {
-    if !matches!(guard, Condition::UnchangedWithTags(_)) || write_id::settles(service) {
-        return Ok(guard);
-    }
-    let now = service.head(source).await.map_err(source_failed)?;
-    guard
-        .refusal(Some(&now))
-        .map_or(Ok(Condition::Unchanged(now.position)), |_| Err(source_changed()))
-}
-
 enum Target {
     Object {
         key: Key,
@@ -307,7 +296,6 @@ async fn transfer(
             writer.store(&*service, upload, slot.fill(&verified)).await.map(|_| (None, name))
         }
         Target::Object { key, headers, condition, lock, tags, .. } => {
-            let condition = for_level(&*service, &source, condition).await?;
             let is_guarded =
                 matches!(condition, Condition::Unchanged(_) | Condition::UnchangedWithTags(_));
             let attributes = Attributes { lock, tags, ..stored::attributes(headers, &verified) };

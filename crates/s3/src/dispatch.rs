@@ -204,8 +204,8 @@ impl Dispatcher {
                 Box::pin(version_listing::list(service, bucket, query)).await
             }
             Operation::Xml => {
-                let writer = payload.writer().with_document(service, &document);
-                Box::pin(delegate(&self.buckets, request, (caller, writer), document)).await
+                Box::pin(delegate(&self.buckets, request, (caller, payload.writer()), document))
+                    .await
             }
             Operation::Config => {
                 Box::pin(delegate(&self.configs, request, (caller, payload.writer()), document))

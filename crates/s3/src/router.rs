@@ -389,14 +389,14 @@ impl Router {
             Box::pin(entry.identify_object(service, name)).await?;
         }
         object_acl::check_canned(service, request).await?;
-        let caller = crate::backup::as_restorer(service, caller, &head.headers).await?;
+        let caller = crate::backup::as_restorer(caller, &head.headers)?;
         self.watch_for_revocation(raw_body, &caller);
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
         payload.target = Target::asked_by(request);
         let once = write_id::of(request, &caller, service)?;
-        settling::check(service, &operation, request, once.as_ref())?;
-        payload.identify(service, once);
+        settling::check(&operation, request, once.as_ref())?;
+        payload.identify(once);
         if head.headers.contains_key(CALL_OFF_HEADER) {
             return Box::pin(settling::call_off(service, request, payload.writer())).await;
         }

@@ -9,57 +9,38 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::supported::Operation;
-use crate::write_id::{self, Once};
+use crate::write_id::Once;
 use crate::writer::Writer;
 
 /// Refuses a write whose id would not be honoured.
-pub fn check(
-    service: &dyn Service,
-    operation: &Operation,
-    request: &Request,
-    once: Option<&Once>,
-) -> S3Result<()> {
-    let calls_off = request.head.headers.contains_key(CALL_OFF_HEADER);
+pub fn check(operation: &Operation, request: &Request, once: Option<&Once>) -> S3Result<()> {
     let once = match once {
         Some(once) => once,
-        None if calls_off => {
+        None if request.head.headers.contains_key(CALL_OFF_HEADER) => {
             return Err(s3_error!(InvalidRequest, "only a write with an id can be called off"));
         }
         None => return Ok(()),
     };
-    let needs_level = match operation {
+    match operation {
         // A second attempt may read another version of the source, so only its client can call it the same.
-        Operation::Copy(_) if !once.is_own => {
-            return Err(s3_error!(
-                InvalidRequest,
-                "a copy cannot have a Shardwright-Write-Id; behind a load balancer, send \
-                 x-amz-copy-source as a header"
-            ));
-        }
+        Operation::Copy(_) if !once.is_own => Err(s3_error!(
+            InvalidRequest,
+            "a copy cannot have a Shardwright-Write-Id; behind a load balancer, send \
+             x-amz-copy-source as a header"
+        )),
         Operation::Put(_)
         | Operation::Delete(_)
         | Operation::PutPart(_)
         | Operation::Multipart(..)
         | Operation::Copy(_)
-        | Operation::Trim => false,
-        Operation::Xml => request.key.is_empty() && !request.query.has("delete"),
-        Operation::Append
+        | Operation::Trim
+        | Operation::Xml
+        | Operation::Append
         | Operation::Config
         | Operation::PutMode(_)
         | Operation::PutQuota(_)
-        | Operation::Change(_) => true,
-        _ => return Err(s3_error!(InvalidRequest, "this request cannot have a write id")),
-    };
-    match write_id::settles(service) {
-        // The client has seen that level, and this server will hear of it in a moment.
-        false if once.is_own => {
-            Err(s3_error!(SlowDown, "this server has yet to hear of `cluster upgrade`"))
-        }
-        false if needs_level || calls_off => Err(s3_error!(
-            ServiceUnavailable,
-            "this request can have a write id only after `shardwright cluster upgrade`"
-        )),
-        _ => Ok(()),
+        | Operation::Change(_) => Ok(()),
+        _ => Err(s3_error!(InvalidRequest, "this request cannot have a write id")),
     }
 }
 

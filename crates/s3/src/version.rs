@@ -4,8 +4,8 @@ use hyper::HeaderMap;
 use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Error, Info, Key, Line, ListRequest, LogRequest, Name, Op, Position, Receipt, Refusal, Service,
-    VersionId, Versioning, VersionsRequest,
+    Error, Info, Key, ListRequest, Name, Position, Receipt, Refusal, Service, VersionId,
+    Versioning, VersionsRequest,
 };
 
 use crate::query::Query;
@@ -30,8 +30,8 @@ pub fn of_bucket(service: &dyn Service, bucket: &str) -> Versioning {
     service.bucket(bucket).map_or(Versioning::Off, |config| config.versioning)
 }
 
-/// The id of the value or the marker that a write has added. If it was first made before level 12, its
-/// receipt is only a position, and the version must be looked up.
+/// The id of the value or the marker that a write has added. A receipt that an earlier format has
+/// stored is only a position, and the version must then be looked up.
 pub async fn id_in(
     service: &dyn Service,
     (key, receipt): (&Key, Receipt),
@@ -78,25 +78,6 @@ async fn look_up(
         info => info.map(|it| Some(it.state().id)),
     };
     if let Err(Error::Refused(_)) = found { Ok(None) } else { found }
-}
-
-/// The id of the version whose tags were changed at this position, if its bucket has versions. For a
-/// change that was made below level 12, only the log tells which was current then.
-pub async fn changed_at(
-    service: &dyn Service,
-    bucket: &str,
-    position: Position,
-) -> S3Result<Option<String>> {
-    if of_bucket(service, bucket) == Versioning::Off {
-        return Ok(None);
-    }
-    match service.log(LogRequest { from: position, limit: 1, appends_only: false }).await {
-        Ok(lines) if let [Line { op: Op::ChangeVersion { id, .. }, .. }] = lines[..] => {
-            Ok(Some(id.to_string()))
-        }
-        Ok(_) | Err(Error::Refused(_)) => Ok(None),
-        Err(error) => Err(unknown(error)),
-    }
 }
 
 fn unknown(error: Error) -> S3Error {

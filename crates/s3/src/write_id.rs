@@ -9,9 +9,7 @@ use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 pub use shardwright_api::is_playlist;
-use shardwright_api::{
-    FIRST_KEY_SERIAL, ONCE_HEADER, SETTLED_HEADER, SETTLING_LEVEL, Sent, Service, WriteId,
-};
+use shardwright_api::{FIRST_KEY_SERIAL, ONCE_HEADER, SETTLED_HEADER, Sent, Service, WriteId};
 
 use crate::auth::caller::Caller;
 use crate::head::header;
@@ -29,9 +27,6 @@ const MAX_LEAD_MS: u64 = 5 * 60_000;
 #[derive(Clone)]
 pub struct Once {
     pub id: WriteId,
-    /// Its digest before level 12, if that differs. Another copy may have been ordered under it before
-    /// `cluster upgrade`, or still lie with it at a paused server.
-    pub former: Option<[u8; 16]>,
     /// Whether it is the client's own, from [`ONCE_HEADER`].
     pub is_own: bool,
     /// Whether the request has the answer that the log gives to all its copies.
@@ -41,23 +36,10 @@ pub struct Once {
 impl Once {
     /// The id of one of several writes of the request.
     pub fn nth(&self, number: usize) -> Once {
-        let derive = |digest| derived(digest, &(number as u64).to_be_bytes());
-        let id = WriteId { digest: derive(self.id.digest), ..self.id };
-        Once { id, former: self.former.map(derive), ..self.clone() }
-    }
-
-    /// Before level 12 the log keeps no seal, and would take another document for a copy. So each has an
-    /// id of its own then.
-    pub fn with_document(mut self, service: &dyn Service, document: &[u8]) -> Once {
-        if self.is_own || document.is_empty() {
-            return self;
-        }
-        let digest = derived(self.former.unwrap_or(self.id.digest), document);
-        match settles(service) {
-            true => self.former = Some(digest),
-            false => self.id.digest = digest,
-        }
-        self
+        let hash =
+            Sha256::new_with_prefix(self.id.digest).chain_update((number as u64).to_be_bytes());
+        let digest = *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes");
+        Once { id: WriteId { digest, ..self.id }, ..self.clone() }
     }
 
     /// Says so in the answer, if that is the log's.
@@ -69,16 +51,6 @@ impl Once {
             Err(error) => error.set_headers(HeaderMap::from_iter(settled)),
         }
     }
-}
-
-fn derived(digest: [u8; 16], more: &[u8]) -> [u8; 16] {
-    let hash = Sha256::new_with_prefix(digest).chain_update(more);
-    *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
-}
-
-/// Whether the cluster has reached [`SETTLING_LEVEL`].
-pub fn settles(service: &dyn Service) -> bool {
-    service.level() >= SETTLING_LEVEL
 }
 
 /// The id of a write, if it has one. The client's own goes before a proxy's, since more copies share it.
@@ -112,19 +84,14 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
         }
         *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
     };
-    // A copy may reach a server of the last release, which hashes the query as it is spelled.
-    let spelled = head.uri.query().unwrap_or_default();
-    let target = if is_own || settles(service) { query.canonical() } else { spelled.into() };
-    let digest_of = |target| hash(&[head.method.as_str(), target, text]);
-    let former = (!is_own && target != spelled).then(|| digest_of(spelled));
     let is_playlist = !is_own && is_playlist(request.key) && query.beyond(&[]).is_none();
     let id = WriteId {
         token: serial,
         sent,
-        digest: digest_of(&target),
+        digest: hash(&[head.method.as_str(), &query.canonical(), text]),
         series: is_playlist.then(|| hash(&[balancer])),
     };
-    Ok(Some(Once { id, former, is_own, is_settled: Arc::default() }))
+    Ok(Some(Once { id, is_own, is_settled: Arc::default() }))
 }
 
 fn short_hash(text: &str) -> u64 {

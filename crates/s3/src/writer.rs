@@ -9,12 +9,12 @@ use async_trait::async_trait;
 use s3s::{S3Request, S3Result};
 use shardwright_api::{
     Author, Change, Checksummed, Command, Error, Etag, Grantee, Key, Position, Receipt, Refusal,
-    Result, Seal, Service, Upload, WriteId,
+    Result, Seal, Service, Upload,
 };
 
 use crate::auth::caller::Caller;
 use crate::second_reading::{self, Target};
-use crate::write_id::{self, Once};
+use crate::write_id::Once;
 
 /// What a request's writes have in common.
 #[derive(Clone, Default)]
@@ -34,11 +34,6 @@ impl Writer {
     /// The writer for one of several writes of a request.
     pub fn nth(&self, number: usize) -> Writer {
         Writer { once: self.once.as_ref().map(|once| once.nth(number)), ..self.clone() }
-    }
-
-    /// The writer for a request whose `document` says what to write.
-    pub fn with_document(self, service: &dyn Service, document: &[u8]) -> Writer {
-        Writer { once: self.once.map(|once| once.with_document(service, document)), ..self }
     }
 
     /// Makes a write that has no value.
@@ -62,8 +57,7 @@ impl Writer {
         service: &dyn Service,
         commands: Vec<Command>,
     ) -> Result<Vec<Result<Receipt, Refusal>>> {
-        let stand_ins: Option<Vec<_>> =
-            commands.iter().map(|it| self.stand_in(service, it)).collect();
+        let stand_ins: Option<Vec<_>> = commands.iter().map(|it| self.stand_in(it)).collect();
         let identify = |(number, command)| self.nth(number).identify(command);
         let commands =
             commands.into_iter().enumerate().map(identify).map(|it| it.by(self.sender.clone()));
@@ -74,7 +68,7 @@ impl Writer {
             }
             (results, _) => results,
         };
-        self.left_open(service, results)
+        self.left_open(results)
     }
 
     /// Ties the id of a request with several writes to its body, before any of them is made. Their own
@@ -87,7 +81,7 @@ impl Writer {
         let command = StandIn { key, ..StandIn::default() }.refuse(Refusal::CalledOff);
         match service.commit(self.identify(command)).await {
             Err(Error::Refused(Refusal::CalledOff)) => Ok(()),
-            result => self.left_open(service, result).map(drop),
+            result => self.left_open(result).map(drop),
         }
     }
 
@@ -99,7 +93,7 @@ impl Writer {
         refusal: Refusal,
     ) -> Result<Receipt> {
         let command = StandIn { key, ..StandIn::default() }.refuse(refusal);
-        self.noted(self.left_open(service, service.commit(self.identify(command)).await))
+        self.noted(self.left_open(service.commit(self.identify(command)).await))
     }
 
     /// Refuses this write for a reason that may not have held when another copy was made.
@@ -109,7 +103,7 @@ impl Writer {
         key: Key,
         refusal: Refusal,
     ) -> Result<Receipt> {
-        match self.once.is_some() && write_id::settles(service) {
+        match self.once.is_some() {
             true => self.refuse(service, Some(key), refusal).await,
             false => Err(refusal.into()),
         }
@@ -124,7 +118,7 @@ impl Writer {
         if let Some((asked, key)) = self.target.zip(command.key()) {
             second_reading::compare(asked, Target::of(key))?;
         }
-        let stand_in = self.stand_in(service, &command);
+        let stand_in = self.stand_in(&command);
         let result = send(self.identify(command)).await;
         let (stand_in, refusal) = match (stand_in, &result) {
             (Some(it), Err(Error::Full)) => (it, Refusal::Full),
@@ -141,18 +135,16 @@ impl Writer {
     }
 
     fn identify(&self, command: Command) -> Command {
-        let Some(Once { mut id, former, .. }) = self.once else { return command };
-        // The inner id has the series, so that a copy is recognised before it can be called overtaken.
-        let former = former.map(|digest| WriteId { digest, series: id.series.take(), ..id });
-        match (command.once(former), self.seal) {
-            (command, Some(seal)) => Command::Sealed { id, seal, command: command.into() },
-            (command, None) => command.once(Some(id)),
+        let Some(Once { id, .. }) = self.once else { return command };
+        match self.seal {
+            Some(seal) => Command::Sealed { id, seal, command: command.into() },
+            None => command.once(Some(id)),
         }
     }
 
-    fn stand_in(&self, service: &dyn Service, command: &Command) -> Option<StandIn> {
+    fn stand_in(&self, command: &Command) -> Option<StandIn> {
         let idempotency_key = command.idempotency_key();
-        may_have_copies(service, self.once.as_ref(), idempotency_key.is_some()).then(|| StandIn {
+        may_have_copies(self.once.as_ref(), idempotency_key.is_some()).then(|| StandIn {
             key: command.key().cloned(),
             etag: command.etag(),
             idempotency_key: idempotency_key.map(Into::into),
@@ -160,10 +152,10 @@ impl Writer {
     }
 
     /// If there was no room even to ask the log, another copy may have taken effect.
-    fn left_open<T>(&self, service: &dyn Service, result: Result<T>) -> Result<T> {
+    fn left_open<T>(&self, result: Result<T>) -> Result<T> {
         match result {
             Err(error @ (Error::LogFull | Error::TooManyDeletes))
-                if may_have_copies(service, self.once.as_ref(), false) =>
+                if may_have_copies(self.once.as_ref(), false) =>
             {
                 Err(Error::Unavailable(error.to_string()))
             }
@@ -187,8 +179,8 @@ impl Writer {
 }
 
 /// Whether the log must be asked before a write is refused. A client with an id of its own does that itself.
-pub fn may_have_copies(service: &dyn Service, once: Option<&Once>, has_key: bool) -> bool {
-    (has_key || once.is_some_and(|once| !once.is_own)) && write_id::settles(service)
+pub fn may_have_copies(once: Option<&Once>, has_key: bool) -> bool {
+    has_key || once.is_some_and(|once| !once.is_own)
 }
 
 /// What the log needs to know of a write that cannot be made.
@@ -224,10 +216,6 @@ impl Admin {
         Admin::new(Caller::of(request), Writer::of(request))
     }
 
-    pub fn nth(&self, number: usize) -> Admin {
-        Admin { author: self.author.clone(), writer: self.writer.nth(number) }
-    }
-
     pub async fn administer(&self, service: &dyn Service, command: Command) -> Result<Position> {
         let send = |it: Command| async {
             let command = it.by(self.writer.sender.clone());
@@ -254,7 +242,7 @@ impl Admin {
             }
             None => change,
         };
-        self.writer.noted(self.writer.left_open(service, service.change(self.author, change).await))
+        self.writer.noted(self.writer.left_open(service.change(self.author, change).await))
     }
 }
 

@@ -8,11 +8,12 @@ use std::path::Path;
 use serde::Deserialize;
 use shardwright_api::Key;
 use shardwright_client::{Client, Config, LogOp, LogQuery};
+use shardwright_core::model::stored::Format;
 use shardwright_store::{OsDisk, note};
 
 use crate::harness::{
-    BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, expect_failure, files, refusal,
-    shardwright, succeeds,
+    BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, files, refusal, shardwright,
+    succeeds,
 };
 use crate::lost_values::forge;
 
@@ -119,10 +120,6 @@ async fn lagging_voter_catches_up(version: u8, by_snapshot: bool) -> Cluster {
 async fn a_voter_that_was_behind_at_the_upgrade_answers_as_before_once_it_has_the_old_entries() {
     let cluster = lagging_voter_catches_up(10, false).await;
     // Its rows are in another format than the others', and are equal all the same.
-    crate::harness::eventually("level 12", async || {
-        Ok(cluster.client().raise_level(12, false).await?)
-    })
-    .await;
     cluster.compared().await;
 }
 
@@ -206,7 +203,7 @@ async fn directories_are_adopted(version: u8) -> Cluster {
     cluster.settled().await;
     cluster.kill(&cluster.all());
     let disk = OsDisk::open(cluster.data_dir(1)).unwrap();
-    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(11u8)));
+    assert_eq!(note::load(&disk, cluster.owner(1), "version"), Ok(Some(Format::BASE.0)));
     drop(disk);
     cluster.wipe(&[0, 3]);
     cluster.start(&cluster.all());
@@ -287,15 +284,8 @@ async fn a_name_that_was_reused_in_format_10_is_closed_to_its_former_owner() {
         .await
     };
     assert_eq!(status("present").await, 200);
-    let verdict = match status("former").await {
-        403 => Ok(()),
-        status => Err(anyhow::anyhow!("the former owner got {status}")),
-    };
-    expect_failure("name-reused-in-format-10", "got 200", verdict);
+    assert_eq!(status("former").await, 403);
     let run = async |words| succeeds(shardwright(words).arg(cluster.site.dir())).await;
-    let said = run("cluster upgrade --cluster").await;
-    assert_eq!([status("former").await, status("present").await], [403, 200]);
-    assert!(said.contains("former is suspended"), "{said}");
     run("key confirm former --cluster").await;
     assert_eq!(status("former").await, 200);
 }

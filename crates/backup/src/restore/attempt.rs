@@ -8,7 +8,7 @@ use shardwright_api::{AttemptId, BackupAnswer, BackupChange, BackupQuery, Positi
 use shardwright_client::Client;
 use tokio::time::timeout;
 
-use crate::snapshot::{UNEXPECTED, is_below_level_12};
+use crate::snapshot::UNEXPECTED;
 
 /// How long a run that has failed tries to close its attempt.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,9 +54,6 @@ async fn page(client: &Client, from: Position) -> Result<(Option<AttemptId>, Vec
     match client.ask_for_backup(&BackupQuery::Restores { from }).await {
         Ok(BackupAnswer::Restores(last, runs)) => Ok((last, runs)),
         Ok(_) => bail!(UNEXPECTED),
-        Err(error) if is_below_level_12(&error) => {
-            Err(error).context("a restore needs level 12: run `shardwright cluster upgrade` first")
-        }
         Err(error) => Err(error).context("cannot ask the cluster about earlier restores"),
     }
 }

@@ -14,7 +14,7 @@ use super::history::Relation;
 use super::index::Index;
 use super::values::Writer;
 use crate::format::{Entry, Manifest, Slot};
-use crate::snapshot::{self, Held, Listing, UNEXPECTED};
+use crate::snapshot::{self, Held, Listing};
 use crate::store::OBJECTS_IN_FLIGHT;
 use crate::tasks::spawned;
 
@@ -109,7 +109,7 @@ impl Writer {
         earlier: Option<(Position, Readings)>,
     ) -> Result<Survey> {
         let Listing { versions, tags } = held.list(None, &self.progress).await?;
-        relation.tags = tags.context(UNEXPECTED)?;
+        relation.tags = tags;
         let origins = held.origins().await?;
         let listed = versions.into_iter().filter_map(|(slot, it)| Some((slot, it?)));
         let mut values = BTreeMap::from_iter(listed);

@@ -225,7 +225,7 @@ impl Runner {
             for version in lacking {
                 listing.versions.entry(Slot::of(version)).or_insert_with(|| Some(version.clone()));
             }
-            if !lacking.is_empty() && listing.tags.is_some() {
+            if !lacking.is_empty() {
                 listing.tags = held.list(None, &self.progress).await?.tags;
             }
             listing.versions = listing.versions.split_off(&Slot::Append(snapshot.trimmed_before));

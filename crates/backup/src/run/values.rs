@@ -157,13 +157,8 @@ impl Runner {
         let found = copies::find((&self.store, &mut self.catalog), heads, &written.lacking, fits);
         let (mut records, mut saved) = (Vec::new(), BTreeSet::new());
         for Found { sought: version, entry, .. } in found.await? {
-            let headers =
-                match listing.tags.is_some() || version.fingerprint == entry.version.fingerprint {
-                    true => entry.headers,
-                    false => self.source.head_version(&version).await?,
-                };
             saved.insert(version.position);
-            records.push(record(listing, Entry { version, headers, pieces: entry.pieces }));
+            records.push(record(listing, Entry { version, ..entry }));
         }
         written.lacking.retain(|it| !saved.contains(&it.position));
         written.pages.extend(self.store.add_pages(number, &records).await?);
@@ -173,9 +168,7 @@ impl Runner {
 
 /// A value's headers were read at another time than the snapshot's, when it may have had other tags.
 fn record(listing: &Listing, mut entry: Entry) -> Record {
-    if let Some(all) = &listing.tags {
-        entry.headers =
-            entry.headers.with_tags(all.get(&entry.version.position).unwrap_or(&<_>::default()));
-    }
+    let tags = listing.tags.get(&entry.version.position);
+    entry.headers = entry.headers.with_tags(tags.unwrap_or(&<_>::default()));
     Record::Value(entry)
 }

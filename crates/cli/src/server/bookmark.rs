@@ -6,10 +6,10 @@ use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Mutex, MutexGuard, Once};
+use std::sync::{Arc, Once};
 
 use anyhow::{Result, anyhow};
-use rustix::fs::{Mode, OFlags, major, minor};
+use rustix::fs::{Mode, OFlags};
 use shardwright_core::model::ids::Incarnation;
 use shardwright_env::Disk;
 use shardwright_node::{Bookmark, LogMark};
@@ -18,22 +18,15 @@ use super::config::Config;
 
 const MARK_BYTES: usize = 16;
 
-/// The file has the mark, and then the description of the data directory that it was set for.
 pub(super) struct SharedMemory {
     file: PathBuf,
-    data_dir: PathBuf,
-    description: Mutex<Vec<u8>>,
 }
 
 impl SharedMemory {
     /// The address tells a clone's server from the original's.
-    pub fn of(Config { cluster, id, peer_listen, data_dir, .. }: &Config) -> SharedMemory {
+    pub fn of(Config { cluster, id, peer_listen, .. }: &Config) -> SharedMemory {
         let address = peer_listen.replace('/', "_");
-        SharedMemory {
-            file: format!("/dev/shm/shardwright-{cluster}-{id}-{address}").into(),
-            data_dir: data_dir.clone(),
-            description: Mutex::new(describe(data_dir)),
-        }
+        SharedMemory { file: format!("/dev/shm/shardwright-{cluster}-{id}-{address}").into() }
     }
 
     fn open(&self, flags: OFlags) -> io::Result<File> {
@@ -42,12 +35,7 @@ impl SharedMemory {
 
     fn write(&self, LogMark { incarnation, progress }: LogMark) -> io::Result<()> {
         let number = u128::from(incarnation.0) << 64 | u128::from(progress);
-        let bytes = [&number.to_le_bytes()[..], &self.description()].concat();
-        self.open(OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&bytes, 0)
-    }
-
-    fn description(&self) -> MutexGuard<'_, Vec<u8>> {
-        self.description.lock().expect("nothing panics with the lock")
+        self.open(OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&number.to_le_bytes(), 0)
     }
 }
 
@@ -58,21 +46,6 @@ pub(super) fn open_own(path: &Path, flags: OFlags) -> io::Result<File> {
     let found = file.metadata()?;
     let is_own = found.uid() == rustix::process::geteuid().as_raw() && found.nlink() == 1;
     if is_own { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
-}
-
-/// Bytes that change when a data directory is copied, or its disk is mounted again.
-fn describe(data_dir: &Path) -> Vec<u8> {
-    let numbers = fs::metadata(data_dir.join("identity")).map(|it| {
-        [mounting_of(it.dev()).unwrap_or(0), it.ino(), it.ctime() as u64, it.ctime_nsec() as u64]
-    });
-    numbers.unwrap_or_default().map(u64::to_le_bytes).concat()
-}
-
-/// A file system has an entry in `/sys` while it is mounted, which gets a new number each time.
-fn mounting_of(device: u64) -> Option<u64> {
-    let link = fs::read_link(format!("/sys/dev/block/{}:{}", major(device), minor(device))).ok()?;
-    let entry = |kind| Path::new(kind).join(link.file_name()?).metadata().ok();
-    ["/sys/fs/ext4", "/sys/fs/xfs"].into_iter().find_map(entry).map(|it| it.ino())
 }
 
 impl Bookmark for SharedMemory {
@@ -94,14 +67,6 @@ impl Bookmark for SharedMemory {
             None => {}
         }
         _ = fs::remove_file(&self.file);
-    }
-
-    fn renew_directory(&self) -> bool {
-        let now = describe(&self.data_dir);
-        self.description().clone_from(&now);
-        let mut then = vec![0; now.len()];
-        let read = |file: File| file.read_exact_at(&mut then, MARK_BYTES as u64);
-        self.open(OFlags::RDONLY).and_then(read).is_ok() && then == now
     }
 }
 

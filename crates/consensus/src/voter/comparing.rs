@@ -10,7 +10,6 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::stored::Format;
 use shardwright_core::state::query::Reach;
 use shardwright_core::state::read::State;
 use shardwright_core::voting::comparison::{Comparison, Copies, Finding, Question, Slice};
@@ -99,8 +98,7 @@ impl Voter {
             if suspects.is_empty() {
                 logged_bytes = std::mem::take(&mut *self.shared.comparing.applied_bytes.lock());
             }
-            if !self.is_leader() || context.peers.is_halted() || context.peers.level() < Format::V12
-            {
+            if !self.is_leader() || context.peers.is_halted() {
                 suspects.clear();
                 borne_out.clear();
                 confirmed.clear();

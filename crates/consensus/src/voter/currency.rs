@@ -11,9 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shardwright_core::model::ids::Owner;
-use shardwright_core::model::stored::Format;
 use shardwright_env::Disk;
-use shardwright_runtime::context::Context;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::{Bookmark, LogMark};
 use shardwright_store::RaftLog;
@@ -60,14 +58,6 @@ impl Currency {
         if !std::mem::replace(is_current, true) {
             self.bookmark.set(Some(*mark));
         }
-    }
-}
-
-/// Below level 12 the last release may have run meanwhile, and that does not move the bookmark. It would
-/// then match a snapshot from before that run. But to put one back, the disk must be mounted again.
-pub(super) fn drop_stale_bookmark(Context { bookmark, peers, .. }: &Context) {
-    if !bookmark.renew_directory() && peers.level() < Format::V12 {
-        bookmark.set(None);
     }
 }
 

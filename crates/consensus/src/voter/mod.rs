@@ -55,7 +55,6 @@ use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Value;
 use shardwright_core::model::set::SetView;
-use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::{Stage, restart};
 use shardwright_core::state::abandon::Interest;
@@ -443,16 +442,11 @@ impl Voter {
         let writes = if let Record::Batch(batch) = &record { batch.writes.len() } else { 0 };
         let mut data = record.encode();
         let undated_bytes = data.len();
-        let is_dated = match record {
-            Record::Expire(_) => self.state().meta.format >= Format::V12,
-            _ => matches!(record, Record::Batch(_)),
-        };
-        if is_dated {
+        if matches!(record, Record::Batch(_) | Record::Expire(_)) {
             data = Record::date(data, self.shared.context.peers.time_for_log());
         }
         // Its proposer sends it again, from its own copy.
-        if record.has_changed_in(&data[..undated_bytes]) && self.state().meta.format >= Format::V12
-        {
+        if record.has_changed_in(&data[..undated_bytes]) {
             return self.shared.context.report_memory_error("a batch, here or on its way here");
         }
         self.shared.offer(Event::Propose(Proposal {

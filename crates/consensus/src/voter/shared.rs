@@ -10,6 +10,7 @@ use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::Index;
 use shardwright_core::model::meta::ClusterMeta;
+use shardwright_core::model::rows;
 use shardwright_core::recovery::restart::Origin;
 use shardwright_core::state::read::State;
 use shardwright_runtime::context::Context;
@@ -104,6 +105,7 @@ impl Shared {
         storage: &VoterStorage,
     ) -> (Arc<Shared>, mpsc::Receiver<Event>) {
         let VoterStorage { log, archived, index, state, limits, recovered, .. } = storage;
+        index.allow_dense_blocks(rows::is_of_value);
         let estate = Arc::new(Estate::new(context, &state.meta, &recovered.entries));
         let (events, inbox) = mpsc::channel(EVENT_QUEUE);
         let change_log =

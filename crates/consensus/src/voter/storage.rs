@@ -15,7 +15,6 @@ use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::{self, ArchiveFile};
 use shardwright_store::{Base, LogWrite, RaftLog, Recovered, births};
 
-use super::currency;
 use super::disk_budget::limits_for;
 use super::replaced::Replaced;
 
@@ -86,7 +85,6 @@ impl VoterStorage {
         let archived = archive::open(&*context.disk, context.identity.owner(), recovered.base)?;
         let is_empty = applied.index == 0 && recovered.entries.is_empty();
         let origin = origin_of(context, log.incarnation(), is_empty);
-        currency::drop_stale_bookmark(context);
         Ok(VoterStorage {
             log,
             recovered,

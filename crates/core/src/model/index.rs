@@ -108,8 +108,7 @@ pub trait Index: Send + Sync {
         Lanes::ONE
     }
 
-    /// From now on, the rows with such keys may be stored in a form that is smaller and slower, and
-    /// that no release before level 12 can read.
+    /// From now on, the rows with such keys may be stored in a form that is smaller and slower.
     fn allow_dense_blocks(&self, _keys: KeyTest) {}
 
     /// Marks a checkpoint after the writes so far. Never waits for the disk.

@@ -15,7 +15,6 @@ use shardwright_core::model::ids::{SessionId, SetId};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
-use shardwright_core::model::stored::Format;
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::voting::disk_budget::Limits;
@@ -204,7 +203,7 @@ pub(crate) async fn hold_write_ids(context: Arc<Context>, voter: Arc<Voter>) {
         budget.room_down_to(Room::Reserve).await;
         let mut held = None;
         while budget.room() >= Room::Reserve {
-            if voter.is_leader() && context.peers.level() >= Format::V12 {
+            if voter.is_leader() {
                 let Range { start, end } = voter.state().meta.write_ids;
                 let count = end - start;
                 let cap = count.min(held.unwrap_or(count)).max(budget.limits().least_write_ids);
@@ -229,7 +228,7 @@ pub(crate) async fn hold_senders(context: Arc<Context>, voter: Arc<Voter>) {
         let kept = budget.limits().least_write_ids.min(MOST_KEPT_SENDERS);
         let forgotten = voter.state().meta.write_ids.start;
         let is_due = forgotten > counted_at + kept / RECOUNT_DIVISOR;
-        if is_due && voter.is_leader() && context.peers.level() >= Format::V12 {
+        if is_due && voter.is_leader() {
             counted_at = forgotten;
             let state = voter.state();
             let plan = move || senders::merge_surplus(&state, kept as usize);

@@ -32,7 +32,7 @@ use crate::holder::label::Unlabelled;
 use crate::succession::files::{self, create_log};
 
 pub(super) const IDENTITY: &str = "identity";
-/// A directory of this version or a later one is read too, and is stamped with [`Format::V11`] at its
+/// A directory of this version or a later one is read too, and is stamped with [`Format::BASE`] at its
 /// first start. Only this one has no label on its shares.
 const OLDEST_VERSION: u8 = 7;
 /// Holds the directory's version by itself, since shares outlive an identity.
@@ -195,7 +195,7 @@ pub(super) fn seal(
     disk: &dyn Disk,
 ) -> Result<(), Stop> {
     [SUSPECT, SUPERSEDED].into_iter().try_for_each(|name| remove(disk, name))?;
-    let version = stamps(identity, disk)?.into_iter().fold(Format::V11.0, u8::max);
+    let version = stamps(identity, disk)?.into_iter().fold(Format::BASE.0, u8::max);
     note::save(disk, identity.owner(), VERSION_NOTE, &version)?;
     let stored = IdentityFile {
         version,
@@ -212,15 +212,20 @@ pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
     let (identity, disk) = (context.identity, &*context.disk);
     let highest = context.peers.highest_level();
     if let Some(version) = check_format(identity, disk, highest)? {
-        let least = if Flaw::StampBeforeRaise.is_planted() { highest } else { Format::V11 };
+        let least = if Flaw::StampBeforeRaise.is_planted() { highest } else { Format::BASE };
         if version.0 == OLDEST_VERSION {
             Unlabelled::Upgraded.save(disk, identity.owner())?;
+        }
+        if version < Format::BASE {
+            // A release that keeps no bookmark may have run since this one was set.
+            context.bookmark.set(None);
         }
         if version < least {
             stamp(identity, disk, least)?;
         }
         context.peers.enter_level(version);
     }
+    context.peers.enter_level(Format::BASE);
     let of_identity = match read_identity(identity, disk) {
         Err(Stop::Restart(_)) => Generation(0),
         stored => stored?.generation,

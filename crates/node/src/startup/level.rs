@@ -14,11 +14,16 @@ use super::directory;
 /// Waiting for the state instead would wake the task after every round of writes.
 const INTERVAL: Duration = Duration::from_millis(500);
 
+/// Waits until the cluster is at a level at which this program serves. Its first leader sees to that.
+pub(crate) async fn reached(order: &Order) {
+    order.wait(|view| view.level >= Format::BASE).await;
+}
+
 /// Stamps the directory whenever the level has risen. Until then the server uses the earlier formats.
 pub(super) async fn follow(context: Arc<Context>, order: Order) -> Result<(), Stop> {
     let peers = &context.peers;
     // A new cluster's level is followed at once.
-    order.wait(|view| view.level > Format::V11 || view.position.0 > 0).await;
+    reached(&order).await;
     loop {
         let level = order.set_view().level;
         if level > peers.highest_level() {

@@ -1,7 +1,8 @@
 //! Starting a server. The core's [`Startup`] makes the decisions, and this carries them out.
 //!
 //! 1. [`load`] checks that the data [`directory`] belongs to this server and to the current
-//!    [`generation`], and opens it. Meanwhile [`announce`] pings the peers.
+//!    [`generation`], and opens it. An old one begins its [`migration`].
+//!    Meanwhile [`announce`] pings the peers.
 //! 2. If the directory is empty or damaged, the server must [`rejoin`] as a new incarnation.
 //! 3. [`launch()`] builds the parts of the server, and starts their tasks.
 
@@ -10,6 +11,7 @@ mod followed;
 mod generation;
 mod launch;
 mod level;
+mod migration;
 mod moving;
 mod newcomer;
 mod redundant;
@@ -33,7 +35,7 @@ pub use self::directory::{abandon_history, format};
 pub(crate) use self::generation::await_recovery;
 use self::launch::Loaded;
 pub(crate) use self::launch::launch;
-pub(crate) use self::level::stop_when_outdated;
+pub(crate) use self::level::{reached as level_reached, stop_when_outdated};
 pub use self::moving::hand_over;
 pub use self::refounding::{inspect, refound};
 use crate::maintenance::addresses;
@@ -68,6 +70,7 @@ pub(crate) async fn announce(context: &Context) -> Infallible {
 
 async fn start(context: &Arc<Context>) -> Result<Loaded, Stop> {
     let (identity, env, peers) = (context.identity, &context.env, &context.peers);
+    migration::check_peers(context).await?;
     on_disk(context, directory::check_origin).await?;
     // Load these before listening, so that a machine which has been replaced is refused.
     let recall = |context: &Context| newcomer::recall(context).and(addresses::recall(context));

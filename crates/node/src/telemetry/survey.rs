@@ -11,7 +11,6 @@ use shardwright_api::{
 };
 use shardwright_core::model::ids::{ServerId, SetId};
 use shardwright_core::model::set::SetView;
-use shardwright_core::model::stored::Format;
 use shardwright_core::policy::{domains, faults};
 use shardwright_core::state::query::AllUsage;
 use shardwright_env::Lane;
@@ -183,7 +182,6 @@ pub(crate) async fn bucket_usage(server: &Server) -> Option<Vec<BucketUsage>> {
 async fn has_unfinished_restore(Server { context, order, .. }: &Server) -> bool {
     match order.voter() {
         Some(voter) => voter.state().meta.backups.restoring.is_some(),
-        None if context.peers.level() < Format::V12 => false,
         None => {
             let answer = context.env.timeout(WAIT, order.ask(BackupQuery::Restoring)).await;
             matches!(answer, Some(Ok(BackupAnswer::Restoring(Some(_)))))

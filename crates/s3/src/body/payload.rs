@@ -110,8 +110,8 @@ impl<'a> Payload<'a> {
     }
 
     /// Gives the request its id. The content must not have been read yet.
-    pub fn identify(&mut self, service: &dyn Service, once: Option<Once>) {
-        self.is_sealed = writer::may_have_copies(service, once.as_ref(), false);
+    pub fn identify(&mut self, once: Option<Once>) {
+        self.is_sealed = writer::may_have_copies(once.as_ref(), false);
         self.is_patient = self.is_sealed;
         self.once = once;
         if self.is_sealed {

@@ -63,23 +63,15 @@ pub async fn current(service: &dyn Service, name: &str) -> S3Result<Arc<BucketCo
     }
 }
 
-/// The ACL that a request for `public-read` has to set, if any. A bucket that it opened before level 12
-/// stays open, since tools repeat their settings, or is opened again if a recovery has suspended that.
-/// No other is ever opened in that way.
-pub async fn public_acl_to_set(service: &dyn Service, name: &str) -> S3Result<Option<Acl>> {
+/// The ACL that a request for `public-read` has to set, if any. An [`Acl::Open`] stays until level 13 turns
+/// it into a policy, since tools repeat their settings. It comes back if a recovery has suspended it.
+async fn public_acl_to_set(service: &dyn Service, name: &str) -> S3Result<Option<Acl>> {
     let keyring = service.current_keyring().await.map_err(from_service)?;
     if keyring.suspended.buckets.get(name).is_some_and(|it| it.contains(&Acl::Open.setting())) {
         return Ok(Some(Acl::Open));
     }
     let config = service.current_bucket(name).await.map_err(from_service)?;
-    match config.is_some_and(|config| config.acl == Acl::Open) {
-        false if service.level() < Acl::LISTABLE_LEVEL => Err(s3_error!(
-            NotImplemented,
-            "a bucket can get the ACL public-read only after `shardwright cluster upgrade`; \
-             to let anyone read its objects, use `shardwright bucket open` or a policy"
-        )),
-        is_open => Ok((!is_open).then_some(Acl::Listable)),
-    }
+    Ok(config.is_none_or(|config| config.acl != Acl::Open).then_some(Acl::Listable))
 }
 
 pub struct Configs(pub Arc<dyn Service>);

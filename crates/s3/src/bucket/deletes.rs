@@ -1,6 +1,6 @@
 //! DeleteObjects: many deletes that share one record, each with its own condition and result.
 
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use s3s::dto::{self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ObjectIdentifier};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Condition, Key, Position, Refusal, Service};
@@ -26,21 +26,21 @@ pub async fn delete_objects(
         return Err(s3_error!(MalformedXML, "a request deletes 1 to {MAX_KEYS} keys"));
     }
     let (mut deleted, mut errors) = (Vec::new(), Vec::new());
-    let (mut preparing, mut asked) = (Vec::new(), Vec::new());
+    let (mut prepared, mut asked) = (Vec::new(), Vec::new());
     for object in objects {
         match condition(&object)
             .and_then(|it| Ok((it, version::parse(object.version_id.as_deref())?)))
         {
             Ok((condition, id)) => {
                 let key = Key { bucket: bucket.clone(), key: object.key.clone() };
-                preparing.push(Deletion::prepare(service, (key, id), condition, may_bypass));
+                prepared.push(Deletion::prepare((key, id), condition, may_bypass));
                 asked.push(object);
             }
             Err(error) => errors.push(failed(object, &error)),
         }
     }
 
-    let (deletions, commands): (Vec<_>, _) = join_all(preparing).await.into_iter().unzip();
+    let (deletions, commands): (Vec<_>, _) = prepared.into_iter().unzip();
     writer.claim(service, &bucket).await.map_err(from_service)?;
     let results = writer.commit_all(service, commands).await.map_err(from_service)?;
     if !results.is_empty() && results.iter().all(|result| *result == Err(Refusal::NoSuchBucket)) {

@@ -20,19 +20,17 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use s3s::dto::*;
 use s3s::{S3, S3Request, S3Response, S3Result, s3_error};
-use shardwright_api::{
-    BucketSetting, Change, Command, Error, Key, Name, Position, Refusal, Service,
-};
+use shardwright_api::{Command, Error, Key, Name, Position, Refusal, Service};
 
 use self::listing::{check_bucket, from_token, token};
 use self::owner::owner;
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
 use crate::object::lock::{self, Subject};
-use crate::reply::error::{by_half, from_service};
+use crate::reply::error::from_service;
 use crate::tags::OfNewBucket;
 use crate::writer::{Admin, Writer};
-use crate::{reply, tags, version, write_id};
+use crate::{reply, tags, version};
 
 /// S3's first region. Clients rely on its special cases, such as an empty location constraint.
 const CLASSIC_REGION: &str = "us-east-1";
@@ -65,13 +63,8 @@ impl S3 for Buckets {
         let output = CreateBucketOutput { location: Some(format!("/{bucket}")) };
         let is_public =
             acl.as_ref().is_some_and(|acl| acl.as_str() == BucketCannedACL::PUBLIC_READ);
-        if is_public {
-            config::public_acl_to_set(&*self.service, &bucket).await?;
-        }
-        // Before level 12, the tags need a record of their own.
-        let is_whole = tags.is_empty() || write_id::settles(&*self.service);
         let create = match object_lock_enabled_for_bucket {
-            has_locks if is_whole && !tags.is_empty() => Command::CreateTaggedBucket {
+            has_locks if !tags.is_empty() => Command::CreateTaggedBucket {
                 bucket: bucket.clone(),
                 is_public,
                 has_locks: has_locks == Some(true),
@@ -88,13 +81,7 @@ impl S3 for Buckets {
             _ => false,
         };
         match admin.administer(&*self.service, create).await {
-            Ok(position) if is_whole => Ok(at(position, output)),
-            Ok(position) => {
-                let change = Change::Configure { bucket, setting: BucketSetting::Tags(tags) };
-                let tagged = admin.nth(1).change(&*self.service, change).await;
-                tagged.map_err(by_half("the bucket was created, but may lack its tags"))?;
-                Ok(at(position, output))
-            }
+            Ok(position) => Ok(at(position, output)),
             Err(Error::Refused(refusal)) if self.region == CLASSIC_REGION && is_repeat(refusal) => {
                 if !tags.is_empty() && config::current(&*self.service, &bucket).await?.tags != tags
                 {

@@ -5,9 +5,8 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{BucketSetting, Change, Quota, Service};
 
 use crate::query::Query;
-use crate::reply::error::{by_half, from_service};
+use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
-use crate::write_id;
 use crate::writer::Admin;
 
 pub async fn get(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
@@ -29,26 +28,12 @@ pub async fn put(
             Err(_) => Err(s3_error!(InvalidArgument, "{name} must be a whole number, or none")),
         },
     };
-    let configure = async |admin: Admin, setting| {
-        let change = Change::Configure { bucket: bucket.clone(), setting };
-        admin.change(service, change).await.map_err(from_service)
-    };
     let setting = match (limit("bytes")?, limit("objects")?) {
         (None, None) => return Err(s3_error!(InvalidArgument, "give bytes, objects or both")),
         (Some(bytes), None) => BucketSetting::QuotaOfBytes(bytes),
         (None, Some(objects)) => BucketSetting::QuotaOfObjects(objects),
-        (Some(bytes), Some(objects)) if write_id::settles(service) => {
-            BucketSetting::Quota(Quota { bytes, objects })
-        }
-        // No record of an earlier level has both.
-        (Some(bytes), Some(objects)) => {
-            configure(admin.nth(0), BucketSetting::QuotaOfBytes(bytes)).await?;
-            let setting = BucketSetting::QuotaOfObjects(objects);
-            let rest = admin.change(service, Change::Configure { bucket, setting }).await;
-            rest.map_err(by_half("the limit on bytes was set, but perhaps not that on objects"))?;
-            return Ok(reply::empty(StatusCode::NO_CONTENT));
-        }
+        (Some(bytes), Some(objects)) => BucketSetting::Quota(Quota { bytes, objects }),
     };
-    configure(admin, setting).await?;
+    admin.change(service, Change::Configure { bucket, setting }).await.map_err(from_service)?;
     Ok(reply::empty(StatusCode::NO_CONTENT))
 }

@@ -35,7 +35,7 @@ use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
 use crate::second_reading;
-use crate::writer::{self, Admin, Writer};
+use crate::writer::{Admin, Writer};
 
 const DEFAULT_LIMIT: u64 = 1000;
 /// Only a follower of one bucket gets heartbeats unasked. Others may take any line for a write.
@@ -61,7 +61,7 @@ pub async fn append(
     let headers = stored::encode(request)?;
     if idempotency_key.is_some() {
         payload.compute_sha256();
-        payload.is_patient = writer::may_have_copies(service, None, true);
+        payload.is_patient = true;
     }
     let renumbering = renumbering_for(service, caller).await?;
     let (upload, verified) = payload.upload(service).await?;

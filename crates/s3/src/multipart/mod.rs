@@ -29,8 +29,8 @@ use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
 use crate::request::Request;
+use crate::tags;
 use crate::writer::Writer;
-use crate::{tags, write_id};
 
 /// What a request does to an upload, other than put a part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -43,14 +43,12 @@ pub enum Verb {
 
 pub async fn answer(
     service: &dyn Service,
-    mut writer: Writer,
+    writer: Writer,
     verb: Verb,
     key: Key,
     Request { head, query, .. }: &Request<'_>,
     document: &[u8],
 ) -> S3Result<Reply> {
-    // A completion takes effect once by itself. Before level 12, its id would keep it from trying again.
-    writer.once.take_if(|_| verb == Verb::Complete && !write_id::settles(service));
     let writer = &writer;
     match verb {
         Verb::Begin => begin(service, writer, key, &head.headers).await,

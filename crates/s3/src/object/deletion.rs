@@ -6,7 +6,7 @@ use shardwright_api::{
 };
 
 use super::conditions;
-use crate::{version, write_id};
+use crate::version;
 
 /// A delete of a key, or of one of its versions.
 pub struct Deletion {
@@ -18,19 +18,12 @@ pub struct Deletion {
 }
 
 impl Deletion {
-    /// A null version's id does not show whether it is a marker, so before level 12 this looks it up.
-    pub async fn prepare(
-        service: &dyn Service,
+    pub fn prepare(
         (key, id): (Key, Option<VersionId>),
         condition: Condition,
         may_bypass: bool,
     ) -> (Deletion, Command) {
-        let marker = match id {
-            Some(VersionId::Null) if !write_id::settles(service) => {
-                Box::pin(version::marker(service, &key, id)).await
-            }
-            _ => id.filter(|id| matches!(id, VersionId::Marker(_))),
-        };
+        let marker = id.filter(|id| matches!(id, VersionId::Marker(_)));
         let allows_missing_key = conditions::allows_missing_key(&condition);
         let deletion = Deletion { key: key.clone(), id, marker, allows_missing_key };
         let command = match id {

@@ -12,9 +12,6 @@ use crate::reply::error::from_service;
 use crate::request::Request;
 use crate::version;
 
-/// Restores need this level.
-const RESTORING_LEVEL: u8 = 12;
-
 /// What to read instead, if a read has failed for such a version and its caller may have that. The holder
 /// of a presigned URL may not, nor a mirror, whose copy may be public.
 pub fn instead(
@@ -32,7 +29,7 @@ pub fn instead(
 
 /// Fails if a listing that has just been made for the public may have such a version.
 pub async fn check_listing(service: &dyn Service, bucket: &str) -> S3Result<()> {
-    if service.level() < RESTORING_LEVEL || version::of_bucket(service, bucket) == Versioning::Off {
+    if version::of_bucket(service, bucket) == Versioning::Off {
         return Ok(());
     }
     match service.backup(BackupQuery::Restoring).await.map_err(from_service)? {

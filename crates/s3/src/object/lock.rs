@@ -16,7 +16,7 @@ use crate::bucket::config;
 use crate::head::header;
 use crate::reply::error::from_service;
 use crate::writer::Writer;
-use crate::{reply, version, write_id};
+use crate::{reply, version};
 
 const MODE: &str = "x-amz-object-lock-mode";
 const UNTIL: &str = "x-amz-object-lock-retain-until-date";
@@ -165,16 +165,8 @@ impl Subject<'_> {
 
     /// Replaces its tags. Returns the position of that, and the version's id.
     pub async fn tag(self, tags: Tags) -> S3Result<(Position, Option<String>)> {
-        let has_receipt = write_id::settles(self.service);
         let Receipt { position, version } = self.change(VersionChange::Tag(tags)).await?;
-        let id = match self.version_id.or(version.map(|id| id.to_string())) {
-            // The log also says null of a change that was made before its bucket had versions.
-            None => version::changed_at(self.service, &self.key.bucket, position)
-                .await?
-                .filter(|id| !has_receipt || id != "null"),
-            named => named,
-        };
-        Ok((position, id))
+        Ok((position, self.version_id.or(version.map(|id| id.to_string()))))
     }
 
     async fn change(&self, change: VersionChange) -> S3Result<Receipt> {

@@ -85,7 +85,7 @@ pub async fn delete(
 ) -> S3Result<Reply> {
     let (id, condition) = (version::asked_by(query)?, conditions::of_delete(&head.headers)?);
     let may_bypass = id.is_some() && lock::may_bypass(caller, bucket, &head.headers);
-    let (deletion, command) = Deletion::prepare(service, (key, id), condition, may_bypass).await;
+    let (deletion, command) = Deletion::prepare((key, id), condition, may_bypass);
     let receipt = match payload.writer().commit(service, command).await {
         Err(Error::Refused(refusal)) if deletion.forgives(refusal) => None,
         receipt => Some(receipt.map_err(from_service)?),

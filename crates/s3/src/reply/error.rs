@@ -29,12 +29,6 @@ pub fn from_service(error: Error) -> S3Error {
     }
 }
 
-/// Converts the error of a request's second write. Since the first has happened, the answer cannot
-/// be one that says that nothing did.
-pub fn by_half(state: &'static str) -> impl FnOnce(Error) -> S3Error {
-    move |error| S3Error::with_message(S3ErrorCode::ServiceUnavailable, format!("{state}: {error}"))
-}
-
 /// The refusal that an error was made from.
 pub fn refusal_in(error: &S3Error) -> Option<Refusal> {
     error.source()?.downcast_ref().copied()

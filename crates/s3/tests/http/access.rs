@@ -200,14 +200,11 @@ fn no_answer_lets_a_browser_guess_its_type() {
 }
 
 #[test]
-fn below_level_12_the_acl_opens_no_bucket_and_leaves_an_open_one_open() {
+fn the_acl_opens_no_objects_and_leaves_an_open_bucket_open() {
     let server = Server::start();
-    server.memory.state.lock().awaits_upgrade = true;
     let publish = |line| request(line).header("x-amz-acl", "public-read");
     server.send(request("PUT /pail/a").body("value")).expect(200);
-    for line in ["PUT /pail", "PUT /pail?acl", "PUT /tub"] {
-        server.refuses(publish(line), 501, "NotImplemented");
-    }
+    server.send(publish("PUT /pail?acl")).expect(200);
     server.refuses(request("GET /pail/a").anonymous(), 403, "AccessDenied");
     open_by_acl(&server);
     for again in [publish("PUT /pail"), publish("PUT /pail?acl"), request("PUT /pail")] {

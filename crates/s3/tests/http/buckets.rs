@@ -1,7 +1,5 @@
 //! Buckets and listings.
 
-use shardwright_api::Error;
-
 use crate::client::{Server, request};
 
 #[test]
@@ -77,23 +75,5 @@ fn listings_are_paged_rolled_up_and_encoded() {
 
     for bad in ["max-keys=-1", "continuation-token=!", "encoding-type=rot13", "prefix=a&prefix=b"] {
         server.refuses(request(&format!("GET /pail?list-type=2&{bad}")), 400, "InvalidArgument");
-    }
-}
-
-#[test]
-fn a_request_that_has_happened_by_half_is_not_said_to_have_changed_nothing() {
-    let tags = "<CreateBucketConfiguration><Tags><Tag><Key>a</Key><Value>b</Value></Tag></Tags></CreateBucketConfiguration>";
-    for failure in [Error::Overloaded, Error::LogFull] {
-        let server = Server::start();
-        server.memory.state.lock().awaits_upgrade = true;
-        server.memory.state.lock().changes_left = Some((0, failure.clone()));
-        server.send(request("PUT /tub").body(tags)).expect_error(503, "ServiceUnavailable");
-        server.send(request("HEAD /tub")).expect(200);
-
-        let both_limits = || request("PUT /tub?quota&bytes=5&objects=5");
-        assert!(!server.send(both_limits()).text().contains("ServiceUnavailable"));
-        server.memory.state.lock().changes_left = Some((1, failure));
-        server.send(both_limits()).expect_error(503, "ServiceUnavailable");
-        assert_eq!(server.memory.state.lock().configs["tub"].quota.bytes, Some(5));
     }
 }

@@ -228,7 +228,6 @@ fn numbers_and_dates_in_queries_and_headers_are_read_whole_or_refused() {
 #[test]
 fn a_new_bucket_gets_its_tags_and_one_that_exists_keeps_its_own() {
     let server = Server::start();
-    server.memory.state.lock().awaits_upgrade = true;
     let create = |tags: &str| {
         let tags = format!("<Tags>\n{tags}</Tags>");
         let document = format!("<CreateBucketConfiguration>{tags}</CreateBucketConfiguration>");

@@ -24,14 +24,10 @@ pub struct State {
     pub appended: BTreeMap<String, Position>,
     /// The answer to every call, if set.
     pub failure: Option<Error>,
-    /// So many more changes succeed, and the rest fail with this.
-    pub changes_left: Option<(u32, Error)>,
     /// Downloads fail after their first byte.
     pub cut_downloads: bool,
     /// A write that is ordered just before the next upload's.
     pub overtaking: Option<(Command, Bytes)>,
-    /// The cluster's level is 11.
-    pub awaits_upgrade: bool,
     pub uploads_begun: usize,
     pub log_reads: usize,
     pub keyring_reads: usize,
@@ -232,7 +228,7 @@ impl Service for Memory {
     }
 
     fn level(&self) -> u8 {
-        shardwright_api::SETTLING_LEVEL - u8::from(self.state.lock().awaits_upgrade)
+        13
     }
 
     async fn commit(&self, command: Command) -> Result<Receipt> {
@@ -401,9 +397,6 @@ impl Service for Memory {
 
     async fn change(&self, author: Author, change: Change) -> Result<()> {
         self.with(|state| state.keyring.check(&author))?;
-        if let Some((left, failure)) = &mut self.state.lock().changes_left {
-            *left = left.checked_sub(1).ok_or_else(|| failure.clone())?;
-        }
         self.with(|state| match change {
             Change::Issue(credential) => Arc::make_mut(&mut state.keyring).issue(credential),
             Change::Revoke { id, founder } => {

@@ -16,8 +16,6 @@ use shardwright_core::model::ids::Incarnation;
 use shardwright_core::model::index::{IndexError, Staged};
 use shardwright_core::model::membership::raft_id;
 use shardwright_core::model::meta::ClusterMeta;
-use shardwright_core::model::rows;
-use shardwright_core::model::stored::Format;
 use shardwright_core::state::audit;
 pub(super) use shardwright_core::state::machine::Committed;
 use shardwright_core::state::machine::{Machine, RoundError};
@@ -311,7 +309,6 @@ async fn flush(
             env.sleep(COMPACTION_POLL).await;
         }
         shared.disk_budget.want_pause(false);
-        fit_index_to_level(&shared);
         let began = env.now();
         let mut wait = None;
         loop {
@@ -335,17 +332,10 @@ async fn flush(
     Ok(())
 }
 
-fn fit_index_to_level(shared: &Shared) {
-    if shared.context.peers.level() >= Format::V12 {
-        shared.index.allow_dense_blocks(rows::is_of_value);
-    }
-}
-
 async fn compact(shared: Arc<Shared>, applies: mpsc::UnboundedSender<Apply>) -> Result<(), Stop> {
     let env = &shared.context.env;
     let mut idle_at = None;
     loop {
-        fit_index_to_level(&shared);
         let flushed = shared.checkpoint.get().applied;
         let index = shared.index.clone();
         let is_thorough = (shared.disk_budget.is_tight() || shared.disk_budget.has_stranded_peer())

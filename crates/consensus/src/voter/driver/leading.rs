@@ -16,6 +16,7 @@ use shardwright_core::model::membership::{RaftId, Step, server_of};
 use shardwright_core::model::meta::ClusterMeta;
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::model::record::Record;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::tail::LogEnd;
 use shardwright_core::voting::raft::{RaftView, Replication};
@@ -194,6 +195,9 @@ impl Leading {
             raft.propose_first(Record::Lead(self.nonce).encode());
             if is_new_cluster(raft) {
                 raft.propose_first(Record::Found(context.peers.highest_level()).encode());
+            } else if shared.state.peek(|state| state.meta.format < Format::BASE) {
+                // The end of the migration. No server serves until it has applied this.
+                raft.propose_first(Record::Found(Format::BASE).encode());
             }
         }
         if !is_leader || raft.term() != self.term {

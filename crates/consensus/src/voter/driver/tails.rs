@@ -4,7 +4,6 @@
 //! that entry, and whole copies would fill slow links and bring down the next leader too.
 
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::restart::{Action, Message};
 use shardwright_core::recovery::tail::{LogEnd, Rest, Tail};
 use shardwright_core::voting::raft::RaftView;
@@ -19,7 +18,6 @@ impl Driver {
     pub(super) fn shorten_tails(&self, actions: &mut [Action], held: LogEnd) {
         for action in actions {
             if let Action::SendOwnTail(to) | Action::Send(to, Message::Tail(_)) = *action
-                && self.shared.context.peers.level() >= Format::V12
                 && let tail = self.fullest_tail()
                 && let Some(rest) = tail.rest(held)
                 && tail.bytes() - rest.bytes() >= LEAST_SAVED_BYTES

@@ -1,12 +1,9 @@
 //! Applying expiry's records: deleting what has expired, and updating the schedule of scans.
 
-use shardwright_api::{
-    BucketConfig, Condition, Key, Name, Op, Pending, Position, Tags, Versioning, Writer,
-};
+use shardwright_api::{Condition, Key, Name, Op, Pending, Position, Tags, Versioning, Writer};
 
 use super::Machine;
 use super::writes::Incoming;
-use crate::model::catalog::Catalog;
 use crate::model::doubts::Birth;
 use crate::model::index::Result;
 use crate::model::migration::Old;

@@ -95,10 +95,10 @@ impl Machine {
             self.meta.retained.skipped_before = skipped.end;
             self.meta.backups.skipped = skipped;
         }
+        let has_attempts = !self.meta.follows(Old::RestoresHaveNoAttempts);
         let (backups, next) = (&mut self.meta.backups, self.meta.position + 1);
         let unfinished = backups.restoring.replace(head);
-        let goes_on = unfinished
-            .is_some_and(|it| it == head || !self.meta.follows(Old::RestoresHaveNoAttempts));
+        let goes_on = unfinished.is_some_and(|it| it == head || has_attempts);
         if !goes_on && backups.skipped.is_empty() {
             backups.skipped = next..next;
         }

@@ -7,7 +7,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
-use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::voting::comparison::Comparison;
@@ -97,9 +96,9 @@ impl Peers {
         }
     }
 
-    /// The last such index that this server has heard of. Below level 12 nothing waits for one.
+    /// The last such index that this server has heard of.
     pub fn agreed_index(&self) -> u64 {
-        if self.level() < Format::V12 { u64::MAX } else { *self.agreed_index.lock() }
+        *self.agreed_index.lock()
     }
 
     fn tell(&self, servers: &[ServerId], body: impl Fn() -> Body) {

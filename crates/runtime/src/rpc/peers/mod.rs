@@ -264,6 +264,7 @@ impl Peers {
 
     /// Takes a frame from the network.
     pub fn receive(self: &Arc<Self>, from: ServerId, lane: Lane, frame: Bytes) {
+        self.note_level_of(from, &frame);
         if !self.is_listening.load(Ordering::SeqCst) || !self.knows_level_of(&frame) {
             return;
         }
@@ -392,7 +393,7 @@ impl Peers {
 
     fn frame(&self, body: Body) -> Frame {
         Envelope {
-            level: LevelMark::new(self.level()),
+            level: LevelMark::new(self.level_in_frames()),
             generation: self.generation(),
             origin: self.origin(),
             body,

@@ -1,0 +1,73 @@
+//! Keeping a server out of a cluster that still runs at a level below this release's.
+//!
+//! Such a cluster must stop as a whole. Each server then stamps its directory as it starts, and the first
+//! leader raises the level by one record. A server that starts too early must leave its directory to the old
+//! program, and send nothing that would stop its peers.
+//!
+//! Safety does not rest on the wait here. If old peers are overlooked, they follow the raise or stop at it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shardwright_core::model::stored::Format;
+use shardwright_env::Lane;
+use shardwright_runtime::context::{Context, on_disk};
+use shardwright_runtime::rpc::message::Request;
+use shardwright_runtime::stop::Stop;
+
+use super::{directory, newcomer};
+use crate::maintenance::addresses;
+use crate::succession::files;
+
+/// How long the peers have to show their level.
+const PATIENCE: Duration = Duration::from_secs(3);
+const ASKING_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Fails if only peers of an old level answer. It writes nothing.
+pub(super) async fn check_peers(context: &Arc<Context>) -> Result<(), Stop> {
+    if on_disk(context, knows_level).await? {
+        return Ok(());
+    }
+    let heard = context.peers.heard_level();
+    // The last release also names an old level while it has no directory, so one such frame proves nothing.
+    let is_current = heard.wait(|it| it.filter(|&(level, _)| level >= Format::BASE));
+    tokio::select! {
+        biased;
+        _ = context.env.timeout(PATIENCE, is_current) => {}
+        () = ask_voters(context) => {}
+    }
+    match heard.get() {
+        Some((level, peer)) if level < Format::BASE => Err(Stop::Fatal(format!(
+            "server {peer} runs at level {}, and this program needs level {}. Nothing was changed, so \
+             the earlier program still starts here. To upgrade, stop every server of the cluster, and \
+             then start them all with this program",
+            level.0,
+            Format::BASE.0
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Whether the directory shows that its cluster has left the old levels, or is about to. If not, this
+/// finds out where the peers are.
+fn knows_level(context: &Context) -> Result<bool, Stop> {
+    let highest = context.peers.highest_level();
+    let version = directory::check_format(context.identity, &*context.disk, highest)?;
+    if version >= Some(Format::BASE) && !newcomer::recall(context)? {
+        return Ok(true);
+    }
+    addresses::recall(context)?;
+    files::recall(context).map(|()| false)
+}
+
+/// The servers of this one's own set ping it unasked, but those of other sets do not.
+async fn ask_voters(context: &Context) {
+    let Context { env, identity, peers, .. } = context;
+    loop {
+        let foreign = peers.voters().servers().filter(|&voter| identity.is_foreign(voter));
+        let calls = foreign.map(|voter| peers.call(voter, Lane::Read, Request::Echo));
+        let pause = env.sleep(ASKING_INTERVAL);
+        tokio::join!(env.timeout(ASKING_INTERVAL, join_all(calls)), pause);
+    }
+}
