@@ -1,6 +1,6 @@
 # A token that old disks had forgotten outlived its bucket
 
-A model that tested the fixes to restores found this. It is still open for tokens from below level 12.
+A model that tested the fixes to restores found this. It is still open for tokens from below level 12, until the raise to 13 ends their signing key. [That cannot be done sooner](two-levels.md#the-forgotten-token). If the old disks have already given the same number to another token, the raise does not help.
 
 **How it showed.** All voters went back to old disks, and a bucket's name then passed on. A token from the lost history read and wrote the new bucket, even after `restore --keep`.
 
@@ -17,4 +17,4 @@ Two other designs were weighed, and not built. Numbers taken from the clock woul
 
 **Cost.** About 50 bytes on every server for each leader that has issued a token which is still listed. The catalog changes at an election, and at the next token, if any was issued in between. Like a key, a forgotten token no longer works before the restore, and comes back only with the passphrase.
 
-**Test.** `a_token_that_old_disks_have_forgotten_ends_with_its_bucket` and `from_level_12_each_leader_has_its_own_signing_key_and_idle_ones_do_not_pile_up`. `a_token_of_level_11_that_old_disks_have_forgotten_ends_with_its_bucket` is expected to fail.
+**Test.** `a_token_that_old_disks_have_forgotten_ends_with_its_bucket` and `from_level_12_each_leader_has_its_own_signing_key_and_idle_ones_do_not_pile_up`. `a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade` is expected to fail at level 12, and passes at 13.

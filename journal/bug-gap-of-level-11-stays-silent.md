@@ -1,5 +1,7 @@
 # A bucket's deletion that was trimmed at level 11 stays a silent gap
 
+**Fixed,** by the second option below, [limited to the readers who could have been shown the lines](two-levels.md#the-silent-gap). The test is now `a_reader_hears_of_a_buckets_deletion_that_was_trimmed_at_level_11`. The rest of this entry is from before that.
+
 **Found by** a model that tested the core. It is what remains of [an earlier bug](bug-deleted-bucket-leaves-a-silent-gap.md), and is still open.
 
 **How it shows.** A bucket to which no access key is limited is deleted, and that line is trimmed before `cluster upgrade`.
@@ -15,4 +17,4 @@ A reader of that bucket who resumes from before the deletion gets 200 without th
 | Do that only for names that have no note. | The same, for a reader who waits from an old position for a bucket that is created later. |
 | Keep the note at level 11 too. | Voters of the two releases would apply one record differently. And it would not bring back the notes that are gone. |
 
-**Test.** `a_reader_hears_of_a_buckets_deletion_that_was_trimmed_before_the_upgrade` is expected to fail. It also asserts that the readers in the first two rows get no 410.
+**Test.** It was expected to fail, and also asserted that the readers in the first two rows get no 410.

@@ -1,5 +1,7 @@
 # A name that was reused before format 11 was open to its former owner
 
+**Fixed.** Now that [the servers run only at levels 12 and 13](two-levels.md), the raise comes before the first answer, and `status` names the credentials. The rest of this entry is from before that.
+
 The model that [tied rights to a bucket's identity](bug-bucket-name-crosses-customers.md) noted it, and another reproduced it with the program of commit 16c6663.
 
 **How it showed.** Under that release a customer's bucket is deleted, and another customer gets one of its name. The first one's key reads it, as it did then, and goes on doing so after the upgrade.
