@@ -57,4 +57,4 @@ hls.js gives a blocking reload only 0.8 target durations, so it moves before the
 ## Tests
 
 `each_put_of_two_tokens_is_served_as_it_was_sent`, the two tests of `examples/low-latency/run`, `core/tests/state/end_of_contests.rs`, and the scenario `a_power_cut_after_the_raise_leaves_no_hidden_upload_and_all_else`.
-`tests/interop/redundant_prefixes.rs` runs the last release's program beside this one, and has the voters compare their indexes.
+`tests/interop/last_release_redundant_prefixes.rs` runs the last release's program beside this one, and has the voters compare their indexes.

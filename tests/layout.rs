@@ -1,4 +1,5 @@
-//! Rules for the source that the compiler cannot check: no import cycles, and no unseeded tests.
+//! Rules for the source that the compiler cannot check: no import cycles, no old formats outside the
+//! migration, and no unseeded tests.
 //!
 //! The compiler forbids a cycle between crates, but not one between the modules of a crate. The files
 //! of one subdirectory may import each other, as those of `node/src/read` do. No other cycle is allowed.
@@ -32,6 +33,26 @@ fn no_cycle_of_imports_leaves_its_directory() {
             }
         }
     }
+}
+
+/// The servers run only at levels 12 and 13, so a test for 12 would be about an older one too.
+#[test]
+fn only_the_migration_names_a_format_before_13() {
+    let (crates, mut naming) = (Path::new(env!("CARGO_MANIFEST_DIR")).join("crates"), 0);
+    for path in WalkDir::new(crates).into_iter().map(|entry| entry.unwrap().into_path()) {
+        let is_in = |name: &str| path.with_extension("").iter().any(|it| it == name);
+        if path.extension() != Some("rs".as_ref()) || !is_in("src") {
+            continue;
+        }
+        let source = fs::read_to_string(&path).unwrap();
+        let code = source.split("#[cfg(test)]\nmod tests {").next().unwrap();
+        let names = (7..=12).map(|number| format!("::V{number}"));
+        let numbers = (7..=11).map(|number| format!("Format({number})"));
+        let found = names.chain(numbers).find(|it| code.contains(it));
+        naming += usize::from(found.is_some());
+        assert!(found.is_none() || is_in("migration"), "{path:?} has {found:?}");
+    }
+    assert!(naming > 0, "not even the migration seems to name one");
 }
 
 #[test]

@@ -12,3 +12,13 @@ pub fn binary() -> PathBuf {
     // Some tests run it from another directory.
     std::path::absolute(path).unwrap()
 }
+
+/// The program of the last release. Only a test with `last_release` in its path may use it, since the
+/// others do not wait for its build.
+pub fn last_release() -> std::path::PathBuf {
+    let built = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"))
+        .with_file_name("earlier/shardwright-ef3e5266");
+    let path = std::env::var_os("SHARDWRIGHT_PREVIOUS").map_or(built, Into::into);
+    assert!(path.exists(), "this test needs {path:?}; `scripts/test install` builds it");
+    path
+}

@@ -33,7 +33,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-pub use binary::binary;
+pub use binary::{binary, last_release};
 #[cfg(target_os = "linux")]
 pub use clock::Clocks;
 pub use cluster::Cluster;

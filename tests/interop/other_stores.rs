@@ -347,15 +347,16 @@ async fn a_deleted_folder_key_leaves_a_bucket_with_versions_in_seaweedfs() {
     assert_eq!(tags(&other.client, BUCKET).await, tags(&client, BUCKET).await);
 }
 
-/// The same command, with the program of an earlier commit.
-fn as_of(commit: &str, command: &Command) -> Command {
-    let mut earlier = Command::new(installed(&format!("earlier/shardwright-{commit}")));
+/// The same command, with the program of the last release.
+fn with_last_release(command: &Command) -> Command {
+    let mut earlier = Command::new(crate::harness::last_release());
     earlier.args(command.get_args());
     earlier.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
     earlier
 }
 
-async fn resumes_from(commit: &str) {
+#[tokio::test]
+async fn a_mirror_resumes_from_the_state_of_the_last_release() {
     let (source, cluster) = (Cluster::new(1).await, Cluster::new(1).await);
     let (client, minio) = (source.client(), Other::minio(&source.site).await);
     let stores =
@@ -365,7 +366,7 @@ async fn resumes_from(commit: &str) {
         for key in ["kept", "changed", "deleted"] {
             client.put(BUCKET, key, "old").await.unwrap();
         }
-        succeeds(&mut as_of(commit, &once)).await;
+        succeeds(&mut with_last_release(&once)).await;
         client.delete(BUCKET, "deleted").await.unwrap();
         for value in ["new", "newer"] {
             client.put(BUCKET, "changed", value).await.unwrap();
@@ -379,24 +380,15 @@ async fn resumes_from(commit: &str) {
 }
 
 #[tokio::test]
-async fn a_mirror_resumes_from_the_state_of_da1dde4c() {
-    resumes_from("da1dde4c").await;
-}
-
-#[tokio::test]
-async fn a_mirror_resumes_from_the_state_of_6bfd556f() {
-    resumes_from("6bfd556f").await;
-}
-
-#[tokio::test]
-async fn keys_that_an_earlier_release_left_unlisted_in_minio_are_named() {
+async fn keys_that_a_copy_in_minio_holds_but_does_not_list_are_named() {
     let source = Cluster::new(1).await;
     let (client, other) = (source.client(), Other::minio(&source.site).await);
+    // Another tool has made the copy, and has not noticed that MinIO hides two of these.
     for key in ["show", "show/a/1", "/slash"] {
         client.put(BUCKET, key, "value").await.unwrap();
+        other.client.put(BUCKET, key, "value").await.unwrap();
     }
     let mut once = other.mirror(&source, "--once");
-    succeeds(&mut as_of("6bfd556f", &once)).await;
     for _ in 0..2 {
         let said = fails(&mut once).await;
         assert!(said.contains("copy \"show/a/1\"") && said.contains("copy \"/slash\""), "{said}");

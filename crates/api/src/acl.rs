@@ -14,6 +14,7 @@ pub enum Acl {
     #[default]
     Private,
     /// List it, and read every object. That is what `public-read` did if it was set before level 12.
+    /// The raise to level 13 turns it into a policy.
     Open,
     /// List it, as `public-read` does in S3.
     Listable,

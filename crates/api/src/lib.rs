@@ -27,6 +27,7 @@ mod loss;
 mod modes;
 mod multipart;
 mod paged;
+mod policy;
 mod position;
 mod quota;
 mod read;

@@ -146,6 +146,12 @@ pub enum LogFilter {
     Buckets(BTreeSet<String>),
 }
 
+impl LogFilter {
+    /// No bucket has this name. Among a filter's, it says that the reader is also shown the lines of all
+    /// earlier buckets of the others' names. A key that is limited to some buckets is not.
+    pub const NAMESAKES: &str = "/";
+}
+
 impl Op {
     /// The key that it has changed.
     pub fn key(&self) -> Option<&Key> {

@@ -49,6 +49,9 @@ pub struct Status {
     /// Whether the servers keep the shares of the writes that `cluster recover` has lost.
     #[serde(default)]
     pub keeps_lost_writes: bool,
+    /// Whether any keys or tokens may be waiting for `key confirm`. Their listing says which.
+    #[serde(default)]
+    pub suspends_credentials: bool,
     /// Whether any lifecycle rules wait for `key confirm`.
     #[serde(default)]
     pub pauses_expiry: bool,

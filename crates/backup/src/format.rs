@@ -111,6 +111,7 @@ pub struct Manifest {
     /// The same for the digests of the log's lines.
     pub(crate) lines: Vec<Piece>,
     pub(crate) trimmed_before: Position,
+    #[serde(deserialize_with = "read_buckets")]
     pub(crate) buckets: BTreeMap<String, Arc<BucketConfig>>,
     /// The buckets' [identities](shardwright_api::BucketOrigin::identity), as far as the cluster told them.
     #[serde(default)]
@@ -208,6 +209,20 @@ impl fmt::Display for Slot {
     }
 }
 
+fn read_buckets<'de, D: serde::Deserializer<'de>>(
+    from: D,
+) -> Result<BTreeMap<String, Arc<BucketConfig>>, D::Error> {
+    let mut buckets = BTreeMap::deserialize(from)?;
+    show_open_acls(&mut buckets);
+    Ok(buckets)
+}
+
+/// Turns each old `public-read` into a policy, as the raise to level 13 does. Heads and snapshots are
+/// compared and restored only in that form.
+pub(crate) fn show_open_acls(buckets: &mut BTreeMap<String, Arc<BucketConfig>>) {
+    buckets.iter_mut().for_each(|(name, config)| Arc::make_mut(config).show_open_acl(name));
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -228,6 +243,7 @@ mod tests {
         );
         let manifest: Manifest = serde_json::from_str(&manifest).unwrap();
         assert_eq!(manifest.parent, Some(name));
+        assert_eq!(manifest.buckets["b"].acl, shardwright_api::Acl::Listable);
         assert!(manifest.buckets["b"].is_open("k"));
         let page = format!(
             r#"[{{"deleted":{{"bucket":"b","key":"k"}}}},{{"value":{{"version":{{"key":null,"position":9,

@@ -85,7 +85,10 @@ pub async fn holding<T>(
 
 async fn describe(client: &Client, id: SnapshotId) -> Result<Snapshot> {
     match client.ask_for_backup(&BackupQuery::Snapshot(id)).await {
-        Ok(BackupAnswer::Snapshot(snapshot)) => Ok(snapshot),
+        Ok(BackupAnswer::Snapshot(mut snapshot)) => {
+            crate::format::show_open_acls(&mut snapshot.buckets);
+            Ok(snapshot)
+        }
         Ok(_) => bail!(UNEXPECTED),
         Err(error) if error.has_code("NoSuchSnapshot") => {
             Err(error).context("the cluster may have been full, or out of reach: run this again")

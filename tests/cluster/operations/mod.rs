@@ -6,9 +6,10 @@ mod copies;
 mod counting;
 #[cfg(target_os = "linux")]
 mod formatting;
-mod replacing;
+mod last_release_at_level_11;
 #[cfg(target_os = "linux")]
-mod rolling;
+mod last_release_rolling;
+mod replacing;
 mod runbooks;
 mod stopping;
 #[cfg(target_os = "linux")]

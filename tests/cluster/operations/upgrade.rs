@@ -20,11 +20,11 @@ use crate::lost_values::forge;
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
 const BUCKETS: [&str; 2] = ["indexed", "logged"];
 
-async fn on_old_directories(version: impl std::fmt::Display) -> Cluster {
+pub(super) async fn on_old_directories(version: impl std::fmt::Display) -> Cluster {
     with_old_directories(Cluster::formatted_sets(2, 3).await, version)
 }
 
-fn with_old_directories(cluster: Cluster, version: impl std::fmt::Display) -> Cluster {
+pub(super) fn with_old_directories(cluster: Cluster, version: impl std::fmt::Display) -> Cluster {
     let fixture = Path::new(FIXTURES).join(format!("version-{version}"));
     let id = fs::read_to_string(fixture.join("cluster-id")).unwrap();
     for server in cluster.all() {
@@ -38,7 +38,7 @@ fn with_old_directories(cluster: Cluster, version: impl std::fmt::Display) -> Cl
     cluster
 }
 
-async fn check_old_data(client: &Client, version: u8) {
+pub(super) async fn check_old_data(client: &Client, version: u8) {
     let get = async |bucket, key: &str| client.get(bucket, key).await.unwrap().map(|it| it.bytes);
     for bucket in BUCKETS {
         for (id, len) in [0, 3].into_iter().flat_map(|id| [0, 1, 20_000].map(|len| (id, len))) {
@@ -91,6 +91,20 @@ async fn check_answers(cluster: &Cluster, version: u8, id: usize) {
     }
 }
 
+/// Has a cluster at this release's lowest level go to its highest.
+pub(super) async fn raise(cluster: &Cluster) {
+    let client = cluster.client();
+    assert_eq!(client.status().await.unwrap().level, Format::BASE.0);
+    eventually("the raise", async || Ok(client.raise_level(Format::CURRENT.0, false).await?)).await;
+    for id in cluster.running() {
+        eventually("the level", async || {
+            anyhow::ensure!(cluster.at(id).status().await?.nodes[id].level == Format::CURRENT.0);
+            Ok(())
+        })
+        .await;
+    }
+}
+
 /// Voter 2 lacks the second bucket, which the others have only in their Raft logs. It is sent those
 /// old entries, or else a snapshot that has rows of both formats.
 async fn lagging_voter_catches_up(version: u8, by_snapshot: bool) -> Cluster {
@@ -113,6 +127,8 @@ async fn lagging_voter_catches_up(version: u8, by_snapshot: bool) -> Cluster {
         check_answers(&cluster, version, id).await;
     }
     assert_eq!(cluster.log(2).contains("installed a snapshot"), by_snapshot);
+    raise(&cluster).await;
+    check_answers(&cluster, version, 2).await;
     cluster
 }
 
@@ -130,7 +146,16 @@ async fn a_voter_that_was_behind_at_the_upgrade_answers_as_before_once_it_has_a_
 
 #[tokio::test]
 async fn versions_locks_tags_and_quotas_of_format_11_are_all_there_and_still_bind() {
-    let cluster = lagging_voter_catches_up(11, false).await;
+    versions_still_bind(11).await;
+}
+
+#[tokio::test]
+async fn versions_locks_tags_and_quotas_of_format_12_are_all_there_and_still_bind() {
+    versions_still_bind(12).await;
+}
+
+async fn versions_still_bind(version: u8) {
+    let cluster = lagging_voter_catches_up(version, false).await;
     let client = cluster.client();
     for bucket in &BUCKETS.map(|bucket| format!("{bucket}-archive")) {
         assert!(client.put(bucket, "more", "").await.unwrap_err().has_code("QuotaExceeded"));
@@ -144,7 +169,16 @@ async fn versions_locks_tags_and_quotas_of_format_11_are_all_there_and_still_bin
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_directories_of_the_first_release_with_levels_are_adopted_with_all_that_they_hold() {
-    let cluster = directories_are_adopted(11).await;
+    versions_are_adopted(11).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_directories_of_format_12_are_adopted_with_all_that_they_hold() {
+    versions_are_adopted(12).await;
+}
+
+async fn versions_are_adopted(version: u8) {
+    let cluster = directories_are_adopted(version).await;
     for bucket in &BUCKETS.map(|bucket| format!("{bucket}-archive")) {
         let mut values = Vec::new();
         for it in cluster.client().list_all_versions(bucket, "").await.unwrap() {
@@ -208,6 +242,7 @@ async fn directories_are_adopted(version: u8) -> Cluster {
     cluster.wipe(&[0, 3]);
     cluster.start(&cluster.all());
     cluster.settled().await;
+    raise(&cluster).await;
     cluster.kill(&[1, 4]);
     check_old_data(&cluster.client(), version).await;
     values.check(&cluster.client()).await;
@@ -271,21 +306,22 @@ async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {
 async fn a_name_that_was_reused_in_format_10_is_closed_to_its_former_owner() {
     let mut cluster = with_old_directories(Cluster::formatted(1).await, "10-reused");
     cluster.start(&[0]);
-    cluster.serving().await;
     let url = format!("http://{}/acme/private", cluster.endpoint(0));
     let status = async |who: &str| {
         let (access_key, secret_key) = (who.into(), format!("{who}-secret"));
         let key = Config { access_key, secret_key, ..cluster.credentials() };
         eventually("an answer", async || {
+            tokio::net::TcpStream::connect(cluster.endpoint(0)).await?;
             let (status, text) = Request::get(&url).signed(&key).send().await;
             anyhow::ensure!(status < 500, "{text}");
             Ok(status)
         })
         .await
     };
-    assert_eq!(status("present").await, 200);
-    assert_eq!(status("former").await, 403);
+    assert_eq!([status("former").await, status("present").await], [403, 200]);
     let run = async |words| succeeds(shardwright(words).arg(cluster.site.dir())).await;
+    let said = run("status --cluster").await;
+    assert!(said.contains("suspended: former;") && said.contains("at level 12"), "{said}");
     run("key confirm former --cluster").await;
     assert_eq!(status("former").await, 200);
 }

@@ -181,19 +181,21 @@ async fn a_bucket_that_is_closed_again_after_a_recovery_is_not_opened_by_a_confi
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn a_bucket_that_an_earlier_release_opened_is_opened_again_by_its_acl() {
+async fn an_old_public_read_that_a_restore_brought_is_suspended_and_confirmed_as_a_policy() {
     let mut cluster = with_object().await;
     let config = BucketConfig { acl: Acl::Open, ..BucketConfig::default() };
     let open = BackupChange::Configure { bucket: BUCKET.into(), config, is_suspended: false };
     cluster.client().change_for_backup(&open).await.unwrap();
     cluster.settled().await;
+    assert_eq!(status(&cluster, "GET", "/k", |it| it).await, 200);
     recover_from_the_first(&mut cluster, "--yes").await;
+    set_acl(&cluster, "public-read").await;
+    cluster.settled().await;
     assert_eq!(status(&cluster, "GET", "/k", |it| it).await, 403);
-    for (acl, of_viewer) in [("public-read", 200), ("private", 403), ("public-read", 403)] {
-        set_acl(&cluster, acl).await;
-        cluster.settled().await;
-        assert_eq!(status(&cluster, "GET", "/k", |it| it).await, of_viewer, "{acl}");
-    }
+    let all = shardwright_client::Confirmation { all: true, ..Default::default() };
+    cluster.client().confirm(&all).await.unwrap();
+    cluster.settled().await;
+    assert_eq!(status(&cluster, "GET", "/k", |it| it).await, 200);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

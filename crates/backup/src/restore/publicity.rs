@@ -2,14 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use serde_json::json;
 use shardwright_api::{Acl, BucketConfig, Policy, PrefixPattern};
 
 /// The `wanted` settings, with just such public access as the bucket's `own` give too.
 pub fn no_more_public(bucket: &str, wanted: &BucketConfig, own: &BucketConfig) -> BucketConfig {
-    let acl = match (wanted.acl, own.acl) {
-        (Acl::Open, acl) | (_, acl @ Acl::Private) | (acl, _) => acl,
-    };
+    let acl = if own.acl.is_public() { wanted.acl } else { Acl::Private };
     let (mut prefixes, mut listings) = (BTreeSet::new(), Vec::new());
     for (one, other) in [(wanted, own), (own, wanted)] {
         let Some(policy) = &one.policy else { continue };
@@ -25,37 +22,9 @@ pub fn no_more_public(bucket: &str, wanted: &BucketConfig, own: &BucketConfig) -
         listings.retain(|it| !listed.contains(it));
         listings.extend(listed);
     }
-    BucketConfig {
-        acl,
-        policy: policy(bucket, Vec::from_iter(prefixes), listings),
-        ..wanted.clone()
-    }
-}
-
-fn policy(bucket: &str, prefixes: Vec<String>, listings: Vec<PrefixPattern>) -> Option<Policy> {
-    let allow = |action, path: &str| {
-        let resource = format!("arn:aws:s3:::{bucket}{path}");
-        json!({ "Effect": "Allow", "Principal": "*", "Action": action, "Resource": resource })
-    };
-    let mut statements =
-        Vec::from_iter(prefixes.iter().map(|it| allow("s3:GetObject", &format!("/{it}*"))));
-    for pattern in &listings {
-        let mut statement = allow("s3:ListBucket", "");
-        statement["Condition"] = match pattern {
-            PrefixPattern::Equals(it) => json!({ "StringEquals": { "s3:prefix": it } }),
-            PrefixPattern::StartsWith(it) => {
-                json!({ "StringLike": { "s3:prefix": format!("{it}*") } })
-            }
-        };
-        statements.push(statement);
-    }
-    let document = json!({ "Version": "2012-10-17", "Statement": statements }).to_string();
-    (!statements.is_empty()).then_some(Policy {
-        document,
-        prefixes,
-        listings,
-        shows_location: false,
-    })
+    let policy = Policy { prefixes: Vec::from_iter(prefixes), listings, ..Policy::default() };
+    let policy = (policy != Policy::default()).then(|| policy.restated(bucket));
+    BucketConfig { acl, policy, ..wanted.clone() }
 }
 
 /// Whether anyone may see a key in a listing.

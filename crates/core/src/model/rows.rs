@@ -297,7 +297,8 @@ impl ByPosition {
     }
 
     /// The row with the last of a bucket's positions that has been removed from this table. With an
-    /// empty name, it has a position up to which any bucket's may have been.
+    /// empty name, it has a position up to which any bucket's may have been. With
+    /// [`NAMESAKES`](shardwright_api::LogFilter::NAMESAKES), it has the same for the names without a row.
     pub(crate) fn last_removed(self, bucket: &str) -> Vec<u8> {
         [&[b'y', self as u8], bucket.as_bytes()].concat()
     }

@@ -8,6 +8,7 @@ use shardwright_api::{LogFilter, Op, Position};
 
 use crate::model::index::Result;
 use crate::model::rows::{self, ByPosition};
+use crate::model::stored::Format;
 use crate::state::read::State;
 
 /// One query reads about this much of the history that has been trimmed, but not yet removed.
@@ -32,8 +33,14 @@ impl State {
             self.view.get(&table.last_removed(bucket))?.as_deref().map(rows::decode).transpose()
         };
         let mut last_removed = noted("")?.unwrap_or(left_from.0.saturating_sub(1));
-        for bucket in buckets.into_iter().flatten() {
-            last_removed = last_removed.max(noted(bucket)?.unwrap_or(0));
+        // Old formats dropped the notes of deleted buckets. From level 13 the state says how far that goes.
+        let unnoted = match buckets.is_some_and(|it| it.contains(LogFilter::NAMESAKES)) {
+            false => 0,
+            true if self.meta.format >= Format::V13 => noted(LogFilter::NAMESAKES)?.unwrap_or(0),
+            true => left_from.0.saturating_sub(1),
+        };
+        for bucket in buckets.into_iter().flatten().filter(|it| *it != LogFilter::NAMESAKES) {
+            last_removed = last_removed.max(noted(bucket)?.unwrap_or(unnoted));
         }
         // What a recovery lost, or a restore brought back, has no lines.
         let has_gap = from < retained.skipped_before

@@ -139,7 +139,7 @@ impl Story {
         self.positions(&batch)
     }
 
-    fn positions(&mut self, batch: &Batch) -> Vec<Result<Position, Refusal>> {
+    pub fn positions(&mut self, batch: &Batch) -> Vec<Result<Position, Refusal>> {
         let results = self.outcome(batch).and_then(|it| it.results()).expect("it is applied");
         results.iter().map(|result| result.map(|it| it.position)).collect()
     }

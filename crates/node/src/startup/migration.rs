@@ -16,7 +16,7 @@ use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::rpc::message::Request;
 use shardwright_runtime::stop::Stop;
 
-use super::{directory, newcomer};
+use super::{directory, newcomer, redundant};
 use crate::maintenance::addresses;
 use crate::succession::files;
 
@@ -26,9 +26,11 @@ const ASKING_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Fails if only peers of an old level answer. It writes nothing.
 pub(super) async fn check_peers(context: &Arc<Context>) -> Result<(), Stop> {
-    if on_disk(context, knows_level).await? {
+    let (version, is_newcomer) = on_disk(context, read_directory).await?;
+    if version >= Some(Format::BASE) && !is_newcomer {
         return Ok(());
     }
+    on_disk(context, |it| addresses::recall(it).and(files::recall(it))).await?;
     let heard = context.peers.heard_level();
     // The last release also names an old level while it has no directory, so one such frame proves nothing.
     let is_current = heard.wait(|it| it.filter(|&(level, _)| level >= Format::BASE));
@@ -45,20 +47,19 @@ pub(super) async fn check_peers(context: &Arc<Context>) -> Result<(), Stop> {
             level.0,
             Format::BASE.0
         ))),
+        // This refusal must also come before the stamp, which the old program would not accept.
+        _ if version.is_some() && context.peers.is_voter() => {
+            on_disk(context, redundant::check_disk).await
+        }
         _ => Ok(()),
     }
 }
 
-/// Whether the directory shows that its cluster has left the old levels, or is about to. If not, this
-/// finds out where the peers are.
-fn knows_level(context: &Context) -> Result<bool, Stop> {
+/// The directory's version, if it has one, and whether it has yet to meet its cluster.
+fn read_directory(context: &Context) -> Result<(Option<Format>, bool), Stop> {
     let highest = context.peers.highest_level();
     let version = directory::check_format(context.identity, &*context.disk, highest)?;
-    if version >= Some(Format::BASE) && !newcomer::recall(context)? {
-        return Ok(true);
-    }
-    addresses::recall(context)?;
-    files::recall(context).map(|()| false)
+    Ok((version, newcomer::recall(context)?))
 }
 
 /// The servers of this one's own set ping it unasked, but those of other sets do not.

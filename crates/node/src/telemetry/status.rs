@@ -2,6 +2,7 @@
 
 use shardwright_api::{IndexSpace, NodeState, NodeStatus, Status};
 use shardwright_consensus::unavailable::problem;
+use shardwright_core::model::stored::Format;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::set_report;
 
@@ -22,9 +23,11 @@ pub(crate) fn status(context: &Context, server: Option<&Server>) -> Status {
         status.refusing = order.room().check_write(true).err().map(|error| error.to_string());
         status.keeps_lost_writes = set_view.losses.recovered_at > 0;
         let suspended = &set_view.catalog.keyring.suspended;
+        status.suspends_credentials =
+            !suspended.keys.is_empty() || suspended.tokens != Default::default();
         status.pauses_expiry = suspended.buckets.keys().any(|it| suspended.pauses_expiry(it));
         status.set_sizes = set_view.numbering.clone().into();
-        status.level = set_view.level.0;
+        status.level = set_view.level.max(Format::BASE).0;
         status.position = set_view.position.0;
         status.live_bytes =
             order.sizes().values().map(|size| size.live_bytes).fold(0, u64::saturating_add);

@@ -277,8 +277,11 @@ impl Reader {
             let filter = match tenure::shown_buckets(&self.caller, &self.service.keyring().keyring)
             {
                 _ if self.appends_only => LogFilter::Appends,
-                _ if let Some(scope) = &self.scope => {
-                    LogFilter::Buckets([scope.bucket.clone()].into())
+                shown if let Some(scope) = &self.scope => {
+                    let namesakes = shown.is_none().then(|| LogFilter::NAMESAKES.into());
+                    LogFilter::Buckets(
+                        namesakes.into_iter().chain([scope.bucket.clone()]).collect(),
+                    )
                 }
                 Some(buckets) => LogFilter::Buckets(buckets),
                 None => return lines,

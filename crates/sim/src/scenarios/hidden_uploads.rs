@@ -85,7 +85,7 @@ async fn contend(cluster: &Arc<Cluster>) {
 fn a_power_cut_after_the_raise_leaves_no_hidden_upload_and_all_else() {
     each_seed(3, |seed| {
         let settings = Settings { start_beside_redundant_prefixes: true, ..Settings::default() };
-        play_from_level(Format::V12, seed, &[3], settings, |cluster| async move {
+        play_from_level(Format::BASE, seed, &[3], settings, |cluster| async move {
             check::recovers(&cluster).await;
             contend(&cluster).await;
             begin(&cluster, "live/of-a-client", 1, b"options").await;

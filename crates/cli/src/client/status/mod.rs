@@ -1,6 +1,7 @@
 //! `status`: the cluster at a glance.
 
 mod overview;
+mod suspended;
 mod tables;
 
 use std::io::{self, Write};
@@ -50,7 +51,12 @@ impl Status {
             true => serde_json::to_string(&status)? + "\n",
             false => Overview { status: &status, all: self.all }.to_string(),
         };
-        Ok(io::stdout().write_all(text.as_bytes())?)
+        io::stdout().write_all(text.as_bytes())?;
+        if !self.json && status.suspends_credentials && status.problem.is_none() {
+            io::stdout()
+                .write_all(suspended::describe(&self.connect, self.all).await.as_bytes())?;
+        }
+        Ok(())
     }
 }
 

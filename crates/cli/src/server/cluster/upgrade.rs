@@ -36,13 +36,5 @@ pub async fn run(Args { ignore_down, connect }: Args) -> Result<()> {
     let raised = connect.client()?.raise_level(new.0, ignore_down).await;
     raised.map_err(write_failed).context("cannot upgrade the cluster")?;
     say!("The cluster is at level {}. No server can go back to an earlier release now.", new.0);
-    let credentials =
-        connect.client()?.credentials().await.context("cannot list the keys and tokens")?;
-    for it in credentials.iter().filter(|it| it.suspended) {
-        say!(
-            "{} is suspended, and may be a former customer's: see `shardwright key confirm`.",
-            it.id
-        );
-    }
     Ok(())
 }

@@ -10,6 +10,7 @@ use crate::model::catalog::{BucketEntry, Catalog};
 use crate::model::index::Result;
 use crate::model::migration::Old;
 use crate::model::rows::{self, Usage};
+use crate::model::stored::Format;
 
 // Buckets are limited, because every server has the whole catalog in memory.
 const MOST_BUCKETS: usize = 10_000;
@@ -162,6 +163,11 @@ impl Machine {
         author: Option<&Author>,
     ) -> std::result::Result<bool, Refusal> {
         let setting = self.without_redundancy(setting);
+        // A server that had not heard of the raise may have asked for it.
+        let setting = match setting == Acl::Open.setting() && self.meta.format >= Format::V13 {
+            true => BucketSetting::Listable,
+            false => setting,
+        };
         let Some(config) = self.meta.catalog.configured(&bucket, setting.clone(), author)? else {
             return Ok(false);
         };

@@ -20,6 +20,7 @@ use crate::model::ids::COUNTER_LIMIT;
 use crate::model::index::Result;
 use crate::model::migration::Old;
 use crate::model::rows::{self, ByPosition, Value};
+use crate::model::stored::Format;
 use crate::state::read::Answer;
 
 /// A restore may raise no counter beyond this, which leaves room for any number of recoveries.
@@ -157,9 +158,12 @@ impl Machine {
     fn configure_wholly(
         &mut self,
         bucket: &str,
-        config: BucketConfig,
+        mut config: BucketConfig,
         is_suspended: bool,
     ) -> std::result::Result<bool, Refusal> {
+        if self.meta.format >= Format::V13 {
+            config.show_open_acl(bucket);
+        }
         let mut has_changed = false;
         let own = self.meta.catalog.versioning(bucket);
         let versioning = own.changed_to(config.versioning).unwrap_or(own);

@@ -31,7 +31,7 @@ impl Compactor {
         for (id, extent) in failed {
             let pack = self.holder.pack(id);
             let is_listed =
-                pack.is_some_and(|it| catalog.damage.bytes_in(id) == it.live_bytes.into());
+                pack.is_some_and(|it| catalog.damage.bytes_in(id) == u64::from(it.live_bytes));
             let (due, wait) = self.undecodable.entry(id).or_insert((now, INTERVAL / 2));
             if is_listed || self.holder.is_dead(id) {
                 suspected.lock().retain(|&(pack, _), _| pack != id);

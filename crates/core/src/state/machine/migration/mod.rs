@@ -2,6 +2,7 @@
 //! the parts of [the old rules](Old) that need more than a line.
 
 mod old_recovery;
+mod remnants;
 mod reused_names;
 
 use std::borrow::Cow;
@@ -21,7 +22,7 @@ const SEARCHED_LINES: u64 = 2_000_000;
 const COUNTED_ROWS: usize = 1_000_000;
 
 impl Machine {
-    /// Does what the beginnings of formats 11 and 12 did, if the format has just passed them.
+    /// Converts what earlier formats have left, as far as the format has just risen.
     pub(super) fn end_old_formats(&mut self, before: Format) -> Result<()> {
         let format = self.meta.format;
         if before < Format::V11 && format >= Format::V11 {
@@ -32,6 +33,9 @@ impl Machine {
         if before < Format::V12 && format >= Format::V12 {
             self.list_old_tokens()?;
             self.suspend_former_owners()?;
+        }
+        if before < Format::V13 && format >= Format::V13 {
+            self.end_remnants();
         }
         Ok(())
     }

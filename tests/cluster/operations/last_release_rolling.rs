@@ -1,5 +1,4 @@
-//! A rolling upgrade from the binary that `SHARDWRIGHT_PREVIOUS` names.
-//! Without one, this binary also plays the old release.
+//! A rolling upgrade from the last release.
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -18,14 +17,11 @@ const OLD: u8 = Format::BASE.0;
 const NEW: u8 = Format::CURRENT.0;
 
 fn node(cluster: &Cluster, id: usize, release: u8) -> Command {
-    let mut node = cluster.command("node", id);
-    if release == OLD {
-        node.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1");
+    if release == NEW {
+        return cluster.command("node", id);
     }
-    if let Some(previous) = std::env::var_os("SHARDWRIGHT_PREVIOUS").filter(|_| release == OLD) {
-        node = Command::new(previous);
-        node.args(["node", "--config"]).arg(cluster.config(id));
-    }
+    let mut node = Command::new(crate::harness::last_release());
+    node.args(["node", "--config"]).arg(cluster.config(id));
     node
 }
 

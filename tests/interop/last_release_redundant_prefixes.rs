@@ -1,4 +1,4 @@
-//! Upgrading from the last release, which `SHARDWRIGHT_PREVIOUS` names, while a prefix is redundant.
+//! Upgrading from the last release while a prefix is redundant.
 
 use std::process::Command;
 
@@ -14,8 +14,7 @@ const STEP: &str = "give each encoder a directory of its own";
 
 /// The same command of the last release's program.
 fn as_previous(command: &Command) -> Command {
-    let program = std::env::var_os("SHARDWRIGHT_PREVIOUS");
-    let mut old = Command::new(program.expect("SHARDWRIGHT_PREVIOUS must name the last release"));
+    let mut old = Command::new(crate::harness::last_release());
     old.args(command.get_args());
     for (name, value) in command.get_envs() {
         match value {

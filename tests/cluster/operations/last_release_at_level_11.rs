@@ -1,0 +1,202 @@
+//! Clusters that the last release runs at level 11, which it does if it finds older directories.
+
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
+use shardwright_api::{Acl, BackupChange, BucketConfig};
+use shardwright_client::{Client, CredentialKind, Grant, NewCredential, Retries, Right, Status};
+
+use super::upgrade::{check_old_data, on_old_directories, raise, with_old_directories};
+use crate::harness::{
+    BUCKET, Cluster, KIB, Request, Values, eventually, expect_failure, fails, files, last_release,
+};
+
+fn start_old(cluster: &mut Cluster, ids: &[usize]) {
+    for &id in ids {
+        let mut node = Command::new(last_release());
+        cluster.start_with(id, node.args(["node", "--config"]).arg(cluster.config(id)));
+    }
+}
+
+async fn one_at_level_11() -> Cluster {
+    let mut cluster = with_old_directories(Cluster::formatted(1).await, "10-reused");
+    start_old(&mut cluster, &[0]);
+    cluster.open().await;
+    assert_eq!(cluster.settled().await.level, 11);
+    cluster
+}
+
+async fn migrate(cluster: &mut Cluster) {
+    cluster.kill(&cluster.running());
+    cluster.start(&cluster.all());
+    assert_eq!(cluster.settled().await.level, 12);
+}
+
+/// The first answer that is not 503.
+async fn answer(request: impl Fn() -> Request) -> (u16, String) {
+    eventually("an answer", async || {
+        let (status, text) = request().send().await;
+        ensure!(status != 503, "{text}");
+        Ok((status, text))
+    })
+    .await
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn beside_running_peers_a_server_exits_unchanged_and_stopping_all_loses_no_write() {
+    let mut cluster = on_old_directories(11).await;
+    let all = cluster.all();
+    start_old(&mut cluster, &all);
+    cluster.open().await;
+    let mut values = Values::default();
+    // A voter, a whole set without a vote, and a machine that has lost its disk.
+    for (ids, is_wiped) in [(&[1][..], false), (&[3, 4, 5], false), (&[2], true)] {
+        cluster.settled().await;
+        cluster.kill(ids);
+        if is_wiped {
+            cluster.wipe(ids);
+        }
+        let before = files::contents(cluster.data_dir(ids[0]));
+        let complaint = fails(&mut cluster.command("node", ids[0])).await;
+        assert!(complaint.contains("runs at level 11"), "{complaint}");
+        assert!(files::contents(cluster.data_dir(ids[0])) == before, "{ids:?} was changed");
+        start_old(&mut cluster, ids);
+        values.write_more(&cluster.client(), [300, 64 * KIB]).await;
+    }
+    assert_eq!(cluster.settled().await.level, 11);
+
+    // Clients that retry write throughout.
+    let retries = Retries { give_up_after: Duration::from_secs(120), repeat_overwrites: true };
+    let endpoints = Vec::from_iter(all.iter().map(|&id| cluster.endpoint(id).to_owned()));
+    let client = Client::with_retries(&endpoints, &cluster.credentials(), retries).unwrap();
+    let is_over = AtomicBool::new(false);
+    let load = futures::future::join_all((0..8).map(async |_| {
+        let mut own = Values::default();
+        while !is_over.load(Ordering::Relaxed) {
+            own.write_more(&client, [300, 20 * KIB]).await;
+        }
+        own
+    }));
+    let (written, ()) = tokio::join!(load, async {
+        values.write_more(&client, [KIB; 20]).await;
+        cluster.kill(&all);
+        cluster.start(&all);
+        values.write_more(&client, [KIB; 20]).await;
+        is_over.store(true, Ordering::Relaxed);
+    });
+    assert_eq!(cluster.settled().await.level, 12);
+    written.into_iter().for_each(|it| values.merge(it));
+    values.check(&cluster.client()).await;
+    check_old_data(&cluster.client(), 11).await;
+    cluster.compared().await;
+}
+
+/// An older release may have run since, which moves no bookmark. So the disk could be a snapshot.
+#[tokio::test]
+async fn a_bookmark_from_level_11_vouches_for_no_disk() {
+    let mut cluster = on_old_directories(11).await;
+    let all = cluster.all();
+    start_old(&mut cluster, &all);
+    cluster.settled().await;
+    cluster.kill(&all);
+    cluster.start(&[0, 1]);
+    let waits = |status: &Status| status.problem.as_ref().is_some_and(|it| it.contains("go-on"));
+    cluster.until(0, "a wait for the third voter", waits).await;
+    cluster.start(&all[2..]);
+    assert_eq!(cluster.settled().await.level, 12);
+}
+
+#[tokio::test]
+async fn a_reader_hears_of_a_buckets_deletion_that_was_trimmed_at_level_11() {
+    for was_raised_earlier in [false, true] {
+        let mut cluster = one_at_level_11().await;
+        let client = cluster.client();
+        let from = client.status().await.unwrap().position + 2;
+        client.create_bucket("event").await.unwrap();
+        client.delete_bucket("event").await.unwrap();
+        client.trim(u64::MAX).await.unwrap();
+        cluster.settled().await;
+        if was_raised_earlier {
+            eventually("the raise", async || Ok(client.raise_level(12, false).await?)).await;
+        }
+        migrate(&mut cluster).await;
+        client.create_bucket("event").await.unwrap();
+        let (endpoint, key) = (cluster.endpoint(0).to_owned(), cluster.credentials());
+        let resume = async |bucket: &str, from: u64| {
+            let url = format!("http://{endpoint}/shardwright/log?bucket={bucket}&from={from}");
+            answer(|| Request::get(&url).signed(&key)).await.0
+        };
+        assert_eq!([resume("event", from).await, resume(BUCKET, from).await], [410, 200]);
+        raise(&cluster).await;
+        assert_eq!([resume("event", from).await, resume(BUCKET, from).await], [410, 200]);
+
+        // What is trimmed from now on is known exactly.
+        let from = client.status().await.unwrap().position + 1;
+        client.put(BUCKET, "key", "value").await.unwrap();
+        client.trim(u64::MAX).await.unwrap();
+        cluster.settled().await;
+        assert_eq!([resume("later", from).await, resume(BUCKET, from).await], [200, 410]);
+    }
+}
+
+#[tokio::test]
+async fn an_old_public_read_becomes_a_policy_that_can_be_seen_and_deleted() {
+    let mut cluster = one_at_level_11().await;
+    let client = cluster.client();
+    let config = BucketConfig { acl: Acl::Open, ..BucketConfig::default() };
+    let open = BackupChange::Configure { bucket: BUCKET.into(), config, is_suspended: false };
+    client.change_for_backup(&open).await.unwrap();
+    client.put(BUCKET, "key", "value").await.unwrap();
+    migrate(&mut cluster).await;
+    let url = |rest: &str| format!("http://{}/{BUCKET}{rest}", cluster.endpoint(0));
+    let anyone = async |rest| answer(|| Request::get(&url(rest))).await.0;
+    let policy = async |method, body: &str| {
+        let request = || Request::new(method, &url("?policy=")).chunked(body.to_owned());
+        answer(|| {
+            request()
+                .header(&format!("content-length: {}", body.len()))
+                .signed(&cluster.credentials())
+        })
+        .await
+    };
+    assert_eq!([anyone("/key").await, anyone("").await], [200, 200]);
+
+    raise(&cluster).await;
+    assert_eq!([anyone("/key").await, anyone("").await], [200, 200]);
+    let (status, document) = policy("GET", "").await;
+    assert!(status == 200 && document.contains(&format!(":::{BUCKET}/*")), "{document}");
+    assert_eq!(policy("DELETE", "").await.0, 204);
+    assert_eq!([anyone("/key").await, anyone("").await], [403, 200]);
+    assert!(policy("PUT", &document).await.0 < 300);
+    assert_eq!(anyone("/key").await, 200);
+}
+
+#[tokio::test]
+async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade() {
+    let mut cluster = one_at_level_11().await;
+    let client = cluster.client();
+    let token = NewCredential::new(CredentialKind::Token, Grant::everywhere(Right::Read));
+    let kept = client.create_credential(&token).await.unwrap();
+    cluster.kill(&[0]);
+    cluster.back_up(0);
+    start_old(&mut cluster, &[0]);
+    cluster.serving().await;
+    let forgotten = client.create_credential(&token).await.unwrap();
+    cluster.kill(&[0]);
+    cluster.restore(0);
+    migrate(&mut cluster).await;
+    client.put(BUCKET, "key", "value").await.unwrap();
+    let url = format!("http://{}/{BUCKET}/key", cluster.endpoint(0));
+    let read = async |secret: &str| {
+        answer(|| Request::get(&url).header(&format!("authorization: Bearer {secret}"))).await.0
+    };
+    let verdict = match read(&forgotten.secret.0).await {
+        403 => Ok(()),
+        status => Err(anyhow!("at level 12 it gets {status}")),
+    };
+    expect_failure("forgotten-token-outlives-its-bucket", "gets 200", verdict);
+    raise(&cluster).await;
+    assert_eq!([read(&kept.secret.0).await, read(&forgotten.secret.0).await], [200, 403]);
+}
