@@ -1,16 +1,17 @@
 //! Clusters that the last release runs at level 11, which it does if it finds older directories.
 
 use std::process::Command;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{anyhow, ensure};
+use anyhow::{Context, anyhow, ensure};
+use futures::future::join_all;
 use shardwright_api::{Acl, BackupChange, BucketConfig};
-use shardwright_client::{Client, CredentialKind, Grant, NewCredential, Retries, Right, Status};
+use shardwright_client::{CredentialKind, Grant, NewCredential, Right, Status};
 
 use super::upgrade::{check_old_data, on_old_directories, raise, with_old_directories};
 use crate::harness::{
-    BUCKET, Cluster, KIB, Request, Values, eventually, expect_failure, fails, files, last_release,
+    BUCKET, Cluster, Request, eventually, expect_failure, fails, files, last_release,
 };
 
 fn start_old(cluster: &mut Cluster, ids: &[usize]) {
@@ -23,7 +24,8 @@ fn start_old(cluster: &mut Cluster, ids: &[usize]) {
 async fn one_at_level_11() -> Cluster {
     let mut cluster = with_old_directories(Cluster::formatted(1).await, "10-reused");
     start_old(&mut cluster, &[0]);
-    cluster.open().await;
+    cluster.serving().await;
+    cluster.at(0).create_bucket(BUCKET).await.unwrap();
     assert_eq!(cluster.settled().await.level, 11);
     cluster
 }
@@ -49,8 +51,17 @@ async fn beside_running_peers_a_server_exits_unchanged_and_stopping_all_loses_no
     let mut cluster = on_old_directories(11).await;
     let all = cluster.all();
     start_old(&mut cluster, &all);
-    cluster.open().await;
-    let mut values = Values::default();
+    cluster.serving().await;
+    cluster.at(0).create_bucket(BUCKET).await.unwrap();
+    // A client of several servers gives its writes ids, which level 11 refuses.
+    let (clients, written) =
+        (Vec::from_iter(all.iter().map(|&id| cluster.at(id))), AtomicU64::new(0));
+    let value = |number: u64| format!("{number}\n").repeat(1 + number as usize % 3 * 5000);
+    let write = async |id: usize| {
+        let number = written.fetch_add(1, Ordering::Relaxed);
+        let put = async || Ok(clients[id].put(BUCKET, &number.to_string(), value(number)).await?);
+        eventually("a write", put).await;
+    };
     // A voter, a whole set without a vote, and a machine that has lost its disk.
     for (ids, is_wiped) in [(&[1][..], false), (&[3, 4, 5], false), (&[2], true)] {
         cluster.settled().await;
@@ -63,32 +74,36 @@ async fn beside_running_peers_a_server_exits_unchanged_and_stopping_all_loses_no
         assert!(complaint.contains("runs at level 11"), "{complaint}");
         assert!(files::contents(cluster.data_dir(ids[0])) == before, "{ids:?} was changed");
         start_old(&mut cluster, ids);
-        values.write_more(&cluster.client(), [300, 64 * KIB]).await;
+        write(ids[0]).await;
     }
     assert_eq!(cluster.settled().await.level, 11);
 
-    // Clients that retry write throughout.
-    let retries = Retries { give_up_after: Duration::from_secs(120), repeat_overwrites: true };
-    let endpoints = Vec::from_iter(all.iter().map(|&id| cluster.endpoint(id).to_owned()));
-    let client = Client::with_retries(&endpoints, &cluster.credentials(), retries).unwrap();
+    // Each server is written to throughout.
     let is_over = AtomicBool::new(false);
-    let load = futures::future::join_all((0..8).map(async |_| {
-        let mut own = Values::default();
+    let load = join_all(all.iter().map(async |&id| {
         while !is_over.load(Ordering::Relaxed) {
-            own.write_more(&client, [300, 20 * KIB]).await;
+            write(id).await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
         }
-        own
     }));
-    let (written, ()) = tokio::join!(load, async {
-        values.write_more(&client, [KIB; 20]).await;
+    let more_writes = async || {
+        let goal = written.load(Ordering::Relaxed) + 60;
+        let has_them = || written.load(Ordering::Relaxed) >= goal;
+        eventually("more writes", async || has_them().then_some(()).context("too few")).await
+    };
+    tokio::join!(load, async {
+        more_writes().await;
         cluster.kill(&all);
         cluster.start(&all);
-        values.write_more(&client, [KIB; 20]).await;
+        more_writes().await;
         is_over.store(true, Ordering::Relaxed);
     });
     assert_eq!(cluster.settled().await.level, 12);
-    written.into_iter().for_each(|it| values.merge(it));
-    values.check(&cluster.client()).await;
+    let client = cluster.client();
+    for number in 0..written.into_inner() {
+        let object = client.get(BUCKET, &number.to_string()).await.unwrap().unwrap();
+        assert!(object.bytes == value(number), "{number} differs");
+    }
     check_old_data(&cluster.client(), 11).await;
     cluster.compared().await;
 }
@@ -112,7 +127,7 @@ async fn a_bookmark_from_level_11_vouches_for_no_disk() {
 async fn a_reader_hears_of_a_buckets_deletion_that_was_trimmed_at_level_11() {
     for was_raised_earlier in [false, true] {
         let mut cluster = one_at_level_11().await;
-        let client = cluster.client();
+        let client = cluster.at(0);
         let from = client.status().await.unwrap().position + 2;
         client.create_bucket("event").await.unwrap();
         client.delete_bucket("event").await.unwrap();
@@ -122,6 +137,7 @@ async fn a_reader_hears_of_a_buckets_deletion_that_was_trimmed_at_level_11() {
             eventually("the raise", async || Ok(client.raise_level(12, false).await?)).await;
         }
         migrate(&mut cluster).await;
+        let client = cluster.client();
         client.create_bucket("event").await.unwrap();
         let (endpoint, key) = (cluster.endpoint(0).to_owned(), cluster.credentials());
         let resume = async |bucket: &str, from: u64| {
@@ -144,7 +160,7 @@ async fn a_reader_hears_of_a_buckets_deletion_that_was_trimmed_at_level_11() {
 #[tokio::test]
 async fn an_old_public_read_becomes_a_policy_that_can_be_seen_and_deleted() {
     let mut cluster = one_at_level_11().await;
-    let client = cluster.client();
+    let client = cluster.at(0);
     let config = BucketConfig { acl: Acl::Open, ..BucketConfig::default() };
     let open = BackupChange::Configure { bucket: BUCKET.into(), config, is_suspended: false };
     client.change_for_backup(&open).await.unwrap();
@@ -176,7 +192,7 @@ async fn an_old_public_read_becomes_a_policy_that_can_be_seen_and_deleted() {
 #[tokio::test]
 async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade() {
     let mut cluster = one_at_level_11().await;
-    let client = cluster.client();
+    let client = cluster.at(0);
     let token = NewCredential::new(CredentialKind::Token, Grant::everywhere(Right::Read));
     let kept = client.create_credential(&token).await.unwrap();
     cluster.kill(&[0]);
@@ -187,6 +203,7 @@ async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade()
     cluster.kill(&[0]);
     cluster.restore(0);
     migrate(&mut cluster).await;
+    let client = cluster.at(0);
     client.put(BUCKET, "key", "value").await.unwrap();
     let url = format!("http://{}/{BUCKET}/key", cluster.endpoint(0));
     let read = async |secret: &str| {

@@ -176,12 +176,10 @@ fn recover_versions(level: Format) -> (Story, Position, [VersionId; 3]) {
 
 #[test]
 fn a_recovery_replays_each_version_of_its_tail_and_their_old_ids_still_hold() {
+    // A recovery also raises an older state.
     for level in [Format::V11, Format::V12] {
         let (mut story, recovery, ids @ [first, ..]) = recover_versions(level);
-        if level == Format::V11 {
-            let writes = [put("k"), delete_version("k", first, false)];
-            assert_eq!(story.write(writes), [Err(Refusal::InDoubt); 2]);
-        }
+        assert_eq!(story.state.meta.format, Format::BASE);
         assert_eq!(story.write([put_if("k", 1, Condition::Absent)]), [Err(Refusal::InDoubt)]);
         assert_eq!(story.position_of("k", Some(first)), Err(Refusal::InDoubt));
 

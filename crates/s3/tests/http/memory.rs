@@ -92,7 +92,12 @@ impl State {
             Command::Once { .. } | Command::Sealed { .. } | Command::Refuse { .. } => {
                 unreachable!("no test here sends a write's id")
             }
-            Command::CreateTaggedBucket { .. } => unreachable!("that is tested on real servers"),
+            Command::CreateTaggedBucket { bucket, is_public, tags, .. } => {
+                let create = Command::CreateBucket { bucket: bucket.clone(), is_public };
+                let position = self.apply(create, value)?;
+                Arc::make_mut(self.configs.entry(bucket).or_default()).tags = tags;
+                return Ok(position);
+            }
             Command::Disown { .. } | Command::Measure { .. } => {
                 unreachable!("no test here has redundant encoders")
             }
