@@ -44,5 +44,6 @@ We looked for other evidence, and found none that is safe:
 
 ## Tests
 
-The model has `a_disk_that_nothing_vouches_for_loses_no_write_however_late_the_holder_is`, and the simulator has `scenarios/boots.rs`. In its random runs of odd seeds, a voter whose disk has gone back has the default setting.
-Its other scenarios, and the tests that make forks, run with `trust_disks_after_boot`.
+The model has `a_disk_that_nothing_vouches_for_loses_no_write_however_late_the_holder_is`, and the simulator has `scenarios/boots.rs`. All its random runs and scenarios, and the black-box drills, have the default, and an operator who follows the runbook.
+At first most had `trust_disks_after_boot`, so they tested a setting that users do not have. But the default hides flaws in the 5 s wait of a bare majority, so the scenarios of old disks, and 170 random seeds, also run with the setting.
+The tests that make forks on real servers still use it.

@@ -48,17 +48,6 @@ pub enum ShareLoss {
     BeforeStart,
 }
 
-/// Which servers start with `trust_disks_after_boot`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Trust {
-    /// All, so that any F+1 servers must serve, and an old disk can fork the history.
-    All,
-    /// Those whose disks have forgotten nothing, as if an operator who knows that said to go on.
-    Sound,
-    /// None, as by default.
-    Nobody,
-}
-
 /// One machine.
 pub struct Server {
     pub disk: MemoryDisk,
@@ -152,7 +141,8 @@ pub struct Cluster {
     index_sizes: IndexSizes,
     /// In how many lanes the servers that start from now on flush and compact.
     pub merge_lanes: Mutex<usize>,
-    pub trust: Mutex<Trust>,
+    /// Whether a bare majority that waits after a boot is told to go on. A scenario may clear this.
+    pub has_operator: Mutex<bool>,
     pub oracle: Arc<Mutex<Oracle>>,
     pub history: Mutex<Vec<Operation>>,
     /// One for each set that has been added so far.
@@ -213,7 +203,7 @@ impl Cluster {
             settings,
             index_sizes,
             merge_lanes: Mutex::new(1),
-            trust: Mutex::new(Trust::All),
+            has_operator: Mutex::new(true),
             oracle,
             history,
             stages,
@@ -359,12 +349,7 @@ impl Cluster {
             numbering: self.sizes.through(self.identity(id).set()),
         };
         let capacity_bytes = server.quota_bytes.unwrap_or(self.settings.capacity_bytes);
-        let trust_disks_after_boot = match *self.trust.lock() {
-            Trust::All => true,
-            Trust::Sound => server.forgotten.is_none(),
-            Trust::Nobody => false,
-        };
-        let settings = Settings { capacity_bytes, trust_disks_after_boot, ..self.settings.clone() };
+        let settings = Settings { capacity_bytes, ..self.settings.clone() };
         let node = Node::start(self.identity(id), settings, surroundings);
         self.network.listen(id, pid, node.clone());
         server.process = Some((pid, node.clone()));

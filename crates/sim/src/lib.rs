@@ -41,7 +41,7 @@ use parking_lot::Mutex;
 pub use shardwright_core::flaws::Flaw;
 use shardwright_erasure::Shape;
 
-use crate::cluster::{Cluster, Trust};
+use crate::cluster::Cluster;
 pub use crate::faults::Schedule;
 use crate::plan::RunPlan;
 use crate::rng::SimRng;
@@ -72,6 +72,8 @@ pub struct Options {
     pub fill: bool,
     /// Whether every run gives servers drives. Otherwise one seed in four does.
     pub drives: bool,
+    /// Whether the servers have `trust_disks_after_boot`, which is off by default.
+    pub trust_disks: bool,
     /// The targeted schedule that every run begins with.
     pub schedule: Option<Schedule>,
     /// Whether to print everything that happens.
@@ -105,11 +107,6 @@ pub struct Report {
 pub fn run(seed: u64, options: Options) -> Report {
     simulate(seed, options, |mut plan, cluster| {
         plan.has_streams = seed % 5 == 2;
-        // An old disk that waits for a spare answer would hide flaws in the other rules.
-        if options.flaw.is_none() {
-            let trust = [Trust::All, Trust::Sound, Trust::Nobody];
-            *cluster.trust.lock() = trust[(seed / 4 % 3) as usize];
-        }
         if options.drives || seed % 4 == 3 {
             cluster.install_drives();
         }

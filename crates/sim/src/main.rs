@@ -50,6 +50,9 @@ struct Arguments {
     /// Gives servers drives in every run, and not just in one of four.
     #[arg(long)]
     drives: bool,
+    /// Gives the servers `trust_disks_after_boot`.
+    #[arg(long)]
+    trust_disks: bool,
     /// Begins every run with this targeted schedule.
     #[arg(long)]
     schedule: Option<Schedule>,
@@ -81,9 +84,10 @@ impl Arguments {
         let garble = self.garble.then(|| " --garble".into());
         let fill = self.fill.then(|| " --fill".into());
         let drives = self.drives.then(|| " --drives".into());
+        let trust = self.trust_disks.then(|| " --trust-disks".into());
         let schedule = self.schedule.map(|schedule| format!(" --schedule {schedule:?}"));
         let options: String =
-            [servers, sets, flaw, defer_frees, spoil, flips, garble, fill, drives, schedule]
+            [servers, sets, flaw, defer_frees, spoil, flips, garble, fill, drives, trust, schedule]
                 .into_iter()
                 .flatten()
                 .collect();
@@ -108,6 +112,7 @@ fn main() -> ExitCode {
         garble: arguments.garble,
         fill: arguments.fill,
         drives: arguments.drives,
+        trust_disks: arguments.trust_disks,
         schedule: arguments.schedule,
         verbose: arguments.replay.is_some(),
     };

@@ -14,7 +14,7 @@ use shardwright_node::Settings;
 use crate::Options;
 use crate::check::{self, Auditor, Waiters};
 use crate::client::{Client, PERMANENT_BUCKET, Workload};
-use crate::cluster::{Cluster, Trust};
+use crate::cluster::Cluster;
 use crate::faults::{
     Disabled, FaultMix, Schedule, fill_voters, fork, lose_too_many_disks, lose_voters_and_recover,
     outlast_gray_minorities, tell_bare_majorities_to_go_on,
@@ -23,6 +23,7 @@ use crate::history::Request;
 use crate::operator::Operator;
 use crate::rng::SimRng;
 use crate::trace::{count, say};
+use crate::world::Pid;
 
 /// The plan of one run.
 #[derive(Debug)]
@@ -73,7 +74,7 @@ impl RunPlan {
         let servers = rng.weighted(&[(1, 2), (3, 110), (5, 80), (7, 6), (25, 2)]);
         let shape = options.shape.unwrap_or(Shape::new(servers).expect("an odd size"));
         let sets = options.sets.unwrap_or(rng.weighted(&[(1, 10), (2, 6), (3, 3), (4, 1)]));
-        let settings = settings(rng);
+        let settings = Settings { trust_disks_after_boot: options.trust_disks, ..settings(rng) };
         let operator = Operator::random(rng, sets);
         let mut plan = RunPlan {
             shape,
@@ -109,10 +110,6 @@ impl RunPlan {
         count(&format!("run: sets of {:2}", self.shape.servers()));
         count(&format!("run: {} sets", self.sets));
         (1..self.sets - self.operator.additions).for_each(|_| _ = cluster.add_set());
-        let _operator = (*cluster.trust.lock() == Trust::Nobody).then(|| {
-            count("run: no disk is trusted after a boot");
-            cluster.world.launch(tell_bare_majorities_to_go_on(cluster.clone()))
-        });
         let mut founded =
             Box::pin(maybe_done(cluster.world.launch(create_cluster(cluster.clone()))));
         if self.schedule.is_some() || cluster.world.with_rng(|rng| rng.chance(0.9)) {
@@ -173,7 +170,6 @@ impl RunPlan {
         }
         check::linearizable(&cluster);
         if self.ending == Ending::Forked && !cluster.ids().any(|id| cluster.is_harmed(id)) {
-            *cluster.trust.lock() = Trust::All;
             fork(&cluster).await;
         }
         if self.ending == Ending::Recovered && !cluster.ids().any(|id| cluster.is_harmed(id)) {
@@ -182,8 +178,11 @@ impl RunPlan {
     }
 }
 
-/// Starts a new cluster, and creates the bucket that the clients use.
+/// Starts a new cluster with its operator, and creates the bucket that the clients use.
 pub async fn create_cluster(cluster: Arc<Cluster>) {
+    if !cluster.settings.trust_disks_after_boot {
+        cluster.world.spawn(Pid::HARNESS, tell_bare_majorities_to_go_on(cluster.clone()));
+    }
     cluster.ids().for_each(|id| cluster.start(id));
     let create =
         Request::Write(Command::CreateBucket { bucket: PERMANENT_BUCKET.into(), is_public: false });

@@ -71,6 +71,15 @@ fn sets_of_three(sets: usize) -> Options {
     Options { shape: Shape::new(3).ok(), sets: Some(sets), ..Options::default() }
 }
 
+/// By default an old disk waits for a spare answer, which hides a flaw in the other rules against it.
+fn is_caught_with_trusted_disks(schedule: Schedule, flaw: Flaw) {
+    let options = Options { trust_disks: true, ..sets_of_three(1) };
+    is_caught_within(500, Options { schedule: Some(schedule), ..options }, flaw, "two orders");
+    if std::env::var_os("SHARDWRIGHT_LONG").is_some() {
+        is_caught_within(20_000, options, flaw, "two orders");
+    }
+}
+
 fn is_caught_within(seeds: u64, options: Options, flaw: Flaw, kind: &str) {
     let mut caught = Vec::new();
     run_seeds(0..seeds, Options { flaw: Some(flaw), ..options }, threads(), |report| {
@@ -233,12 +242,12 @@ fn believing_the_cache_after_a_failed_sync_is_caught() {
 
 #[test]
 fn starting_without_a_check_is_caught() {
-    is_caught_by(Schedule::ForgetfulMajority, Flaw::SkipRecovery, "two orders");
+    is_caught_with_trusted_disks(Schedule::ForgetfulMajority, Flaw::SkipRecovery);
 }
 
 #[test]
 fn counting_the_votes_of_restarted_voters_like_any_other_is_caught() {
-    is_caught_by(Schedule::ForgetfulMajority, Flaw::IgnoreFullerLog, "two orders");
+    is_caught_with_trusted_disks(Schedule::ForgetfulMajority, Flaw::IgnoreFullerLog);
 }
 
 #[test]
@@ -248,7 +257,7 @@ fn trusting_a_resumed_server_is_caught() {
 
 #[test]
 fn trusting_a_copied_log_is_caught() {
-    is_caught_by(Schedule::CopiedLogs, Flaw::TrustCopiedLog, "two orders");
+    is_caught_with_trusted_disks(Schedule::CopiedLogs, Flaw::TrustCopiedLog);
 }
 
 /// This flaw loses no byte. The harm is an outage that no command ends.

@@ -106,7 +106,6 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "operator: began to drain the first set",
         "operator: kept a set after all",
         "operator: told a voter to go on",
-        "run: no disk is trusted after a boot",
         "server: an acknowledgement waits for the applier",
         "server: gave up archived entries that a voter may still need",
         "server: sent a follower entries from the archive",
@@ -152,6 +151,12 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
     ];
     let totals = passes_and_reaches(500, Options::default(), &expected);
     assert!(!totals.contains_key("server: a snapshot was refused"), "no peer lies in these runs");
+}
+
+/// With this setting no operator helps, so any F+1 voters must serve by themselves.
+#[test]
+fn seeds_pass_when_disks_are_trusted_after_a_boot() {
+    passes(0..170, Options { trust_disks: true, ..Options::default() });
 }
 
 #[test]

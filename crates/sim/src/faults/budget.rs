@@ -14,6 +14,7 @@
 //! all those in progress are ended early.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -107,14 +108,15 @@ impl Budget {
 }
 
 /// Whether fewer than F voters are faulty at this instant, so that F+2 are sound and in touch.
-pub(super) fn has_a_spare_voter(cluster: &Cluster) -> bool {
+pub(super) fn has_a_spare_voter(cluster: &Cluster, voters: Range<usize>) -> bool {
     let is_sound =
         |&id: &usize| works(cluster, id) && !is_slow(cluster, id) && !cluster.is_harmed(id);
-    let sound = Vec::from_iter(cluster.members(0).filter(is_sound));
+    let majority = voters.len() / 2 + 1;
+    let sound = Vec::from_iter(voters.filter(is_sound));
     let pairs = sound.iter().flat_map(|&a| sound.iter().map(move |&b| (a, b)));
     let broken =
         Vec::from_iter(pairs.filter(|&(a, b)| a < b && cluster.network.are_partitioned(a, b)));
-    let surplus = sound.len().checked_sub(cluster.shape.threshold() + 1);
+    let surplus = sound.len().checked_sub(majority + 1);
     surplus.is_some_and(|surplus| can_cover(&broken, surplus))
 }
 

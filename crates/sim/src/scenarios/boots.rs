@@ -1,4 +1,4 @@
-//! Restarts under the default settings, by which a voter trusts its disk only if its machine's memory does.
+//! Restarts with no operator at hand. A voter trusts its disk only if its machine's memory does.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,13 +11,13 @@ use shardwright_node::{GO_ON, Settings};
 use super::lasting::play_all;
 use super::old_disks::write;
 use crate::check;
-use crate::cluster::{Cluster, End, Trust};
+use crate::cluster::{Cluster, End};
 
 const SIZES: [(usize, u64); 3] = [(3, 8), (5, 4), (7, 2)];
 
 /// Returns the leader, F other servers, and the remaining F.
 async fn begin(cluster: &Arc<Cluster>) -> (usize, Vec<usize>, Vec<usize>) {
-    *cluster.trust.lock() = Trust::Nobody;
+    *cluster.has_operator.lock() = false;
     cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
     cluster.ids().for_each(|id| cluster.start(id));
     check::recovers(cluster).await;

@@ -31,6 +31,12 @@ where
     run_on_sets(1, servers, settings, scenario);
 }
 
+/// These settings, and the same with `trust_disks_after_boot`. By default an old disk waits for a spare
+/// answer, which would hide a mistake in the other rules that guard against it.
+pub(super) fn with_and_without_trust(settings: Settings) -> [Settings; 2] {
+    [settings.clone(), Settings { trust_disks_after_boot: true, ..settings }]
+}
+
 /// Sizes of a set, each with a number of seeds. A large set takes far longer to simulate.
 pub(super) const EVERY_SIZE: [(usize, u64); 3] = [(3, 20), (5, 20), (25, 2)];
 

@@ -12,7 +12,7 @@ use std::time::Duration;
 use shardwright_api::{Command, Condition, Key, Name, Position};
 use shardwright_node::Settings;
 
-use super::lasting::{EVERY_SIZE, run_on_sizes};
+use super::lasting::{EVERY_SIZE, run_on_sizes, with_and_without_trust};
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -100,34 +100,30 @@ async fn loses_nothing(cluster: Arc<Cluster>, rollback: Rollback) {
     check::linearizable(&cluster);
 }
 
+fn play(sizes: &[(usize, u64)], rollback: Rollback) {
+    for settings in with_and_without_trust(Settings::default()) {
+        run_on_sizes(sizes, settings, move |cluster| loses_nothing(cluster, rollback));
+    }
+}
+
 #[test]
 fn an_old_disk_that_hears_no_holder_loses_nothing() {
-    run_on_sizes(&EVERY_SIZE, Settings::default(), |cluster| {
-        loses_nothing(cluster, Rollback::Long)
-    });
+    play(&EVERY_SIZE, Rollback::Long);
 }
 
 #[test]
 fn an_old_disk_loses_no_write_that_a_crash_follows_at_once() {
-    run_on_sizes(&EVERY_SIZE, Settings::default(), |cluster| {
-        loses_nothing(cluster, Rollback::LongAndCrashAtOnce)
-    });
+    play(&EVERY_SIZE, Rollback::LongAndCrashAtOnce);
 }
 
 #[test]
 fn a_disk_that_is_milliseconds_old_loses_nothing() {
-    run_on_sizes(&EVERY_SIZE, Settings::default(), |cluster| {
-        loses_nothing(cluster, Rollback::Brief)
-    });
+    play(&EVERY_SIZE, Rollback::Brief);
 }
 
 #[cfg(feature = "flaws")]
 #[test]
 fn trusting_an_old_disk_is_caught() {
-    let scenario = || {
-        run_on_sizes(&[(3, 20), (5, 20)], Settings::default(), |cluster| {
-            loses_nothing(cluster, Rollback::Long)
-        })
-    };
+    let scenario = || play(&[(3, 20), (5, 20)], Rollback::Long);
     super::fails_with(crate::Flaw::SkipRecovery, "two orders", scenario);
 }

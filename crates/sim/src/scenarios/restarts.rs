@@ -1,5 +1,6 @@
 //! Scenarios of disks that are rolled back or mounted late, at the worst moment.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{Command, Name, Service};
@@ -8,10 +9,10 @@ use shardwright_env::DiskImage;
 use shardwright_node::Settings;
 use shardwright_store::note;
 
-use super::lasting::{end_disk_stalls, follower, run};
+use super::lasting::{end_disk_stalls, follower, run, with_and_without_trust};
 use super::{until, wipe};
 use crate::client::Client;
-use crate::cluster::{End, owner};
+use crate::cluster::{Cluster, End, owner};
 use crate::faults::replace_disk;
 use crate::history::{Answer, Request};
 use crate::network::{LANES, Link};
@@ -23,13 +24,20 @@ pub(super) fn links_between(some: &[usize], others: &[usize]) -> Vec<Link> {
     pairs.flat_map(|(from, to)| LANES.map(|lane| Link { from, to, lane })).collect()
 }
 
+fn run_on_five<F: Future<Output = ()> + Send + 'static>(
+    settings: Settings,
+    scenario: fn(Arc<Cluster>) -> F,
+) {
+    with_and_without_trust(settings).into_iter().for_each(|settings| run(5, settings, scenario));
+}
+
 /// One disk is old, and nobody is out of reach for as long as the silence limit. The candidate's
 /// quorum is not complete when the old disk restarts, so the old leader can still confirm that it leads.
 /// It has to name a bare majority for that, unless the flaw is planted, which shows that the script works.
 #[test]
 fn a_vote_that_an_old_disk_has_forgotten_does_not_elect_a_leader() {
     // With rarer pings, even an election of two rounds is too short a silence for anyone to notice.
-    run(5, Settings { ping_ms: 500, ..Settings::default() }, |cluster| async move {
+    run_on_five(Settings { ping_ms: 500, ..Settings::default() }, |cluster| async move {
         end_disk_stalls(&cluster);
         cluster.sleep(Duration::from_secs(3)).await;
         let leader = cluster.leader().expect("a leader");
@@ -115,7 +123,7 @@ fn counting_a_forgotten_vote_is_caught() {
 /// Had they been switched off for that long instead, they would have been waited for.
 #[test]
 fn an_old_disk_does_not_outvote_volumes_that_are_a_moment_late() {
-    run(5, Settings::default(), |cluster| async move {
+    run_on_five(Settings::default(), |cluster| async move {
         let leader = cluster.leader().expect("a leader");
         let [holder, forgetful, away @ ..] = [1, 2, 3, 4].map(|step| (leader + step) % 5);
         away.into_iter().for_each(|id| cluster.stop(id, End::Kill));
