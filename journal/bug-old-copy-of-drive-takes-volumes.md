@@ -11,3 +11,6 @@ while every server was `up`. The mounts then hid them.
 **Cost.** The note `number` on each drive, and a file for each in the data directory. A drive that is restored from a backup needs `drive add` before it takes shares.
 
 **Test.** `an_old_copy_beneath_the_mount_point_of_a_drive_takes_no_shares_until_it_is_added`.
+
+**In the simulator.** The numbers were at first kept by the command's own code, behind a trait whose default said that every drive is current, so no seed ran them. They are now in `store/src/drive_number.rs`, and the server calls that directly, with the same files.
+Every run with drives raises them, through its crashes and failing disks. `scenarios/drive_copies.rs` mounts the drives late, and catches the flaws `TrustOldDrive` and `RecordDriveNumberFirst`. No random fault shows an old copy: beside a wiped data directory it rightly passes for the drive, which the fault budget cannot yet count.

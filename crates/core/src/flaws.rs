@@ -95,6 +95,10 @@ pub enum Flaw {
     TrustDirectWrites,
     /// One copy of a share is dropped because the index in memory has another, which is not read.
     TrustSecondCopy,
+    /// A drive is taken for the current one, although a later copy of it has been used.
+    TrustOldDrive,
+    /// A drive's new number is recorded in the data directory before the drive has it.
+    RecordDriveNumberFirst,
     /// A restarted voter takes part in Raft at once.
     SkipRecovery,
     /// A restarted voter relies on its own inquiry, and so only on the voters that it can hear
@@ -236,7 +240,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 77] = [
+    pub const ALL: [Flaw; 79] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -277,6 +281,8 @@ impl Flaw {
         Flaw::TrustCache,
         Flaw::TrustDirectWrites,
         Flaw::TrustSecondCopy,
+        Flaw::TrustOldDrive,
+        Flaw::RecordDriveNumberFirst,
         Flaw::SkipRecovery,
         Flaw::InquireAlone,
         Flaw::IgnoreFullerLog,

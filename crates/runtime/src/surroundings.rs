@@ -109,15 +109,6 @@ pub trait Drives: Send + Sync {
     }
     /// Opens the directory at a path, and creates nothing. It may wait for the drive.
     fn open(&self, path: &str) -> io::Result<Arc<dyn Disk>>;
-    /// Whether this is an old copy of the drive with this label. It may wait for the drive.
-    fn is_outdated(&self, _disk: &dyn Disk, _id: u64) -> bool {
-        false
-    }
-    /// Outdates all other copies of the drive with this label, unless it is outdated itself. Returns
-    /// whether it is the current one. It may wait for the drive.
-    fn renew(&self, _disk: &dyn Disk, _id: u64) -> bool {
-        true
-    }
 }
 
 /// Where the index is kept. A server has an [`LsmDir`], which the simulator wraps to observe it.

@@ -8,6 +8,7 @@
 pub mod archive;
 pub mod ballast;
 pub mod drive;
+pub mod drive_number;
 mod error;
 pub mod frame;
 pub mod frozen;

@@ -34,11 +34,22 @@ pub(crate) fn save_made<T: Serialize>(
     name: &str,
     make: impl FnOnce(&str) -> Result<T>,
 ) -> Result<()> {
+    replace(disk, name, |draft| {
+        let body = postcard::to_stdvec(&make(draft)?).expect("a note's value can be encoded");
+        Ok(frame::encode(place(owner, name), KIND, &body))
+    })
+}
+
+/// Replaces a file as a note is replaced, with the bytes that `make` gives for the draft's path.
+pub(crate) fn replace(
+    disk: &dyn Disk,
+    name: &str,
+    make: impl FnOnce(&str) -> Result<Vec<u8>>,
+) -> Result<()> {
     let draft = format!("{name}.draft");
     let failed = |error| StoreError::io(&draft, error);
     let file = disk.create(&draft).map_err(failed)?;
-    let body = postcard::to_stdvec(&make(&draft)?).expect("a note's value can be encoded");
-    file.write_at(0, &[&frame::encode(place(owner, name), KIND, &body)]).map_err(failed)?;
+    file.write_at(0, &[&make(&draft)?]).map_err(failed)?;
     file.sync().map_err(|error| StoreError::sync(&draft, error))?;
     disk.rename(&draft, name).map_err(failed)?;
     let dir = name.rsplit_once('/').map_or("", |(dir, _)| dir);

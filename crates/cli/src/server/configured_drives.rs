@@ -121,17 +121,4 @@ impl Drives for ConfiguredDrives {
         }
         Ok(disk)
     }
-
-    fn is_outdated(&self, disk: &dyn Disk, id: u64) -> bool {
-        self.used.is_outdated(disk, self.owner, id)
-    }
-
-    fn renew(&self, disk: &dyn Disk, id: u64) -> bool {
-        let is_current = !self.is_outdated(disk, id);
-        // Either disk may be full, which is no reason to do without the drive.
-        if is_current && let Err(error) = self.used.renew(disk, self.owner, id) {
-            tracing::debug!("a drive's number cannot be raised: {error:#}");
-        }
-        is_current
-    }
 }

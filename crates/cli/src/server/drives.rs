@@ -11,6 +11,7 @@ use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use shardwright_env::Disk;
+use shardwright_store::drive_number::DriveNumber;
 use shardwright_store::{OsDisk, ShareStore, StoreError, drive};
 
 use super::config::Config;
@@ -110,7 +111,7 @@ pub fn run(command: Command) -> Result<()> {
             if !accept_outdated(&config, &path)? {
                 label(&config, &path)?;
             }
-            replaced.into_iter().for_each(|replaced| used.outdate(replaced));
+            replaced.into_iter().for_each(|replaced| outdate(&config, replaced));
             if place.is_none() {
                 as_written.drives.push(path.clone());
                 save_list(&target.config, &as_written)?;
@@ -148,7 +149,7 @@ pub fn run(command: Command) -> Result<()> {
                 return Err(error);
             }
             if let Some(recorded) = recorded {
-                absent_drive(&config, &path, &recorded).into_iter().for_each(|id| used.outdate(id));
+                absent_drive(&config, &path, &recorded).into_iter().for_each(|id| outdate(&config, id));
                 used.forget(&recorded)?;
             }
             println!("Removed {shown} from the configuration of server {id}.");
@@ -265,13 +266,23 @@ pub(super) fn real(path: &Path) -> PathBuf {
 /// Has an old copy of a drive take shares again, and returns whether it was one. Its server may have it
 /// open, but writes no number to it meanwhile.
 fn accept_outdated(config: &Config, path: &Path) -> Result<bool> {
-    let (owner, used) = (config.identity()?.owner(), UsedDrives::of(config));
-    let Ok(disk) = OsDisk::peek(path) else { return Ok(false) };
+    let owner = config.identity()?.owner();
+    let (Ok(disk), Ok(data_dir)) = (OsDisk::peek(path), OsDisk::peek(&config.data_dir)) else {
+        return Ok(false);
+    };
     match drive::read_label(&disk, owner) {
-        Ok(Some(label)) if !label.is_retired && used.is_outdated(&disk, owner, label.id) => {
-            used.accept(&disk, owner, label.id).map(|()| true)
+        Ok(Some(drive::Label { id, is_retired: false, .. })) => {
+            Ok(DriveNumber { data_dir: &data_dir, owner, id }.accept(&disk)?)
         }
         _ => Ok(false),
+    }
+}
+
+/// Outdates a drive that has been replaced or removed. A full data directory is no reason to refuse
+/// either, so this may do nothing.
+fn outdate(config: &Config, id: u64) {
+    if let (Ok(identity), Ok(data_dir)) = (config.identity(), OsDisk::peek(&config.data_dir)) {
+        _ = DriveNumber { data_dir: &data_dir, owner: identity.owner(), id }.outdate();
     }
 }
 

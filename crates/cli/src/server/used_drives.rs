@@ -6,25 +6,16 @@
 //!
 //! Each drive has a file, which is named after the id in its label and holds its path. So the server
 //! and `drive remove` need no lock, and a drive that is mounted elsewhere keeps its record.
-//!
-//! A copy of a drive has its label, and may lie beneath its mount point. So a drive also has a number,
-//! which is raised whenever it is opened: first on the drive, and then in a second file here. A drive
-//! that has been replaced may lie there too, so its number here is raised beyond its own.
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use shardwright_core::model::ids::Owner;
-use shardwright_env::Disk;
-use shardwright_store::note;
 
 use super::config::Config;
 use crate::files;
 
 const PREFIX: &str = "used-drive-";
-/// The note on a drive that holds its number.
-const NUMBER: &str = "number";
 
 pub(super) struct UsedDrives {
     data_dir: PathBuf,
@@ -64,40 +55,6 @@ impl UsedDrives {
         u64::from_str_radix(file.file_name()?.to_str()?.strip_prefix(PREFIX)?, 16).ok()
     }
 
-    /// Outdates a drive that has been replaced or removed. A full data directory is no reason to refuse
-    /// either, so this may do nothing.
-    pub fn outdate(&self, id: u64) {
-        // A crash may have left its own number one ahead of the record.
-        let number = self.recorded_number(id).unwrap_or(0).saturating_add(2);
-        _ = files::write_private(&self.number_file(id), &number.to_string());
-    }
-
-    /// Whether a later state of this drive has been used.
-    pub fn is_outdated(&self, disk: &dyn Disk, owner: Owner, id: u64) -> bool {
-        self.recorded_number(id) > Some(number_of(disk, owner))
-    }
-
-    /// Outdates every other copy of a drive.
-    pub fn renew(&self, disk: &dyn Disk, owner: Owner, id: u64) -> Result<()> {
-        let number = number_of(disk, owner).saturating_add(1);
-        note::save(disk, owner, NUMBER, &number)?;
-        files::write_private(&self.number_file(id), &number.to_string())
-    }
-
-    /// Makes an outdated copy the current one. Its number goes beyond all that the drive has had.
-    pub fn accept(&self, disk: &dyn Disk, owner: Owner, id: u64) -> Result<()> {
-        let recorded: u64 = files::read_text(&self.number_file(id))?.parse()?;
-        Ok(note::save(disk, owner, NUMBER, &recorded.saturating_add(1))?)
-    }
-
-    fn recorded_number(&self, id: u64) -> Option<u64> {
-        fs::read_to_string(self.number_file(id)).ok()?.parse().ok()
-    }
-
-    fn number_file(&self, id: u64) -> PathBuf {
-        self.data_dir.join(format!("number-of-drive-{id:016x}"))
-    }
-
     fn file(&self, id: u64) -> PathBuf {
         self.data_dir.join(format!("{PREFIX}{id:016x}"))
     }
@@ -110,8 +67,4 @@ impl UsedDrives {
             .filter_map(|it| Some((it.path(), fs::read_to_string(it.path()).ok()?.into())))
             .collect()
     }
-}
-
-fn number_of(disk: &dyn Disk, owner: Owner) -> u64 {
-    note::load(disk, owner, NUMBER).ok().flatten().unwrap_or(0)
 }

@@ -27,7 +27,7 @@ use shardwright_store::drive::Label;
 use tokio::sync::Semaphore;
 
 use super::drive::{Call, Drive};
-use super::opening::{Bay, hung_limit, measure_drive, read_label};
+use super::opening::{Bay, hung_limit, measure_drive, number, read_label};
 use super::rivals::sift;
 use super::stores::Store;
 use super::{Holder, history, migrate, prune, scrub};
@@ -310,14 +310,14 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
         if !bay.is_listed() && drive.is_empty() && !drive.is_writing() {
             return LET_GO.into();
         }
-        let (context, drives) = (bay.holder.context.clone(), bay.drives.clone());
+        let context = bay.holder.context.clone();
         let check = move |drive: &Drive| {
             let label = read_label(&context, drive.disk())?;
             if label.id != drive.id {
                 return Err("another drive has taken its place".into());
             }
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
-            if drive.is_outdated() && drives.renew(drive.disk(), drive.id) {
+            if drive.is_outdated() && number(&context, drive.id).renew(drive.disk()) {
                 drive.thaw().map_err(|error| error.to_string())?;
             }
             measure_drive(&context, drive).map_err(explain)

@@ -8,6 +8,7 @@ use shardwright_env::Disk;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::surroundings::Drives;
 use shardwright_store::drive::{self as label, Label};
+use shardwright_store::drive_number::DriveNumber;
 use shardwright_store::frozen::FrozenDisk;
 use shardwright_store::{ShareOptions, ShareStore, StoreError};
 use tokio::sync::Semaphore;
@@ -56,10 +57,10 @@ impl<'a> Bay<'a> {
 
     /// Gives the disk back if it can be written to, or is an old copy, which is only read.
     pub(super) async fn test(&self, disk: Arc<dyn Disk>, id: u64) -> Result<Arc<dyn Disk>, String> {
-        let (owner, drives) = (self.holder.context.identity.owner(), self.drives.clone());
-        let test = move |_: &dyn Fn()| match drives.is_outdated(&*disk, id) {
+        let context = self.holder.context.clone();
+        let test = move |_: &dyn Fn()| match number(&context, id).is_outdated(&*disk) {
             true => Ok(disk),
-            false => label::test_write(&*disk, owner).map(|()| disk),
+            false => label::test_write(&*disk, context.identity.owner()).map(|()| disk),
         };
         self.probe(move |step| test(step).map_err(|error| error.to_string())).await
     }
@@ -73,8 +74,8 @@ impl<'a> Bay<'a> {
         let drives = self.drives.clone();
         let open = move |step: &dyn Fn()| {
             let owner = context.identity.owner();
-            let frozen =
-                drives.is_outdated(&*disk, label.id).then(|| FrozenDisk::new(disk.clone()));
+            let number = number(&context, label.id);
+            let frozen = number.is_outdated(&*disk).then(|| FrozenDisk::new(disk.clone()));
             let view = frozen.clone().map_or(disk.clone(), |frozen| frozen);
             label::refuse_alias(&*view, &*context.disk, context.env.random())?;
             let sizes = context.settings.share_options(measure(&context, &*disk, 0)?.total_bytes);
@@ -82,7 +83,7 @@ impl<'a> Bay<'a> {
                 ShareOptions { open_files: OPEN_FILES, drive_id: Some(label.id), ..sizes };
             let run = context.env.random();
             let shares = ShareStore::open_in_steps(view, owner, run, options, step)?;
-            let is_outdated = frozen.is_some() || !drives.renew(&*disk, label.id);
+            let is_outdated = frozen.is_some() || !number.renew(&*disk);
             let drive = Drive::new(&context.env, &path, label.id, Opened { disk, shares, frozen });
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
             // `drive remove` changes the list and then tries the lock, so this looks in the other order.
@@ -133,6 +134,10 @@ impl<'a> Bay<'a> {
     pub(super) fn is_listed(&self) -> bool {
         self.drives.paths().iter().any(|path| path == self.path)
     }
+}
+
+pub(super) fn number(context: &Context, id: u64) -> DriveNumber<'_> {
+    DriveNumber { data_dir: &*context.disk, owner: context.identity.owner(), id }
 }
 
 pub(super) fn read_label(context: &Context, disk: &dyn Disk) -> Result<Label, String> {

@@ -12,6 +12,7 @@ mod catching_up;
 mod degraded;
 mod downloads;
 mod drained_uploads;
+mod drive_copies;
 mod drives;
 mod expiry;
 mod found_disks;

@@ -1,0 +1,108 @@
+//! The number that tells a drive from its old copies.
+//!
+//! A copy of a drive has its label, and may lie beneath its mount point. So a drive also has a number,
+//! which is raised whenever it is opened: first on the drive, and then in a record in the data directory.
+//! A drive that has been replaced may lie there too, so its record is raised beyond its own number.
+
+use shardwright_core::flaws::Flaw;
+use shardwright_core::model::ids::Owner;
+use shardwright_env::Disk;
+
+use crate::{Result, note};
+
+/// The note on a drive that holds its number.
+const NUMBER: &str = "number";
+
+/// The record of one drive's number.
+#[derive(Clone, Copy)]
+pub struct DriveNumber<'a> {
+    /// The server's data directory, which holds the record.
+    pub data_dir: &'a dyn Disk,
+    /// The server.
+    pub owner: Owner,
+    /// The id in the drive's label.
+    pub id: u64,
+}
+
+impl DriveNumber<'_> {
+    /// Whether a later state of this drive has been used.
+    pub fn is_outdated(self, drive: &dyn Disk) -> bool {
+        !Flaw::TrustOldDrive.is_planted() && self.recorded() > Some(self.on(drive))
+    }
+
+    /// Outdates every other copy of a drive, unless it is outdated itself. Returns whether it is the
+    /// current one.
+    pub fn renew(self, drive: &dyn Disk) -> bool {
+        let is_current = !self.is_outdated(drive);
+        // Either disk may be full, which is no reason to do without the drive.
+        if is_current && let Err(error) = self.raise(drive) {
+            tracing::debug!(%error, "a drive's number cannot be raised");
+        }
+        is_current
+    }
+
+    /// Outdates a drive that has been replaced or removed.
+    pub fn outdate(self) -> Result<()> {
+        // A crash may have left its own number one ahead of the record.
+        self.record(self.recorded().unwrap_or(0).saturating_add(2))
+    }
+
+    /// Makes an outdated copy the current one, with a number beyond all that the drive has had. Returns
+    /// whether it was outdated.
+    pub fn accept(self, drive: &dyn Disk) -> Result<bool> {
+        match self.recorded().filter(|&recorded| recorded > self.on(drive)) {
+            Some(recorded) => {
+                note::save(drive, self.owner, NUMBER, &recorded.saturating_add(1)).map(|()| true)
+            }
+            None => Ok(false),
+        }
+    }
+
+    fn raise(self, drive: &dyn Disk) -> Result<()> {
+        let number = self.on(drive).saturating_add(1);
+        if Flaw::RecordDriveNumberFirst.is_planted() {
+            self.record(number)?;
+        }
+        note::save(drive, self.owner, NUMBER, &number)?;
+        self.record(number)
+    }
+
+    fn on(self, drive: &dyn Disk) -> u64 {
+        note::load(drive, self.owner, NUMBER).ok().flatten().unwrap_or(0)
+    }
+
+    /// The record holds the number in decimal.
+    fn file(self) -> String {
+        format!("number-of-drive-{:016x}", self.id)
+    }
+
+    fn recorded(self) -> Option<u64> {
+        let file = self.data_dir.open(&self.file()).ok()?;
+        let bytes = file.read_at(0, file.size().ok()?.try_into().ok()?).ok()?;
+        str::from_utf8(&bytes).ok()?.parse().ok()
+    }
+
+    fn record(self, number: u64) -> Result<()> {
+        note::replace(self.data_dir, &self.file(), |_| Ok(number.to_string().into_bytes()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shardwright_env::MemoryDisk;
+
+    use super::*;
+    use crate::TEST_OWNER;
+
+    #[test]
+    fn the_record_keeps_its_name_and_its_bytes() {
+        let (data_dir, drive) = (MemoryDisk::new(0), MemoryDisk::new(1));
+        let number = DriveNumber { data_dir: &data_dir, owner: TEST_OWNER, id: 0xab };
+        let name = "number-of-drive-00000000000000ab";
+        data_dir.plant_file(name, b"9");
+        assert!(!number.renew(&drive));
+        assert_eq!(number.accept(&drive), Ok(true));
+        assert!(number.renew(&drive));
+        assert_eq!(data_dir.contents(name), Some(b"11".to_vec()));
+    }
+}
