@@ -6,13 +6,15 @@ mod common;
 
 use shardwright_erasure::Shape;
 use shardwright_sim::{Flaw, Options, Schedule, run, run_seeds};
+use test_case::test_matrix;
 
-use crate::common::{passes, passes_and_reaches, threads};
+use crate::common::{Part, passes, passes_and_reaches, threads};
 
-#[test]
-fn seeds_pass_when_every_deleted_value_is_left_to_part_gc() {
+#[test_matrix(0..2, 2)]
+fn seeds_pass_when_every_deleted_value_is_left_to_part_gc(part: u64, parts: u64) {
     let moved = "check: values moved while they waited for part GC";
-    passes_and_reaches(150, Options { defer_frees: true, ..Options::default() }, &[moved]);
+    let options = Options { defer_frees: true, ..Options::default() };
+    passes_and_reaches(Part(part, parts), 150, options, &[moved]);
 }
 
 /// A run ends only when its drains have, and its sparse packs are compacted.
@@ -20,7 +22,7 @@ fn seeds_pass_when_every_deleted_value_is_left_to_part_gc() {
 fn seeds_pass_when_tables_of_contents_are_wrong() {
     let options = Options { spoil_tables: true, ..Options::default() };
     let search = "server: searching the index for values that their packs do not list";
-    passes_and_reaches(150, options, &[search, "stop: removed"]);
+    passes_and_reaches(Part(0, 1), 150, options, &[search, "stop: removed"]);
 }
 
 #[test]
@@ -42,7 +44,8 @@ fn seeds_pass_when_bits_flip_in_memory() {
         "fault: bit flipped in a cache",
         "server: verified the new pack of a move",
     ];
-    passes_and_reaches(100, Options { flip_bits: true, ..Options::default() }, &reached);
+    let options = Options { flip_bits: true, ..Options::default() };
+    passes_and_reaches(Part(0, 1), 100, options, &reached);
 }
 
 /// Some seed must fail in the way that the flaw threatens; a mere stall does not count. The same

@@ -4,11 +4,12 @@ mod common;
 
 use shardwright_erasure::Shape;
 use shardwright_sim::{Options, run, run_seeds};
+use test_case::test_matrix;
 
-use crate::common::{passes, passes_and_reaches, threads};
+use crate::common::{Part, passes, passes_and_reaches, threads};
 
-#[test]
-fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
+#[test_matrix(0..8, 8)]
+fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery(part: u64, parts: u64) {
     let expected = [
         "answer: read",
         "answer: unknown",
@@ -149,18 +150,18 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery() {
         "stop: removed",
         "stop: to rejoin",
     ];
-    let totals = passes_and_reaches(500, Options::default(), &expected);
+    let totals = passes_and_reaches(Part(part, parts), 500, Options::default(), &expected);
     assert!(!totals.contains_key("server: a snapshot was refused"), "no peer lies in these runs");
 }
 
 /// With this setting no operator helps, so any F+1 voters must serve by themselves.
-#[test]
-fn seeds_pass_when_disks_are_trusted_after_a_boot() {
-    passes(0..170, Options { trust_disks: true, ..Options::default() });
+#[test_matrix(0..3, 3)]
+fn seeds_pass_when_disks_are_trusted_after_a_boot(part: u64, parts: u64) {
+    passes(Part(part, parts).of(170), Options { trust_disks: true, ..Options::default() });
 }
 
-#[test]
-fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
+#[test_matrix(0..4, 4)]
+fn servers_with_drives_pass_and_meet_every_fault_of_drives(part: u64, parts: u64) {
     let expected = [
         "fault: a drive FailsASync",
         "fault: a drive Fills",
@@ -177,29 +178,36 @@ fn servers_with_drives_pass_and_meet_every_fault_of_drives() {
         "server: a write waits, since the servers' flash is nearly full",
         "server: moved a share to another of this server's disks",
     ];
-    passes_and_reaches(200, Options { drives: true, ..Options::default() }, &expected);
+    let options = Options { drives: true, ..Options::default() };
+    passes_and_reaches(Part(part, parts), 200, options, &expected);
 }
 
-#[test]
-fn twenty_five_servers_pass() {
-    let options =
-        |sets| Options { shape: Shape::new(25).ok(), sets: Some(sets), ..Options::default() };
-    passes(0..12, options(1));
-    passes(0..2, options(2));
+fn twenty_five(sets: usize) -> Options {
+    Options { shape: Shape::new(25).ok(), sets: Some(sets), ..Options::default() }
 }
 
-#[test]
-fn no_server_panics_whatever_its_peers_say() {
-    let totals = passes(0..1000, Options { garble: true, ..Options::default() });
+#[test_matrix(0..4, 4)]
+fn twenty_five_servers_pass(part: u64, parts: u64) {
+    passes(Part(part, parts).of(12), twenty_five(1));
+}
+
+#[test_matrix(0..2)]
+fn two_sets_of_twenty_five_pass(seed: u64) {
+    passes(seed..seed + 1, twenty_five(2));
+}
+
+#[test_matrix(0..8, 8)]
+fn no_server_panics_whatever_its_peers_say(part: u64, parts: u64) {
+    let totals = passes(Part(part, parts).of(1000), Options { garble: true, ..Options::default() });
     for what in ["fault: frame garbled", "answer: read", "server: installed a snapshot"] {
         assert!(totals.contains_key(what), "no run reached `{what}`");
     }
 }
 
-#[test]
-fn a_seed_replays_exactly_on_any_thread() {
+#[test_matrix(0..2, 2)]
+fn a_seed_replays_exactly_on_any_thread(part: u64, parts: u64) {
     let mut reports = Vec::new();
-    run_seeds(0..40, Options::default(), threads(), |report| {
+    run_seeds(Part(part, parts).of(40), Options::default(), threads(), |report| {
         reports.push(report);
         true
     });

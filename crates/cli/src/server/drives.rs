@@ -149,7 +149,9 @@ pub fn run(command: Command) -> Result<()> {
                 return Err(error);
             }
             if let Some(recorded) = recorded {
-                absent_drive(&config, &path, &recorded).into_iter().for_each(|id| outdate(&config, id));
+                absent_drive(&config, &path, &recorded)
+                    .into_iter()
+                    .for_each(|id| outdate(&config, id));
                 used.forget(&recorded)?;
             }
             println!("Removed {shown} from the configuration of server {id}.");

@@ -1,6 +1,7 @@
 //! A bounded search, as a model for the `stateright` checker.
 
 use std::fmt::Write;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
@@ -73,6 +74,8 @@ pub struct Scenario {
     /// In every state, a write must commit although a minority has any one of these faults from
     /// then on.
     pub ailments: &'static [Ailment],
+    /// That is checked only in the states whose hash, divided by the second number, leaves the first.
+    part: (u64, u64),
     pub flaw: Option<Flaw>,
     has_failed: Arc<AtomicBool>,
 }
@@ -83,6 +86,7 @@ impl Scenario {
             bounds,
             prelude: Vec::new(),
             ailments: &[],
+            part: (0, 1),
             flaw: None,
             has_failed: Arc::default(),
         }
@@ -97,6 +101,18 @@ impl Scenario {
     /// Has the search check progress too.
     pub fn despite(self, ailments: &'static [Ailment]) -> Scenario {
         Scenario { ailments, ..self }
+    }
+
+    /// Leaves the check of progress in the other states to other tests. It takes most of a search's time.
+    pub fn in_part(self, part: u64, parts: u64) -> Scenario {
+        Scenario { part: (part, parts), ..self }
+    }
+
+    fn stalls(&self, state: &State) -> bool {
+        let (part, parts) = self.part;
+        let hasher = BuildHasherDefault::<DefaultHasher>::new();
+        (parts == 1 || hasher.hash_one(state) % parts == part)
+            && progress::find_stall(state, self.ailments).is_some()
     }
 
     /// Visits every state, or stops at the first that breaks a promise and tells how it came about.
@@ -200,8 +216,7 @@ impl Model for Scenario {
         // shortest counterexample.
         vec![Property::always("safety and progress", |scenario: &Scenario, state: &State| {
             scenario.plant_flaw();
-            let holds = state.world.violation.is_none()
-                && progress::find_stall(state, scenario.ailments).is_none();
+            let holds = state.world.violation.is_none() && !scenario.stalls(state);
             holds || scenario.has_failed.swap(true, Ordering::Relaxed)
         })]
     }

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeSet;
 
+use test_case::test_matrix;
+
 use crate::progress::Ailment;
 use crate::scenario::{Bounds, Scenario};
 use crate::search::Step::{self, *};
@@ -156,10 +158,10 @@ mod safety_on_three {
 mod progress_on_three {
     use super::*;
 
-    #[test]
-    fn after_a_crash() {
+    #[test_matrix(0..2, 2)]
+    fn after_a_crash(part: u64, parts: u64) {
         let bounds = Bounds { crashes: 1, ..THREE };
-        holds(Scenario::new(bounds).despite(Ailment::ALL));
+        holds(Scenario::new(bounds).despite(Ailment::ALL).in_part(part, parts));
     }
 
     #[test]
@@ -168,11 +170,11 @@ mod progress_on_three {
     }
 
     /// Limiting the search to term 1 rules out an inquiry before the timed runs begin.
-    #[test]
-    fn after_a_restart_of_all() {
+    #[test_matrix(0..2, 2)]
+    fn after_a_restart_of_all(part: u64, parts: u64) {
         let scenario =
             Scenario::new(Bounds { term: 1, writes: 2, crashes: 3, spreads_logs: true, ..THREE });
-        holds(scenario.despite(Ailment::ALL));
+        holds(scenario.despite(Ailment::ALL).in_part(part, parts));
     }
 
     /// Server 2 fetches a tail that it cannot append, and may lose it after it has told server 1 of
@@ -186,10 +188,10 @@ mod progress_on_three {
     }
 
     /// With no old disk, deadlines pass too soon here as well.
-    #[test]
-    fn with_logs_that_differ() {
+    #[test_matrix(0..4, 4)]
+    fn with_logs_that_differ(part: u64, parts: u64) {
         let bounds = Bounds { writes: 1, crashes: 1, spreads_logs: true, ..THREE };
-        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
+        holds(Scenario::new(bounds).despite(&[Ailment::Down]).in_part(part, parts));
     }
 
     #[test]
@@ -251,10 +253,10 @@ mod medium {
         holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
     }
 
-    #[test]
-    fn progress_with_two_hidden_directories() {
+    #[test_matrix(0..4, 4)]
+    fn progress_with_two_hidden_directories(part: u64, parts: u64) {
         let bounds = Bounds { hidings: 2, victims: &[1, 2], ..hidden_directory().bounds };
-        holds(Scenario::new(bounds).despite(&[Ailment::Down]));
+        holds(Scenario::new(bounds).despite(&[Ailment::Down]).in_part(part, parts));
     }
 }
 

@@ -7,10 +7,11 @@ use shardwright_api::{
     BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime, Name, Refusal, Service,
 };
 use shardwright_node::Settings;
+use test_case::test_matrix;
 
 use super::full_voters::{fill_into_the_reserve, index_bytes, long_key, short_log};
 use super::lasting::run_on_sets;
-use super::seeds::{each_seed, passes};
+use super::seeds::{each_seed, only_part, passes};
 use super::{run, until};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
@@ -68,8 +69,9 @@ fn put(cluster: &Cluster, name: &str) -> Request {
 }
 
 /// Among the faults are clocks that are set to anything at all.
-#[test]
-fn ordinary_runs_keep_every_promise_while_objects_expire() {
+#[test_matrix(0..2, 2)]
+fn ordinary_runs_keep_every_promise_while_objects_expire(part: usize, parts: usize) {
+    only_part(part, parts);
     let mut expiries = 0;
     each_seed(100, |seed| {
         let counts = passes(seed, Options::default(), async |plan, cluster| {
@@ -78,7 +80,7 @@ fn ordinary_runs_keep_every_promise_while_objects_expire() {
         });
         expiries += counts.get("check: deletes that may be expiries").copied().unwrap_or(0);
     });
-    assert!(expiries > 100, "only {expiries} objects expired");
+    assert!(expiries > 100 / parts as u64, "only {expiries} objects expired");
 }
 
 /// Gives all servers the true time, and then keeps setting the clocks of F voters ahead or behind, by

@@ -76,8 +76,9 @@ use std::time::Duration;
 use shardwright_api::{Command, Name, Service};
 use shardwright_env::{DiskImage, Lane};
 use shardwright_erasure::Shape;
+use test_case::test_matrix;
 
-use self::seeds::{all_show, each_seed, passes};
+use self::seeds::{all_show, each_seed, only_part, passes};
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
 use crate::faults::{fill_voters, lose_voters_and_recover, replace_disk};
@@ -152,8 +153,9 @@ fn wipe(cluster: &Arc<Cluster>, id: usize) {
     cluster.start(id);
 }
 
-#[test]
-fn voters_that_fill_serve_reads_and_deletes_and_recover() {
+#[test_matrix(0..2, 2)]
+fn voters_that_fill_serve_reads_and_deletes_and_recover(part: usize, parts: usize) {
+    only_part(part, parts);
     run(async |cluster| {
         check::recovers(&cluster).await;
         fill_voters(&cluster).await;

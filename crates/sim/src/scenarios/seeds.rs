@@ -15,11 +15,18 @@ use crate::{Counts, Options, simulate, trace};
 
 thread_local! {
     static EXTRA: Cell<&'static [u64]> = const { Cell::new(&[]) };
+    static PART: Cell<(usize, usize)> = const { Cell::new((0, 1)) };
 }
 
 /// Adds seeds, on which it once failed, to the usual ones of the calling test.
 pub(super) fn also_on(seeds: &'static [u64]) {
     EXTRA.set(seeds);
+}
+
+/// Has the calling test play only one of so many parts of its seeds, so that a long one can use several
+/// cores.
+pub(super) fn only_part(part: usize, parts: usize) {
+    PART.set((part, parts));
 }
 
 fn chosen_run() -> Option<String> {
@@ -54,7 +61,8 @@ pub(super) fn failures(prefix: &str, usual: u64, mut play: impl FnMut(u64)) -> V
         chosen_seeds().inspect(|_| println!("{line}"));
         outcome.is_err().then_some(line)
     };
-    seeds(prefix, usual).into_iter().filter_map(failure).collect()
+    let (part, parts) = PART.get();
+    seeds(prefix, usual).into_iter().skip(part).step_by(parts).filter_map(failure).collect()
 }
 
 pub(super) fn assert_none(failures: &[String]) {

@@ -6,9 +6,11 @@ use std::time::Duration;
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, NodeState, Service};
 use shardwright_node::Settings;
+use test_case::test_matrix;
 
 use super::admission::put;
 use super::lasting::run_on_sets;
+use super::seeds::only_part;
 use super::{until, wipe};
 use crate::check::{self, Auditor};
 use crate::client::PERMANENT_BUCKET;
@@ -91,8 +93,9 @@ fn a_set_with_unequal_disks_takes_about_as_much_again_as_is_deleted() {
 }
 
 /// Gateways then move from one set to the other, and the second set's servers ping less often.
-#[test]
-fn so_do_two_such_sets() {
+#[test_matrix(0..3, 3)]
+fn so_do_two_such_sets(part: usize, parts: usize) {
+    only_part(part, parts);
     run_on_sets(2, 5, settings(), refill);
 }
 

@@ -1,9 +1,42 @@
 //! Running many seeds in a test.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io::Write;
 use std::ops::Range;
+use std::path::Path;
+use std::{env, fs};
 
 use shardwright_sim::{Counts, Options, run_seeds};
+
+/// Which of how many parts of a long test this is. The parts run side by side, each in its own process.
+#[derive(Clone, Copy)]
+pub struct Part(pub u64, pub u64);
+
+impl Part {
+    /// Its share of the first `seeds`.
+    pub fn of(self, seeds: u64) -> Range<u64> {
+        let Part(part, parts) = self;
+        seeds * part / parts..seeds * (part + 1) / parts
+    }
+
+    /// Leaves what this part has reached in a file. The last part to end gets what all have reached.
+    fn pool(self, test: &str, reached: &Counts) -> Option<BTreeSet<String>> {
+        // The same build always reaches the same, so the files of an interrupted run are still true.
+        let build = env::current_exe().and_then(fs::metadata).and_then(|it| it.modified()).unwrap();
+        let id = BuildHasherDefault::<DefaultHasher>::new().hash_one((build, test, self.1));
+        let dir = Path::new(env!("CARGO_TARGET_TMPDIR"));
+        let file = |part| dir.join(format!("reached-{id:016x}-{part}"));
+        let draft = file(self.0).with_extension("draft");
+        fs::create_dir_all(dir).unwrap();
+        fs::write(&draft, String::from_iter(reached.keys().map(|it| format!("{it}\n")))).unwrap();
+        fs::rename(draft, file(self.0)).unwrap();
+        let read = |part| fs::read_to_string(file(part)).ok();
+        let all: String = (0..self.1).map(read).collect::<Option<_>>()?;
+        (0..self.1).for_each(|part| _ = fs::remove_file(file(part)));
+        Some(all.lines().map(String::from).collect())
+    }
+}
 
 pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
@@ -37,10 +70,15 @@ fn shows_a_voter_without_room(failure: &str) -> bool {
 /// Sees that the first `seeds` pass, and that they reach all that is `expected`. Some things happen
 /// in only a few seeds of hundreds, and any change to the servers shifts those. So while something
 /// is missing more seeds are run, up to ten times as many, and they must pass too.
-pub fn passes_and_reaches(seeds: u64, options: Options, expected: &[&str]) -> Counts {
-    let (mut totals, mut next) = (passes(0..seeds, options), seeds);
-    while let Some(what) = expected.iter().find(|&&what| !totals.contains_key(what)) {
+///
+/// Each part runs its share of the seeds, and the last to end does the rest.
+pub fn passes_and_reaches(part: Part, seeds: u64, options: Options, expected: &[&str]) -> Counts {
+    let (mut totals, mut next) = (passes(part.of(seeds), options), seeds);
+    let Some(pooled) = part.pool(&format!("{seeds} {options:?}"), &totals) else { return totals };
+    let missing = Vec::from_iter(expected.iter().filter(|&&what| !pooled.contains(what)));
+    while let Some(what) = missing.iter().find(|&&&what| !totals.contains_key(what)) {
         assert!(next < 10 * seeds, "no run reached `{what}`");
+        println!("running more seeds from {next}, since none has reached `{what}`");
         add(&mut totals, passes(next..next + 50, options));
         next += 50;
     }
