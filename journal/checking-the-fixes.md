@@ -37,4 +37,4 @@ The record flipped no bits in memory, so its "held" does not clear the known iss
 Three further models judged 38 promises on `1e0637e4`, which made it 695 held, 17 broken and 24 unchecked, before the fixes of their 14 finds. One made seven records with 139,000 requests, among them 25 servers with 12 down, and all were clean.
 Its checker allowed lone markers to expire, a 507 for one key of a bulk delete, and four known bugs before `cluster upgrade`. Two models then tested those fixes. Seven of their nine finds came from the fixes themselves.
 
-The checker's power cuts had left [the bookmarks](bookmarks.md) in memory. Without those, 50 of its 54 drills passed on `aa6ef53e`. In the other four only a bare majority has its disks after the cut, and that waits by default. They now set `trust_disks_after_boot`, and pass. A new one tests the default.
+The checker's power cuts had left [the bookmarks](bookmarks.md) in memory. Without those, 50 of its 54 drills passed on `aa6ef53e`. In the other four only a bare majority has its disks after the cut, and that waits by default. They then set `trust_disks_after_boot`, and passed, and a new one tested the default. Later [all got the default](bookmarks.md#tests).

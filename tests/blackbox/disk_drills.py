@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import drives
-from drill import TRUSTING, Drill, plan, wait_for
+from drill import Drill, plan, wait_for
 from restarts import SERVICE_S
 from values import MIN_BYTES, written_by
 
@@ -236,7 +236,7 @@ def miscode_shares(drill):
     drill.destroy_disks_once_up(sparing=[victim])
 
 
-@plan(has_own_disks=True, tuning={"merge_after_ms": 1000, **TRUSTING})
+@plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
 def cut_the_power(drill):
     """All lose what they have not synced, again and again, and only F+1 start at first. The last time, syncs fail beforehand."""
     for syncs_fail in (False, False, False, True):
@@ -251,14 +251,15 @@ def cut_the_power(drill):
             drill.felt("syncs failed", drill.cluster.cure())
         late = drill.random.sample(drill.everyone, drill.tolerated)
         drill.do("restart", drill.others(late))
-        drill.demand_service("a power cut", drill.others(late))
+        with drill.operator():
+            drill.demand_service("a power cut", drill.others(late))
         drill.do("restart", late)
         drill.await_recovery(late)
 
 
 @plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
 def cut_the_power_and_go_on(drill: Drill) -> None:
-    """By default F+2 voters serve after a power cut. F+1 answer nothing, until they are told to go on."""
+    """F+2 voters serve after a power cut. F+1 answer nothing, until they are told to go on."""
     for absent in (drill.tolerated - 1, drill.tolerated):
         drill.felt("values stored", len(drill.store(16, 300_000)))
         drill.do("cut_power", drill.everyone)
@@ -268,7 +269,7 @@ def cut_the_power_and_go_on(drill: Drill) -> None:
             with drill.window("no-majority"), drill.asking(drill.others(late)):
                 time.sleep(SERVICE_S)
             for server in drill.others(late):
-                drill.cluster.command("cluster", "go-on", "--yes", "--config", drill.cluster.nodes[server]["config"])
+                drill.go_on(server)
         drill.demand_service("a power cut", drill.others(late))
         drill.do("restart", late)
         drill.await_recovery(late)

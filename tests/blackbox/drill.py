@@ -6,9 +6,11 @@ A drill is a fault that needs its own settings or root's powers, or after which 
 import contextlib
 import random
 import subprocess
+import threading
 import time
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from typing import Callable, NamedTuple, TypeVar
+from typing import NamedTuple, TypeVar
 
 import readback
 from client import Client
@@ -16,6 +18,8 @@ from faults import RECOVERY_S, Faults
 from recorder import note, succeeded
 
 READ_S = 25
+# Voters that merely start one after another are not told to go on.
+ADVICE_S = 2
 
 
 class Plan(NamedTuple):
@@ -30,8 +34,6 @@ class Plan(NamedTuple):
     has_light_load: bool = True
 
 
-TRUSTING = {"trust_disks_after_boot": "true"}
-"""With this, any F+1 voters serve within 20 s of a power cut."""
 PLANS = {}
 Stage = TypeVar("Stage")
 
@@ -112,6 +114,39 @@ class Drill(Faults):
 
     def ask(self, *words):
         return self.command(*words, "--cluster", self.cluster.directory)
+
+    def go_on(self, server: int) -> None:
+        self.command("cluster", "go-on", "--yes", "--config", self.cluster.nodes[server]["config"])
+
+    def _is_told_to_go_on(self, running: list[int]) -> bool:
+        """Whether a status advises it, and the runbook agrees: no F+2 voters run on disks that are known to be whole."""
+        if len(set(running) - set(self.unrepaired)) > self.tolerated + 1:
+            return False
+        statuses = (self.target.status(self.endpoint(server)) or {} for server in running)
+        return any("cluster go-on" in (status.get("problem") or "") for status in statuses)
+
+    @contextlib.contextmanager
+    def operator(self) -> Iterator[None]:
+        """Meanwhile, an operator tells a bare majority that waits after a boot to go on. No time limit is longer for that."""
+        is_over = threading.Event()
+
+        def attend() -> None:
+            unadvised_at = time.monotonic()
+            while not is_over.wait(0.25):
+                running = list(filter(self.cluster.running, self.voters))
+                if not self._is_told_to_go_on(running):
+                    unadvised_at = time.monotonic()
+                elif time.monotonic() > unadvised_at + ADVICE_S:
+                    list(pool.map(self.go_on, running))
+                    unadvised_at = time.monotonic()
+
+        with ThreadPoolExecutor(len(self.voters) + 1) as pool:
+            attending = pool.submit(attend)
+            try:
+                yield
+            finally:
+                is_over.set()
+            attending.result()
 
     def wait_up(self, absent=()):
         """Returns whether it said yes. With servers that the drill knows to be `absent`, it should not."""

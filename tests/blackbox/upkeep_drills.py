@@ -13,7 +13,7 @@ from pathlib import Path
 
 import readback
 from disk_drills import crc_change
-from drill import READ_S, TRUSTING, plan, wait_for
+from drill import READ_S, plan, wait_for
 from operations import DRAIN_S
 from recorder import succeeded
 from restarts import FIRST_BYTES
@@ -61,7 +61,7 @@ def _take_every_block(path):
         os.fsync(filler.fileno())
 
 
-@plan(has_own_disks=True, tuning={"merge_after_ms": 1000, **TRUSTING})
+@plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
 def take_the_last_blocks(drill):
     """Another program fills every disk to its last block, in the middle of writes. The power fails, and all start on full disks."""
     victims = []
@@ -77,11 +77,12 @@ def take_the_last_blocks(drill):
         time.sleep(5)
         for filler in fillers:
             filler.unlink()
-        drill.demand_service("disks that had been full", drill.everyone)
+        with drill.operator():
+            drill.demand_service("disks that had been full", drill.everyone)
         victims = drill.destroy_disks_once_up(sparing=victims)
 
 
-@plan(has_own_disks=True, tuning={"merge_after_ms": 1000, **TRUSTING})
+@plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
 def cut_the_power_during_repairs(drill):
     """F servers lose their disks. The power fails during their repair, and again the moment that they are up. Then F others are lost."""
     victims = []
@@ -94,10 +95,13 @@ def cut_the_power_during_repairs(drill):
         drill.do("cut_power", drill.everyone)
         drill.do("restart", drill.everyone)
         others = drill.random.sample(drill.others(victims), drill.tolerated)
-        if drill.wait_up():
+        with drill.operator():
+            is_up = drill.wait_up()
+        if is_up:
             drill.do("cut_power", drill.everyone)
             drill.do("restart", drill.others(others))
-            drill.read_lasting(drill.others(others))
+            with drill.operator():
+                drill.read_lasting(drill.others(others))
             drill.do("restart", others)
 
 

@@ -1,7 +1,7 @@
 """Versions, locks and quotas under the faults that need root."""
 
 import vault
-from drill import PLANS, READ_S, TRUSTING, Drill, plan
+from drill import PLANS, READ_S, Drill, plan
 
 
 def _beside(drill: Drill, name: str) -> None:
@@ -17,6 +17,6 @@ def lock_beside_wrong_clocks(drill: Drill) -> None:
     _beside(drill, "set_clocks_wrong")
 
 
-@plan(has_own_disks=True, tuning={"merge_after_ms": 1000, **TRUSTING})
+@plan(has_own_disks=True, tuning={"merge_after_ms": 1000})
 def lock_and_cut_the_power(drill: Drill) -> None:
     _beside(drill, "cut_the_power")
