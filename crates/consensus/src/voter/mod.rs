@@ -321,10 +321,20 @@ impl Voter {
 
     /// Why no deadline will end that wait, if none will.
     pub fn endless_wait(&self) -> Option<String> {
+        const CHOICE: &str =
+            "after a fork, this voter takes entries only from voters that were kept";
+        let has_choice = self.shared.has_pending_choice.load(Ordering::Relaxed);
+        match (has_choice, self.endless_recovery()) {
+            (true, Some(why)) => Some(format!("{CHOICE}; {why}")),
+            (true, None) => Some(CHOICE.into()),
+            (false, why) => why,
+        }
+    }
+
+    /// Why this voter, or a peer, does not get past its restart by any deadline.
+    fn endless_recovery(&self) -> Option<String> {
         let context = &self.shared.context;
-        if self.shared.has_pending_choice.load(Ordering::Relaxed) {
-            Some("after a fork, this voter takes entries only from voters that were kept".into())
-        } else if context.peers.stage_of(context.identity.me) != Some(Stage::Restarted) {
+        if context.peers.stage_of(context.identity.me) != Some(Stage::Restarted) {
             copied::explain_peers(context)
         } else if self.shared.is_set_to_wait() {
             Some("`wait_for_all_voters` is set".into())
