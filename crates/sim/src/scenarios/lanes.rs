@@ -60,13 +60,9 @@ fn voters_with_different_lanes_and_rounds_have_the_same_rows() {
 #[cfg(feature = "flaws")]
 #[test]
 fn splitting_a_key_among_lanes_or_losing_ids_at_a_restart_is_caught() {
-    for flaw in [crate::Flaw::SplitKeyAmongLanes, crate::Flaw::ForgetIdsAtRestart] {
-        super::fails_with(
-            flaw,
-            "two orders",
-            voters_with_different_lanes_and_rounds_have_the_same_rows,
-        );
-    }
+    let scenario = voters_with_different_lanes_and_rounds_have_the_same_rows;
+    super::fails_with(crate::Flaw::SplitKeyAmongLanes, "wrong row", scenario);
+    super::fails_with(crate::Flaw::ForgetIdsAtRestart, "two orders", scenario);
 }
 
 /// Twenty empty objects compete for five places, each time that the quota is raised.
