@@ -72,14 +72,21 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
     compact_index(cluster, late);
     let used_bytes = cluster.disk(late).used_bytes();
     let room_bytes = index_bytes(cluster, leader) / 2;
-    // It is about to free its archive and its log. With all that room too, the snapshot could fit.
-    cluster.limit_disk(late, used_bytes + room_bytes / 8);
+    // It is about to free its archive and its log, which can be more than the snapshot needs. So that
+    // room is taken away as it appears.
+    let leave_room = |room_bytes: u64| {
+        cluster.limit_disk(late, cluster.disk(late).used_bytes().min(used_bytes) + room_bytes);
+    };
+    leave_room(room_bytes / 8);
     cluster.start(late);
-    let wait = || cluster.own_status(late).and_then(|own| own.waits_for_room);
-    until(cluster, || wait() == Some(RoomFor::Snapshot)).await;
+    until(cluster, || {
+        leave_room(room_bytes / 8);
+        cluster.own_status(late).and_then(|own| own.waits_for_room) == Some(RoomFor::Snapshot)
+    })
+    .await;
     // A voter that runs short frees what it can, which may be enough, so that is taken too.
     cluster.sleep(Duration::from_millis(1500)).await;
-    cluster.limit_disk(late, cluster.disk(late).used_bytes().min(used_bytes) + room_bytes);
+    leave_room(room_bytes);
     (late, keys)
 }
 
@@ -158,7 +165,7 @@ fn a_voter_with_no_room_for_a_snapshot_keeps_its_index_and_says_how_much_it_need
 
 #[test]
 fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index() {
-    also_on(&[69, 88, 422, 616, 1547, 1602]);
+    also_on(&[69, 88, 422, 616, 1034, 1547, 1602, 3491, 41_033]);
     lasting::run(3, short_log(), |cluster| async move {
         let (late, keys) = strand(&cluster).await;
         delete_all(&cluster, keys).await;
