@@ -10,7 +10,7 @@ use test_case::test_matrix;
 
 use crate::common::{Part, passes, passes_and_reaches, threads};
 
-#[test_matrix(0..2, 2)]
+#[test_matrix(1..=2, 2)]
 fn seeds_pass_when_every_deleted_value_is_left_to_part_gc(part: u64, parts: u64) {
     let moved = "check: values moved while they waited for part GC";
     let options = Options { defer_frees: true, ..Options::default() };
@@ -22,7 +22,7 @@ fn seeds_pass_when_every_deleted_value_is_left_to_part_gc(part: u64, parts: u64)
 fn seeds_pass_when_tables_of_contents_are_wrong() {
     let options = Options { spoil_tables: true, ..Options::default() };
     let search = "server: searching the index for values that their packs do not list";
-    passes_and_reaches(Part(0, 1), 150, options, &[search, "stop: removed"]);
+    passes_and_reaches(Part(1, 1), 150, options, &[search, "stop: removed"]);
 }
 
 #[test]
@@ -45,7 +45,7 @@ fn seeds_pass_when_bits_flip_in_memory() {
         "server: verified the new pack of a move",
     ];
     let options = Options { flip_bits: true, ..Options::default() };
-    passes_and_reaches(Part(0, 1), 100, options, &reached);
+    passes_and_reaches(Part(1, 1), 100, options, &reached);
 }
 
 /// Some seed must fail in the way that the flaw threatens; a mere stall does not count. The same

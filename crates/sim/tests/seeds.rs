@@ -8,7 +8,7 @@ use test_case::test_matrix;
 
 use crate::common::{Part, passes, passes_and_reaches, threads};
 
-#[test_matrix(0..8, 8)]
+#[test_matrix(1..=8, 8)]
 fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery(part: u64, parts: u64) {
     let expected = [
         "answer: read",
@@ -155,12 +155,12 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery(part: u64, parts: u
 }
 
 /// With this setting no operator helps, so any F+1 voters must serve by themselves.
-#[test_matrix(0..3, 3)]
+#[test_matrix(1..=3, 3)]
 fn seeds_pass_when_disks_are_trusted_after_a_boot(part: u64, parts: u64) {
     passes(Part(part, parts).of(170), Options { trust_disks: true, ..Options::default() });
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix(1..=4, 4)]
 fn servers_with_drives_pass_and_meet_every_fault_of_drives(part: u64, parts: u64) {
     let expected = [
         "fault: a drive FailsASync",
@@ -186,17 +186,17 @@ fn twenty_five(sets: usize) -> Options {
     Options { shape: Shape::new(25).ok(), sets: Some(sets), ..Options::default() }
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix(1..=4, 4)]
 fn twenty_five_servers_pass(part: u64, parts: u64) {
     passes(Part(part, parts).of(12), twenty_five(1));
 }
 
-#[test_matrix(0..2)]
+#[test_matrix([0, 1])]
 fn two_sets_of_twenty_five_pass(seed: u64) {
     passes(seed..seed + 1, twenty_five(2));
 }
 
-#[test_matrix(0..8, 8)]
+#[test_matrix(1..=8, 8)]
 fn no_server_panics_whatever_its_peers_say(part: u64, parts: u64) {
     let totals = passes(Part(part, parts).of(1000), Options { garble: true, ..Options::default() });
     for what in ["fault: frame garbled", "answer: read", "server: installed a snapshot"] {
@@ -204,7 +204,7 @@ fn no_server_panics_whatever_its_peers_say(part: u64, parts: u64) {
     }
 }
 
-#[test_matrix(0..2, 2)]
+#[test_matrix(1..=2, 2)]
 fn a_seed_replays_exactly_on_any_thread(part: u64, parts: u64) {
     let mut reports = Vec::new();
     run_seeds(Part(part, parts).of(40), Options::default(), threads(), |report| {

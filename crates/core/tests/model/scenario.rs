@@ -74,7 +74,7 @@ pub struct Scenario {
     /// In every state, a write must commit although a minority has any one of these faults from
     /// then on.
     pub ailments: &'static [Ailment],
-    /// That is checked only in the states whose hash, divided by the second number, leaves the first.
+    /// Which of how many parts of the states that is checked in, from 1.
     part: (u64, u64),
     pub flaw: Option<Flaw>,
     has_failed: Arc<AtomicBool>,
@@ -86,7 +86,7 @@ impl Scenario {
             bounds,
             prelude: Vec::new(),
             ailments: &[],
-            part: (0, 1),
+            part: (1, 1),
             flaw: None,
             has_failed: Arc::default(),
         }
@@ -111,7 +111,7 @@ impl Scenario {
     fn stalls(&self, state: &State) -> bool {
         let (part, parts) = self.part;
         let hasher = BuildHasherDefault::<DefaultHasher>::new();
-        (parts == 1 || hasher.hash_one(state) % parts == part)
+        (parts == 1 || hasher.hash_one(state) % parts == part - 1)
             && progress::find_stall(state, self.ailments).is_some()
     }
 

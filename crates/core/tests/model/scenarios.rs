@@ -158,7 +158,7 @@ mod safety_on_three {
 mod progress_on_three {
     use super::*;
 
-    #[test_matrix(0..2, 2)]
+    #[test_matrix(1..=2, 2)]
     fn after_a_crash(part: u64, parts: u64) {
         let bounds = Bounds { crashes: 1, ..THREE };
         holds(Scenario::new(bounds).despite(Ailment::ALL).in_part(part, parts));
@@ -170,7 +170,7 @@ mod progress_on_three {
     }
 
     /// Limiting the search to term 1 rules out an inquiry before the timed runs begin.
-    #[test_matrix(0..2, 2)]
+    #[test_matrix(1..=2, 2)]
     fn after_a_restart_of_all(part: u64, parts: u64) {
         let scenario =
             Scenario::new(Bounds { term: 1, writes: 2, crashes: 3, spreads_logs: true, ..THREE });
@@ -188,7 +188,7 @@ mod progress_on_three {
     }
 
     /// With no old disk, deadlines pass too soon here as well.
-    #[test_matrix(0..4, 4)]
+    #[test_matrix(1..=4, 4)]
     fn with_logs_that_differ(part: u64, parts: u64) {
         let bounds = Bounds { writes: 1, crashes: 1, spreads_logs: true, ..THREE };
         holds(Scenario::new(bounds).despite(&[Ailment::Down]).in_part(part, parts));
@@ -253,7 +253,7 @@ mod medium {
         holds(Scenario::new(Bounds { candidates: &[2], ..bounds }));
     }
 
-    #[test_matrix(0..4, 4)]
+    #[test_matrix(1..=4, 4)]
     fn progress_with_two_hidden_directories(part: u64, parts: u64) {
         let bounds = Bounds { hidings: 2, victims: &[1, 2], ..hidden_directory().bounds };
         holds(Scenario::new(bounds).despite(&[Ailment::Down]).in_part(part, parts));

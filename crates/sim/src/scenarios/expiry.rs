@@ -69,7 +69,7 @@ fn put(cluster: &Cluster, name: &str) -> Request {
 }
 
 /// Among the faults are clocks that are set to anything at all.
-#[test_matrix(0..2, 2)]
+#[test_matrix(1..=2, 2)]
 fn ordinary_runs_keep_every_promise_while_objects_expire(part: usize, parts: usize) {
     only_part(part, parts);
     let mut expiries = 0;

@@ -153,7 +153,7 @@ fn wipe(cluster: &Arc<Cluster>, id: usize) {
     cluster.start(id);
 }
 
-#[test_matrix(0..4, 4)]
+#[test_matrix(1..=4, 4)]
 fn voters_that_fill_serve_reads_and_deletes_and_recover(part: usize, parts: usize) {
     only_part(part, parts);
     run(async |cluster| {

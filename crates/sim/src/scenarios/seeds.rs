@@ -15,7 +15,7 @@ use crate::{Counts, Options, simulate, trace};
 
 thread_local! {
     static EXTRA: Cell<&'static [u64]> = const { Cell::new(&[]) };
-    static PART: Cell<(usize, usize)> = const { Cell::new((0, 1)) };
+    static PART: Cell<(usize, usize)> = const { Cell::new((1, 1)) };
 }
 
 /// Adds seeds, on which it once failed, to the usual ones of the calling test.
@@ -62,7 +62,7 @@ pub(super) fn failures(prefix: &str, usual: u64, mut play: impl FnMut(u64)) -> V
         outcome.is_err().then_some(line)
     };
     let (part, parts) = PART.get();
-    seeds(prefix, usual).into_iter().skip(part).step_by(parts).filter_map(failure).collect()
+    seeds(prefix, usual).into_iter().skip(part - 1).step_by(parts).filter_map(failure).collect()
 }
 
 pub(super) fn assert_none(failures: &[String]) {

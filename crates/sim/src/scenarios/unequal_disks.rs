@@ -93,7 +93,7 @@ fn a_set_with_unequal_disks_takes_about_as_much_again_as_is_deleted() {
 }
 
 /// Gateways then move from one set to the other, and the second set's servers ping less often.
-#[test_matrix(0..3, 3)]
+#[test_matrix(1..=3, 3)]
 fn so_do_two_such_sets(part: usize, parts: usize) {
     only_part(part, parts);
     run_on_sets(2, 5, settings(), refill);

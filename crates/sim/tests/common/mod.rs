@@ -9,7 +9,7 @@ use std::{env, fs};
 
 use shardwright_sim::{Counts, Options, run_seeds};
 
-/// Which of how many parts of a long test this is. The parts run side by side, each in its own process.
+/// Which of how many parts of a long test this is, from 1. The parts run side by side, each in its own process.
 #[derive(Clone, Copy)]
 pub struct Part(pub u64, pub u64);
 
@@ -17,7 +17,7 @@ impl Part {
     /// Its share of the first `seeds`.
     pub fn of(self, seeds: u64) -> Range<u64> {
         let Part(part, parts) = self;
-        seeds * part / parts..seeds * (part + 1) / parts
+        seeds * (part - 1) / parts..seeds * part / parts
     }
 
     /// Leaves what this part has reached in a file. The last part to end gets what all have reached.
@@ -32,8 +32,8 @@ impl Part {
         fs::write(&draft, String::from_iter(reached.keys().map(|it| format!("{it}\n")))).unwrap();
         fs::rename(draft, file(self.0)).unwrap();
         let read = |part| fs::read_to_string(file(part)).ok();
-        let all: String = (0..self.1).map(read).collect::<Option<_>>()?;
-        (0..self.1).for_each(|part| _ = fs::remove_file(file(part)));
+        let all: String = (1..=self.1).map(read).collect::<Option<_>>()?;
+        (1..=self.1).for_each(|part| _ = fs::remove_file(file(part)));
         Some(all.lines().map(String::from).collect())
     }
 }
