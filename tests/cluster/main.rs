@@ -55,6 +55,7 @@ mod operations;
 mod order;
 mod origin;
 mod outages;
+mod outdated_disks;
 #[cfg(target_os = "linux")]
 mod overload;
 mod recovery;

@@ -17,8 +17,9 @@ fn mark(cluster: &Cluster, id: usize) -> Option<PathBuf> {
     paths.find(|path| path.extension() == Some("history".as_ref()))
 }
 
-/// Exchanges all of a dead server's directory with its backup, except for `shares/`.
+/// Exchanges all of a dead server's directory with its backup, except for `shares/`, unnoticed.
 fn swap_with_backup(cluster: &Cluster, id: usize) {
+    cluster.site.remove_bookmark(id);
     let swap = |one: &Path, other: &Path| {
         let away = cluster.site.path("away");
         for (from, to) in [(one, &*away), (other, one), (&away, other)] {
@@ -194,11 +195,15 @@ async fn servers_with_newer_shares_serve_an_old_history_only_at_an_operators_wor
 }
 
 #[tokio::test]
-async fn voters_that_are_all_on_old_directories_deny_no_newer_key() {
+async fn voters_that_all_boot_on_old_directories_deny_no_newer_key() {
     let mut cluster = Cluster::new(3).await;
     restart(&mut cluster, Cluster::back_up).await;
     cluster.client().put(BUCKET, "key", "value").await.unwrap();
-    restart(&mut cluster, Cluster::restore).await;
+    restart(&mut cluster, |cluster, id| {
+        cluster.site.clear_bookmarks();
+        cluster.restore(id);
+    })
+    .await;
     let verdict = match cluster.client().get(BUCKET, "key").await {
         Ok(None) => Err(anyhow::anyhow!("the key is denied")),
         _ => Ok(()),

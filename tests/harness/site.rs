@@ -67,6 +67,11 @@ impl Site {
         }
     }
 
+    /// Removes the one thing by which a voter would know that its disk has gone back.
+    pub fn remove_bookmark(&self, id: usize) {
+        _ = fs::remove_file(self.bookmark(id).unwrap());
+    }
+
     pub fn bookmark(&self, id: usize) -> Option<String> {
         let config = fs::read_to_string(self.path(&format!("node-{id}.toml"))).ok()?;
         let config: toml::Table = config.parse().ok()?;

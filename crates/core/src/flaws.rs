@@ -131,6 +131,8 @@ pub enum Flaw {
     KeepCommitsQuiet,
     /// A voter whose log is a copy gives up on silent voters, like any other.
     TrustCopiedLog,
+    /// A log that is behind its bookmark is taken for one whose machine has merely booted.
+    TrustOutdatedLog,
     /// Batches of shares do not say in which history they were written.
     LeaveSharesUnstamped,
     /// Holders free the shares of the batches that only an overruled voter's log may have.
@@ -240,7 +242,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 79] = [
+    pub const ALL: [Flaw; 80] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -298,6 +300,7 @@ impl Flaw {
         Flaw::ReadWithWrites,
         Flaw::KeepCommitsQuiet,
         Flaw::TrustCopiedLog,
+        Flaw::TrustOutdatedLog,
         Flaw::LeaveSharesUnstamped,
         Flaw::ForgetOverruled,
         Flaw::TruncateUnsaved,

@@ -178,6 +178,7 @@ async fn a_cluster_that_starts_on_old_data_directories_frees_nothing_on_its_driv
     still.cluster.kill(&[0]);
     files::remove(real.clone());
     fs::rename(away, real).unwrap();
+    still.cluster.site.remove_bookmark(0);
     still.cluster.start(&[0]);
     still.check_after_restart().await;
     assert!(problem.is_some_and(|it| it.contains("data directories are probably old")));
@@ -206,6 +207,7 @@ async fn a_drive_knows_an_old_data_directory_although_it_has_taken_no_share_sinc
     eventually("the drive to note a later write", async || has_left(&started).await).await;
 
     cluster.kill(&[0]);
+    cluster.site.remove_bookmark(0);
     files::remove(cluster.data_dir(0).to_owned());
     fs::rename(cluster.backup_dir(0), cluster.data_dir(0)).unwrap();
     cluster.start(&[0]);
@@ -238,6 +240,7 @@ async fn a_drive_of_another_history_keeps_the_shares_that_have_been_copied_off_i
     still.cluster.kill(&[0]);
     files::remove(real.clone());
     fs::rename(away, real).unwrap();
+    still.cluster.site.remove_bookmark(0);
     still.cluster.start(&[0]);
     still.check_after_restart().await;
 }

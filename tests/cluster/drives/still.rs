@@ -69,6 +69,7 @@ impl Still {
         self.cluster.recovered().await;
         self.fill().await;
         self.cluster.kill(&[0]);
+        self.cluster.site.remove_bookmark(0);
         fs::rename(&real, &away).unwrap();
         fs::rename(self.cluster.backup_dir(0), &real).unwrap();
         (real, away)

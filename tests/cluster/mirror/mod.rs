@@ -73,9 +73,10 @@ pub async fn keep_disk(cluster: &mut Cluster) {
     restart(cluster).await;
 }
 
-/// Takes it back to that copy.
+/// Takes it back to that copy, unnoticed.
 pub async fn go_back(cluster: &mut Cluster) {
     cluster.kill(&cluster.running());
+    cluster.site.remove_bookmark(0);
     cluster.restore(0);
     restart(cluster).await;
 }

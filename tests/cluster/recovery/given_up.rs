@@ -34,6 +34,7 @@ async fn halted_voters() -> (Cluster, Values) {
 
     cluster.kill(&voters);
     voters.iter().for_each(|&id| cluster.restore(id));
+    voters.iter().for_each(|&id| cluster.site.remove_bookmark(id));
     cluster.start(&voters);
     for &id in &voters {
         cluster.until(id, "the fork to be reported", has_diverged).await;

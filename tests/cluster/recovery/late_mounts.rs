@@ -230,6 +230,7 @@ async fn voters_on_the_originals_of_their_data_directories_lose_no_values_while_
 
     cluster.kill(&[0, 1]);
     disks.iter().for_each(Unmounted::toggle);
+    [1, 2].into_iter().for_each(|id| cluster.site.remove_bookmark(id));
     cluster.start(&cluster.all());
     // A value may be taken before the last server is there, if the sound one gets all of it.
     let (client, has_closed) = (cluster.at(0), Cell::new(false));

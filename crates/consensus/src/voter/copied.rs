@@ -58,6 +58,11 @@ pub(super) fn explain_origin(origin: Origin) -> Option<String> {
              absent voters. If the cluster has run, put its disks back, or use `shardwright cluster \
              recover --from ID`. If it has never run"
         }
+        Origin::Outdated => {
+            "this server's data directory is older than the one that it last ran on, so it needs a \
+             leader: start the absent voters, or stop it and mount the right disk. If most voters are \
+             meant to go back, and lose all that was written since"
+        }
         Origin::Resigned => {
             "this server's disk is from before the voters moved to another set: switch it off, or \
              start those voters. If the whole cluster is meant to go back, and lose all that was \

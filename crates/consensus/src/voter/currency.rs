@@ -4,8 +4,11 @@
 //! memory too, and a later run that finds the two alike knows that the disk has not gone back. Any other
 //! run [needs a spare answer](shardwright_core::recovery::restart) until it has caught up.
 //!
-//! **Invariant: the bookmark is only ever that of a current log, and is set before the voter tells
-//! anybody of the commit that it counts.**
+//! A run that finds the log behind the bookmark knows that the disk *has* gone back. It keeps that proof
+//! for later runs, as a [warning](WARNING) which stays ahead of the log until that has caught up.
+//!
+//! **Invariant: a bookmark that is no warning is only ever that of a current log, and is set before the
+//! voter tells anybody of the commit that it counts.**
 
 use std::sync::Arc;
 
@@ -16,46 +19,77 @@ use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::{Bookmark, LogMark};
 use shardwright_store::RaftLog;
 
+/// Added to a bookmark's progress, so that it vouches for no log. A log with less progress is outdated.
+const WARNING: u64 = 1 << 63;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Standing {
+    Current,
+    Unknown,
+    /// The log must stay behind this progress.
+    Outdated(u64),
+}
+
 pub(super) struct Currency {
     bookmark: Arc<dyn Bookmark>,
-    /// How far the log has got, and whether it is known to be current.
-    state: Mutex<(LogMark, bool)>,
+    /// How far the log has got, and what is known of it.
+    state: Mutex<(LogMark, Standing)>,
 }
 
 impl Currency {
     /// Compares a log that is about to be used with the bookmark.
     pub(super) fn new(bookmark: Arc<dyn Bookmark>, log: &RaftLog) -> Currency {
-        let found = mark_of(log);
-        // The last run may have ended between a commit and its mark. A log that is further ahead than
-        // that is another copy of the disk, which counts its own commits.
-        let is_current = bookmark.get().is_some_and(|mark| {
-            mark.incarnation == found.incarnation
-                && matches!(found.progress.checked_sub(mark.progress), Some(0 | 1))
-        });
-        // An old log would otherwise grow to fit the mark, unless that is a later incarnation's.
-        if bookmark.get().is_none_or(|mark| mark.incarnation <= found.incarnation) {
-            bookmark.set(is_current.then_some(found));
+        let (found, mark) = (mark_of(log), bookmark.get());
+        let own = mark.filter(|mark| mark.incarnation == found.incarnation);
+        let standing = match own.map(|mark| mark.progress) {
+            Some(marked) if found.progress < marked & !WARNING => {
+                Standing::Outdated(marked & !WARNING)
+            }
+            // The last run may have ended between a commit and its mark. A log that is further ahead
+            // than that is another copy of the disk, which counts its own commits.
+            Some(marked) if matches!(found.progress.checked_sub(marked), Some(0 | 1)) => {
+                Standing::Current
+            }
+            _ => Standing::Unknown,
+        };
+        // A later incarnation's mark fits no state of this log, and is needed if its own disk returns.
+        if standing == Standing::Unknown
+            && mark.is_none_or(|it| it.incarnation <= found.incarnation)
+        {
+            bookmark.set(None);
         }
-        Currency { bookmark, state: Mutex::new((found, is_current)) }
+        let currency = Currency { bookmark, state: Mutex::new((found, standing)) };
+        currency.advance(log);
+        currency
     }
 
     pub(super) fn is_known(&self) -> bool {
-        self.state.lock().1
+        self.state.lock().1 == Standing::Current
+    }
+
+    pub(super) fn is_outdated(&self) -> bool {
+        matches!(self.state.lock().1, Standing::Outdated(_))
     }
 
     /// Notes a commit of the log.
     pub(super) fn advance(&self, log: &RaftLog) {
-        let (mark, is_current) = &mut *self.state.lock();
+        let (mark, standing) = &mut *self.state.lock();
         *mark = mark_of(log);
-        if *is_current {
-            self.bookmark.set(Some(*mark));
+        match *standing {
+            Standing::Current => self.bookmark.set(Some(*mark)),
+            Standing::Unknown => {}
+            // An outdated log grows too, by entering terms, and may do so once more before its next mark.
+            Standing::Outdated(marked) => {
+                let progress = marked.max(mark.progress + 2) | WARNING;
+                self.bookmark.set(Some(LogMark { progress, ..*mark }));
+            }
         }
     }
 
     /// Notes that the log has caught up, or that an operator takes it as it is.
     pub(super) fn vouch(&self) {
-        let (mark, is_current) = &mut *self.state.lock();
-        if !std::mem::replace(is_current, true) {
+        let (mark, standing) = &mut *self.state.lock();
+        if std::mem::replace(standing, Standing::Current) != Standing::Current {
             self.bookmark.set(Some(*mark));
         }
     }

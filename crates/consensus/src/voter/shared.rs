@@ -115,10 +115,14 @@ impl Shared {
         let disk_budget = DiskBudget::new(context.clone(), index.clone(), state.clone(), *limits);
         disk_budget.set_archive_bytes(archived.iter().map(|file| file.bytes).sum());
         let currency = Currency::new(context.bookmark.clone(), log);
+        let origin = match storage.origin {
+            Origin::Plain if currency.is_outdated() => Origin::Outdated,
+            origin => origin,
+        };
         let shared = Shared {
             is_novice: AtomicBool::new(storage.is_unused && currency.is_known()),
             currency,
-            origin: Mutex::new(storage.origin),
+            origin: Mutex::new(origin),
             context: context.clone(),
             crew: Crew::new(context),
             estate,
@@ -183,7 +187,7 @@ impl Shared {
         // A log that an operator has emptied after a fork is there to vote.
         let is_meant = self.has_pending_choice.load(Ordering::Relaxed) || self.is_vouched_for();
         match *self.origin.lock() {
-            Origin::Formatted if is_meant => Origin::Plain,
+            Origin::Formatted | Origin::Outdated if is_meant => Origin::Plain,
             origin => origin,
         }
     }

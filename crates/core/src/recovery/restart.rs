@@ -125,6 +125,9 @@ pub enum Origin {
     Formatted,
     /// From before its set handed the role to another. It recovers only through a leader.
     Resigned,
+    /// From before a commit that its machine's memory knows of. It recovers only through a leader, so
+    /// no number of such disks helps to elect one.
+    Outdated,
 }
 
 /// What a restarted voter must catch up to: a term, and the end of the most complete log that the
@@ -318,6 +321,7 @@ impl Recovery {
                 raft.end.index == 0 && self.tail(raft).is_some_and(|it| it.committed.index > 0)
             }
             Origin::Resigned => true,
+            Origin::Outdated => !Flaw::TrustOutdatedLog.is_planted(),
         }
     }
 

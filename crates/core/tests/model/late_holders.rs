@@ -162,7 +162,7 @@ fn a_majority_that_is_formatted_again_begins_no_history_and_continues_none() {
 
 #[test]
 fn one_voter_of_any_origin_recovers_through_the_leader_that_the_others_elect() {
-    for origin in [Origin::Formatted, Origin::Resigned] {
+    for origin in [Origin::Formatted, Origin::Resigned, Origin::Outdated] {
         let mut run = with_an_old_disk();
         format(&mut run, OLD, origin);
         assert!(!serves(&mut run, Holder::Silent));
@@ -178,6 +178,19 @@ fn a_majority_that_has_resigned_elects_nobody() {
         run.world.machine_mut(server).server.recovery.set_origin(Origin::Resigned);
     }
     assert!(!serves(&mut run, Holder::Heard));
+}
+
+#[test]
+fn two_disks_that_are_known_to_be_old_elect_nobody_whoever_answers() {
+    for origin in [Origin::Plain, Origin::Outdated] {
+        let mut run = with_an_old_disk();
+        for server in [OLD, 2] {
+            run.world.machine_mut(server).server.recovery.set_origin(origin);
+        }
+        let has_served = serves(&mut run, Holder::Silent) || run.world.violation.is_some();
+        assert_eq!(has_served, origin == Origin::Plain);
+        assert!(has_served || !serves(&mut run, Holder::Heard));
+    }
 }
 
 fn format(run: &mut TimedRun, server: usize, origin: Origin) {

@@ -16,7 +16,7 @@ use crate::cluster::{Cluster, End};
 const SIZES: [(usize, u64); 3] = [(3, 8), (5, 4), (7, 2)];
 
 /// Returns the leader, F other servers, and the remaining F.
-async fn begin(cluster: &Arc<Cluster>) -> (usize, Vec<usize>, Vec<usize>) {
+pub(super) async fn begin(cluster: &Arc<Cluster>) -> (usize, Vec<usize>, Vec<usize>) {
     *cluster.has_operator.lock() = false;
     cluster.ids().for_each(|id| cluster.stop(id, End::PowerCut));
     cluster.ids().for_each(|id| cluster.start(id));
@@ -28,13 +28,13 @@ async fn begin(cluster: &Arc<Cluster>) -> (usize, Vec<usize>, Vec<usize>) {
     (leader, some, rest)
 }
 
-async fn serves_in_time(cluster: &Arc<Cluster>, id: usize) {
+pub(super) async fn serves_in_time(cluster: &Arc<Cluster>, id: usize) {
     let began = cluster.world.now();
     write(cluster, id, "afterwards").await;
     assert!(cluster.world.now() - began < PROMISE, "no progress: the restart took too long");
 }
 
-async fn stays_without_leader(cluster: &Cluster) {
+pub(super) async fn stays_without_leader(cluster: &Cluster) {
     for _ in 0..60 {
         cluster.sleep(Duration::from_secs(1)).await;
         assert_eq!(cluster.leader(), None, "a bare majority has gone on");

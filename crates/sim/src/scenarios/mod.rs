@@ -37,6 +37,7 @@ mod memory;
 mod miscoded;
 mod old_directories;
 mod old_disks;
+mod outdated_logs;
 mod overload;
 mod overruled;
 mod quick_failovers;
