@@ -5,6 +5,13 @@ use std::process::ExitCode;
 
 use shardwright_sys::Allocator;
 
+// Cargo unifies features across one command. So building the server together with the simulator's
+// `flaws` feature would put the planted bugs into the server.
+const _: () = assert!(
+    !shardwright_cli::HAS_FLAWS,
+    "the server must not be built with the simulator's flaws: build the simulator by itself"
+);
+
 #[global_allocator]
 static ALLOCATOR: Allocator = Allocator;
 

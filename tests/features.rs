@@ -1,6 +1,6 @@
 //! No ordinary build gives the server the simulator's flaws.
 //!
-//! If one did, `crates/cli/src/lib.rs` would not compile. This test finds the cause in the manifests, also
+//! If one did, `src/main.rs` would not compile. This test finds the cause in the manifests, also
 //! when only the root package is being tested.
 
 use std::process::Command;

@@ -1,7 +1,7 @@
 """Runs the checks that a change must pass. CONTRIBUTING.md describes them.
 
 scripts/test            all the steps
-scripts/test STEP...    only these: install, lint, blackbox, workspace, flaws, interop, promises
+scripts/test STEP...    only these: install, lint, blackbox, workspace, interop, promises
 scripts/test quick      the cheap tests, and the changed ones
 scripts/test stress     new or changed tests with real servers, many times, on a starved machine
 """
@@ -43,7 +43,7 @@ def run_steps(arguments: list[str]) -> bool:
             parser.error(f"there is no step '{step}'; the steps are {', '.join(STEPS)}")
     plan = Plan(steps)
     passed = carry_out(plan, plan.jobs())
-    if {"workspace", "flaws", "interop"} <= set(steps):
+    if {"workspace", "interop"} <= set(steps):
         weights.write_costs(OUT / weights.COSTS.name, {it.test: it.cost for it in plan.results})
     return passed
 
@@ -57,7 +57,7 @@ def parser_of_changes(command: str, base: str) -> argparse.ArgumentParser:
 
 def run_quick(arguments: list[str]) -> bool:
     base = parser_of_changes("quick", "HEAD").parse_args(arguments).base
-    plan = Plan([], is_quick=True)
+    plan = Plan([])
     return carry_out(plan, plan.quick_jobs(base))
 
 

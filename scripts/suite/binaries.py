@@ -19,6 +19,8 @@ QUICK_EXCEPTIONS: dict[str, dict[str, int]] = {
     "shardwright-cli": {"incremental": False},
     "shardwright-erasure": {"opt-level": 3},
 }
+# The whole suite's servers are the release's, so it builds these only for their own unit tests.
+SUITE_OPT_LEVELS = {"backup": 0, "bench": 1, "cli": 0, "front": 1, "mirror": 0, "s3": 1}
 
 
 @dataclass(frozen=True)
@@ -63,6 +65,19 @@ def hurrying(packages: Iterable[str]) -> list[str]:
         f"--config=profile.test.package.{package}.{key}={json.dumps(value)}"
         for package in packages
         for key, value in (QUICK_PROFILE | QUICK_EXCEPTIONS.get(package, {})).items()
+    ]
+
+
+def without_server() -> list[str]:
+    """Cargo's options for building all tests once: with the planted flaws, and so with no server."""
+    return [
+        "--no-default-features",
+        "--features=shardwright-sim/flaws",
+        "--config=profile.test.debug=0",
+        *(
+            f"--config=profile.test.package.shardwright-{name}.opt-level={level}"
+            for name, level in SUITE_OPT_LEVELS.items()
+        ),
     ]
 
 

@@ -5,7 +5,6 @@ from __future__ import annotations
 import contextlib
 import os
 import shlex
-import shutil
 import subprocess
 import threading
 import time
@@ -17,9 +16,10 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 TARGET = (ROOT / os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 OUT = TARGET / "suite"
-CORES = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
+ALL_CORES = sorted(os.sched_getaffinity(0))
+CORES = len(ALL_CORES)
 # A server that wakes up takes the core from such a program at once.
-WHEN_IDLE = ["chrt", "--idle", "0"] if shutil.which("chrt") else ["nice", "-n", "19"]
+WHEN_IDLE = ["chrt", "--idle", "0"]
 PROGRESS_S = 60
 BEGAN = time.monotonic()
 
@@ -46,9 +46,11 @@ class Job:
         needs: Sequence[Job] = (),
         when_idle: bool = False,
         after: Sequence[Job] = (),
+        cores: Sequence[int] = ALL_CORES,
     ) -> None:
         """It also waits for the jobs of `after`, but runs even if they fail."""
         self.name, self.needs, self.when_idle, self.after = name, needs, when_idle, after
+        self.cores = cores
         self.log = OUT / f"{name}.log"
         self.outcome = "waiting"
         self.began_s = self.ended_s = self.cpu_s = 0.0
@@ -66,8 +68,9 @@ class Job:
         with contextlib.ExitStack() as files:
             log = files.enter_context(self.log.open("a"))
             print("$", shlex.join(map(str, command)), file=log, flush=True)
+            confined = ["taskset", "--cpu-list", ",".join(map(str, self.cores))]
             child = self._child = subprocess.Popen(
-                [*WHEN_IDLE, *command] if self.when_idle else command,
+                [*confined, *(WHEN_IDLE if self.when_idle else []), *command],
                 env={**os.environ, **env},
                 stdin=subprocess.DEVNULL,
                 stdout=files.enter_context(stdout.open("w")) if stdout else log,

@@ -4,11 +4,12 @@ import functools
 import json
 import re
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from xml.etree import ElementTree
 
+import lanes
 import weights
 from binaries import Test, names_in
 from jobs import HERE, OUT, TARGET, Failed, Job
@@ -18,6 +19,7 @@ HOME = TARGET / f"nextest-{VERSION}"
 PROGRAM = HOME / "bin/cargo-nextest"
 RUN_ONE = HERE / "run-one"
 WORKSPACE = OUT / "workspace.json"
+FILTER_GROUP = 50
 
 
 @dataclass(frozen=True)
@@ -72,11 +74,18 @@ def list_tests(binaries: Path) -> set[Test]:
 
 
 def run(
-    job: Job, binaries: Path, which: str, servers: Mapping[Test, int], results: list[Result]
+    job: Job,
+    binaries: Path,
+    tests: Collection[Test],
+    servers: Mapping[Test, int],
+    results: list[Result],
+    env: Mapping[str, str] = {},
 ) -> None:
-    """Runs the tests that the filter `which` selects, and adds to `results`."""
+    """Runs `tests` on the job's cores, and adds to `results`. `servers` gives their sizes."""
+    if not tests:
+        return
     config, report = job.log.with_suffix(".toml"), job.log.with_suffix(".xml")
-    config.write_text(profile(report, which, servers))
+    config.write_text(profile(report, tests, servers, len(job.cores)))
     report.unlink(missing_ok=True)
     options = [
         f"--binaries-metadata={binaries}",
@@ -85,35 +94,43 @@ def run(
         "--profile=weighed",
         "--retries=0",
     ]
-    status = job.status(PROGRAM, "nextest", "run", *options, env=test_environment())
-    if report.exists():
-        cases = ElementTree.parse(report).iter("testcase")
-        results.extend([result_of(case, job.when_idle) for case in cases])
+    status = job.status(PROGRAM, "nextest", "run", *options, env={**test_environment(), **env})
+    cases = ElementTree.parse(report).iter("testcase") if report.exists() else []
+    ran = [result_of(case, job.when_idle) for case in cases]
+    results.extend(ran)
     if status:
         raise Failed(f"nextest ended with status {status}")
+    if missing := set(tests) - {result.test for result in ran}:
+        raise Failed(f"these did not run: {', '.join(sorted(map(str, missing)))}")
 
 
-def profile(report: Path, which: str, servers: Mapping[Test, int]) -> str:
+def selecting(tests: Collection[Test]) -> str:
+    """A filter. It is nested in groups, since nextest descends once for each operator in a row."""
+    terms = sorted(test.filter() for test in tests)
+    groups = (terms[at : at + FILTER_GROUP] for at in range(0, len(terms), FILTER_GROUP))
+    return " | ".join(f"({' | '.join(group)})" for group in groups)
+
+
+def profile(report: Path, tests: Collection[Test], servers: Mapping[Test, int], cores: int) -> str:
     lines = [
         "[profile.weighed]",
-        f"default-filter = {json.dumps(which)}",
-        f"test-threads = {weights.SLOTS}",
+        f"default-filter = {json.dumps(selecting(tests))}",
+        f"test-threads = {weights.SLOTS_PER_CORE * cores}",
+        # A test without the harness is given a core.
         f"threads-required = {weights.SLOTS_PER_CORE}",
         f"junit = {{ path = {json.dumps(str(report))}, store-success-output = true }}",
     ]
     costs = weights.read_costs()
-    for test in {**servers, **costs}:
-        # A test without the harness is given a core.
+    for test in (test for test in tests if test in servers or test in costs):
         known = servers.get(test, weights.SLOTS_PER_CORE), costs.get(test)
-        slots = weights.slots(*known) if test in servers else weights.SLOTS_PER_CORE
-        if test.name.startswith(weights.ALONE):
-            slots = weights.SLOTS
+        slots = weights.slots(*known, cores) if test in servers else weights.SLOTS_PER_CORE
+        if test in servers and lanes.lane_of(test) in lanes.ONE_AT_A_TIME:
+            slots = weights.SLOTS_PER_CORE * cores
         lines += [
             "[[profile.weighed.overrides]]",
-            # Without the binary, since nextest refuses the name of one that no longer exists.
-            f'filter = "test(={test.name})"',
+            f"filter = {json.dumps(test.filter())}",
             f"threads-required = {slots}",
-            f"priority = {weights.priority(test, *known)}",
+            f"priority = {weights.priority(*known)}",
         ]
     return "\n".join(lines)
 

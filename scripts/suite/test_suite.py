@@ -10,9 +10,11 @@ from xml.etree import ElementTree
 
 import changes
 import jobs
+import lanes
 import nextest
 import report
 import weights
+from binaries import Test
 
 SOURCE = """const SIZE: usize = 1;
 
@@ -54,12 +56,30 @@ class Changes(unittest.TestCase):
 
 class Weights(unittest.TestCase):
     def test_the_larger_of_servers_and_measured_load_counts(self) -> None:
-        with mock.patch.object(weights, "SLOTS", 100):
-            self.assertEqual(weights.slots(25, None), 25)
-            self.assertEqual(weights.slots(25, weights.Cost(wall_s=100, cpu_s=1)), 25)
-            two_cores = weights.Cost(wall_s=10, cpu_s=20)
-            self.assertEqual(weights.slots(3, two_cores), 4 * weights.SLOTS_PER_CORE)
-            self.assertEqual(weights.slots(101, None), 100)
+        self.assertEqual(weights.slots(25, None, cores=10), 25)
+        self.assertEqual(weights.slots(25, weights.Cost(wall_s=100, cpu_s=1), cores=10), 25)
+        two_cores = weights.Cost(wall_s=10, cpu_s=20)
+        self.assertEqual(weights.slots(3, two_cores, cores=10), 4 * weights.SLOTS_PER_CORE)
+        self.assertEqual(weights.slots(101, None, cores=10), 100)
+
+
+class Lanes(unittest.TestCase):
+    def test_a_large_machine_keeps_the_quiet_lane_off_the_queues_cores(self) -> None:
+        self.assertEqual(lanes.divide(list(range(32))), (list(range(24)), list(range(24, 32))))
+
+    def test_a_small_machine_gives_each_lane_all_of_its_cores(self) -> None:
+        self.assertEqual(lanes.divide([2, 3, 4, 5]), ([2, 3, 4, 5], [2, 3, 4, 5]))
+
+    def test_each_test_has_one_lane(self) -> None:
+        expected = {
+            "faults::failover::tail": lanes.Lane.LAST,
+            "overload::crowd": lanes.Lane.IN_TURN,
+            "examples::browser": lanes.Lane.PROMPT,
+            "operations::last_release_rolling::upgrade": lanes.Lane.PREVIOUS,
+            "objects::put": lanes.Lane.QUEUE,
+        }
+        for name, lane in expected.items():
+            self.assertEqual(lanes.lane_of(Test("shardwright::cluster", name)), lane)
 
 
 class Failures(unittest.TestCase):
@@ -75,6 +95,16 @@ class Failures(unittest.TestCase):
             sound = jobs.Job("sound", lambda job: job.run("true"), when_idle=True)
             outcomes = [job.outcome for job in jobs.perform([needy, missing, sound])]
         self.assertEqual(outcomes, ["FAILED", "not run", "FAILED", "passed"])
+
+    def test_a_job_runs_on_its_own_cores(self) -> None:
+        with (
+            tempfile.TemporaryDirectory() as out,
+            mock.patch.object(jobs, "OUT", Path(out)),
+            contextlib.redirect_stdout(io.StringIO()),
+        ):
+            job = jobs.Job("confined", lambda job: job.run("nproc"), cores=jobs.ALL_CORES[:1])
+            jobs.perform([job])
+            self.assertEqual(job.output(), "$ nproc\n1\n")
 
     def test_a_summary_has_the_seed_and_the_panic_but_not_the_logs(self) -> None:
         case = ElementTree.fromstring(

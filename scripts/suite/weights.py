@@ -22,20 +22,6 @@ USUAL_SERVERS = 25
 HIGHEST_PRIORITY = 100
 # Load comes in bursts, so a test is given this many times its average.
 HEADROOM = 2
-# These judge how soon the servers answer. They go last, when the busy tests have ended.
-PROMPT = (
-    "examples::",
-    "exhaustion::fairness::on_a_real_disk_",
-    "faults::failover::",
-    "overload::",
-    "recovery::faulty_minorities::",
-    "recovery::stuck_leaders::",
-    "slow_clients::stalled_",
-)
-# No election can end while these stall a majority's disks, so no server may be starved into starting one.
-# The tests of overload measure a core first, so no other may take it from them afterwards.
-# One attack is made with real syncs, which other tests would hold up.
-ALONE = ("exhaustion::fairness::on_a_real_disk_", "faults::failover::", "overload::")
 # A test that takes less time than this, and less processor time, is not recorded.
 COSTLY_S = 5
 
@@ -46,15 +32,13 @@ class Cost:
     cpu_s: float
 
 
-def slots(servers: int, cost: Cost | None) -> int:
+def slots(servers: int, cost: Cost | None, cores: int = CORES) -> int:
     busy = math.ceil(HEADROOM * SLOTS_PER_CORE * cost.cpu_s / cost.wall_s) if cost else 0
-    return min(max(LEAST_SLOTS, servers, busy), SLOTS)
+    return min(max(LEAST_SLOTS, servers, busy), SLOTS_PER_CORE * cores)
 
 
-def priority(test: Test, servers: int, cost: Cost | None) -> int:
+def priority(servers: int, cost: Cost | None) -> int:
     """Long tests go first. So do the widest, for which the queue would otherwise have to drain."""
-    if test.name.startswith(PROMPT):
-        return -1
     if servers > USUAL_SERVERS:
         return HIGHEST_PRIORITY
     return min(round((cost.wall_s if cost else COSTLY_S + servers) / 2), HIGHEST_PRIORITY)

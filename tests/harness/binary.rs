@@ -8,7 +8,8 @@ use std::path::PathBuf;
 /// names the result of `cargo build --release` instead, which is what ships.
 pub fn binary() -> PathBuf {
     let named = std::env::var_os("SHARDWRIGHT_BINARY");
-    let path = named.unwrap_or(env!("CARGO_BIN_EXE_shardwright").into());
+    let built = option_env!("CARGO_BIN_EXE_shardwright").map(Into::into);
+    let path = named.or(built).expect("without the feature `server`, set SHARDWRIGHT_BINARY");
     // Some tests run it from another directory.
     std::path::absolute(path).unwrap()
 }

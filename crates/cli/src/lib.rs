@@ -19,12 +19,8 @@ use std::process::ExitCode;
 use anyhow::Context;
 use clap::{CommandFactory, Parser, Subcommand};
 
-// Cargo unifies features across one command. So building the server together with the simulator's
-// `flaws` feature would put the planted bugs into the server.
-const _: () = assert!(
-    !shardwright_core::flaws::ARE_BUILT_IN,
-    "the server must not be built with the simulator's flaws: build the simulator by itself"
-);
+/// Whether the simulator's planted bugs are built in, with which the program refuses to compile.
+pub const HAS_FLAWS: bool = shardwright_core::flaws::ARE_BUILT_IN;
 
 /// A replicated log and S3 store that keeps erasure-coded fragments instead of copies.
 #[derive(Parser)]
