@@ -43,7 +43,7 @@ mod succession;
 mod telemetry;
 mod write;
 
-pub use shardwright_consensus::voter::{GO_ON, vouch_for_log};
+pub use shardwright_consensus::voter::{GO_ON, GoOnAnswer, vouch_for_log};
 pub use shardwright_runtime::divergence::vet_kept_history;
 pub use shardwright_runtime::identity::Identity;
 pub use shardwright_runtime::settings::Settings;

@@ -204,6 +204,30 @@ async fn after_a_power_cut_a_bare_majority_says_whom_it_waits_for_and_goes_on_at
 }
 
 #[tokio::test]
+async fn the_command_to_go_on_reaches_voters_that_are_still_starting() {
+    let (mut cluster, values) = crashed().await;
+    cluster.cut_power();
+    let mut first = shardwright("cluster go-on --yes --dir");
+    first.arg(cluster.site.dir());
+    let start = async {
+        let is_given = async || Ok(fs::metadata(cluster.data_dir(HOLDER).join("go-on"))?);
+        eventually("the word", is_given).await;
+        cluster.start(&[OLD, HOLDER]);
+    };
+    let (said, ()) = tokio::join!(succeeds(&mut first), start);
+    for id in [OLD, HOLDER] {
+        assert!(said.contains(&format!("Server {id} goes on")), "{said}");
+    }
+    values.check(&cluster.client()).await;
+    assert!(said.contains(&format!("Server {AWAY} is not running")), "{said}");
+
+    let said = succeeds(&mut cluster.command("cluster go-on --yes", OLD)).await;
+    assert_eq!(said, format!("Server {OLD} does not doubt its disk.\n"));
+    let complaint = fails(&mut cluster.command("cluster go-on --yes", AWAY)).await;
+    assert!(complaint.contains("has not answered"), "{complaint}");
+}
+
+#[tokio::test]
 async fn voters_that_are_set_to_trust_their_disks_need_no_command_after_a_power_cut() {
     let (mut cluster, values) = crashed().await;
     cluster.cut_power();

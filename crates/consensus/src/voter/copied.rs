@@ -19,6 +19,7 @@ use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::stop::Stop;
 use shardwright_store::{StoreError, births};
 
+use super::go_on::{self, GoOnAnswer, Listener};
 use super::shared::Shared;
 
 /// How often the note is replaced while the log grows.
@@ -26,8 +27,6 @@ const INTERVAL: Duration = Duration::from_secs(2);
 /// How often a copy looks at its note and its peers.
 const POLL: Duration = Duration::from_millis(100);
 
-/// The file by which `cluster go-on` speaks to a running voter. The voter removes it if it was waiting.
-pub const GO_ON: &str = "go-on";
 const ADVICE: &str = "start the absent voters; or, to go on without them and lose any writes that only \
     they have, run `shardwright cluster go-on` on the host of each voter that waits";
 
@@ -81,11 +80,6 @@ pub(crate) fn explain_peers(context: &Context) -> Option<String> {
         .then(|| format!("{waiting} cannot yet rule out a newer history; if that lasts, {ADVICE}"))
 }
 
-/// Removes the operator's word, and returns whether there was one.
-async fn take_word(context: &Arc<Context>) -> bool {
-    on_disk(context, |it| it.disk.stamp(GO_ON).is_ok() && it.disk.remove(GO_ON).is_ok()).await
-}
-
 pub(super) async fn run(shared: Arc<Shared>) -> Result<(), Stop> {
     let context = &shared.context;
     let is_copy = shared.would_start_as_copy.load(Ordering::Relaxed);
@@ -93,8 +87,10 @@ pub(super) async fn run(shared: Arc<Shared>) -> Result<(), Stop> {
         tracing::warn!(event = "copied_log", "{}", explain());
     }
     let had_resigned = shared.origin() == Origin::Resigned;
+    let mut listener = Listener::default();
+    listener.clear(context).await;
     if is_copy || shared.doubts_disk() {
-        await_trust(&shared).await;
+        await_trust(&shared, &mut listener).await;
     }
     if had_resigned {
         on_disk(context, |it| it.resignation.set(None)).await;
@@ -117,6 +113,9 @@ pub(super) async fn run(shared: Arc<Shared>) -> Result<(), Stop> {
             }
         }
         context.env.sleep(INTERVAL).await;
+        if listener.has_word(context).await {
+            go_on::answer(context, GoOnAnswer::Needless).await;
+        }
     }
 }
 
@@ -130,10 +129,8 @@ async fn record(shared: &Shared) -> Result<(), StoreError> {
 ///
 /// Meanwhile a copy excuses the voters that have long said that they have no disk. They have nothing to
 /// hand over, and cannot rejoin until there is a leader.
-async fn await_trust(shared: &Shared) {
+async fn await_trust(shared: &Shared, listener: &mut Listener) {
     let context = &shared.context;
-    // A word from before this run may have come back with a snapshot.
-    take_word(context).await;
     let patience = 2 * context.settings.silence_limit();
     let mut diskless_for = BTreeMap::new();
     while shared.doubts_disk() || context.peers.is_halted() {
@@ -147,9 +144,10 @@ async fn await_trust(shared: &Shared) {
         let is_excused = |peer| diskless_for.get(peer).is_some_and(|&time| time >= patience);
         let are_excused = !awaited.is_empty() && awaited.iter().all(is_excused);
         shared.awaits_only_the_diskless.store(are_excused, Ordering::Relaxed);
-        if take_word(context).await {
+        if listener.has_word(context).await {
             shared.trust_log();
             tracing::warn!("at an operator's word, this voter goes on with the disk that it has");
+            go_on::answer(context, GoOnAnswer::Obeyed).await;
         }
     }
 }
