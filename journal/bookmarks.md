@@ -21,10 +21,10 @@ The bookmark is a small file in `/dev/shm`: the incarnation, and the number of t
 
 - A log that does not match removes the bookmark. Otherwise an old log would grow to fit it, by entering terms, and be trusted at its second restart.
 - A log that is more than one commit ahead does not match either, since each copy of a disk counts its own commits.
-- It is set again once the voter has caught up. `format` in a new cluster's own directory, `cluster recover` and a ready heir set it too, so that a new majority starts by itself.
+- It is set again once the voter has caught up. `format` in a new cluster's own directory, [`cluster up`](bug-up-leaves-no-bookmark.md), `cluster recover` and a ready heir set it too, so that a new majority starts by itself.
 - A voter that runs without its disk gives no answer, since that disk may only be late to mount.
 
-The command does not go over the network, because without a leader no server knows whether a key has been revoked. It leaves a file that the running voter takes. A voter removes one that it finds at its start, which may have come with the snapshot.
+The command does not go over the network, because without a leader no server knows whether a key has been revoked. It leaves a file that the running voter [replaces with its answer](bug-go-on-is-thrown-away.md). A voter removes one that it finds at its start, which may have come with the snapshot.
 
 ## Cost, and what is left
 

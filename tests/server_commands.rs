@@ -7,11 +7,12 @@
 mod harness;
 
 use std::fs;
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::ensure;
 use rustix::process::Signal;
@@ -20,7 +21,7 @@ use shardwright_client::{
     Status,
 };
 
-use crate::harness::{Process, Site, Up, eventually, shardwright};
+use crate::harness::{Process, Request, Site, Up, eventually, shardwright, succeeds};
 
 /// Runs command lines in a directory of their own. `PORT` in a line stands for the first of enough
 /// free ports for four sets of three.
@@ -157,6 +158,43 @@ async fn up_resumes_with_the_same_data_even_if_one_directory_is_gone() {
 
     let (_up, after) = shell.up().await;
     assert_eq!(after.secret_key, before.secret_key);
+    assert_eq!(client(&after).value_at(position).await.unwrap(), "kept");
+}
+
+/// A voter that had to earn its bookmark would lack it for a moment after the cluster is up.
+#[tokio::test]
+async fn a_bare_majority_of_a_new_cluster_serves_however_soon_up_was_stopped() {
+    let shell = Shell::new().await;
+    let mut up = shell.start("cluster up --dir c --nodes 3 --port PORT");
+    while !shell.path("c/born").exists() {
+        assert_eq!(up.ended(), None);
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+    up.stop(Signal::INT).await;
+    let _nodes = [0, 2].map(|id| {
+        let mut node = shell.command(&format!("node --config c/node-{id}.toml"));
+        Process::logged(&mut node, &shell.path(&format!("node-{id}.log")))
+    });
+    let health = format!("http://127.0.0.1:{}/shardwright/health", shell.port);
+    until(async || TcpStream::connect(("127.0.0.1", shell.port)).is_ok()).await;
+    until(async || Request::get(&health).send().await.0 == 200).await;
+}
+
+#[tokio::test]
+async fn up_names_the_command_that_its_voters_wait_for_after_a_boot() {
+    let shell = Shell::new().await;
+    let (mut up, before) = shell.up().await;
+    let position = client(&before).append("kept".as_bytes().to_vec()).await.unwrap();
+    assert!(up.stop(Signal::INT).await.success());
+    fs::remove_dir_all(&before.nodes[1].data_dir).unwrap();
+    shell.site.clear_bookmarks();
+
+    let operator = async {
+        let said = || fs::read_to_string(shell.path("up.log")).unwrap();
+        until(async || said().contains("cluster go-on")).await;
+        succeeds(&mut shell.command("cluster go-on --dir c --yes")).await;
+    };
+    let ((_up, after), ()) = tokio::join!(shell.up(), operator);
     assert_eq!(client(&after).value_at(position).await.unwrap(), "kept");
 }
 

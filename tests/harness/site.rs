@@ -59,11 +59,15 @@ impl Site {
         self.dir().join(name)
     }
 
-    /// Removes what the voters of its cluster keep in the machine's memory, as a boot does.
+    /// Removes what the voters of its clusters keep in the machine's memory, as a boot does.
     pub fn clear_bookmarks(&self) {
-        (0..).map_while(|id| self.bookmark(id)).for_each(|file| _ = fs::remove_file(file));
-        if let Some((cluster, _)) = self.bookmark(0).as_ref().and_then(|it| it.rsplit_once("-0-")) {
-            _ = fs::remove_file(format!("{cluster}-revocations"));
+        let subdirectories = fs::read_dir(self.dir()).into_iter().flatten().flatten();
+        for dir in subdirectories.map(|entry| entry.path()).chain([self.dir().to_owned()]) {
+            (0..).map_while(|id| bookmark_in(&dir, id)).for_each(|file| _ = fs::remove_file(file));
+            let first = bookmark_in(&dir, 0);
+            if let Some((cluster, _)) = first.as_ref().and_then(|it| it.rsplit_once("-0-")) {
+                _ = fs::remove_file(format!("{cluster}-revocations"));
+            }
         }
     }
 
@@ -73,10 +77,7 @@ impl Site {
     }
 
     pub fn bookmark(&self, id: usize) -> Option<String> {
-        let config = fs::read_to_string(self.path(&format!("node-{id}.toml"))).ok()?;
-        let config: toml::Table = config.parse().ok()?;
-        let text = |key| config.get(key)?.as_str();
-        Some(format!("/dev/shm/shardwright-{}-{id}-{}", text("cluster")?, text("peer_listen")?))
+        bookmark_in(self.dir(), id)
     }
 
     /// The first of its ports. A cluster of N serves S3 on N of them, and its peers on the next N.
@@ -89,6 +90,13 @@ impl Site {
         assert!(used + count <= self.claims.len() * usize::from(BLOCK_PORTS), "too few ports");
         self.first_port + used as u16
     }
+}
+
+fn bookmark_in(dir: &Path, id: usize) -> Option<String> {
+    let config = fs::read_to_string(dir.join(format!("node-{id}.toml"))).ok()?;
+    let config: toml::Table = config.parse().ok()?;
+    let text = |key| config.get(key)?.as_str();
+    Some(format!("/dev/shm/shardwright-{}-{id}-{}", text("cluster")?, text("peer_listen")?))
 }
 
 fn claim(block: u16) -> Option<TcpListener> {
@@ -108,14 +116,20 @@ impl Drop for Site {
         if !thread::panicking() {
             return;
         }
+        // `cluster up` keeps each server's log beside its configuration, which may be in a subdirectory.
         let is_log = |path: &PathBuf| {
-            path.parent() == Some(self.dir()) && path.extension() == Some("log".as_ref())
+            (path.parent() == Some(self.dir()) || path.with_extension("toml").exists())
+                && path.extension() == Some("log".as_ref())
         };
         for log in files::under(self.dir()).into_iter().filter(is_log) {
             let text = fs::read_to_string(&log).unwrap_or_default();
             let lines: Vec<_> = text.lines().filter(|line| !line.contains(CHATTER)).collect();
             let end = &lines[lines.len().saturating_sub(LOG_LINES_SHOWN)..];
-            eprintln!("--- {}\n{}", log.file_name().unwrap().display(), end.join("\n"));
+            eprintln!(
+                "--- {}\n{}",
+                log.strip_prefix(self.dir()).unwrap().display(),
+                end.join("\n")
+            );
         }
         if std::env::var_os("SHARDWRIGHT_KEEP").is_some() {
             self.dir.disable_cleanup(true);

@@ -33,8 +33,9 @@ use time::OffsetDateTime;
 use super::terminal::server_bar;
 use super::{https, listing, roster};
 use crate::files::{read_text, write_private};
+use crate::server::bookmark;
 use crate::server::config::Config;
-use crate::server::data_dir;
+use crate::server::data_dir::{self, DataDir};
 
 /// How many servers' files are written at once.
 const WRITERS: usize = 64;
@@ -186,7 +187,11 @@ impl Directory {
     pub fn format(&self, configs: &[Config]) -> Result<()> {
         in_parallel(server_bar("Formatting", configs.len()), configs, |config| {
             let file = self.config_path(config.id);
-            data_dir::format(&file, &Config::load(&file)?, false)
+            let config = Config::load(&file)?;
+            data_dir::format(&file, &config, false)?;
+            // These servers have never run. Without a bookmark, a voter that is stopped before it
+            // has caught up with its first leader would wait as after a boot.
+            bookmark::vouch(&config, &DataDir::lock(&config)?.disk)
         })
     }
 

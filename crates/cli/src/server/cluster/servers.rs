@@ -127,26 +127,29 @@ impl Starting {
                 // Such a server waits for a command, which needs the cluster to be up.
                 let lacks = |why: &String| why.contains("a history that the cluster lacks");
                 let why = health.err().map(|error| error.to_string());
-                if why.as_ref().is_none_or(lacks) {
-                    why.inspect(|why| self.bar.suspend(|| eprintln!("warning: {why}")));
-                    self.clients.remove(&id);
-                    self.bar.inc(1);
+                match why {
+                    Some(why) if !lacks(&why) => self.report(dir, id, &why),
+                    why => {
+                        why.inspect(|why| self.bar.suspend(|| eprintln!("warning: {why}")));
+                        self.clients.remove(&id);
+                        self.bar.inc(1);
+                    }
                 }
-                self.report(dir);
             }
             sleep(HEALTH_PAUSE * self.clients.len().div_ceil(100) as u32).await;
         }
         self.bar.finish_and_clear();
     }
 
-    fn report(&mut self, dir: &Directory) {
-        let Some(id) = self.first().filter(|_| self.reported_at.elapsed() > REPORT_PERIOD) else {
+    /// Passes on why a server cannot serve, since that may name a command which it waits for.
+    fn report(&mut self, dir: &Directory, id: ServerId, why: &str) {
+        if self.reported_at.elapsed() < REPORT_PERIOD {
             return;
-        };
+        }
         let count = self.clients.len();
         let log = dir.log_path(id);
         let log = log.display();
-        self.bar.suspend(|| say!("Still waiting for {count} of the servers; see {log}"));
+        self.bar.suspend(|| say!("Still waiting for {count} of the servers; see {log}\n  {why}"));
         self.reported_at = Instant::now();
     }
 }
