@@ -75,8 +75,8 @@ pub struct Status {
     pub level: u8,
     /// Their servers, by id. A set that has been removed has none.
     pub nodes: Vec<NodeStatus>,
-    /// What each bucket holds, by name. A server outside the first set has to ask a voter, so it
-    /// gives none while there is no majority.
+    /// What each bucket holds, by name. It is left out while the server cannot confirm that the
+    /// caller's key is in force, or is no voter and cannot reach one.
     #[serde(default)]
     pub buckets: Option<Vec<BucketUsage>>,
 }

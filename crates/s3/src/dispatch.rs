@@ -26,6 +26,7 @@ use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::document::with_controls_escaped;
 use crate::limits::Limits;
 use crate::media::playlists::Playlists;
+use crate::monitor::disclose;
 use crate::multipart::{self, Verb};
 use crate::object::{attributes, provisional};
 use crate::reply::error::from_service;
@@ -259,12 +260,16 @@ impl Dispatcher {
                 let links = [Links::Main, Links::All].into_iter().find(|it| it.name() == name);
                 let links =
                     links.ok_or_else(|| s3_error!(InvalidArgument, "links must be main or all"))?;
-                Ok(reply::json(&match query.get("disks") {
-                    Some(_) => service.confirmed_status(links).await,
-                    None => service.checked_status(links).await,
-                }))
+                let status = match query.get("disks") {
+                    Some(_) => service.confirmed_status(links),
+                    None => service.checked_status(links),
+                };
+                Ok(reply::json(&Box::pin(disclose(service, Some(&caller), status)).await?))
             }
-            Operation::Status => Ok(reply::json(&service.cluster_status().await)),
+            Operation::Status => {
+                let status = disclose(service, Some(&caller), service.cluster_status());
+                Ok(reply::json(&Box::pin(status).await?))
+            }
             Operation::ListLost => Box::pin(log::lost(service, query)).await,
             Operation::Change(change) => {
                 Admin::new(&caller, payload.writer())?

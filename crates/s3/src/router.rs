@@ -489,14 +489,17 @@ impl Router {
         raw_body: &mut RawBody,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
-        if !self.monitor.admits(raw_body.connection.direct_address(), &request.head.headers)
-            && let Err(refusal) = self.admit(request, raw_body, entry).await
-        {
-            return monitor::challenge(request).ok_or(refusal);
+        let mut caller = None;
+        if !self.monitor.admits(raw_body.connection.direct_address(), &request.head.headers) {
+            match self.admit(request, raw_body, entry).await {
+                Ok((authenticated, _)) => caller = Some(authenticated.caller),
+                Err(refusal) => return monitor::challenge(request).ok_or(refusal),
+            }
         }
         let reservation = self.budgets.monitoring.open(&raw_body.connection);
         reservation.grow(STATUS_BYTES).await?;
-        let reply = self.monitor.show(view, &*self.service, &self.requests).await;
+        let reply =
+            self.monitor.show(view, &*self.service, caller.as_ref(), &self.requests).await?;
         Ok(documents::attach(reservation, reply))
     }
 }

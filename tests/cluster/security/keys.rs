@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::time::Duration;
 
+use anyhow::ensure;
 use rustix::process::Signal;
 use shardwright_client::{
     Config, CredentialKind, Error, Grant, LogOp, LogQuery, NewCredential, Right,
@@ -12,7 +13,7 @@ use tokio::net::TcpStream;
 use tokio::time::sleep;
 
 use super::{Up, bearer};
-use crate::harness::{BUCKET, Request, eventually, fails, refusal, succeeds};
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, refusal, succeeds};
 
 /// The bound that docs/keys.md promises. A busy machine can only make the test wait longer.
 const REVOCATION_BOUND: Duration = Duration::from_secs(5);
@@ -252,4 +253,56 @@ async fn a_token_works_under_its_prefix_until_it_is_revoked_even_in_the_middle_o
     assert!(answer.starts_with("HTTP/1.1 403"), "{answer}");
     assert_eq!(send(&token, "PUT", "/B/live/3.ts").await.0, 403);
     assert!(up.at(0, &up.founding_key()).list_all(BUCKET, "").await.unwrap().is_empty());
+}
+
+#[tokio::test]
+async fn a_server_that_has_missed_a_revocation_names_no_bucket_to_that_key() {
+    let mut cluster = Cluster::new(3).await;
+    let client = cluster.client();
+    client.create_bucket("customer").await.unwrap();
+    // The metrics name the bucket of each token that has written through this server.
+    let grant = Grant {
+        right: Right::Write,
+        buckets: Some(["customer".into()].into()),
+        prefix: Some("live/".into()),
+    };
+    let token = client.create_credential(&NewCredential::new(CredentialKind::Token, grant)).await;
+    let put = Request::new("PUT", &format!("http://{}/customer/live/1", cluster.endpoint(2)));
+    let put = put.header(&format!("authorization: Bearer {}", token.unwrap().secret.0));
+    assert_eq!(put.chunked("value").send().await.0, 200);
+    let issued = client.create_credential(&key_for(Grant::everywhere(Right::Watch))).await.unwrap();
+    let (key, server) = (Config::new(&issued.id, &issued.secret.0), cluster.endpoint(2).to_owned());
+    let routes = ["status", "status?links=main", "metrics", "", "?json"];
+    let names_bucket = async |route: &str| {
+        // A forwarded request does not count as one from loopback, which needs no key.
+        let request = Request::get(&format!("http://{server}/shardwright/{route}"));
+        let (status, text) = request.header("via: 1.1 proxy").signed(&key).send().await;
+        ensure!(status == 200, "{route:?} got {status}: {text}");
+        Ok(text.contains("customer"))
+    };
+    for route in routes {
+        eventually("the bucket to be named", async || {
+            ensure!(names_bucket(route).await?, "{route:?} does not name it");
+            Ok(())
+        })
+        .await;
+    }
+
+    // Without a majority, the server cannot know whether the key has been revoked.
+    cluster.kill(&[0, 1]);
+    sleep(REVOCATION_BOUND).await;
+    for route in routes {
+        assert!(!names_bucket(route).await.unwrap(), "{route:?} names the bucket");
+    }
+
+    cluster.start(&[0, 1]);
+    cluster.serving().await;
+    cluster.pause(&[2]);
+    cluster.client_of(&[0, 1]).revoke_credential(&issued.id).await.unwrap();
+    cluster.kill(&[0, 1, 2]);
+    cluster.start(&[2]);
+    cluster.until(2, "its disk to be loaded", |status| status.position > 0).await;
+    for route in routes {
+        assert!(!names_bucket(route).await.unwrap(), "{route:?} names the bucket");
+    }
 }

@@ -234,7 +234,7 @@ pub async fn authorise(
     }
     match need {
         // Operators need the status most when there is no majority, so it skips the revocation
-        // check.
+        // check. The answer then names no bucket.
         Need::Watch => {}
         // Refuse a revoked key before reading the body. The voters check the key again when they
         // apply the change.

@@ -5,6 +5,7 @@
 //! right as for the status.
 
 mod access_log;
+mod disclosure;
 mod last_writes;
 mod request_log;
 mod requests;
@@ -21,12 +22,15 @@ use hyper::http::uri::Authority;
 use hyper::{HeaderMap, StatusCode};
 use prometheus::TextEncoder;
 use prometheus::proto::MetricFamily;
+use s3s::S3Result;
 use shardwright_api::{Service, Status};
 use subtle::ConstantTimeEq;
 
 pub use self::access_log::AccessLog;
+pub use self::disclosure::disclose;
 pub use self::request_log::{Entry, PendingLine, RequestLog};
 pub use self::requests::{Counted, Kind, Requests};
+use crate::auth::caller::Caller;
 use crate::auth::token;
 use crate::reply::{self, Reply};
 use crate::request::Request;
@@ -95,23 +99,33 @@ impl Monitor {
             || shown.is_some_and(|(ours, theirs)| ours.as_bytes().ct_eq(theirs.as_bytes()).into())
     }
 
-    pub(crate) async fn show(&self, view: View, service: &dyn Service, http: &Requests) -> Reply {
+    pub(crate) async fn show(
+        &self,
+        view: View,
+        service: &dyn Service,
+        caller: Option<&Caller>,
+        http: &Requests,
+    ) -> S3Result<Reply> {
+        let status = || disclose(service, caller, service.cluster_status());
         let mut reply = match view {
-            View::Metrics => self.metrics(http).await,
-            View::Page => page(&service.cluster_status().await),
-            View::Figures => reply::json(&service.cluster_status().await),
+            View::Metrics => {
+                let families = disclose(service, caller, self.metrics(http)).await?;
+                let text = TextEncoder::new().encode_to_string(&families);
+                reply::typed(prometheus::TEXT_FORMAT, text.expect("no family is empty").into())
+            }
+            View::Page => page(&status().await?),
+            View::Figures => reply::json(&status().await?),
         };
         reply.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
-        reply
+        Ok(reply)
     }
 
-    async fn metrics(&self, http: &Requests) -> Reply {
+    async fn metrics(&self, http: &Requests) -> Vec<MetricFamily> {
         let mut families = (self.metrics)().await;
         families.extend(http.gather());
         families.extend(AccessLog::metrics(self.access_log.as_ref()));
         families.sort_by(|a, b| a.name().cmp(b.name()));
-        let text = TextEncoder::new().encode_to_string(&families);
-        reply::typed(prometheus::TEXT_FORMAT, text.expect("no family is empty").into())
+        families
     }
 }
 
