@@ -72,7 +72,9 @@ impl Route for Endpoint {
         if !(200..300).contains(&answer.status) {
             // The status decides the outcome, even if the error's body is cut short.
             let _ = answer.buffer().await;
-            let mut error = Error::from_answer(self.address(), answer.status, &answer.bytes);
+            let body = self.explain_head(request, answer.status).await;
+            let body = body.as_ref().unwrap_or(&answer.bytes);
+            let mut error = Error::from_answer(self.address(), answer.status, body);
             if let Error::Refused(refusal) = &mut error {
                 refusal.is_marker = answer.header("x-amz-delete-marker") == Some(true);
             }
@@ -95,6 +97,19 @@ impl Route for Endpoint {
 }
 
 impl Endpoint {
+    /// The answer to a HEAD has no body, and so names no cause. Where the status alone does not
+    /// tell it, this returns the body with which a GET is refused likewise.
+    async fn explain_head(&self, request: &Request, status: u16) -> Option<bytes::Bytes> {
+        if request.method != hyper::Method::HEAD || !matches!(status, 301 | 307 | 400 | 401 | 403) {
+            return None;
+        }
+        let mut get = request.clone();
+        get.method = hyper::Method::GET;
+        let mut answer = self.send(&get).await.ok().filter(|it| it.status == status)?;
+        answer.buffer().await.ok()?;
+        Some(answer.bytes)
+    }
+
     /// The server at `host:port`, perhaps after `http://` or `https://`. It connects when it is used.
     pub fn new(address: &str, config: &Config) -> Result<Endpoint> {
         let invalid = || Error::Invalid(format!("{address:?} is not [http[s]://]host:port"));

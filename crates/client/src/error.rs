@@ -79,11 +79,12 @@ impl Error {
         matches!(self, Error::NotSent(_) | Error::Overloaded(_) | Error::Unknown(_))
     }
 
-    /// Interprets an unsuccessful answer, whose body is S3's XML, the log's JSON or plain text.
+    /// Interprets an unsuccessful answer, whose body is S3's XML, the log's JSON, a proxy's HTML or
+    /// plain text.
     pub(crate) fn from_answer(address: &str, status: u16, body: &[u8]) -> Error {
         let text = String::from_utf8_lossy(body);
         let parsed = match text.trim_start().chars().next() {
-            Some('<') => quick_xml::de::from_str(&text).ok(),
+            Some('<') => title_of(&text).or_else(|| quick_xml::de::from_str(&text).ok()),
             _ => serde_json::from_str(&text).ok(),
         };
         let plain = || Refusal { message: text.trim().to_owned(), ..Refusal::default() };
@@ -131,6 +132,12 @@ impl Error {
     pub(crate) fn malformed(what: impl fmt::Display) -> Error {
         Error::Unknown(format!("malformed answer: {what}"))
     }
+}
+
+/// A proxy gives its reason as the title of a page.
+fn title_of(html: &str) -> Option<Refusal> {
+    let (title, _) = html.split_once("<title>")?.1.split_once("</title>")?;
+    Some(Refusal { message: title.trim().to_owned(), ..Refusal::default() })
 }
 
 pub(crate) fn unreadable(why: impl fmt::Display) -> Error {

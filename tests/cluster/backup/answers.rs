@@ -1,10 +1,11 @@
-//! Nothing that a bucket's users do makes the cluster's answers unreadable to a backup.
+//! A backup understands the cluster's answers whatever a bucket's users do, and passes on the store's.
 
 use shardwright_api::{Acl, BucketConfig, Snapshot};
 
-use super::{ok, signed};
+use super::{command, command_through, ok, signed};
 use crate::harness::backup::{assert_same_objects, empty_cluster};
-use crate::harness::{BUCKET, Cluster, Request};
+use crate::harness::{BUCKET, Cluster, Request, fails, mirror};
+use crate::mirror::proxy::serve;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_key_that_looks_like_an_error_is_backed_up_and_restored() {
@@ -32,4 +33,32 @@ async fn a_listable_bucket_is_shown_as_the_last_release_can_read_it_and_restored
     let json = serde_json::to_value(&snapshot).unwrap();
     assert_eq!(json["buckets"]["b"]["is_public"], false);
     assert_eq!(serde_json::from_value::<Snapshot>(json).unwrap(), snapshot);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_refusal_by_the_other_store_is_reported_with_its_cause() {
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let mirror =
+        |options| mirror::command(&source, (store.endpoint(0), &store.credentials()), options);
+    for mut command in
+        [command(&source, &store, "run --bucket Bad_Name"), mirror("test=Bad_Name --once")]
+    {
+        let complaint = fails(&mut command).await;
+        assert!(complaint.contains("InvalidBucketName"), "{complaint}");
+    }
+    for mut command in [command(&source, &store, "run"), mirror("--once")] {
+        let complaint = fails(command.env("MIRROR_SECRET_ACCESS_KEY", "mistyped")).await;
+        assert!(complaint.contains("SignatureDoesNotMatch"), "{complaint}");
+    }
+
+    let page = "<html><head><title>400 The plain HTTP request was sent to HTTPS port</title></head></html>";
+    let proxy = serve(move |request| async move {
+        let body = if request.head.starts_with("HEAD") { "" } else { page };
+        let length = page.len();
+        format!("HTTP/1.1 400 No\r\nconnection: close\r\ncontent-length: {length}\r\n\r\n{body}")
+            .into()
+    })
+    .await;
+    let complaint = fails(&mut command_through(&source, (&proxy, &store), "run")).await;
+    assert!(complaint.contains("sent to HTTPS port"), "{complaint}");
 }
