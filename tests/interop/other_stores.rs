@@ -262,16 +262,36 @@ async fn a_copy_in_seaweedfs_is_complete_only_if_it_has_the_same_headers() {
 async fn a_copy_in_minio_is_complete_only_if_it_has_the_same_headers() {
     let source = Cluster::new(1).await;
     let (client, other) = (source.client(), Other::minio(&source.site).await);
-    let is_copied = async |key, expires| {
-        put_with_header(&client, key, ("expires", expires)).await;
+    let dated = "Thu, 01 Dec 2033 16:00:00 GMT";
+    // The first run lists the source, and the second follows its log.
+    for key in ["listed", "logged"] {
+        put_with_header(&client, key, ("expires", "0")).await;
+        let complaint = fails(&mut other.mirror(&source, "--once")).await;
+        assert!(complaint.contains(&format!("cannot copy {key:?}")), "{complaint}");
+        assert!(complaint.contains("has not kept its expires"), "{complaint}");
+        let complaint = fails(&mut other.mirror(&source, "--once")).await;
+        assert!(complaint.contains(&format!("cannot copy {key:?}")), "{complaint}");
+
+        put_with_header(&client, key, ("expires", dated)).await;
         succeeds(&mut other.mirror(&source, "--once")).await;
         let (_, headers) = other.client.head_with_metadata(BUCKET, key).await.unwrap().unwrap();
-        let copied = headers.get("expires");
-        anyhow::ensure!(copied == Some(expires), "the complete copy's Expires is {copied:?}");
-        Ok(())
-    };
-    is_copied("dated", "Thu, 01 Dec 2033 16:00:00 GMT").await.unwrap();
-    expect_failure("mirror-misses-dropped-headers", "is None", is_copied("stale", "0").await);
+        assert_eq!(headers.get("expires"), Some(dated));
+    }
+}
+
+#[tokio::test]
+async fn a_header_that_seaweedfs_drops_is_named() {
+    let source = Cluster::new(1).await;
+    let (client, other) = (source.client(), Other::seaweed(&source.site).await);
+    put_with_header(&client, "tagged", ("x-amz-tagging", "z=1&a=2&m=3&b=4&y=")).await;
+    for header in ["content-disposition", "content-language", "cache-control", "x-amz-meta-a_b"] {
+        put_with_header(&client, header, (header, "inline")).await;
+    }
+    client.put(BUCKET, "folder/", "").await.unwrap();
+    succeeds(&mut other.mirror(&source, "--once")).await;
+    put_with_header(&client, "empty", ("x-amz-meta-note", "")).await;
+    let complaint = fails(&mut other.mirror(&source, "--once")).await;
+    assert!(complaint.contains("has not kept its x-amz-meta-note"), "{complaint}");
 }
 
 #[tokio::test]

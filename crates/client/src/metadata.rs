@@ -1,6 +1,6 @@
 //! Reading and writing an object together with its headers, as copying it to another store requires.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use hyper::{HeaderMap, Method};
 use serde::{Deserialize, Serialize};
@@ -44,6 +44,20 @@ impl Metadata {
     /// Whether there is nothing but a type.
     pub fn is_bare(&self) -> bool {
         self.0.keys().all(|name| name == "content-type")
+    }
+
+    /// The names of the headers that only one of the two has, or that have other values. The order of
+    /// tags means nothing.
+    pub fn differences<'a>(&'a self, other: &'a Metadata) -> impl Iterator<Item = &'a str> {
+        let sorted = |(name, value): (&'a String, Vec<u8>)| {
+            let is_tags = name == shardwright_api::TAGS_HEADER;
+            let mut items = Vec::from_iter(value.split(|&it| is_tags && it == b'&').map(Vec::from));
+            items.sort();
+            (name, items)
+        };
+        let [own, others] = [self, other].map(|it| BTreeMap::from_iter(it.joined().map(sorted)));
+        let names = BTreeSet::from_iter(self.0.keys().chain(other.0.keys()));
+        names.into_iter().filter(move |name| own.get(name) != others.get(name)).map(|name| &**name)
     }
 
     /// The same headers, with this media type.
@@ -118,7 +132,7 @@ impl TryFrom<Latin1> for Metadata {
 /// A header that is repeated equals its values joined with commas, which is how S3 keeps it.
 impl PartialEq for Metadata {
     fn eq(&self, other: &Metadata) -> bool {
-        self.joined().eq(other.joined())
+        self.differences(other).next().is_none()
     }
 }
 

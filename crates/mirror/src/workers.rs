@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tracing::warn;
 
-use crate::copier::{Copied, Copier, Differs, Unfit};
+use crate::copier::{Altered, Copied, Copier, Differs, Unfit};
 use crate::destination::PATIENCE;
 use crate::schedule::{Key, Task};
 use crate::stores::{Doubt, Stores};
@@ -99,6 +99,7 @@ impl<'a> Workers<'a> {
             mirror.options.once
                 && (task.failures + 1 >= MAX_FAILURES
                     || error.is::<Differs>()
+                    || error.is::<Altered>()
                     || error.is::<Unfit>())
         };
         let is_unanswered = copier.take_unanswered_write();

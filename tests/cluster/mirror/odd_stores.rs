@@ -1,13 +1,16 @@
 //! Stores, proxies and objects that are not what a mirror or a backup might take them for.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
+
+use anyhow::ensure;
 
 use super::proxy::{Request, disguised, refusal, refusing, serve, withholding};
 use super::{
     assert_copied, assert_holds, command, command_through, go_back, keep_disk, put, put_in_one_part,
 };
 use crate::harness::mirror::{caught_up, put_raw, start, tags};
-use crate::harness::{BUCKET, Cluster, backup, fails, succeeds};
+use crate::harness::{BUCKET, Cluster, backup, eventually, fails, succeeds};
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_fill_keeps_a_value_that_is_written_meanwhile() {
@@ -161,4 +164,38 @@ async fn a_key_that_a_store_leaves_out_of_its_listings_for_no_known_reason_is_na
     let said = fails(&mut command_through(&source, (&serve(hide).await, &copy), "--once")).await;
     assert!(said.contains("\"Upper\"") && said.contains("does not list it"), "{said}");
     assert_eq!(tags(&copy.client(), BUCKET).await.len(), 2);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_object_whose_tags_the_store_drops_is_sent_once_and_holds_the_position_back() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (server, puts) = (copy.endpoint(0).to_owned(), Arc::new(AtomicUsize::new(0)));
+    let (counted, copy_client) = (puts.clone(), copy.client());
+    let proxy = serve(move |request: Request| {
+        let (server, client) = (server.clone(), copy_client.clone());
+        let is_put = request.head.starts_with(&format!("PUT /{BUCKET}/tagged "));
+        counted.fetch_add(is_put.into(), Ordering::Relaxed);
+        async move {
+            let answer = request.send(&server).await;
+            if is_put {
+                client.set_tags(BUCKET, "tagged", "null", "kept=1").await.unwrap();
+            }
+            disguised(answer)
+        }
+    })
+    .await;
+    succeeds(&mut command_through(&source, (&proxy, &copy), "--once")).await;
+    assert_eq!(put_raw(&source, "tagged", b"x-amz-tagging: kept=1&lost=2\r\n").await, 200);
+    let _mirror = start(&source, &mut command_through(&source, (&proxy, &copy), ""));
+    eventually("three attempts", async || {
+        let progress = std::fs::read(source.site.path("mirror/progress.json"))?;
+        let progress: serde_json::Value = serde_json::from_slice(&progress)?;
+        ensure!(progress["totals"]["failures"].as_u64() >= Some(3), "{progress}");
+        ensure!(progress["pending_keys"] == 1, "{progress}");
+        Ok(())
+    })
+    .await;
+    assert_eq!(puts.load(Ordering::Relaxed), 1);
+    source.client().set_tags(BUCKET, "tagged", "null", "kept=1").await.unwrap();
+    caught_up(&source).await;
 }

@@ -5,6 +5,7 @@
 
 mod fit;
 mod parts;
+mod read_back;
 mod types;
 
 use std::collections::HashSet;
@@ -22,6 +23,7 @@ use tokio::sync::Semaphore;
 
 use self::fit::Fit;
 pub use self::fit::Unfit;
+pub use self::read_back::Altered;
 use crate::Store;
 use crate::destination::{Destination, Leases};
 use crate::guard::Guard;
@@ -62,6 +64,7 @@ pub struct Shared {
     pub same_bytes: Mutex<HashSet<(Key, String, String)>>,
     fit: Fit,
     guesses: types::Guesses,
+    alterations: read_back::Alterations,
     large_transfers: Semaphore,
     spool_dir: PathBuf,
 }
@@ -76,6 +79,7 @@ impl Shared {
             same_bytes: Mutex::default(),
             fit: Fit::default(),
             guesses: <_>::default(),
+            alterations: <_>::default(),
             large_transfers,
             spool_dir,
         })
@@ -127,6 +131,7 @@ impl Copier {
             return delete().await;
         }
         self.destination.settle(copy_bucket, Some(&key.key)).await.context(DESTINATION)?;
+        self.recall_alteration(key, copy_bucket).await?;
         if *approach != Approach::Replace
             && let Some(copy) = self.head_copy(key, copy_bucket).await?
             && let Some(original) = self.head_original(key).await?
@@ -190,7 +195,8 @@ impl Copier {
         loop {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
-            let info = download.info.clone();
+            let (info, headers) = (download.info.clone(), download.metadata());
+            let read_back = || self.read_back(key, copy_bucket, (info.clone(), headers));
             let metadata = match info.position {
                 Some(_) => self.forestall_guess(copy_bucket, &key.key, download.metadata()).await?,
                 None => types::as_meant(download.metadata()),
@@ -205,7 +211,7 @@ impl Copier {
                 confirm().await?;
                 let parts = parts.parse().context("the source's ETag has no count of parts")?;
                 self.copy_in_parts(key, copy_bucket, (&info, &metadata), parts).await?;
-                return Ok(Some(info.size));
+                return read_back().await.map(|()| Some(info.size));
             }
             if info.size > SMALL_BYTES && turn.is_none() {
                 turn = self.shared.large_transfers.try_acquire().ok();
@@ -232,7 +238,8 @@ impl Copier {
                 )
             };
             self.destination.write((copy_bucket, &key.key), put).await.context(DESTINATION)?;
-            return Ok(Some(info.size));
+            drop((value, turn));
+            return read_back().await.map(|()| Some(info.size));
         }
     }
 
