@@ -139,11 +139,29 @@ async fn move_in(cluster: &Cluster, before: &str, meanwhile: &str) -> Value {
     for (alias, key, url) in [("old", &old.key, &old.endpoint), ("new", &key, &url(cluster, 0))] {
         let signed = url.replace("//", &format!("//{}:{}@", key.access_key, key.secret_key));
         shell.env(format!("MC_HOST_{alias}"), signed);
+        let remote = [
+            ("TYPE", "s3"),
+            ("PROVIDER", if alias == "old" { "Minio" } else { "Other" }),
+            ("ENDPOINT", url),
+            ("ACCESS_KEY_ID", &key.access_key),
+            ("SECRET_ACCESS_KEY", &key.secret_key),
+        ];
+        for (name, value) in remote {
+            shell.env(format!("RCLONE_CONFIG_{}_{name}", alias.to_uppercase()), value);
+        }
     }
     shell.env("MC_CONFIG_DIR", cluster.site.path("mc"));
     shell.env("PATH", format!("{}:{}", installed("go"), std::env::var("PATH").unwrap()));
-    let script =
-        [before, step(2), meanwhile, step(5), step(6), step(7), "mc stat --json new/video"];
+    let script = [
+        before,
+        step(2),
+        meanwhile,
+        step(5),
+        step(6),
+        step(7),
+        step(8),
+        "mc stat --json new/video",
+    ];
     let said = succeeds(shell.args(["-e", "-o", "pipefail", "-c", &script.join("\n")])).await;
     serde_json::from_str(said.lines().last().unwrap()).unwrap()
 }
@@ -166,6 +184,25 @@ async fn the_move_from_minio_keeps_versioning_and_expires_only_what_minio_would(
         let said = stat(&cluster, key).await;
         assert_eq!(said.contains("expiration"), expires, "{said}");
     }
+}
+
+#[tokio::test]
+async fn the_move_from_minio_keeps_an_overwrite_of_the_same_size_during_the_copy() {
+    let cluster = Cluster::new(1).await;
+    let before = "mc mb old/video; printf stale > stale; printf fresh > fresh
+        for key in 'a b%+é' retyped; do mc cp stale \"old/video/$key\"; done; mc cp film old/video/film
+        mc ilm rule add old/video --expire-days 9";
+    // The copy has read the old values, and writes them after a client has overwritten those.
+    let meanwhile = "mc cp fresh 'old/video/a b%+é' --tags keep=yes
+        mc cp stale old/video/retyped --attr Cache-Control=no-store
+        sleep 1; mc cp stale 'new/video/a b%+é' --tags keep=yes; mc cp stale new/video/retyped
+        test -z \"$(mc diff old/video new/video)\"";
+    move_in(&cluster, before, meanwhile).await;
+    let client = cluster.client();
+    assert_eq!(client.get("video", "a b%+é").await.unwrap().unwrap().bytes, "fresh");
+    let headers = async |key| client.head_with_metadata("video", key).await.unwrap().unwrap().1;
+    assert_eq!(headers("a b%+é").await.get("x-amz-tagging"), Some("keep=yes"));
+    assert_eq!(headers("retyped").await.get("cache-control"), Some("no-store"));
 }
 
 #[tokio::test]
