@@ -1,6 +1,12 @@
 # A restore takes the head before one that the store has lost
 
-A model that read the documents for admitted gaps found this.
+A model that read the documents for admitted gaps found this. It is fixed, also for the case under "What remains": without `--head`, a restore now fails if it finds any value, page or note of a later head, and prints the `--head` to give.
+
+| option | verdict |
+|---|---|
+| Warn, as before | The exit status still says that all is restored. |
+| Always demand `--head` | It breaks every script, and an operator would copy the number from `backup list`, which knows no more. |
+| **Demand it where there is a trace of a later head** | Chosen. It breaks a script only after a run that was killed. Otherwise the restore takes "the last head that the store lists", and no text calls that the newest. |
 
 **How it showed.** With the newest head's manifest and its receipt both gone, a restore warned, took the head before, and exited with 0.
 

@@ -79,6 +79,9 @@ pub type SnapshotId = u64;
 /// What the snapshots for one line of heads have in common. Those with 0 belong to none.
 pub type Series = u32;
 
+/// The series of a restore's snapshots. Nothing expires while the cluster holds one of those.
+pub const RESTORE_SERIES: Series = Series::MAX;
+
 /// A snapshot's series.
 pub fn series_of(id: SnapshotId) -> Series {
     (id >> Series::BITS) as Series

@@ -8,8 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
 use crate::format::{
-    DATA, Entry, FLOORS, FORMAT, FULLS, HEADS, HeadName, Manifest, RECEIPTS, Record, SPARES, Slot,
-    padded,
+    DATA, Entry, FLOORS, FORMAT, FULLS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, SPARES,
+    Slot, padded,
 };
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
 
@@ -193,17 +193,39 @@ impl Catalog {
         }
     }
 
-    /// Warns if values were copied for a head after the newest. A run that was killed leaves just what is
-    /// left of a head whose manifest, spare and receipt are all lost.
+    /// Warns if a head after the newest was begun.
     pub async fn warn_of_later_run(&self) -> Result<()> {
+        self.later_run().await?.inspect(|doubt| warn!("{doubt}"));
+        Ok(())
+    }
+
+    /// Fails if a head after the newest was begun, since that one may have been reported as made.
+    pub async fn ensure_none_follows(&self, newest: HeadName) -> Result<()> {
+        let Some(doubt) = self.later_run().await? else { return Ok(()) };
+        let HeadName { number, position, .. } = newest;
+        bail!(
+            "nothing was changed, since {doubt}. To restore the head before, which is at position \
+             {position}, give --head {number}"
+        )
+    }
+
+    /// Describes the traces of a head after the newest, if there are any. A run that was killed leaves
+    /// just what is left of a head whose manifest, spare and receipt are all lost.
+    async fn later_run(&self) -> Result<Option<String>> {
         let next = self.newest().map_or(1, |head| head.number + 1);
-        if !self.store.list(DATA, Some(&format!("{DATA}{}", padded(next)))).await?.is_empty() {
-            warn!(
+        let mut is_begun = self.fulls.iter().any(|full| full.number >= next);
+        for folder in [DATA, PAGES] {
+            let after = format!("{folder}{}", padded(next));
+            // A prune numbers its floor's pages like the next head's.
+            let listed = self.store.list(folder, Some(&after)).await?;
+            is_begun |= listed.iter().any(|it| !it.key.contains("-floor-"));
+        }
+        Ok(is_begun.then(|| {
+            format!(
                 "head {next} was begun, but the backup does not have it. Its run has not finished, \
                  or else the store has lost that head"
-            );
-        }
-        Ok(())
+            )
+        }))
     }
 
     /// The object that has a head's manifest.

@@ -8,7 +8,8 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use shardwright_api::{
     Ancestry, BackupAnswer, BackupChange, BackupQuery, BucketOrigin, ClusterIdentity, Item,
-    LostValue, Point, Position, Series, Snapshot, SnapshotId, Tags, ValueName, Version,
+    LostValue, Point, Position, RESTORE_SERIES, Series, Snapshot, SnapshotId, Tags, ValueName,
+    Version,
 };
 use shardwright_client::Client;
 use tokio::time::{sleep, timeout};
@@ -40,7 +41,6 @@ pub struct Held<'a> {
 }
 
 /// Which snapshot to take.
-#[derive(Default)]
 pub struct Wanted {
     /// Whether it is to become a head.
     pub is_head: bool,
@@ -50,6 +50,12 @@ pub struct Wanted {
     pub after: Position,
     /// That of the head.
     pub series: Series,
+}
+
+impl Wanted {
+    /// All of the cluster, for a restore. Nothing expires while it is held.
+    pub const BY_RESTORE: Wanted =
+        Wanted { is_head: false, parent: None, after: Position(0), series: RESTORE_SERIES };
 }
 
 /// Takes a snapshot, and holds it until `work` is done, or `stop` gives an error.

@@ -1,15 +1,14 @@
 //! The cure for damage, and the last sound copy of a value.
 
-use anyhow::anyhow;
 use shardwright_api::{Digest, Versioning};
 
 use super::exact::{restored, with_one_object};
 use super::faults::READ;
 use super::stalled::Stalled;
 use super::whole::tags;
-use super::{command, heads, objects, ok, refused};
+use super::{heads, objects, ok, refused};
 use crate::harness::backup::{PLACE, empty_cluster};
-use crate::harness::{BUCKET, Cluster, KIB, Value, expect_failure, run};
+use crate::harness::{BUCKET, Cluster, KIB, Value};
 use crate::lost_values::{listed_as_gone, lose_shares};
 use crate::mirror::{assert_holds, put};
 
@@ -181,8 +180,15 @@ async fn a_restore_fails_if_the_store_has_lost_every_trace_of_the_newest_manifes
     lose("heads").await;
     lose("spares").await;
     let new = empty_cluster().await;
-    let (status, _, stderr) = run(&mut command(&new, &store, "restore")).await;
-    assert!(stderr.contains("head 2 was begun"), "{stderr}");
-    let verdict = if status.success() { Err(anyhow!("it takes the head before")) } else { Ok(()) };
-    expect_failure("restore-takes-the-head-before", "takes the head before", verdict);
+    for also_lost in [None, Some("data")] {
+        if let Some(folder) = also_lost {
+            lose(folder).await;
+        }
+        let complaint = refused(&new, &store, "restore").await;
+        assert!(complaint.contains("head 2 was begun"), "{complaint}");
+        assert!(complaint.contains("--head 1"), "{complaint}");
+    }
+    assert!(new.client().buckets().await.unwrap().is_empty());
+    ok(&new, &store, "restore --head 1").await;
+    assert_eq!(new.client().get(BUCKET, "key").await.unwrap().unwrap().bytes, "first");
 }

@@ -1,12 +1,18 @@
-//! Restoring into old disks, whose lifecycle rules go by old dates.
+//! Restoring into a cluster whose objects expire, as on old disks, whose rules go by old dates.
+
+use std::time::Duration;
 
 use anyhow::ensure;
 use shardwright_client::Expiry;
 
 use super::histories::{assert_conflicts, backed_up};
 use super::ok;
+use super::stalled::Stalled;
 use crate::harness::{BUCKET, Clocks, Cluster, eventually, shardwright, succeeds};
 use crate::mirror::{assert_holds, go_back, keep_disk, put, recover, value};
+
+/// The start of the body of a restore's first change.
+const BEGIN: &str = r#"{"within":"#;
 
 /// A cluster that has gone back to when `renewed` and `spared` were to expire. Since then, the first had
 /// been given this value, and the second had lost its rule.
@@ -55,4 +61,18 @@ async fn an_object_that_was_renewed_with_the_same_bytes_does_not_keep_its_old_da
         let report = ok(&source, &store, "restore").await;
         assert!(report.contains(&format!("wrote {count} values")), "{report}");
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nothing_expires_between_a_restores_survey_and_its_first_change() {
+    let (source, store) = backed_up("live").await;
+    put(&source, "live", "wrong").await;
+    let restore = Stalled::by_source((&source, &store), "restore --overwrite", BEGIN).await;
+    let rule = Expiry { prefix: "live".into(), after_s: 1 };
+    source.client().set_expiries(BUCKET, &[rule]).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_holds(&source, "live=wrong").await;
+    source.client().set_expiries(BUCKET, &[]).await.unwrap();
+    restore.finish().await;
+    assert_holds(&source, "live=old").await;
 }

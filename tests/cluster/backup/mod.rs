@@ -272,6 +272,8 @@ async fn a_head_that_vanishes_with_its_receipt_is_not_passed_over_in_silence() {
         let newest = objects(&store, folder).await.pop().unwrap();
         store.client().delete(PLACE, &newest).await.unwrap();
     }
-    assert!(warns("verify").await && warns("restore").await);
+    assert!(warns("verify").await);
+    assert!(refused(&new, &store, "restore").await.contains("was begun"));
+    ok(&new, &store, "restore --head 1").await;
     assert_holds(&new, "key=old").await;
 }

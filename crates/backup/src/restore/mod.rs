@@ -63,7 +63,8 @@ pub enum Resolution {
 
 /// What to restore, and how.
 pub struct RestoreOptions {
-    /// A head's number or name. By default it is the newest, if there is only one branch.
+    /// A head's number or name. By default it is the last that the store lists, if there is only one
+    /// branch, and no trace of a later head.
     pub head: Option<String>,
     /// Without this, a conflict stops the restore before it has changed anything.
     pub resolution: Option<Resolution>,
@@ -147,7 +148,9 @@ pub async fn restore(
         progress.begin("reading the index", Amount::default());
         let read = async |catalog: &mut Catalog| {
             let name = catalog.choose(options.head.as_deref())?;
-            catalog.warn_of_later_run().await?;
+            if options.head.is_none() {
+                catalog.ensure_none_follows(name).await?;
+            }
             let index = index::read(store, catalog, name, options.allows_missing).await;
             let index = index.with_context(|| format!("cannot restore head {}", name.number))?;
             let head = catalog.manifest(name).await?;
@@ -210,7 +213,7 @@ pub async fn restore(
                 .conclude(held, (cluster, index), remainder, Restored { mended, ..restored })
                 .await
         };
-        holding(client, Wanted::default(), stop, work).await
+        holding(client, Wanted::BY_RESTORE, stop, work).await
     });
     let restored = Box::pin(restored).await?;
     if restored.conflicts.is_empty() {
@@ -228,7 +231,8 @@ impl Restore<'_> {
             let begun = self.change(BackupChange::Begin { head, skip_from }).await;
             begun.context("cannot begin the restore: are the writers kept out?")
         };
-        // Nothing expires from here on, so the head's rules can do no harm before its locks and tags are set.
+        // No version expires until the restore is finished, even if this run dies. So the head's rules can
+        // do no harm before its locks and tags are set.
         begin(None).await?;
         self.credentials
             .withdraw(client, (self.attempt, &self.options.own_key), |bucket| {
@@ -333,7 +337,7 @@ impl Restore<'_> {
             }
             held.confirm().await.map(|()| now)
         };
-        let now = holding(client, Wanted::default(), std::future::pending(), work).await?;
+        let now = holding(client, Wanted::BY_RESTORE, std::future::pending(), work).await?;
         restored.missing.extend(missing.lines);
         let is_finished = (restored.missing.is_empty() || self.options.allows_missing)
             && restored.differences.is_empty();

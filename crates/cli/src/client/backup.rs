@@ -90,7 +90,8 @@ struct Verify {
 
 #[derive(Args)]
 struct Restore {
-    /// The head's number or name [default: the newest, if there is only one branch].
+    /// The head's number or name [default: the last that the store lists, unless there are several
+    /// branches, or a later head was begun].
     #[arg(long)]
     head: Option<String>,
     /// Where the cluster's own writes differ from the head, keep them.

@@ -84,13 +84,15 @@ impl Rounds {
         self.marker_limit = limit;
     }
 
-    /// Notes whether a restore is unfinished. Returns whether it is running too, so that nothing may expire.
+    /// Notes whether a restore is unfinished. Returns whether one is running, so that nothing may expire.
     pub fn note_restore(&mut self, backups: &Backups) -> bool {
-        let spares_versions = backups.restoring.is_some();
-        if spares_versions != self.spares_versions {
+        let (spares_versions, is_running) =
+            (backups.restoring.is_some(), backups.is_restore_running());
+        // A running restore voids the last round's records, which the searches count on.
+        if spares_versions != self.spares_versions || is_running {
             *self = Rounds { spares_versions, ..self.afresh() };
         }
-        spares_versions && !backups.holds.is_empty()
+        is_running
     }
 
     fn afresh(&self) -> Rounds {

@@ -19,8 +19,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    AttemptId, Digest, Key, KeyIdentity, Lock, Point, Position, RestoredRun, SnapshotId, Tags,
-    UploadId,
+    AttemptId, Digest, Key, KeyIdentity, Lock, Point, Position, RESTORE_SERIES, RestoredRun,
+    SnapshotId, Tags, UploadId, series_of,
 };
 
 use crate::model::ids::COUNTER_LIMIT;
@@ -127,6 +127,13 @@ impl Landmark {
 impl Backups {
     pub(crate) fn hold(&self, id: SnapshotId) -> Option<&Hold> {
         self.holds.iter().find(|hold| hold.id == id)
+    }
+
+    /// Whether a restore is surveying or changing the cluster, so that nothing may expire. A restore
+    /// that dies stops renewing its snapshot, which then ends.
+    pub(crate) fn is_restore_running(&self) -> bool {
+        let is_restores = |hold: &Hold| series_of(hold.id) == RESTORE_SERIES;
+        self.holds.iter().any(|hold| is_restores(hold) || self.restoring.is_some())
     }
 
     /// Whether an unfinished restore has skipped this position, or a later one.

@@ -1,9 +1,10 @@
 //! Expiry keeps up with the writes, however long its rounds take and however many buckets there are.
 
-use shardwright_api::{BucketSetting, Command, Key};
+use shardwright_api::{BackupChange, BucketSetting, Command, Key, Position, RESTORE_SERIES};
 use shardwright_core::maintenance::expiry_rounds::Rounds;
 use shardwright_core::model::record::{Expiry, Record};
 
+use crate::backups::change;
 use crate::lifecycle::{MINUTE_MS, rule};
 use crate::story::{Story, put};
 
@@ -78,4 +79,22 @@ fn a_rounds_last_nonce_shows_only_if_none_of_its_records_was_lost() {
         arrived.for_each(|(_, expiry)| story.apply(Record::Expire(expiry)));
         assert_eq!(story.state.meta.last_expiry == last, lost == 3);
     }
+}
+
+#[test]
+fn a_round_that_a_restore_overtakes_deletes_nothing_until_that_has_ended() {
+    let (mut story, mut rounds) = (customers(3), Rounds::default());
+    let overtaken = scan(&story, &mut rounds);
+    let id = u64::from(RESTORE_SERIES) << 32;
+    assert!(change(&mut story, BackupChange::Take { id, parent: None, after: Position(0) }));
+    let before = story.state.meta.position;
+    overtaken.into_iter().for_each(|expiry| story.apply(Record::Expire(expiry)));
+    assert_eq!(story.state.meta.position, before);
+    assert!(rounds.note_restore(&story.state.meta.backups));
+
+    assert!(change(&mut story, BackupChange::Release { id, is_head: false }));
+    // A backup's snapshot holds nothing up.
+    assert!(change(&mut story, BackupChange::Take { id: 1, parent: None, after: Position(0) }));
+    play(&mut story, &mut rounds);
+    assert_eq!(story.state.meta.position, before + 3);
 }

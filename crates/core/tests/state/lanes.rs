@@ -24,6 +24,9 @@ use crate::story::{Story, append, delete, key, put, put_if};
 use crate::tokens::issue;
 use crate::versions::delete_version;
 
+/// The id of a restore's snapshot.
+const RESTORES: u64 = (shardwright_api::RESTORE_SERIES as u64) << 32;
+
 struct NewThreads;
 
 impl Helpers for NewThreads {
@@ -153,6 +156,14 @@ pub fn compare_lanes(seeds: u64, record: fn(&mut Story, &mut StdRng, u64) -> Rec
                 250 => assert!(backups::change(
                     &mut story,
                     BackupChange::Release { id: 1, is_head: true }
+                )),
+                100 => assert!(backups::change(
+                    &mut story,
+                    BackupChange::Take { id: RESTORES, parent: None, after: Position(0) }
+                )),
+                130 => assert!(backups::change(
+                    &mut story,
+                    BackupChange::Release { id: RESTORES, is_head: false }
                 )),
                 _ => {
                     let record = record(&mut story, &mut rng, now_ms);

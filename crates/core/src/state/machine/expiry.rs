@@ -11,13 +11,23 @@ use crate::model::record::{Expiry, ScannedRange, Unschedule};
 use crate::model::rows::{self, Value};
 use crate::model::schedule::{ExpiryRule, ExpiryTarget, JOINED_RUNS, Run, Schedule};
 use crate::model::stamps::Stamps;
+use crate::model::stored::Format;
 use crate::model::versions;
 
 /// The most runs that one record removes from the schedule of a rule that is no longer in force.
 const UNSCHEDULED_RUNS: usize = 1024;
 
 impl Machine {
-    pub(super) fn expire(&mut self, expiry: Expiry) -> Result<()> {
+    /// The leader expires nothing during a restore, but may have proposed a record just before it.
+    pub(super) fn voids_expiry(&self) -> bool {
+        self.meta.format >= Format::V13 && self.meta.backups.is_restore_running()
+    }
+
+    pub(super) fn expire(&mut self, mut expiry: Expiry) -> Result<()> {
+        if self.voids_expiry() {
+            // Its keys stay due.
+            (expiry.keys, expiry.scanned) = Default::default();
+        }
         self.reschedule_scanned(&expiry)?;
         expiry.ordered.map_or(Ok(()), |time| self.note_doubt(time))?;
         let mut ops = Vec::new();

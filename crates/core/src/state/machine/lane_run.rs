@@ -115,6 +115,7 @@ impl Machine {
             Record::Batch(batch) => {
                 return Ok(self.admit(batch).map(|_| self.expect(batch, steps)));
             }
+            Record::Expire(_) if self.voids_expiry() => return Err(spans_lanes()),
             Record::Expire(_) => self.meta.position += steps.len() as u64,
             _ => self.apply_record(record.clone())?,
         }
