@@ -36,6 +36,8 @@ In this order, they explain why the system is as it is.
 - [Founding a cluster only once](founding-once.md), and [cloning one](cloning.md)
 - [What destroys stored bytes, and on what evidence](destroying-bytes.md)
 - Beyond the fault bound: [histories that diverge](divergence.md), [finding the lost values](lost-values.md), and [going on after the first set is lost](losing-the-first-set.md)
+- [A bookmark that is ahead of its log](outdated-logs.md)
+- [Which known issues really lie beyond the fault bound](beyond-the-fault-bound.md)
 
 ### Latency and throughput
 
@@ -96,6 +98,9 @@ In this order, they explain why the system is as it is.
 - [Rewinding a bucket](rewind.md)
 - [Reading a segment while it is written](reading-while-writing.md)
 - [A proxy of our own for encoders](front.md), [load balancers](load-balancers.md), and [which writes the client repeats](client-retries.md)
+- [Removing the contest between redundant encoders](no-contest.md)
+- [One path for encoders](one-path-for-encoders.md)
+- [The checksums that S3 added after CRC64NVME](newer-checksums.md)
 
 ### Operations
 
@@ -116,6 +121,7 @@ In this order, they explain why the system is as it is.
 - [Settling every write in the log](settled-writes.md)
 - [What no recovery can know](limits-of-recovery.md)
 - [The stalls and unexplained runs that this journal had left open](open-stalls.md)
+- [Running only at levels 12 and 13](two-levels.md)
 
 ### Code and tests
 
@@ -139,7 +145,7 @@ These describe earlier versions, and mechanisms that have been wholly or mostly 
 ## Bugs
 
 Each file says how a bug showed, what caused it, how it was fixed, what that cost, and which test shows it. Those that are still open are in
-the README's [known issues](../README.md#known-issues).
+the [known issues](../docs/known-issues.md).
 
 - [Earlier bugs, and the tests that guard against them](bugs.md)
 - [Suspects, and what became of each](suspects.md)
@@ -307,6 +313,7 @@ the README's [known issues](../README.md#known-issues).
 - [With HTTPS servers, HAProxy passed its front by in an outage and at its start](bug-https-haproxy-passes-its-front-by.md)
 - [At a front, a DASH manifest waited for a recording beside it](bug-manifest-waits-for-recording.md)
 - [Through a front, a persistent ffmpeg's delete passes its put](bug-front-lets-delete-pass-unread-put.md)
+- [Two old disks can lose a write after a boot](bug-two-old-disks.md)
 
 ### Backups and disaster recovery
 
@@ -495,6 +502,9 @@ the README's [known issues](../README.md#known-issues).
 - [A restore kept a deleted object as a recovered cluster's own write](bug-restore-keeps-an-untraced-object.md)
 - [Write ids filled the voters' reserve, and then nothing could be deleted](bug-write-ids-fill-the-reserve.md)
 - [A deleted folder key stayed in a SeaweedFS copy with versioning](bug-deleted-folder-stays-in-seaweedfs.md)
+- [Expiry during a restore's survey fails it, and the writers get the blame](bug-expiry-fails-a-restore.md)
+- [The move from MinIO keeps old bytes](bug-move-from-minio-keeps-old-bytes.md)
+- [`backup run` reports a bad bucket name as "HTTP 400"](bug-refused-head-names-no-cause.md)
 
 ### Wrong answers
 
@@ -616,6 +626,10 @@ the README's [known issues](../README.md#known-issues).
 - [Write ids can still fill the voters' reserve, in two cases](bug-write-ids-outgrow-the-reserve.md)
 - [A long history told 1,025 epochs, not 1,024](bug-one-epoch-too-many.md)
 - [A copied part of under 1 MiB was a live write](bug-small-copied-part-is-live.md)
+- [The access log filed a download by position under `shardwright`](bug-access-log-misses-reads-by-position.md)
+- [A bucket took 300 MB before its quota of 1 kB refused them](bug-quota-takes-whole-body.md)
+- [Commands took slips in a hosts file, and ignored the cluster's variable](bug-slips-in-hosts-file.md)
+- [Harmless requests got 403 or 501](bug-viewers-refused-too-much.md)
 
 ### Security, and clients that harm others
 
@@ -662,6 +676,7 @@ the README's [known issues](../README.md#known-issues).
 - [One bad request made HAProxy drop other encoders' segments](bug-stranger-drops-segments-in-haproxy.md)
 - [A client with no credential stopped a front's writes](bug-stranger-holds-up-front.md)
 - [A token that old disks have forgotten outlives its bucket](bug-forgotten-token-outlives-its-bucket.md)
+- [A cut-off server names the buckets to a revoked key](bug-cut-off-server-names-buckets.md)
 
 ### Hangs, and repair that does not end
 
@@ -779,6 +794,8 @@ the README's [known issues](../README.md#known-issues).
 - [A fast ffmpeg with persistent connections stalled at a server, and its deletes came before their puts](bug-persistent-ffmpeg-stalls.md)
 - [A move of the voters forgot that one had been outvoted](bug-move-forgets-an-outvoted-voter.md)
 - [Upgrading a voter while F others are down stops the cluster](bug-upgrade-beside-dead-voters-waits.md)
+- [A starting voter throws away `cluster go-on`, which reports success](bug-go-on-is-thrown-away.md)
+- [A new `cluster up` that is stopped at once waits as after a boot](bug-up-leaves-no-bookmark.md)
 
 ### Low latency and redundant encoders
 
@@ -811,6 +828,8 @@ the README's [known issues](../README.md#known-issues).
 - [An encoder could not replace its own stub, and restarted VOD encoders ended the stream](bug-own-stub-is-refused-as-reuse.md)
 - [On a long network, a few large writes at a time went at half their pace](bug-turnstile-halves-distant-streams.md)
 - [A stream is ended while an encoder runs that the cluster cannot see](bug-unseen-encoder-is-ended.md)
+- [A late challenge cuts off the start of `curlhttpsink`'s stream](bug-late-challenge-cuts-curl-sink.md)
+- [A cache that fetches in slices cut off live viewers](bug-slicing-cache-cuts-viewers.md)
 
 ### Tests that failed by chance
 

@@ -10,4 +10,4 @@
 
 **Cost.** One more read of the keyring. If a request for `private` overlaps this one and loses, the bucket is open, not just listable.
 
-**Test.** `a_bucket_that_an_earlier_release_opened_is_opened_again_by_its_acl`.
+**Test.** “a bucket that an earlier release opened is opened again by its acl” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** A bulk delete, or a change of tags or locks, with a `Shardwright-Write-Id` takes twice as many ids. The commands' own ids are not affected.
 
-**Test.** `before_cluster_upgrade_another_document_is_not_taken_for_a_copy`.
+**Test.** “before cluster upgrade another document is not taken for a copy” (since removed or renamed).

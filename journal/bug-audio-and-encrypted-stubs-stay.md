@@ -10,4 +10,4 @@
 
 **Cost.** An absolute URL takes several lookups.
 
-**Test.** `a_spare_outlives_its_server_and_is_found_by_an_absolute_url`.
+**Test.** “a spare outlives its server and is found by an absolute url” (since removed or renamed).

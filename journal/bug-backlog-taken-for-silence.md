@@ -10,4 +10,4 @@
 
 **Cost.** A player that does not know `#EXT-X-GAP` gets 404 for the missing segments. [Playlists with no type, and manifests with `$Number$`,](bug-gap-erases-an-untyped-event.md) were joined only later.
 
-**Test.** `a_playlist_stays_whole_while_its_encoders_restart_in_turns` and `an_event_keeps_its_beginning_across_a_gap_that_no_encoder_fills`.
+**Test.** “a playlist stays whole while its encoders restart in turns” (since removed or renamed) and “an event keeps its beginning across a gap that no encoder fills” (since removed or renamed).

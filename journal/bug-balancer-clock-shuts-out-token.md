@@ -9,4 +9,4 @@ ffmpeg never retries, so it would have lost every segment.
 
 **Cost.** Up to 400 bytes for each token. A request without a count is still refused after its own balancer's clock is set back, since nothing tells it from a late copy. nginx [sent such requests](bug-nginx-clock-set-back.md) at first.
 
-**Tests.** `a_balancer_whose_clock_is_behind_or_set_back_has_only_its_copies_refused` and `playlists_are_taken_after_the_balancers_clock_is_set_back`.
+**Tests.** `a_balancer_whose_clock_is_behind_or_set_back_has_only_its_copies_refused` and “playlists are taken after the balancers clock is set back” (since removed or renamed).

@@ -49,5 +49,5 @@ That was at first [not done with HTTPS](bug-https-haproxy-passes-its-front-by.md
 
 **Cost.** One more process, as HAProxy's user, with a spool of up to 512 MiB. HAProxy always runs with a master. Its version 3.3 has no programs, and needs `--front`. Such a client waits through an outage, where it got 503, and its connection keeps a stopping HAProxy running. Through nginx, that ffmpeg hears of no refusal.
 
-**Tests.** `pipelined_writes_are_passed_on_though_their_encoder_has_hung_up`, `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up`, `haproxy_and_its_front_agree_on_a_keys_server`, `haproxy_repeats_no_signed_write_on_a_connection_that_it_has_passed_on`, `haproxy_keeps_pipelined_writes_for_a_front_that_is_still_starting` and `haproxy_carries_and_repeats_a_write_itself_if_its_front_does_not_start`.
-The expected failures are `nginx_passes_on_any_clients_pipelined_writes`, `haproxy_passes_on_pipelined_writes_while_its_front_is_down` and `haproxy_repeats_a_write_during_a_graceful_stop_while_its_front_is_down`.
+**Tests.** “pipelined writes are passed on though their encoder has hung up” (since removed or renamed), “ffmpegs pipelined writes are passed on and repeated though it has hung up” (since removed or renamed), “haproxy and its front agree on a keys server” (since removed or renamed), “haproxy repeats no signed write on a connection that it has passed on” (since removed or renamed), “haproxy keeps pipelined writes for a front that is still starting” (since removed or renamed) and “haproxy carries and repeats a write itself if its front does not start” (since removed or renamed).
+The expected failures are “nginx passes on any clients pipelined writes” (since removed or renamed), “haproxy passes on pipelined writes while its front is down” (since removed or renamed) and “haproxy repeats a write during a graceful stop while its front is down” (since removed or renamed).

@@ -15,7 +15,7 @@ It did for 5 segments of 20 when a server froze, and with no fault at all while 
 
 - A DASH manifest was [not published beside a recording](bug-manifest-waits-for-recording.md). That was the front's own bug, and is fixed.
 - When an encoder fell silent and a standby took over with the same token, the manifest stood still for 52 s, and not 2.4 s. A front keeps a key's writes in order, so the silent encoder's open put held its key until it was cut off.
-  [The manual promises that wait](../docs/encoders.md#what-it-does-with-a-request) of a front, but not of HAProxy. `haproxy_stores_a_standbys_segment_while_the_first_encoders_upload_is_open` now tests that.
+  [The manual promises that wait](../docs/encoders.md#what-it-does-with-a-request) of a front, but not of HAProxy. “haproxy stores a standbys segment while the first encoders upload is open” (since removed or renamed) now tests that.
 
 It is open for nginx, which can neither start a front nor pass some of a port's connections on. The servers order playlists by their write ids, but that takes two rows for a week, which is too much for every segment.
 
@@ -29,4 +29,4 @@ It is open for HAProxy too, whenever two writes do not pass one front:
 
 **Tests.** `the_versions_of_a_picture_keep_their_order_past_a_frozen_server` and `a_delete_follows_its_pipelined_put` are expected failures with nginx,
 and `a_segments_delete_follows_its_put_that_is_still_arriving` is one with both programs.
-HAProxy's others are `a_segments_delete_follows_its_put_through_haproxy_past_a_frozen_server`, `haproxy_keeps_a_pictures_order_while_its_front_is_down`, `haproxy_keeps_a_delete_behind_its_put_while_its_front_is_down` and `writes_keep_their_order_across_a_reload_that_replaces_haproxys_front`.
+HAProxy's others are “a segments delete follows its put through haproxy past a frozen server” (since removed or renamed), “haproxy keeps a pictures order while its front is down” (since removed or renamed), “haproxy keeps a delete behind its put while its front is down” (since removed or renamed) and “writes keep their order across a reload that replaces haproxys front” (since removed or renamed).

@@ -8,4 +8,4 @@
 
 **Cost.** Its client gets a 5xx if the server fails. That includes a token's parts of an upload.
 
-**Test.** `only_reads_and_encoders_writes_are_sent_twice`.
+**Test.** “only reads and encoders writes are sent twice” (since removed or renamed).

@@ -8,4 +8,4 @@
 
 **Cost.** Through a balancer, ffmpeg cannot replace a segment with an empty one.
 
-**Test.** `ffmpeg_stores_what_it_would_write_to_a_disk`.
+**Test.** “ffmpeg stores what it would write to a disk” (since removed or renamed).

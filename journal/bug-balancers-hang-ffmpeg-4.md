@@ -10,4 +10,4 @@
 
 **Cost.** Through nginx, an older version, or one with its own `-user_agent`, can lose pipelined writes. A future one that waited for answers would hang.
 
-**Test.** `ffmpeg_4_gets_the_answer_that_it_waits_for`, and `ffmpegs_pipelined_writes_are_passed_on_and_repeated_though_it_has_hung_up` for version 9.
+**Test.** `ffmpeg_4_gets_the_answer_that_it_waits_for`, and “ffmpegs pipelined writes are passed on and repeated though it has hung up” (since removed or renamed) for version 9.

@@ -8,5 +8,5 @@ And both programs' last resort could choose the frozen server, and waited 310 s 
 **Fix.** HAProxy hands such a write over again, and its last resort tries another server after 2 s. Other requests have the running servers as backups. nginx's last resort for an encoder waits 20 s.
 A read that the last resort sends to the frozen server still waits for its client's timeout.
 
-**Tests.** `haproxy_repeats_a_request_although_all_servers_have_since_failed_their_checks`, and `a_server_that_wakes_from_a_pause_undoes_no_later_write`.
+**Tests.** “haproxy repeats a request although all servers have since failed their checks” (since removed or renamed), and `a_server_that_wakes_from_a_pause_undoes_no_later_write`.
 That one took a wait of 0.5 s as proof that a write had met the paused server, which every write now passes. It asks that server's metrics instead.

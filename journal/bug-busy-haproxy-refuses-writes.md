@@ -21,4 +21,4 @@ A longer limit in `running_encoders` would hold a write at a frozen server durin
 While all servers fail their health checks, an attempt at an unreachable one takes 2 s, not 1 s.
 The attempts are still limited. Only a front keeps a write through a long outage.
 
-**Tests.** That one, `haproxy_keeps_writes_while_all_servers_handshakes_are_too_slow_for_its_checks`, and `haproxy_stores_writes_although_each_handshake_takes_seconds`, which needs no starved machine.
+**Tests.** That one, “haproxy keeps writes while all servers handshakes are too slow for its checks” (since removed or renamed), and “haproxy stores writes although each handshake takes seconds” (since removed or renamed), which needs no starved machine.

@@ -12,4 +12,4 @@ No playlist lists a stopped encoder's stub. But a DASH player finds segments by 
 Both end after a minute, so that a lone encoder's recording is cached. The lookup of the segment before runs beside the fetch, and on a voter is local.
 Keys under other prefixes pay nothing.
 
-**Test.** `no_cache_may_keep_a_stub_that_is_then_replaced`.
+**Test.** “no cache may keep a stub that is then replaced” (since removed or renamed).

@@ -8,4 +8,4 @@
 
 **Cost.** That piece is copied once more.
 
-**Test.** `a_later_piece_that_is_challenged_is_stored_after_the_earlier_ones`.
+**Test.** “a later piece that is challenged is stored after the earlier ones” (since removed or renamed).

@@ -13,4 +13,4 @@ A sibling, found by reading: `public-read` for a bucket that an earlier release 
 
 **Cost.** A conditional change of rules that fails takes a round of the log.
 
-**Tests.** `a_copy_of_a_conditional_change_of_rules_gets_the_first_answer`, `copies_of_a_part_and_a_completion_get_the_first_answers_although_the_bucket_is_gone`, `another_acl_is_no_copy` and `a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled`.
+**Tests.** `a_copy_of_a_conditional_change_of_rules_gets_the_first_answer`, `copies_of_a_part_and_a_completion_get_the_first_answers_although_the_bucket_is_gone`, `another_acl_is_no_copy` and “a copy is recognised after cluster upgrade however its query is spelled” (since removed or renamed).

@@ -12,4 +12,4 @@ A playlist no longer waits for deletes, since that would be a cycle.
 
 **Cost.** Such a write can wait for the whole backlog. At first it [went ahead after 15 s](bug-timer-reorders-pipelined-writes.md).
 
-**Test.** `no_write_overtakes_a_put_that_is_pipelined_on_another_connection`.
+**Test.** “no write overtakes a put that is pipelined on another connection” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_manifest_resumes_after_an_end_and_is_not_held_up_by_a_slow_track`.
+**Test.** “a manifest resumes after an end and is not held up by a slow track” (since removed or renamed).

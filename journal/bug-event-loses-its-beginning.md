@@ -10,4 +10,4 @@
 
 **Cost.** A joined playlist is written twice.
 
-**Test.** `an_event_keeps_its_beginning_when_a_late_encoder_restarts_and_ends_last`.
+**Test.** “an event keeps its beginning when a late encoder restarts and ends last” (since removed or renamed).

@@ -18,4 +18,4 @@ It sends no delete for a name that the copy lacks and has keys under, since that
 None showed `show/1`, or any sign of it. `a_fill_gets_the_keys_that_another_writer_has_hidden_in_minio` is expected to fail.
 
 **Test.** `no_key_is_left_behind_a_delete_marker_in_minio`, `no_key_is_sent_that_minio_would_hide_or_that_would_hide_others`, `no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others`,
-`keys_that_an_earlier_release_left_unlisted_in_minio_are_named` and `a_key_that_a_store_leaves_out_of_its_listings_for_no_known_reason_is_named`.
+“keys that an earlier release left unlisted in minio are named” (since removed or renamed) and `a_key_that_a_store_leaves_out_of_its_listings_for_no_known_reason_is_named`.

@@ -13,4 +13,4 @@ if a tag would stay in force wrongly, or if an init segment would be named besid
 
 **Cost.** In those cases the gap stays. A filled segment loses its other tags, such as cues.
 
-**Tests.** `the_header_stays_if_the_first_segment_is_a_gap`, and the four after it in `crates/s3/src/media/gaps.rs`.
+**Tests.** “the header stays if the first segment is a gap” (since removed or renamed), and the four after it in `crates/s3/src/media/gaps.rs`.

@@ -15,4 +15,4 @@ If the delete waited outside the spool, a later put of its key could pass it and
 
 **Cost.** None yet.
 
-**Test.** `a_delete_follows_its_put_that_a_full_spool_has_left_unread`, an expected failure.
+**Test.** “a delete follows its put that a full spool has left unread” (since removed or renamed), an expected failure.

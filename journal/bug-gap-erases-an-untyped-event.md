@@ -14,4 +14,4 @@ At 100,000 seeds the generated test found a sibling: two crashes, each after one
 **Cost.** A DASH player gets 404 for the numbers that no encoder has put. `S@n` would skip them, but a player that does not know it would fetch the wrong segments.
 If an encoder that seemed to have gone delivers the missing segments later, HLS lists them [only once that encoder is ahead](bug-marked-gap-stays.md).
 
-**Test.** `a_playlist_with_no_type_keeps_its_beginning_across_a_gap`, `segments_keep_their_names_across_a_gap`, `two_quick_restarts_are_no_sliding_window` and `a_playlist_stays_whole_while_its_encoders_restart_in_turns`.
+**Test.** “a playlist with no type keeps its beginning across a gap” (since removed or renamed), “segments keep their names across a gap” (since removed or renamed), `two_quick_restarts_are_no_sliding_window` and “a playlist stays whole while its encoders restart in turns” (since removed or renamed).

@@ -8,4 +8,4 @@
 
 **Cost.** A slow client can keep its buffer for longer.
 
-**Test.** `haproxy_takes_an_upload_that_lasts_over_a_minute`.
+**Test.** “haproxy takes an upload that lasts over a minute” (since removed or renamed).

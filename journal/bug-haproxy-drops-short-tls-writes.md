@@ -14,5 +14,5 @@ Where HAProxy passes a connection to itself, it removes `X-Forwarded-For`: the s
 
 **Cost.** One more hop, also for the reads that a proxy later sends on that connection. Such a client waits through an outage, where it got 503. While the front is down, the servers see it as 127.0.0.1, and a process that is stopping can still drop its write.
 
-**Tests.** `forwarded_writes_over_https_are_stored_though_their_sender_has_hung_up`, `a_client_cannot_claim_an_address_through_haproxys_bypass` and
+**Tests.** `forwarded_writes_over_https_are_stored_though_their_sender_has_hung_up`, “a client cannot claim an address through haproxys bypass” (since removed or renamed) and
 `short_writes_over_https_are_stored_though_their_encoder_has_hung_up`, whose burst also found [another loss](bug-busy-haproxy-refuses-writes.md).

@@ -13,4 +13,4 @@ An adopted front now stops once the master has had no worker for a second.
 
 **Cost.** A graceful stop lasts as long as an outage.
 
-**Test.** `a_graceful_stop_of_haproxy_waits_for_what_its_front_has_not_stored` and `haproxy_ends_although_it_adopts_its_front_as_a_containers_first_process`.
+**Test.** “a graceful stop of haproxy waits for what its front has not stored” (since removed or renamed) and “haproxy ends although it adopts its front as a containers first process” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** A program on HAProxy's machine that connects to that front and stays silent delays writes by 2 s.
 
-**Test.** `haproxys_front_takes_first_requests_in_the_order_of_their_connections`.
+**Test.** “haproxys front takes first requests in the order of their connections” (since removed or renamed).

@@ -11,6 +11,6 @@ A delay before forwarding, and leaving out `abortonclose`, had made little diffe
 **Cost.** An encoder's write passes through HAProxy twice, and takes buffers for both. The second frontend has the same port on a loopback address of its own, which only Linux offers by default.
 An abstract socket would be simpler, but with one HAProxy 2.6.12 crashed when it was reloaded with `-sf`.
 
-**Test.** `only_reads_and_encoders_writes_are_sent_twice` again demands the second attempt, now for each of 200 such writes.
+**Test.** “only reads and encoders writes are sent twice” (since removed or renamed) again demands the second attempt, now for each of 200 such writes.
 
 **A bug that the fix caused.** [An upload that was cut short was stored](bug-haproxy-completes-cut-upload.md).

@@ -10,4 +10,4 @@
 
 **Cost.** No other program may have that port on a wildcard address.
 
-**Tests.** `haproxy_carries_and_repeats_a_write_itself_if_its_front_does_not_start` and `haproxy_keeps_pipelined_writes_for_a_front_that_is_still_starting`.
+**Tests.** “haproxy carries and repeats a write itself if its front does not start” (since removed or renamed) and “haproxy keeps pipelined writes for a front that is still starting” (since removed or renamed).

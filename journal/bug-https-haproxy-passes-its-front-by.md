@@ -18,6 +18,6 @@ Giving the front HAProxy's name to verify would not do, since OpenSSL accepts so
 
 **Cost.** A front that is started while no server answers takes no write until one does. If it cannot verify the servers, a connection that needs it in the first 5 s after HAProxy's start waits for 5 s, and [later writes can pass it](bug-balancer-reorders-writes.md).
 
-**Tests.** `haproxys_front_passes_its_check_in_an_outage_of_https_servers` and `haproxy_keeps_pipelined_writes_for_a_starting_front_of_https_servers`.
-What the old check did is kept by `haproxy_gives_no_write_to_a_starting_front_that_cannot_verify_the_servers` and `haproxys_front_fails_its_check_once_a_reload_lists_servers_that_it_cannot_verify`.
-The reload has `a_reload_holds_no_write_for_a_front_that_cannot_verify_the_servers`.
+**Tests.** “haproxys front passes its check in an outage of https servers” (since removed or renamed) and “haproxy keeps pipelined writes for a starting front of https servers” (since removed or renamed).
+What the old check did is kept by “haproxy gives no write to a starting front that cannot verify the servers” (since removed or renamed) and “haproxys front fails its check once a reload lists servers that it cannot verify” (since removed or renamed).
+The reload has “a reload holds no write for a front that cannot verify the servers” (since removed or renamed).

@@ -10,11 +10,11 @@ The wait for a backlog is new, so a lone encoder meets this too, if it ends soon
 **Cause.** The text of an ignored end is only in its server's memory. Every other end is added to the stored playlist.
 
 **What is mended.** The same happened with no failure, if the other encoder was stopped while it was behind. The server now keeps the text until the stored playlist has got as far, for a minute at most,
-and puts it over a shorter end within half a second. That costs two lookups a second meanwhile. The test is `a_lagging_rivals_end_is_completed_by_the_one_that_was_ignored`.
+and puts it over a shorter end within half a second. That costs two lookups a second meanwhile. The test is “a lagging rivals end is completed by the one that was ignored” (since removed or renamed).
 A model that tested this fix found that a paused server then put a deleted show's end over the next show's. So the voters let an end extend another only as far as its input's own last playlist goes:
-`an_end_that_a_paused_server_has_kept_does_not_extend_the_next_show`.
+“an end that a paused server has kept does not extend the next show” (since removed or renamed).
 
 **What was tried.** The server at once added the end's segments to the stored playlist, but for a last one that looked short. Two older tests showed that to list stubs: one that is the playlist's only segment, and one whose playlist gives it the full length.
 The text would have to be stored beside the playlist, as a spare segment is, and be weighed when the last encoder has gone. The playlist's row has no field to name it, and holds neither the segments' names nor their lengths. That was not built.
 
-**Test.** `an_ignored_ends_whole_segments_outlast_its_server_and_a_lagging_rivals_end` is expected to fail.
+**Test.** “an ignored ends whole segments outlast its server and a lagging rivals end” (since removed or renamed) is expected to fail.

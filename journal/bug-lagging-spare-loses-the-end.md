@@ -19,4 +19,4 @@ A rival that has caught up still cancels the end, since it may go on for hours. 
 **What is left.** A model that tested this fix ran ffmpeg with `-ldash 1 -use_timeline 0`. The spare lagged by 8 s, and was killed 5 s after the other's end. The manifest was still live after 70 s, in 6 of 6 runs.
 The voters compare edges, and such a manifest has none. No fix was tried: it needs a new rule for the voters.
 
-**Tests.** `a_stream_ends_if_a_lagging_rival_dies_before_it_has_caught_up_with_the_end`. `a_manifest_with_no_timeline_ends_if_a_lagging_rival_dies` is expected to fail.
+**Tests.** “a stream ends if a lagging rival dies before it has caught up with the end” (since removed or renamed). “a manifest with no timeline ends if a lagging rival dies” (since removed or renamed) is expected to fail.

@@ -12,4 +12,4 @@ Making the length an edge was not chosen: a live manifest must be able to [follo
 
 **Cost.** After such an end, its server looks at the manifest twice a second for up to a minute. If that server dies first, the shorter length stays.
 
-**Test.** `a_lagging_rivals_end_does_not_shorten_a_manifest_that_has_no_timeline`.
+**Test.** “a lagging rivals end does not shorten a manifest that has no timeline” (since removed or renamed).

@@ -13,4 +13,4 @@ The read does not wait for that, so the very first viewer could still get the st
 
 **Cost.** If a playlist has ever overtaken an encrypted segment, each server that serves it reads each version once more. It was not measured.
 
-**Test.** `a_stub_is_replaced_although_the_streams_last_playlist_came_first_and_its_server_died`. Its read of the segment before that of the playlist is still expected to fail.
+**Test.** “a stub is replaced although the streams last playlist came first and its server died” (since removed or renamed). Its read of the segment before that of the playlist is still expected to fail.

@@ -8,4 +8,4 @@
 
 **Fix.** Only that refusal is tried again, and any other is passed on. It costs nothing.
 
-**Test.** `a_completion_that_loses_is_told_why`.
+**Test.** “a completion that loses is told why” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** None. A timeline with `r="-1"` is not joined to another.
 
-**Test.** `a_timeline_inherits_from_its_period_and_not_from_its_neighbours` and `a_segment_with_no_count_repeats_until_the_manifest_was_published`.
+**Test.** “a timeline inherits from its period and not from its neighbours” (since removed or renamed) and “a segment with no count repeats until the manifest was published” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** That manifest is written twice.
 
-**Test.** `a_playlist_stays_whole_while_its_encoders_restart_in_turns`.
+**Test.** “a playlist stays whole while its encoders restart in turns” (since removed or renamed).

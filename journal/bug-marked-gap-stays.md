@@ -17,4 +17,4 @@ The voters accept a server's conditional put that has just the stored window, an
 
 **What is left.** Byte ranges are not filled in, since one encoder's do not fit the other's file. Nor are the segments of a playlist with a greater target duration, or any that [might break the stored one](bug-filled-gap-breaks-the-playlist.md). No fix was tried for these.
 
-**Tests.** `a_gap_is_filled_by_an_encoder_that_stays_behind` and `a_gap_gets_only_whole_segments_and_each_keeps_its_key`. `a_gap_is_filled_from_byte_ranges_and_from_a_greater_target_duration` is expected to fail.
+**Tests.** “a gap is filled by an encoder that stays behind” (since removed or renamed) and “a gap gets only whole segments and each keeps its key” (since removed or renamed). “a gap is filled from byte ranges and from a greater target duration” (since removed or renamed) is expected to fail.

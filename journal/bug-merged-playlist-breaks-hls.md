@@ -10,4 +10,4 @@
 
 **Cost.** The finished stream lacks that piece of a segment.
 
-**Test.** `edits_keep_date_ranges_and_leave_no_hint_before_an_end` and `a_merged_playlist_keeps_its_date_ranges_and_ends_with_no_hint`.
+**Test.** “edits keep date ranges and leave no hint before an end” (since removed or renamed) and “a merged playlist keeps its date ranges and ends with no hint” (since removed or renamed).

@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_segment_of_one_redundant_encoder_is_copied_with_its_own_lifetime`.
+**Test.** “a segment of one redundant encoder is copied with its own lifetime” (since removed or renamed).

@@ -45,7 +45,7 @@ Our own guide asks for a rule that aborts old uploads. Stopping whenever the mar
 - *A lost delete* leaves no younger object. So without its mark the whole copy is compared with the source. If the key had yet to be copied by the old state, nothing can show the delete, but nothing is destroyed either: the key is copied.
 
 **A copy that only earlier releases wrote** has no mark, and stopping for that would stop every upgrade. Their trail has a last stage, though, so the first run stops if the copy has a later object that differs from the source's (`unmarked.rs`,
-`an_old_state_is_noticed_although_only_an_earlier_release_has_written_the_copy`).
+“an old state is noticed although only an earlier release has written the copy” (since removed or renamed)).
 
 **What nothing can show.** Let the mark be gone, the source's log trimmed, and the lost write's date within the precision of the last date that the state knows: a second, or 20 minutes for an earlier release's in a store of another kind.
 A sound mirror that copied a value then, which the source has overwritten since, leaves the same copy, state and source. An earlier release's notes could tell the two apart for the keys that they still have; we do not read those.

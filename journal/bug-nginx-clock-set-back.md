@@ -13,7 +13,7 @@ Closing the client's connection after each write would have dropped those that a
 **Cost.** One connection over loopback for each write with a token; the body does not pass through it. Like HAProxy's, the configuration now needs a loopback address that only Linux has by default.
 It also needs the module `auth_request`, which Debian's and nginx's own packages include. The configuration must be printed again.
 
-**Test.** `playlists_are_taken_after_the_balancers_clock_is_set_back`, with both programs.
+**Test.** “playlists are taken after the balancers clock is set back” (since removed or renamed), with both programs.
 
 A first form of that test also set the clock an hour forward. HAProxy 2.6 then answered the next write with 502 in a third of the runs. Its timers follow the time of day, which is the likely cause; we have not confirmed it.
 

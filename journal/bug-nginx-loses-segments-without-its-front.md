@@ -8,4 +8,4 @@
 
 **Cost.** A front takes 0.5 s longer to stop.
 
-**Test.** `health_checks_fail_before_the_port_closes`, and `a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one`.
+**Test.** `health_checks_fail_before_the_port_closes`, and “a streamed upload outlives its server with no front or a dead one” (since removed or renamed).

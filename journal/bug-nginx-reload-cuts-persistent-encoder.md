@@ -13,6 +13,6 @@ With `keepalive_min_timeout 60s`, nginx 1.31.1 kept ffmpeg 5.1's connections and
 
 **Cost.** None yet.
 
-**Test.** `a_persistent_ffmpeg_outlasts_a_graceful_stop_of_nginx`, an expected failure.
+**Test.** “a persistent ffmpeg outlasts a graceful stop of nginx” (since removed or renamed), an expected failure.
 
 A model that tested the balancers found that ffmpeg 9's HLS muxer suffers too. With `delete_segments`, four encoders of six exited. With fMP4, the repeated segment was 24 bytes short.

@@ -10,4 +10,4 @@
 
 **Cost.** Up to 1 MiB for each bucket.
 
-**Test.** `one_buckets_ignored_ends_do_not_keep_anothers_stream_from_ending`.
+**Test.** “one buckets ignored ends do not keep anothers stream from ending” (since removed or renamed).

@@ -24,5 +24,5 @@ Counting had a flaw of its own. Nearly any bytes pass for one MP4 box of an unkn
 
 ## Tests
 
-`a_stub_is_replaced_even_if_its_frames_cannot_be_counted` had sent no playlist, and so asked for what cannot be known. It now sends the stopped encoder's, both before and after the whole segment.
+“a stub is replaced even if its frames cannot be counted” (since removed or renamed) had sent no playlist, and so asked for what cannot be known. It now sends the stopped encoder's, both before and after the whole segment.
 `an_uncounted_segment_is_replaced_only_if_its_own_input_alone_disowns_it` has the voters' rule.

@@ -10,4 +10,4 @@
 
 **Cost.** An end may be published one silence later.
 
-**Test.** `a_playlist_has_all_that_the_steady_encoder_lists_and_ends_with_it`.
+**Test.** “a playlist has all that the steady encoder lists and ends with it” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** One more lookup for a playlist of encrypted segments. [For a stream's very last segment, a read passes it on.](bug-last-stub-outlives-a-server.md)
 
-**Test.** `a_stub_is_replaced_although_its_playlist_came_first_and_that_ones_server_died`.
+**Test.** “a stub is replaced although its playlist came first and that ones server died” (since removed or renamed).

@@ -23,5 +23,5 @@ The same five runs then took 3 s each, with no write out of order.
 
 **Cost.** One more system call for a pipelining client's read that finds nothing. In a fast conversion, playlists and deletes trail the segments' backlog.
 
-**Tests.** `a_fast_hls_muxer_leaves_no_segment_undeleted`, `a_fast_dash_muxer_leaves_no_segment_undeleted_and_lists_none_early`, `pipelined_playlists_do_not_wait_for_a_segment_that_was_opened_after_them`
-and `a_delete_on_a_new_connection_follows_a_put_that_the_server_has_held_back`.
+**Tests.** “a fast hls muxer leaves no segment undeleted” (since removed or renamed), “a fast dash muxer leaves no segment undeleted and lists none early” (since removed or renamed), “pipelined playlists do not wait for a segment that was opened after them” (since removed or renamed)
+and “a delete on a new connection follows a put that the server has held back” (since removed or renamed).

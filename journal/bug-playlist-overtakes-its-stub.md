@@ -10,4 +10,4 @@
 
 **Cost.** A playlist that has overtaken an encrypted segment waits for up to 0.5 s. [Its server may die meanwhile.](bug-overtaken-stub-outlives-a-server.md)
 
-**Test.** `an_encrypted_stub_is_replaced_in_whatever_order_the_segments_and_playlists_come` and `an_encrypted_stub_is_replaced_although_many_segments_precede_the_others_playlist`.
+**Test.** “an encrypted stub is replaced in whatever order the segments and playlists come” (since removed or renamed) and “an encrypted stub is replaced although many segments precede the others playlist” (since removed or renamed).

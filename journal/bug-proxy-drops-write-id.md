@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `a_clients_own_write_id_reaches_the_servers`, `only_reads_and_encoders_writes_are_sent_twice`.
+**Test.** `a_clients_own_write_id_reaches_the_servers`, “only reads and encoders writes are sent twice” (since removed or renamed).

@@ -8,4 +8,4 @@
 
 **Cost.** A balancer does so even if its first attempt reached no server. It repeats a write after any 503, so a token's write no longer gets `SlowDown` through it.
 
-**Test.** `a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect`, and `no_balancer_says_slow_down_while_an_earlier_attempt_may_take_effect`.
+**Test.** `a_refusal_is_not_passed_on_while_an_earlier_attempt_may_take_effect`, and “no balancer says slow down while an earlier attempt may take effect” (since removed or renamed).

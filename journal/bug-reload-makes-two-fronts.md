@@ -17,4 +17,4 @@ Dating playlists by their arrival would have mended those alone.
 
 **Cost.** One idle process after a reload. A reload no longer replaces a front that hangs.
 
-**Tests.** `writes_keep_their_order_across_a_reload_of_haproxy_in_an_outage` and `a_reload_of_haproxy_with_other_domains_replaces_its_front`.
+**Tests.** “writes keep their order across a reload of haproxy in an outage” (since removed or renamed) and “a reload of haproxy with other domains replaces its front” (since removed or renamed).

@@ -10,7 +10,7 @@
 
 **Cost.** One read of the log for such a repeat. It was not measured.
 
-**Test.** `a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled` now repeats both requests too.
+**Test.** “a copy is recognised after cluster upgrade however its query is spelled” (since removed or renamed) now repeats both requests too.
 
 **That fix had a bug,** which the last repeat of a tester's record showed. A change that was made before versioning began told no id, but its repeat afterwards told `null`. From level 12 that id is no longer taken from the log.
 So a repeat across `cluster upgrade` still lacks the id if that is `null`: its receipt and its line are the same in both cases. The test is `a_copy_of_a_change_of_tags_tells_no_version_if_versioning_began_in_between`.

@@ -17,4 +17,4 @@
 
 **Cost.** None.
 
-**Test.** `a_sink_that_is_run_again_with_its_token_stores_a_longer_stream`, an expected failure.
+**Test.** “a sink that is run again with its token stores a longer stream” (since removed or renamed), an expected failure.

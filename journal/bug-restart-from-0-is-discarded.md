@@ -21,4 +21,4 @@ It costs one lookup at the voters, only for a put that differs from a segment ov
 Its front sends the same names at the same times, with bytes that also differ from the stored ones, and the manual promises it 200. Only the pictures differ, and a server does not decode them. So no rule refuses the one and accepts the other.
 `a_restart_from_0_with_a_new_token_is_stored_or_refused` is expected to fail.
 
-**Test.** `an_encoder_that_starts_again_from_0_is_refused_until_the_name_is_free`, `a_restart_from_0_is_refused_if_its_token_was_made_long_after_the_stored_segments` and `an_encoder_may_restart_within_a_segment_and_with_another_init_segment`.
+**Test.** `an_encoder_that_starts_again_from_0_is_refused_until_the_name_is_free`, `a_restart_from_0_is_refused_if_its_token_was_made_long_after_the_stored_segments` and “an encoder may restart within a segment and with another init segment” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** A window that grows drops no segment until its next slide.
 
-**Test.** `a_playlist_stays_whole_while_its_encoders_restart_in_turns` and `an_event_keeps_its_beginning_when_restarts_look_like_a_sliding_window`.
+**Test.** “a playlist stays whole while its encoders restart in turns” (since removed or renamed) and “an event keeps its beginning when restarts look like a sliding window” (since removed or renamed).

@@ -12,4 +12,4 @@ Comparing the documents with each other showed what was left at level 11: a seco
 
 **Cost.** None.
 
-**Test.** `the_two_limits_of_a_quota_change_together`, `a_new_bucket_is_never_seen_without_its_tags`, `a_request_that_has_happened_by_half_is_not_said_to_have_changed_nothing`.
+**Test.** `the_two_limits_of_a_quota_change_together`, `a_new_bucket_is_never_seen_without_its_tags`, “a request that has happened by half is not said to have changed nothing” (since removed or renamed).

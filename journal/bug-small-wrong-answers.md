@@ -13,7 +13,7 @@
 **Cost.** A DeleteObjects with a proxy's id takes two records. A bucket with versions has its old versions scanned once in each lifetime of a rule in seconds. A rule that an earlier release stored keeps to midnight until it is put again.
 An object that was stored with two lines keeps them, and so does its CopyObject. Restores, mirrors and the commands send them as one line, joined with a comma, which is how S3 keeps them and how copies are compared.
 
-**Tests.** `a_bulk_delete_with_a_used_id_and_other_keys_deletes_nothing`, `a_bulk_delete_whose_id_is_forgotten_gets_503`, `a_late_copy_of_a_merged_playlist_does_not_replace_a_newer_one`,
+**Tests.** `a_bulk_delete_with_a_used_id_and_other_keys_deletes_nothing`, `a_bulk_delete_whose_id_is_forgotten_gets_503`, “a late copy of a merged playlist does not replace a newer one” (since removed or renamed),
 `no_lone_marker_waits_for_midnight_under_a_rule_in_seconds` and `a_list_may_come_on_several_lines_but_no_other_header_may_have_two_values`.
 
 ## No bug

@@ -18,4 +18,4 @@ In all 40 runs with ours, the stored size was exactly what the sink had sent.
 
 **Fix.** None is possible, since no request is open then whose answer could be held back. The manual said that a front prevents this, and now says that it does not.
 
-**Test.** `gstreamers_sinks_publish_to_a_server_and_through_a_front_past_a_frozen_one` keeps the pipeline running, and demands every byte.
+**Test.** “gstreamers sinks publish to a server and through a front past a frozen one” (since removed or renamed) keeps the pipeline running, and demands every byte.

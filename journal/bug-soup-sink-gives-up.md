@@ -8,4 +8,4 @@
 
 **Fix.** The front sends that sink `102 Processing` every 0.2 s until its write has an answer. A server does not, and a full spool can still keep the sink from sending for over a second.
 
-**Test.** `gstreamers_impatient_sink_gets_interim_answers_until_its_write_is_stored`.
+**Test.** “gstreamers impatient sink gets interim answers until its write is stored” (since removed or renamed).

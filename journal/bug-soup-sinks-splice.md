@@ -16,9 +16,9 @@
 
 **Probing.** A token that may write may also read, so `Content-Range` tells it nothing new. But the lookup skipped a GET's last check, so a token that had just been revoked could learn the size of a later value. It now makes that check.
 
-**Tests.** `two_of_gstreamers_sinks_on_one_key_do_not_splice_their_streams`, and `a_piece_of_a_stream_tells_nothing_of_a_value_that_was_put_after_its_token_was_revoked`.
+**Tests.** “two of gstreamers sinks on one key do not splice their streams” (since removed or renamed), and “a piece of a stream tells nothing of a value that was put after its token was revoked” (since removed or renamed).
 
-**A copy carried the mark to another key,** where the same sender's next piece then continued the copy. The mark now covers the key (`a_sink_does_not_continue_a_stream_that_was_copied_over_its_own`).
+**A copy carried the mark to another key,** where the same sender's next piece then continued the copy. The mark now covers the key (“a sink does not continue a stream that was copied over its own” (since removed or renamed)).
 
 ## What no rule can do
 
@@ -35,4 +35,4 @@ The front, or the server if there is none, also remembers those sizes, so they o
 
 That memory is not durable. Two streams can still mix if the key is deleted or replaced, and the front restarts, while the first sink is silent.
 
-**Tests.** `two_sinks_with_one_token_do_not_mix_their_streams_after_a_delete`, and `two_sinks_with_one_token_do_not_mix_their_streams_after_a_silence`.
+**Tests.** “two sinks with one token do not mix their streams after a delete” (since removed or renamed), and “two sinks with one token do not mix their streams after a silence” (since removed or renamed).

@@ -13,4 +13,4 @@ A front that a reload has replaced also takes the new file's servers, from its s
 
 **Cost.** That front reads `/proc`. HAProxy 3.3 cannot start one, and needs `--front`.
 
-**Tests.** `haproxy_repeats_a_write_whose_server_fails_during_a_graceful_stop`, and `a_connection_that_outlasts_a_reload_of_haproxy_gets_the_new_files_servers`.
+**Tests.** “haproxy repeats a write whose server fails during a graceful stop” (since removed or renamed), and “a connection that outlasts a reload of haproxy gets the new files servers” (since removed or renamed).

@@ -8,4 +8,4 @@
 
 **Cost.** One more round trip for a token's first write, and for a signed write that is still arriving. In an outage, those have only 64 MiB.
 
-**Test.** `a_stranger_who_names_a_key_holds_up_none_of_its_writes`, `in_an_outage_strangers_leave_the_spool_to_an_encoder_that_has_been_accepted`, `a_strangers_challenged_body_makes_way_for_a_sinks`.
+**Test.** `a_stranger_who_names_a_key_holds_up_none_of_its_writes`, `in_an_outage_strangers_leave_the_spool_to_an_encoder_that_has_been_accepted`, “a strangers challenged body makes way for a sinks” (since removed or renamed).

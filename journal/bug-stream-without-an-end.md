@@ -16,4 +16,4 @@ A manifest is ended by stating its length and dropping `minimumUpdatePeriod`. Th
 
 **Cost.** One byte in a contested key's row. Two lookups a second for a few seconds after an encoder stops, for each playlist and server that reads it.
 
-**Tests.** `a_stream_ends_if_one_encoder_dies_just_before_the_other_stops`, with and without a restart, and `an_ignored_end_is_noted_until_an_input_outlives_it_or_the_stream_ends`.
+**Tests.** “a stream ends if one encoder dies just before the other stops” (since removed or renamed), with and without a restart, and `an_ignored_end_is_noted_until_an_input_outlives_it_or_the_stream_ends`.

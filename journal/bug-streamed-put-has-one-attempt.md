@@ -13,4 +13,4 @@ keeps the body while it passes it on. They check that front's health, and keep u
 
 **Cost.** Without `--front`, an upload through a balancer reaches viewers only when it is whole. The command says so. In the quarter of a second after a front has died, one upload through HAProxy can get a single attempt.
 
-**Tests.** `chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly`, and `a_streamed_upload_outlives_its_server_with_no_front_or_a_dead_one`.
+**Tests.** `chunks_pass_at_once_both_ways_and_only_a_commit_ends_a_viewer_cleanly`, and “a streamed upload outlives its server with no front or a dead one” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** A cache fetches the segment once more.
 
-**Test.** `no_cache_may_keep_a_redundant_segment_that_is_read_while_it_is_written`.
+**Test.** “no cache may keep a redundant segment that is read while it is written” (since removed or renamed).

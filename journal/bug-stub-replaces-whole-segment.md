@@ -11,4 +11,4 @@ At first a stub whose playlist had ended also gave way to any copy with more byt
 
 **Cost.** A playlist waits for a lookup, and for two writes to the log if its segments are encrypted.
 
-**Test.** `an_uncounted_stub_never_replaces_a_segment_that_is_only_a_little_short` and `of_two_stubs_the_longer_stays_although_the_other_has_more_bytes`.
+**Test.** “an uncounted stub never replaces a segment that is only a little short” (since removed or renamed) and “of two stubs the longer stays although the other has more bytes” (since removed or renamed).

@@ -10,4 +10,4 @@
 
 **Cost.** Such an end comes 1.5 target durations and 2 s later. A backlog that is sent at under 1.1 times the stream's own rate outlasts the rule.
 
-**Test.** `a_stream_goes_on_although_both_encoders_have_restarted_during_one_outage`, `an_end_waits_for_a_while_after_an_outage_unless_all_inputs_agree_on_it` and `a_playlist_stays_whole_while_its_encoders_restart_in_turns`.
+**Test.** “a stream goes on although both encoders have restarted during one outage” (since removed or renamed), `an_end_waits_for_a_while_after_an_outage_unless_all_inputs_agree_on_it` and “a playlist stays whole while its encoders restart in turns” (since removed or renamed).

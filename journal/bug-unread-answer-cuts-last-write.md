@@ -17,4 +17,4 @@ An answer that goes out before the first pipelined pair is still sent. ffmpeg di
 
 **Cost.** A client that calls itself `Lavf/`, pipelines and then waits for answers would wait for ever. We know of none. Only ffmpeg 5.1 was tried.
 
-**Tests.** `an_encoders_last_write_is_made_though_it_reads_no_answer`, and `once_ffmpeg_has_pipelined_neither_a_server_nor_the_front_answers_it`. The earlier test waited for an answer and then reset its connection, which nothing can pass.
+**Tests.** “an encoders last write is made though it reads no answer” (since removed or renamed), and “once ffmpeg has pipelined neither a server nor the front answers it” (since removed or renamed). The earlier test waited for an answer and then reset its connection, which nothing can pass.

@@ -20,4 +20,4 @@ The stop came at each tenth of a second, and the stub's playlist stated its roun
 
 And if the server [dies with the end's text](bug-ignored-end-is-forgotten.md), a stream of one segment ends with an empty playlist, for good. That is worse than the bug, so it was not kept.
 
-**Tests.** `an_encoder_that_stops_in_the_first_segment_does_not_end_the_stream` and `a_restart_that_is_hidden_in_a_slow_backlog_does_not_end_the_stream` are expected to fail.
+**Tests.** “an encoder that stops in the first segment does not end the stream” (since removed or renamed) and “a restart that is hidden in a slow backlog does not end the stream” (since removed or renamed) are expected to fail.

@@ -11,4 +11,4 @@ A server that watches an ignored end now also follows the numbers in the segment
 
 **Cost.** A lookup or two every half second for each ignored end. Names that do not count up, as with `-strftime`, cannot be followed: the end is then published after the silence, and the other encoder's replaces it.
 
-**Test.** `an_encoder_that_writes_its_only_playlist_at_its_stop_does_not_end_the_stream`.
+**Test.** “an encoder that writes its only playlist at its stop does not end the stream” (since removed or renamed).

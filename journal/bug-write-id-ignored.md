@@ -16,4 +16,4 @@ A model that tested the whole system against a record of its answers found it.
 
 **Cost.** A SHA-256 of each body with a proxy's id, and one more record for a playlist that lags. Most of it needs level 12.
 
-**Test.** `a_late_copy_of_any_kind_of_write_gets_the_first_answer_and_undoes_nothing`, `presigned_copies_take_effect_once`, `a_copy_tells_the_first_version_id_although_the_version_and_its_versioning_are_gone`, `copies_get_one_answer_although_the_disks_fill_or_empty_between_them`, `other_bytes_with_the_same_md5_are_no_copy`, `a_late_copy_of_a_merged_playlist_does_not_replace_a_newer_one`.
+**Test.** `a_late_copy_of_any_kind_of_write_gets_the_first_answer_and_undoes_nothing`, `presigned_copies_take_effect_once`, `a_copy_tells_the_first_version_id_although_the_version_and_its_versioning_are_gone`, `copies_get_one_answer_although_the_disks_fill_or_empty_between_them`, `other_bytes_with_the_same_md5_are_no_copy`, “a late copy of a merged playlist does not replace a newer one” (since removed or renamed).

@@ -10,4 +10,4 @@ A model that tested this release's fixes found it.
 
 **Cost.** Such a write takes two places among the remembered ids, and its batch is applied on one thread.
 
-**Test.** `a_copy_is_recognised_after_cluster_upgrade_however_its_query_is_spelled`.
+**Test.** “a copy is recognised after cluster upgrade however its query is spelled” (since removed or renamed).

@@ -641,7 +641,7 @@ Tests: `a_request_that_changes_nothing_is_not_audited_and_leaves_the_catalog_alo
 ## Found behind a load balancer
 
 - **The documented ffmpeg command lost its segments behind a default nginx, and listed them early behind HAProxy.** `cluster balancer` now prints
-  [configurations that suit it](load-balancers.md). Test: `ffmpeg_loses_no_segment_and_lists_none_early_although_the_leader_dies`.
+  [configurations that suit it](load-balancers.md). Test: “ffmpeg loses no segment and lists none early although the leader dies” (since removed or renamed).
 - **Behind a proxy, a stranger's connections displaced other anonymous viewers,** since all had the proxy's address. Test:
   `only_a_trusted_proxy_can_tell_its_clients_apart`.
 - **The example's expiry rule deleted a running stream's init segment and master playlist,** which are written only once. It now covers only

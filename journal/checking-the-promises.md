@@ -91,7 +91,7 @@ At `678a4b7`, where the runs were too small for the promises about disk:
 | **broken** | 31 | B1 B2 B3 B7 B9 B10 D3 D4 D5 D10 D12 C1 C6 O1 O3 A3 M1 M3 S2 S3 P1 P3 P5 P8 R2 R4 E2 T1 T2 T3 T5 |
 | not checked | 34 | B5 D6 D13 O11 O12 A5 A6 A8 K1 K2 K3 K4 S13 S14 X2 X8 X11 X12 X13 X15 X16 P4 P6 P7 P10 P11 P12 T4 I1 I2 I3 I4 I5 I6 |
 
-At `3b64ca5`, where a promise that a [known issue](../README.md#known-issues) breaks counts as broken:
+At `3b64ca5`, where a promise that a [known issue](../docs/known-issues.md) breaks counts as broken:
 
 | verdict | count | promises |
 |---|---|---|
@@ -510,7 +510,7 @@ A promise that a known issue breaks counts as broken, though these runs did not 
 | verdict | count | promises |
 |---|---|---|
 | held | 123 | all others, some [only in part](../tests/blackbox/PROMISES.md#how-the-black-box-checker-tests-them): O13 without an undecided replay, P14 without `--fenced`, U6 without branches, F5 without a full spool |
-| **broken** | 6 | B5 K2, for [long keys with four down](bug-long-keys-with-four-down.md); B6 A3, for [a large tail on slow links](bug-large-tail-slows-failover.md); R4, for [a mirror whose state goes back too](bug-mirror-trusts-old-state.md); X7, for the two [known issues](../README.md#known-issues) that bring back revoked keys |
+| **broken** | 6 | B5 K2, for [long keys with four down](bug-long-keys-with-four-down.md); B6 A3, for [a large tail on slow links](bug-large-tail-slows-failover.md); R4, for [a mirror whose state goes back too](bug-mirror-trusts-old-state.md); X7, for the two [known issues](../docs/known-issues.md) that bring back revoked keys |
 | not checked | 32 | D13 D14 D15 D16 D17 C10 C11 O7 A7 A10 S4 S10 S11 S12 S14 X5 X14 X15 X19 P6 P7 P11 P17 R5 U5 U7 E4 I1 I2 I3 I4 I5. The second recorder, the mixer and the checks by hand were not repeated. No drill resumes a voter in under 2 s, which is what D14 is about. |
 
 ## The check of `e6070d5`

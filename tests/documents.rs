@@ -134,13 +134,12 @@ fn the_known_issues_are_the_expected_failures() {
         let rests = text.split(opening).skip(1);
         rests.filter_map(|rest| Some(rest.split_once(closing)?.0.to_string())).collect()
     };
-    let readme = fs::read_to_string(Path::new(ROOT).join("README.md")).unwrap();
-    let section = readme.split("\n## ").find(|it| it.starts_with("Known issues")).unwrap();
+    let page = fs::read_to_string(Path::new(ROOT).join("docs/known-issues.md")).unwrap();
     let tests = files("rs").into_iter().filter(|path| !path.ends_with(file!()));
     let mut sources: String = tests.map(|path| fs::read_to_string(path).unwrap()).collect();
     sources.retain(|c| !c.is_whitespace());
     assert_eq!(
-        names_after(section, "journal/bug-", ".md"),
+        names_after(&page, "journal/bug-", ".md"),
         names_after(&sources, "expect_failure(\"", "\"")
     );
 }
