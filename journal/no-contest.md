@@ -30,6 +30,9 @@ Only what readers asked of a contest was deleted, and the two planted flaws. `st
 A new server refuses a token's write under such a prefix before it reads the body. Its catalog may be behind, and the write then reaches the voters as one with no summary.
 If it wins, the key has its bytes. If it loses, the refusal is a 409, since no code is left that turns one into 200.
 
+At first that refusal ignored write ids. A front whose attempt an old server had stored, but not answered, repeated it at a new one and passed on the 409. In the other order, the old server stored what had been refused.
+So a write with an id is now called off in the log first, and one that has been decided gets that answer. The refusal is `CalledOff`, since an old server would turn `Duplicate` into 200.
+
 ## The check at a start
 
 | option | |

@@ -1,6 +1,7 @@
 //! Upgrading from the last release while a prefix is redundant.
 
 use std::process::Command;
+use std::time::UNIX_EPOCH;
 
 use anyhow::ensure;
 use futures::future::join_all;
@@ -70,10 +71,21 @@ async fn encoders(cluster: &Cluster, old: usize) -> [String; 2] {
 
 /// Sends a token's request, such as `PUT /live/1.ts`, until it is decided.
 async fn ask(server: &str, token: &str, line: &str, body: &str) -> (u16, String) {
+    ask_with(server, token, line, &[], body).await
+}
+
+async fn ask_with(
+    server: &str,
+    token: &str,
+    line: &str,
+    headers: &[&str],
+    body: &str,
+) -> (u16, String) {
     let (method, path) = line.split_once(' ').unwrap();
     eventually(line, async || {
         let request = Request::new(method, &format!("http://{server}/{BUCKET}{path}"));
         let request = request.header(&format!("Authorization: Bearer {token}"));
+        let request = headers.iter().fold(request, |it, line| it.header(line));
         let answer = request.chunked(body.to_owned()).send().await;
         ensure!(answer.0 < 500, "{answer:?}");
         Ok(answer)
@@ -261,4 +273,32 @@ async fn a_backup_with_a_redundant_prefix_is_restored_whole_under_an_ordinary_on
     assert!(succeeds(&mut backup(source, "restore --head 1")).await.contains("wrote 0 values"));
     succeeds(&mut backup(target, "run")).await;
     succeeds(&mut backup(target, "verify")).await;
+}
+
+#[tokio::test]
+async fn the_copies_of_a_tokens_write_get_one_answer_from_old_and_new_servers() {
+    let cluster = &mut old_cluster(1, 3).await;
+    upgrade(cluster, 1).await;
+    let [token, _] = &encoders(cluster, 0).await;
+    let (old, new) = (cluster.endpoint(0), cluster.endpoint(1));
+    let now_ms = UNIX_EPOCH.elapsed().unwrap().as_millis();
+    let copy = async |server, method, name: &str| {
+        let id = format!("Shardwright-Write-Id: {now_ms} front {method}-{name}");
+        ask_with(server, token, &format!("{method} /live/{name}"), &[&id], "value").await
+    };
+    for name in ["1.jpg", "1.ts"] {
+        for server in [old, new] {
+            assert_eq!(copy(server, "PUT", name).await.0, 200, "{name} at {server}");
+        }
+        for server in [old, new] {
+            assert_eq!(copy(server, "DELETE", name).await.0, 204, "{name} at {server}");
+        }
+    }
+    for name in ["2.jpg", "2.ts", "2.m3u8"] {
+        for server in [new, old, new] {
+            let (status, text) = copy(server, "PUT", name).await;
+            assert!(status == 409 && (server == old || text.contains(STEP)), "{status} {text}");
+        }
+    }
+    assert!(cluster.client().list_all(BUCKET, "live/").await.unwrap().is_empty());
 }

@@ -405,13 +405,7 @@ impl Router {
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let bearer = (request.reads() && request.query.has("versionId")).then(|| caller.clone());
-        modes::check_write(
-            service,
-            payload.grantee.as_ref().filter(|_| !request.reads()),
-            request.bucket,
-            request.key,
-        )
-        .await?;
+        modes::check_write(service, request, &mut payload).await?;
         let visit = self.budgets.porch.visit(head);
         let mut outcome = self.dispatcher.perform(operation, request, caller, &mut payload).await;
         visit.end(&outcome);

@@ -4,13 +4,16 @@
 use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    BucketConfig, BucketSetting, Change, Grantee, Mode, OWN_DIRECTORIES, Service,
+    BucketConfig, BucketSetting, Change, Error, Grantee, Key, Mode, OWN_DIRECTORIES, Refusal,
+    Service,
 };
 
+use crate::body::payload::Payload;
 use crate::bucket::config;
 use crate::query::Query;
 use crate::reply::error::from_service;
 use crate::reply::{self, Reply};
+use crate::request::Request;
 use crate::writer::Admin;
 
 const MAX_PREFIX_BYTES: usize = 1024;
@@ -25,24 +28,37 @@ pub async fn get(service: &dyn Service, bucket: &str, query: &Query<'_>) -> S3Re
 }
 
 /// Refuses a token's write under a redundant prefix, where the voters might keep other bytes than its own.
+///
+/// An old server may have had another copy of a write with an id, or may yet. So the log calls such a write
+/// off first. If it has been decided already, it goes on, and gets that answer.
 pub async fn check_write(
     service: &dyn Service,
-    sender: Option<&Grantee>,
-    bucket: &str,
-    key: &str,
+    request: &Request<'_>,
+    payload: &mut Payload<'_>,
 ) -> S3Result<()> {
+    let &Request { bucket, key, .. } = request;
     let is_redundant = |config: &BucketConfig| config.modes.is_redundant(key);
-    if matches!(sender, Some(Grantee::Token(_)))
+    let is_refused = matches!(payload.grantee, Some(Grantee::Token(_)))
+        && !request.reads()
         && service.bucket(bucket).is_some_and(|config| is_redundant(&config))
-        && is_redundant(&*Box::pin(config::current(service, bucket)).await?)
-    {
-        return Err(s3_error!(
-            OperationAborted,
-            "this key is under a redundant prefix, and takes no token's write: {OWN_DIRECTORIES}. \
-             Then run `shardwright bucket ingest BUCKET PREFIX --off`"
-        ));
+        && is_redundant(&*Box::pin(config::current(service, bucket)).await?);
+    if !is_refused {
+        return Ok(());
     }
-    Ok(())
+    let (writer, key) = (payload.writer(), Key { bucket: bucket.into(), key: key.into() });
+    match Box::pin(writer.refuse_unless_made(service, key, Refusal::CalledOff)).await {
+        Err(Error::Refused(Refusal::CalledOff)) => {
+            let mut refusal = Err(s3_error!(
+                OperationAborted,
+                "this key is under a redundant prefix, and takes no token's write: {OWN_DIRECTORIES}. \
+                 Then run `shardwright bucket ingest BUCKET PREFIX --off`"
+            ));
+            payload.once.iter().for_each(|once| once.announce(&mut refusal));
+            refusal.map(drop)
+        }
+        Err(error) if !matches!(error, Error::Refused(_)) => Err(from_service(error)),
+        _ => Ok(()),
+    }
 }
 
 /// Answers a PUT with one of the settings.
