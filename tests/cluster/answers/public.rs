@@ -38,13 +38,16 @@ async fn whoever_may_list_a_missing_key_is_told_that_it_is_missing() {
     expect(404, 404).await;
     ask(cluster, "PUT ?acl", &["x-amz-acl: private"], "").await.expect(200);
     expect(403, 403).await;
-    let policy = serde_json::json!({"Statement": {
-        "Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket",
-        "Resource": format!("arn:aws:s3:::{BUCKET}"),
-        "Condition": {"StringLike": {"s3:prefix": "live/*"}},
-    }});
-    ask(cluster, "PUT ?policy", &[], &policy.to_string()).await.expect(204);
-    expect(404, 403).await;
+    for (operator, prefix) in [("StringLike", "live/*"), ("StringEquals", "live/")] {
+        let policy = serde_json::json!({"Statement": {
+            "Effect": "Allow", "Principal": "*", "Action": "s3:ListBucket",
+            "Resource": format!("arn:aws:s3:::{BUCKET}"),
+            "Condition": {operator: {"s3:prefix": prefix}},
+        }});
+        ask(cluster, "PUT ?policy", &[], &policy.to_string()).await.expect(204);
+        visit(cluster, "GET ?prefix=live/", "").await.expect(200);
+        expect(404, 403).await;
+    }
 }
 
 #[tokio::test]

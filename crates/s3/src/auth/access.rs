@@ -10,8 +10,8 @@ use std::sync::Arc;
 use hyper::Method;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    BucketConfig, Error, Grant, Info, Key, Keyring, LogRequest, Name, Position, Refusal, Right,
-    Service, Versioning,
+    BucketConfig, Error, Grant, Info, Key, Keyring, LogRequest, Name, Position, PrefixPattern,
+    Refusal, Right, Service, Versioning,
 };
 
 use crate::aliases;
@@ -170,7 +170,13 @@ async fn current_value(
 /// Whether a read is of a missing key that anyone could see to be missing in a listing. S3 then answers
 /// 404, even to a caller who may not read the key.
 async fn is_visibly_missing(service: &dyn Service, request: &Request<'_>) -> S3Result<bool> {
-    let is_listable = |config: Arc<BucketConfig>| config.is_listable(request.key);
+    let is_listable = |config: Arc<BucketConfig>| {
+        // A listing of exactly one prefix shows every key under that too.
+        let mut patterns = config.policy.iter().flat_map(|policy| &policy.listings);
+        config.is_listable(request.key)
+            || patterns
+                .any(|it| matches!(it, PrefixPattern::Equals(it) if request.key.starts_with(it)))
+    };
     Ok(request.query.beyond(&["partNumber"]).is_none()
         && service.bucket(request.bucket).is_some_and(is_listable)
         && current_value(service, request).await? == Err(Refusal::NoSuchKey)
