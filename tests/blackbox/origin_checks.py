@@ -30,12 +30,12 @@ def blocking_reloads(history: Any, finding: Finding) -> None:
 
 
 def published_bytes(history: Any, finding: Finding) -> None:
-    """A segment is read only once a playlist has listed it. A playlist's repeated put may find its own first attempt."""
+    """A segment is read only once a playlist has listed it."""
     finding.needs("segments", "listed segments", "playlists")
     for notes in _channels(history):
         sent = {put["number"]: put["sent"] for put in notes["segment put"]}
         for put in notes["playlist put"]:
-            finding.expect("writes", put["status"] in (200, 412), "it never succeeded", put)
+            finding.expect("writes", put["status"] == 200, "it never succeeded", put)
         for put in notes["segment put"]:
             finding.expect("segments", put["status"] == 200 and put["etag"] == put["sent"], "it failed, or names other bytes", put)
         for read in notes["segment read"]:

@@ -46,9 +46,9 @@ class Channel:
         body = random.randbytes(SEGMENT_BYTES)
         answer = self.call("PUT", f"{number}.ts", token, body=body)
         self.note("segment put", answer, number=number, sent=digest(body), etag=answer.headers.get("etag", "").strip('"'))
-        # A repeated put may still take effect later, so each names the version that it replaces.
-        condition = {"if-match": f'"{digest(_playlist(number - 1))}"'} if number else {"if-none-match": "*"}
-        answer = self.call("PUT", "a.m3u8", token, body=_playlist(number), headers=condition)
+        # Without an id, an attempt that was given up might yet replace a later playlist.
+        once = {"shardwright-write-id": f"{time.time_ns() // 1_000_000} encoder {random.getrandbits(64)}"}
+        answer = self.call("PUT", "a.m3u8", token, body=_playlist(number), headers=once)
         self.note("playlist put", answer, first=0, last=number)
 
     def fetch(self, number: int) -> None:

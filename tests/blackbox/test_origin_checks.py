@@ -37,6 +37,7 @@ class Channel(unittest.TestCase):
             "another's tag": verdict(published_bytes, "segment", etag="b"),
             "segment refused": verdict(published_bytes, "segment", status=409),
             "failed": verdict(published_bytes, "playlist", status=409),
+            "condition failed": verdict(published_bytes, "playlist", status=412),
             "missing": verdict(published_bytes, "read", status=404),
             "listed too soon": verdict(published_bytes, "read", provisional=True),
             "replaced": verdict(published_bytes, "read", got="b"),

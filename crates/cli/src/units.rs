@@ -7,7 +7,9 @@ use bytesize::{ByteSize, ParseOptions};
 
 /// A size in decimal units, such as `1.5 GB`.
 pub fn bytes(count: u64) -> String {
-    ByteSize(count).display().si().to_string()
+    let shown = ByteSize(count).display().si().to_string();
+    // The library chooses the unit before it rounds.
+    if shown.starts_with("1000") { bytes(count + count / 1000) } else { shown }
 }
 
 /// A length of time, rounded down to its two largest units, such as `11h 59m`.
@@ -58,7 +60,7 @@ mod tests {
 
     #[test]
     fn figures_are_printed_briefly() {
-        let shown = [0, 999, 1000, 999_949, 1_000_000, u64::MAX].map(bytes);
+        let shown = [0, 999, 1000, 999_949, 999_950, u64::MAX].map(bytes);
         assert_eq!(shown, ["0 B", "999 B", "1.0 kB", "999.9 kB", "1.0 MB", "18.4 EB"]);
         assert_eq!([0, 4, 43_199].map(seconds), ["0s", "4s", "11h 59m"]);
     }
