@@ -17,4 +17,6 @@
 **Fix.** The last. It covers every size in `m`, the powers of two from `64k`, and `100k`, `250k` and `750k`. Both answers are right for any range, so a part that is taken for a slice is only late.
 A part of a transport stream is a multiple of 188 bytes, and cannot be taken for one below 2.4 MB.
 
+What the shape gets wrong is [still open](bug-slice-is-told-by-its-shape.md).
+
 **Tests.** `a_caches_slice_waits_for_the_length_and_a_part_does_not` and `a_cache_that_fetches_in_slices_serves_a_growing_segment_whole`.

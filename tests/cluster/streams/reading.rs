@@ -10,7 +10,7 @@ use crate::harness::front::Front;
 use crate::harness::monitoring::total;
 use crate::harness::streams::{Broadcast, Viewer};
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, Request, Value, eventually, shardwright, succeeds,
+    BUCKET, Cluster, KIB, MIB, Request, Value, eventually, expect_failure, shardwright, succeeds,
 };
 use crate::mirror::proxy::refusing;
 
@@ -103,6 +103,29 @@ async fn a_caches_slice_waits_for_the_length_and_a_part_does_not() {
         assert_eq!(slice.header("content-range"), Some(&*whole));
         slice.ends_with(&value[first..][..SLICE]).await;
     }
+}
+
+#[tokio::test]
+async fn a_part_that_is_shaped_like_a_slice_is_not_late_and_a_small_slice_has_the_length() {
+    let origin = &Origin::of_three().await;
+    let value = &vec![7; 200_000];
+    let put = origin.put(0, KEY, value).await;
+    let ask = |bytes: usize| origin.get(0, KEY).header(&format!("Range: bytes=0-{}", bytes - 1));
+    origin.viewer(0, KEY, value).await;
+    let (part, slice) =
+        (tokio::spawn(Viewer::of(ask(100_000))), tokio::spawn(Viewer::of(ask(16 << 10))));
+    for _ in 0..20 {
+        Viewer::following(ask(100_001)).await.ends_with(&value[..100_001]).await;
+    }
+    assert_eq!(put.finish().await, 200);
+
+    let range = |viewer: Viewer| viewer.header("content-range").unwrap().to_owned();
+    let (part, slice) = (range(part.await.unwrap()), range(slice.await.unwrap()));
+    let verdict = match (&*part, &*slice) {
+        ("bytes 0-99999/*", "bytes 0-16383/200000") => Ok(()),
+        _ => Err(anyhow::anyhow!("a range was taken for the other kind: {part}, {slice}")),
+    };
+    expect_failure("slice-is-told-by-its-shape", "taken for the other kind", verdict);
 }
 
 #[tokio::test]
