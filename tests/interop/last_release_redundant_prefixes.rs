@@ -58,7 +58,7 @@ async fn upgrade(cluster: &mut Cluster, id: usize) {
 
 /// Makes `live/` redundant through an old server, and returns two encoders' tokens.
 async fn encoders(cluster: &Cluster, old: usize) -> [String; 2] {
-    let client = cluster.client_of(&[old]);
+    let client = cluster.at(old);
     client.set_mode(BUCKET, "live/", Mode::Redundant(true)).await.unwrap();
     let create = format!("token create --bucket {BUCKET} --prefix live/");
     let token = async || succeeds(&mut command(cluster, &create)).await.trim().to_owned();
@@ -175,12 +175,10 @@ async fn a_cluster_that_has_been_stopped_is_judged_by_its_last_records() {
 #[tokio::test]
 async fn a_directory_of_level_11_is_not_raised_while_it_has_a_redundant_prefix() {
     let cluster = &mut Cluster::formatted(1).await;
-    let start_at_11 = |cluster: &mut Cluster| {
-        let mut old = as_previous(&cluster.command("node", 0));
-        cluster.start_with(0, old.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));
-    };
-    start_at_11(cluster);
-    cluster.open().await;
+    cluster.take_old_directories("10-reused");
+    start_old(cluster, 0);
+    assert_eq!(cluster.settled().await.level, 11);
+    cluster.at(0).create_bucket(BUCKET).await.unwrap();
     let tokens = encoders(cluster, 0).await;
     for (token, body) in tokens.iter().zip(["first", "second"]) {
         assert_eq!(ask(cluster.endpoint(0), token, "PUT /live/1.jpg", body).await.0, 200);
@@ -189,7 +187,7 @@ async fn a_directory_of_level_11_is_not_raised_while_it_has_a_redundant_prefix()
     let before = files::contents(cluster.data_dir(0));
     assert!(fails(&mut cluster.command("node", 0)).await.contains(STEP));
     assert!(files::contents(cluster.data_dir(0)) == before);
-    start_at_11(cluster);
+    start_old(cluster, 0);
     cluster.serving().await;
 
     cluster.switch_on(GO_ON);

@@ -408,7 +408,7 @@ async fn keys_that_a_copy_in_minio_holds_but_does_not_list_are_named() {
         client.put(BUCKET, key, "value").await.unwrap();
         other.client.put(BUCKET, key, "value").await.unwrap();
     }
-    let mut once = other.mirror(&source, "--once");
+    let mut once = other.mirror(&source, "--once --overwrite");
     for _ in 0..2 {
         let said = fails(&mut once).await;
         assert!(said.contains("copy \"show/a/1\"") && said.contains("copy \"/slash\""), "{said}");

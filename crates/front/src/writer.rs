@@ -121,7 +121,7 @@ impl Writer {
     async fn store(&self, mut head: Parts, tape: &Tape, place: &Place) -> Reply {
         head.headers.insert(ORDERED_HEADER, HeaderValue::from_static("true"));
         let slot = self.ids.slot(*place.sender());
-        // Until their cluster has level 12, servers may find the id of a long upload too old.
+        // Voters that are short of room may find the id of a long upload too old.
         // A playlist's date must stay, and so must a client's own id, which other copies may have.
         let mut may_renew =
             !is_playlist(place.path()) && !head.headers.contains_key(WRITE_ID_HEADER);

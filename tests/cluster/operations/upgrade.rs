@@ -3,7 +3,6 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
 
 use serde::Deserialize;
 use shardwright_api::Key;
@@ -25,15 +24,7 @@ pub(super) async fn on_old_directories(version: impl std::fmt::Display) -> Clust
 }
 
 pub(super) fn with_old_directories(cluster: Cluster, version: impl std::fmt::Display) -> Cluster {
-    let fixture = Path::new(FIXTURES).join(format!("version-{version}"));
-    let id = fs::read_to_string(fixture.join("cluster-id")).unwrap();
-    for server in cluster.all() {
-        let own_id = format!("{:016x}", cluster.owner(server).cluster);
-        let config = fs::read_to_string(cluster.config(server)).unwrap();
-        fs::write(cluster.config(server), config.replace(&own_id, id.trim())).unwrap();
-        cluster.wipe(&[server]);
-        files::copy(&fixture.join(format!("node-{server}")), cluster.data_dir(server));
-    }
+    cluster.take_old_directories(version);
     cluster.tune(&cluster.all(), &UNCACHED);
     cluster
 }

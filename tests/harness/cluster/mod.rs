@@ -149,6 +149,20 @@ impl Cluster {
         self.switch_on("trust_disks_after_boot");
     }
 
+    /// Gives the stopped servers the data directories in `tests/fixtures/version-VERSION`.
+    pub fn take_old_directories(&self, version: impl std::fmt::Display) {
+        let fixture =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/fixtures/version-{version}"));
+        let id = fs::read_to_string(fixture.join("cluster-id")).unwrap();
+        for server in self.all() {
+            let own_id = format!("{:016x}", self.owner(server).cluster);
+            let config = fs::read_to_string(self.config(server)).unwrap();
+            fs::write(self.config(server), config.replace(&own_id, id.trim())).unwrap();
+            self.wipe(&[server]);
+            super::files::copy(&fixture.join(format!("node-{server}")), self.data_dir(server));
+        }
+    }
+
     /// Makes a setting true, from every server's next start.
     pub fn switch_on(&self, name: &str) {
         self.extend_tuning(&self.all(), &[(name.into(), true.into())].into_iter().collect());
