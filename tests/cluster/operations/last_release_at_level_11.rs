@@ -193,7 +193,11 @@ async fn an_old_public_read_becomes_a_policy_that_can_be_seen_and_deleted() {
 async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade() {
     let mut cluster = one_at_level_11().await;
     let client = cluster.at(0);
-    let grant = Grant { buckets: Some([BUCKET.into()].into()), ..Grant::everywhere(Right::Read) };
+    let grant = Grant {
+        right: Right::Read,
+        buckets: Some([BUCKET.into()].into()),
+        prefix: Some("k".into()),
+    };
     let token = NewCredential::new(CredentialKind::Token, grant);
     let kept = client.create_credential(&token).await.unwrap();
     cluster.kill(&[0]);

@@ -12,6 +12,7 @@ use shardwright_api::{
 
 use crate::model::damage::Damage;
 use crate::model::ids::{Generation, ServerId, SetId};
+use crate::model::migration::Old;
 use crate::model::seat::Voting;
 use crate::model::stored;
 
@@ -19,7 +20,6 @@ use crate::model::stored;
 const BUCKET_CONFIG_BYTES: usize = 64 << 10;
 /// A backup's snapshot has all of it, and must fit in one frame.
 const ALL_CONFIG_BYTES: usize = 24 << 20;
-const ALL_CONFIG_BYTES_IN_FORMAT_10: usize = 1 << 20;
 /// The most configuration that a key limited to some buckets can create, so that it leaves room for
 /// other keys.
 const KEY_CONFIG_BYTES: usize = 128 << 10;
@@ -198,7 +198,7 @@ impl Catalog {
         }
         let free_bytes = match self.config_bytes {
             Some(all_bytes) => ALL_CONFIG_BYTES.saturating_sub(all_bytes),
-            None => ALL_CONFIG_BYTES_IN_FORMAT_10.saturating_sub(self.measure_configs()),
+            None => Old::ALL_CONFIG_BYTES.saturating_sub(self.measure_configs()),
         };
         if bytes > BUCKET_CONFIG_BYTES || bytes - old_bytes > free_bytes {
             return Err(Refusal::TooMuchConfig);

@@ -18,8 +18,6 @@ use crate::model::stored::{self, Format};
 use crate::state::audit::{self, Event};
 use crate::state::read::Answer;
 
-const MAX_KEYS_IN_FORMAT_10: usize = 2000;
-
 impl Machine {
     /// The administrative changes that have taken effect since this was last called.
     pub fn take_audit_events(&mut self) -> Vec<Event> {
@@ -146,7 +144,7 @@ impl Machine {
         let mut keyring = Keyring::clone(&self.meta.catalog.keyring);
         change(&mut keyring)?;
         let count = keyring.credentials.len();
-        let most = self.meta.catalog.keyring.credentials.len().max(MAX_KEYS_IN_FORMAT_10);
+        let most = self.meta.catalog.keyring.credentials.len().max(Old::MAX_KEYS);
         if self.meta.follows(Old::KeysAreFew) && count > most {
             return Err(Refusal::TooManyCredentials);
         }
