@@ -34,3 +34,15 @@ At the end it has 145 bytes free and an index of 533,648, where another's has 11
 
 **Test.** The scenario `deletes_free_a_voter_that_keys_have_filled_before_the_others` is expected to fail, as it does on each of its seeds, and checks that more room ends the wait.
 A random run that meets the bug fails in words of its own, but only if the disks showed this cause before the deletes. The suite reports that as an expected failure, whatever the seed.
+
+## A voter that has room to copy a snapshot, but not to install it
+
+**Found by** tracing seed 41004842 of `1e0637e4`, with `--servers 5 --sets 1 --drives`. It is open.
+
+**How it shows.** A stranded voter copied a checkpoint of 102,191 bytes, which took its last free byte. It then waited for room for good, and its status gave no figure. The others served on.
+
+**Cause.** A pass asks for room for the tables and their receipts, but not for the manifest that installs them. Raft has taken the snapshot by then, so the voter cannot drop the copy, or take a smaller one later.
+
+**Not built.** Asking for the manifest's room too would narrow the case, but not end it: its size is known only once it is written, and the disk can fill meanwhile. Any more room ends the wait.
+
+**Test.** `deletes_free_a_voter_that_has_room_to_copy_a_snapshot_but_not_to_install_it` is expected to fail, and checks that more room ends the wait.

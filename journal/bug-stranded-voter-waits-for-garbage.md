@@ -14,4 +14,4 @@ The simulator's wrapper of the index had not passed thorough compactions on, so 
 **Test.** Seeds 88 and 1602 of that scenario. They fail if the thorough compactions alone are left out.
 
 **The scenario was at fault too.** Of 1,448 new seeds, four more failed, because the voter was never stranded. In 69, 616 and 1547 it freed so much of its own garbage at its start that the snapshot fitted, and in 422 the log still reached it.
-The set-up now compacts the dead voter's index before it measures the disk, and waits for the log to pass. Those seeds are played too. Of 500 further seeds, one still fails in the set-up: in 3491 the snapshot fits at once, and we have not found where that room came from.
+The set-up now compacts the dead voter's index before it measures the disk, and waits for the log to pass. Those seeds are played too. Of 500 further seeds, one still fails in the set-up: in 3491 the snapshot fits at once. [That has since been traced and fixed.](bug-tests-that-forgave.md#the-seeds-that-had-only-changed-course)

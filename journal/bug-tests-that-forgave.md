@@ -69,3 +69,26 @@ Another model read those changes, and found these weaker than before, or not don
 
 **Still outside the suite.** Six other searches did not end in 75 s on four cores, and one had taken 20 GB by then. Four models are sampled.
 The long forms of churn, relays, gateways, orphans and pruning repeat the short forms' rounds with fresh random faults, for up to ten minutes each. That of outages has 75 servers.
+
+## The seeds that had only changed course
+
+A seed also draws the sizes of the index's tables, so it stays prone to one kind of failure while its course changes.
+
+| run | replayed at | cause | now |
+|---|---|---|---|
+| `3:1034` | `790ce972` | The set-up failed. It left the voter too little room, but the voter then freed enough of its own files for the snapshot of 237,273 bytes. | The set-up takes that room away as it appears. |
+| `3:3491` | `ef3e5266` | The same. The voter freed 130 KB of Raft log and 83 KB of its index. Its room was measured by the leader's index of 364 KB, and it copied a follower's of 221 KB. | The same. |
+| `5:1031` | It did not fail again at `790ce972`, `cf153c5a` or `a02e076d`. Of 48 seeds on today's code, `5:1005` failed in the same way. | It was sent 1.42 copies. About 0.2 were under way at the power cut, and the source replaced 0.2 after it had rightly released them. Neither can be saved, and they add up. The limit on all bytes allowed for the second only above 0.5. | That limit is gone. The other remains: 1.4 copies beside the finished tables that were replaced, and no other finished table is sent again. |
+
+The account of `3:1034` above, with 488 bytes, did not show at those commits. It fits [a copy that cannot be installed](bug-no-room-for-a-second-index.md#a-voter-that-has-room-to-copy-a-snapshot-but-not-to-install-it), but that is a guess.
+Two other scenarios of snapshots still have the limit that jumps at 0.5.
+
+## With the real default of `trust_disks_after_boot`
+
+[All runs now have it.](bookmarks.md#tests) That found one bug. A voter that was kept after a fork named only the fork in its status, so a bare majority that also doubted its disks waited for good, and nothing advised `cluster go-on`. Three scenarios of `given_up.rs` failed on every seed until the status said both.
+
+The new courses also showed these.
+
+- The flaw `SplitKeyAmongLanes` shows as a `wrong row` in all ten seeds. Its test had demanded `two orders`, which took a lucky seed.
+- Run `9:144` of `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` took no write for 20 s. Its new leaders counted as slow and handed over, as in [the open bug](bug-large-tail-slows-failover.md#the-third-fix). That bug is therefore not limited to the opened window. Nothing was changed.
+- Seed 207, with `--servers 3 --sets 1 --schedule UnheardOfSession`, wiped a voter while another had no room for a checkpoint. The rejoin could then not be recorded. That looks like two faults, where the ending may have one. Nothing was changed.

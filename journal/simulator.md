@@ -191,7 +191,7 @@ and that was merged again. Each round wrote another wrong table, since that opti
 At `1e0637e4`, 8,250 new seeds from 41,000,000 upwards found no loss or wrong answer. That is far short of the 100,000 that its changes to voting and recovery call for.
 2,250 chose their own shapes, 250 of them with `--drives`. One set had 3 servers in 4,500, of which 1,250 had drives, and 5 in 1,500, of which 250 did.
 
-Seed 41004842, with `--servers 5 --sets 1 --drives`, did not settle, because a full voter waited for room for a snapshot. That is the symptom of [a known issue](bug-no-room-for-a-second-index.md), and was not traced further.
+Seed 41004842, with `--servers 5 --sets 1 --drives`, did not settle, because a full voter waited for room for a snapshot. That is the symptom of [a known issue](bug-no-room-for-a-second-index.md), and was [traced later](bug-no-room-for-a-second-index.md#a-voter-that-has-room-to-copy-a-snapshot-but-not-to-install-it).
 
 228 of the 332 tests of scenarios ran with `SCENARIO_SEEDS=41000..41040`. Apart from the expected failures, one run failed, and was not traced:
 `3:41033` of `a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_index`.

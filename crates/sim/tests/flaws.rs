@@ -190,7 +190,8 @@ fn keeping_pages_that_missed_changes_is_caught() {
 
 #[test]
 fn dropping_the_pack_of_a_session_not_yet_heard_of_is_caught() {
-    let options = Options { schedule: Some(Schedule::UnheardOfSession), ..sets_of_three(1) };
+    let options = Options { trust_disks: true, ..sets_of_three(1) };
+    let options = Options { schedule: Some(Schedule::UnheardOfSession), ..options };
     is_caught_within(20_000, options, Flaw::DropUnheardOf, "not durable");
 }
 

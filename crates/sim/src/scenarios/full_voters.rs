@@ -20,6 +20,7 @@ use crate::cluster::{Cluster, End, owner};
 use crate::faults::{is_behind, share_bytes};
 use crate::history::{Request, Value};
 use crate::rng::SimRng;
+use crate::trace::counted;
 use crate::{check, operator};
 
 /// Nothing is kept for a voter that is away, and deletes reach the disk at once.
@@ -170,6 +171,32 @@ fn a_voter_with_no_room_for_a_snapshot_catches_up_once_deletes_have_shrunk_the_i
         let (late, keys) = strand(&cluster).await;
         delete_all(&cluster, keys).await;
         assert_eq!(comes_up(&cluster, late).await, 1);
+    });
+}
+
+/// Raft has taken the snapshot by then, so the voter cannot drop it for a later and smaller one.
+#[test]
+fn deletes_free_a_voter_that_has_room_to_copy_a_snapshot_but_not_to_install_it() {
+    expect_failure("no-room-for-a-second-index", "still waits for room", || {
+        lasting::run(3, short_log(), |cluster| async move {
+            let (late, keys) = strand(&cluster).await;
+            let disk = cluster.disk(late);
+            disk.set_capacity(None);
+            let deadline = cluster.world.now() + Duration::from_secs(10);
+            while counted("server: copied a checkpoint") == 0 {
+                assert!(cluster.world.now() < deadline, "the scenario does not go as scripted");
+                // The copy is whole for only a moment before it is installed.
+                cluster.sleep(Duration::from_micros(20)).await;
+            }
+            disk.set_capacity(Some(disk.used_bytes()));
+            cluster.sleep(Duration::from_secs(1)).await;
+            delete_all(&cluster, keys).await;
+            cluster.sleep(Duration::from_secs(60)).await;
+            let wait_after_deletes = cluster.own_status(late).expect("it runs").waits_for_room;
+            disk.set_capacity(None);
+            assert_eq!(comes_up(&cluster, late).await, 1);
+            assert_eq!(wait_after_deletes, None, "the voter still waits for room");
+        });
     });
 }
 

@@ -292,14 +292,14 @@ fn a_receiver_whose_disk_fills_waits_and_says_why() {
 
 #[test]
 fn a_source_releases_its_tables_when_the_receiver_dies() {
-    also_on(&[1031]);
-    lasting::run(5, slow_copies(), |it| outlast_the_source(it, Limit::UnlessRewritten(1.4)));
-    lasting::run(5, slow_copies(), |it| outlast_the_source(it, Limit::Always(1.4)));
+    also_on(&[1005, 1031]);
+    lasting::run(5, slow_copies(), outlast_the_source);
 }
 
-/// The receiver stays down until its source has released the snapshot.
-async fn outlast_the_source(cluster: Arc<Cluster>, limit: Limit) {
-    copy(&cluster, limit, async |Halfway { receiver, source, .. }| {
+/// The receiver stays down until its source has released the snapshot. A finished table that the source
+/// replaces meanwhile must be sent again, so only such tables are left out of the limit.
+async fn outlast_the_source(cluster: Arc<Cluster>) {
+    copy(&cluster, Limit::Always(1.4), async |Halfway { receiver, source, .. }| {
         let finished = progress(&cluster, receiver).expect("it is copying").copied_bytes;
         let offered = tables(&cluster, source);
         let bytes = stop_receiver(&cluster, receiver);
@@ -320,11 +320,7 @@ async fn outlast_the_source(cluster: Arc<Cluster>, limit: Limit) {
         );
         until(&cluster, || is_up(&cluster, receiver)).await;
         assert!(cluster.world.now() < deadline, "it took over a minute to come up");
-        match limit {
-            Limit::UnlessRewritten(_) => bytes,
-            // This leaves out the finished tables that were replaced, however many those are.
-            Limit::Always(_) => bytes - finished.saturating_sub(kept) as i64,
-        }
+        bytes - finished.saturating_sub(kept) as i64
     })
     .await;
 }
