@@ -8,6 +8,6 @@
 
 **Fix.** A front or a server challenges such a request only if none of its body has come, and answers 400 otherwise, which fails a pipeline that has not reached its end. A server also challenges at once, without asking the cluster, as a front always did.
 
-**What is left.** A 401 that is sent in time, but takes the rest of that second to arrive, has the same effect. Nothing ties the second request to the first. A front on the encoder's machine leaves a window of microseconds.
+**What is left.** A 401 that is sent in time, but takes the rest of that second to arrive, has the same effect. Nothing ties the second request to the first. A front on the encoder's machine leaves a window of microseconds. `a_curl_sink_whose_challenge_is_held_up_stores_all_of_its_stream_or_nothing` is an expected failure.
 
 **Tests.** `a_curl_sink_that_begins_at_a_frozen_server_fails_and_leaves_its_key_as_it_was`, and `gstreamers_curl_sink_is_challenged_only_before_it_has_begun_its_stream`.

@@ -22,7 +22,7 @@ All of them ask which of two unanswered writes was sent first, or whose stream a
 2. **Make a delete wait for every connection of its token that has unread bytes,** in the front as in a server. It needs a guard against a deadlock over the spool's room, and still cannot see a put that lies in the sender's kernel.
 3. **Refuse what cannot be ordered.** With a connection for each write, the order of accepting is the order of sending.
 
-We took the third. HAProxy's file went from 297 lines to 130, and nginx's from 329 to 168.
+We took the third. HAProxy's file went from 297 lines to about 150, and nginx's from 329 to 168.
 
 ## What is refused, and how
 
@@ -44,6 +44,14 @@ It remembers at least 65,536 keys, and refuses if it may have forgotten the one 
 
 boto3 1.36 signs `Transfer-Encoding`, which nginx removes. Assuming the usual value mends that and `Expect`, but `Keep-Alive`, `TE` and `X-Forwarded-For` have none. So our proxies send copies.
 Copies alone failed too: HAProxy takes `close` and `keep-alive` out of `Connection`, and drops `Upgrade: h2c`, before any rule runs. So a server tries the copies, and then the usual values. Only a signature that has failed, and covers such a header, pays for that.
+
+## HAProxy's versions
+
+We ran the tests of balancers on Debian's 2.6.12, on builds of the tags 2.7.0 to 3.5.0, and on nginx 1.22.1 and 1.31.1. Three things differed:
+
+- **From 3.0, a signed write whose server failed got no answer.** HAProxy closes the client's connection if the server's had been used before. `http-reuse safe` did not help, since a backend that retries reuses any connection, even for a request with `disable-l7-retry`. So writes have a backend of their own. At first it only tracked the readers' checks, and a write's attempts then alternated between two dead servers, since only a server with checks is marked down by a refused connection.
+- **2.7.0 does not repeat a read after a reset.** With HAProxy's own fixes (`41ade746c` and `6f78ac560`) applied, it passed.
+- **2.9.0 drops `Content-Length: 0`,** so an empty put gets 411. No rule can put it back. With HAProxy's own fix (`966a18e2b`, marked for 2.9) applied, it passed. The file warns of that release.
 
 ## What the new tests found
 

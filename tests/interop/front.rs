@@ -8,13 +8,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, copy_bidirectional};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::time::sleep;
 
 use crate::aws::require;
 use crate::encoders::{SEGMENTS, Studio, ffmpeg};
 use crate::harness::front::Front;
 use crate::harness::monitoring::{total, watch};
-use crate::harness::{BUCKET, KIB, MIB, Process, Value, eventually, run, succeeds};
+use crate::harness::{BUCKET, KIB, MIB, Process, Value, eventually, expect_failure, run, succeeds};
 
 /// The leader is frozen when the streams begin, and dies with what it has been sent.
 #[tokio::test]
@@ -204,6 +206,31 @@ async fn a_curl_sink_that_begins_at_a_frozen_server_fails_and_leaves_its_key_as_
     studio.cluster.resume(&[1]);
     assert!(!sink.exit().await.success());
     assert!(studio.stored("a.ts").await.1 == b"earlier");
+}
+
+#[tokio::test]
+async fn a_curl_sink_whose_challenge_is_held_up_stores_all_of_its_stream_or_nothing() {
+    let mut studio = Studio::new().await;
+    let (value, file) = (Value::fresh(2 * MIB).bytes(), studio.cluster.site.path("stream"));
+    fs::write(&file, &value).unwrap();
+    let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let server = std::mem::replace(&mut studio.address, link.local_addr().unwrap().to_string());
+    tokio::spawn(async move {
+        // The first request's head is passed on at once, and its answer only after some of its body has been sent.
+        let (mut near, mut far) = (link.accept().await?.0, TcpStream::connect(&server).await?);
+        let mut bytes = vec![0; 256 * KIB];
+        let head_bytes = near.read(&mut bytes).await?;
+        far.write_all(&bytes[..head_bytes]).await?;
+        near.read_exact(&mut bytes).await?;
+        tokio::spawn(async move { copy_bidirectional(&mut near, &mut far).await });
+        copy_bidirectional(&mut link.accept().await?.0, &mut TcpStream::connect(&server).await?)
+            .await
+    });
+    run(&mut gstreamer(&studio, &file, "curlhttpsink", "a.ts")).await;
+    let stored = studio.cluster.client().get(BUCKET, "live/a.ts").await.unwrap();
+    let verdict =
+        stored.is_none_or(|it| it.bytes == value).then_some(()).context("its start is missing");
+    expect_failure("late-challenge-cuts-curl-sink", "its start is missing", verdict);
 }
 
 #[tokio::test]

@@ -179,9 +179,9 @@ async fn a_key_has_one_server_and_a_crowd_is_spread(program: Program) {
     let load = |id| servers[1..].iter().filter(|&&server| server == id).count();
     let loads: Vec<_> = (0..SERVERS).map(load).collect();
     assert!(loads.iter().all(|&load| load <= 200 / SERVERS * 3 / 2 + 1), "{loads:?}");
-    // A balancer counts a write towards a server's load like any other request.
-    if program == Program::Front {
-        assert_eq!(write().await, usual, "the crowd has moved the encoder's writes");
+    // nginx counts a write towards a server's load like any other request.
+    if program != Program::Nginx {
+        assert_eq!(write().await, usual, "the crowd has moved the key's writes");
     }
 
     stage.request("GET", "/b/who").header("X-Forwarded-For: 192.0.2.1").send().await;
