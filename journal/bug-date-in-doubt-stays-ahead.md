@@ -1,6 +1,6 @@
 # A date that was given in doubt stays ahead
 
-This bug is open. A model that checked a record of requests found it, together with a lock that lasted for years, which is fixed.
+This bug is fixed: [a date now has two bounds](dates-with-bounds.md). The rest is as it was written before that. A model that checked a record of requests found it, together with a lock that lasted for years, which is fixed.
 
 **How it shows.** One server of three is down, and another's clock is a year fast. An object that is put then has a `Last-Modified` a year ahead, and so has its `x-amz-expiration`. Both stay when all is mended, and overwrites of the key keep the date. The object expires on time all the same.
 
@@ -16,4 +16,4 @@ This bug is open. A model that checked a record of requests found it, together w
 
 So each of them trades a date that is too late, by which a client may fetch a value again, for stale bytes or an outage. None was built.
 
-**Test.** `a_date_that_was_given_in_doubt_is_right_once_the_clocks_are` is expected to fail.
+**Test.** `a_date_that_was_given_in_doubt_is_right_once_the_clocks_are` was expected to fail. It now passes, as do `no_answer_has_a_date_from_the_future_beside_a_fast_clock_or_after_it` and `the_aws_cli_syncs_a_changed_file_that_it_first_sent_beside_a_fast_clock`.

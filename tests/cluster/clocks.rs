@@ -3,14 +3,13 @@
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
+use http_body_util::BodyExt;
 use shardwright_client::{
     Config, CredentialKind, Grant, IssuedCredential, NewCredential, Right, Versioning,
 };
 use tokio::time::sleep;
 
-use crate::harness::{
-    BUCKET, Clocks, Cluster, Request, eventually, expect_failure, run, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Clocks, Cluster, Request, eventually, run, shardwright, succeeds};
 
 const DAY_S: i64 = 86_400;
 
@@ -129,18 +128,6 @@ async fn a_wrong_clock_ends_no_token_early_and_keeps_none_alive() {
     }
 }
 
-/// No majority of clocks agrees, since the third server has not been heard since the start.
-async fn put_in_doubt(cluster: &mut Cluster, clocks: &Clocks, shift_s: i64) {
-    cluster.settled().await;
-    cluster.kill(&cluster.all());
-    clocks.set(0, shift_s);
-    for id in [0, 1] {
-        let mut command = cluster.command("node", id);
-        clocks.give(id, &mut command);
-        cluster.start_with(id, &mut command);
-    }
-}
-
 /// The status of a read, once it is definite or only the time is in doubt.
 async fn verdict(request: impl Fn() -> Request) -> u16 {
     eventually("a verdict", async || {
@@ -163,7 +150,7 @@ async fn no_token_or_url_outlasts_its_time_or_ends_early_while_no_majority_of_cl
                 Request::get(url).presigned(&cluster.credentials(), Duration::from_secs(s))
             })
         });
-        tokio::join!(put_in_doubt(&mut cluster, &clocks, shift_s), sleep(Duration::from_secs(3)));
+        tokio::join!(clocks.put_in_doubt(&mut cluster, shift_s), sleep(Duration::from_secs(3)));
 
         for (id, (url, presigned)) in urls.iter().zip(presigned).enumerate() {
             // This waits for a leader, and so for pings.
@@ -279,7 +266,7 @@ async fn a_rewind_to_a_time_keeps_a_write_whose_wrong_date_has_since_passed() {
     let (mut cluster, clocks) = start(1).await;
     let client = cluster.client();
     client.set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
-    put_in_doubt(&mut cluster, &clocks, 10).await;
+    clocks.put_in_doubt(&mut cluster, 10).await;
     eventually("a put", async || Ok(client.put(BUCKET, "film", "").await?)).await;
     sleep(Duration::from_secs(11)).await;
     let mut rewind = shardwright(&format!("bucket rewind {BUCKET} --to-time 10s --yes --cluster"));
@@ -293,14 +280,115 @@ async fn a_rewind_to_a_time_keeps_a_write_whose_wrong_date_has_since_passed() {
 async fn a_date_that_was_given_in_doubt_is_right_once_the_clocks_are() {
     let (mut cluster, clocks) = start(1).await;
     let (client, token) = (cluster.client(), issue_token(&cluster, 0, None).await);
-    put_in_doubt(&mut cluster, &clocks, 400 * DAY_S).await;
+    clocks.put_in_doubt(&mut cluster, 400 * DAY_S).await;
     eventually("a put", async || Ok(client.put(BUCKET, "live/film", "").await?)).await;
     clocks.set(0, 0);
     cluster.start(&[2]);
     cluster.recovered().await;
     let tomorrow = SystemTime::now() + Duration::from_secs(DAY_S as u64);
     let since = format!("If-Unmodified-Since: {}", httpdate::fmt_http_date(tomorrow));
-    let status = send(cluster.endpoint(2), &token, "GET", "film", &[&since]).await;
-    let verdict = if status == 200 { Ok(()) } else { Err(anyhow::anyhow!("it got {status}")) };
-    expect_failure("date-in-doubt-stays-ahead", "it got 412", verdict);
+    eventually("the leader to note that the clocks agree", async || {
+        let status = send(cluster.endpoint(2), &token, "GET", "film", &[&since]).await;
+        ensure!(status == 200, "it got {status}");
+        Ok(())
+    })
+    .await;
+}
+
+/// Sends a signed request to server 1 until it succeeds, and returns its date or else its body.
+async fn answer_to(cluster: &Cluster, request: &str, lines: &[&str]) -> String {
+    let (method, path) = request.split_once(' ').unwrap();
+    eventually("an answer", async || {
+        let request = Request::new(method, &format!("http://{}/{path}", cluster.endpoint(1)));
+        let request =
+            lines.iter().fold(request.header("content-length: 0"), |it, line| it.header(line));
+        let (head, body) = request.signed(&cluster.credentials()).begin().await.into_parts();
+        let body = String::from_utf8(body.collect().await?.to_bytes().into())?;
+        ensure!(head.status.is_success(), "{body}");
+        let date = head.headers.get("last-modified").map(|date| date.to_str().unwrap());
+        Ok(date.map_or(body, |date| format!("last-modified: {date}")))
+    })
+    .await
+}
+
+/// The years of the dates in an answer, in the forms of RFC 3339 and of `Last-Modified`.
+fn years_in(answer: &str) -> Vec<i32> {
+    let bytes = answer.as_bytes();
+    let is_date = |&at: &usize| matches!(bytes[at + 4..], [b'-', _, _, b'-', _, _, b'T', ..]);
+    let in_body = (0..bytes.len().saturating_sub(4)).filter(is_date).map(|at| &answer[at..at + 4]);
+    let in_head = answer.lines().filter_map(|it| it.strip_prefix("last-modified: "));
+    in_body.chain(in_head.map(|date| &date[12..16])).map(|it| it.parse().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn no_answer_has_a_date_from_the_future_beside_a_fast_clock_or_after_it() {
+    let (mut cluster, clocks) = start(1).await;
+    cluster.client().set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    clocks.put_in_doubt(&mut cluster, 800 * DAY_S).await;
+    let [film, copy] = ["film", "copy"].map(|key| format!("{BUCKET}/{key}"));
+    for request in
+        ["PUT new", "POST shardwright/log", &format!("DELETE {film}"), &format!("PUT {film}")]
+    {
+        answer_to(&cluster, request, &[]).await;
+    }
+    let begun = answer_to(&cluster, &format!("POST {film}?uploads"), &[]).await;
+    let id = begun.split_once("<UploadId>").unwrap().1.split_once('<').unwrap().0;
+    answer_to(&cluster, &format!("PUT {film}?partNumber=1&uploadId={id}"), &[]).await;
+
+    for is_mended in [false, true] {
+        if is_mended {
+            clocks.set(0, 0);
+            cluster.start(&[2]);
+            cluster.recovered().await;
+        }
+        let source = format!("x-amz-copy-source: {film}");
+        let mut answers = vec![answer_to(&cluster, &format!("PUT {copy}"), &[&source]).await];
+        let listings = ["", "?versions", "?uploads"].map(|query| format!("{BUCKET}{query}"));
+        let others = [
+            "",
+            &film,
+            &format!("{film}?uploadId={id}"),
+            "shardwright/log",
+            "shardwright/log?op=append",
+        ];
+        for path in listings.iter().map(String::as_str).chain(others) {
+            answers.push(answer_to(&cluster, &format!("GET {path}"), &[]).await);
+        }
+        let this_year: i32 = httpdate::fmt_http_date(SystemTime::now())[12..16].parse().unwrap();
+        for answer in answers {
+            let years = years_in(&answer);
+            let are_right = years.iter().all(|year| (this_year - 1..=this_year).contains(year));
+            assert!(!years.is_empty() && are_right, "{answer}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn an_overwrite_is_modified_while_the_time_is_in_doubt_and_afterwards() {
+    let try_with = async |shift_s: i64| {
+        let (mut cluster, clocks) = start(1).await;
+        let token = issue_token(&cluster, 0, None).await;
+        let (at, mut held) = (cluster.endpoint(1).to_owned(), Vec::<String>::new());
+        for step in 0..5 {
+            match step {
+                1 => clocks.put_in_doubt(&mut cluster, shift_s).await,
+                3 => clocks.set(0, 0),
+                _ => {}
+            }
+            assert_eq!(send(&at, &token, "PUT", "film", &[]).await, 200);
+            for date in &held {
+                let [modified, unmodified] =
+                    ["Modified", "Unmodified"].map(|word| format!("If-{word}-Since: {date}"));
+                assert_eq!(send(&at, &token, "GET", "film", &[&modified]).await, 200);
+                assert_eq!(send(&at, &token, "GET", "film", &[&unmodified]).await, 412);
+            }
+            let head = answer_to(&cluster, &format!("GET {BUCKET}/live/film"), &[]).await;
+            let date = head.lines().find_map(|it| it.strip_prefix("last-modified: ")).unwrap();
+            let shown = httpdate::parse_http_date(date).unwrap();
+            assert!(shown < SystemTime::now() + Duration::from_secs(2), "{date}");
+            held.extend([date.to_owned(), httpdate::fmt_http_date(SystemTime::now())]);
+            sleep(Duration::from_secs(2)).await;
+        }
+    };
+    tokio::join!(try_with(400 * DAY_S), try_with(-400 * DAY_S));
 }

@@ -7,10 +7,13 @@ use bytes::Bytes;
 use futures::future::join_all;
 use shardwright_api::Key;
 use shardwright_client::Status;
+use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::index::Index;
 use shardwright_core::model::rows;
-use shardwright_store::{IndexSizes, LsmIndex, OsDisk};
+use shardwright_core::voting::comparison::Copied;
+use shardwright_store::{IndexSizes, LsmIndex, OsDisk, note};
 
+use crate::harness::monitoring::total;
 use crate::harness::{BUCKET, Cluster, KIB, MIB, Shim, Values, eventually, long_key, succeeds};
 use crate::sets::growth::command;
 
@@ -198,6 +201,39 @@ async fn a_comparison_ends_while_the_log_grows() {
         }
     };
     tokio::select! { () = cluster.compared() => {}, () = load => {} }
+}
+
+#[tokio::test]
+async fn no_comparison_is_counted_while_a_voter_answers_nothing() {
+    let mut cluster = Cluster::new(3).await;
+    cluster.recovered().await;
+    cluster.kill(&cluster.all());
+    cluster.start(&[0, 1]);
+    cluster.leader().await;
+    // Time for two passes.
+    tokio::time::sleep(Duration::from_secs(12)).await;
+    assert_eq!(total(&cluster, &[0, 1], "index_comparisons_total").await, 0);
+    cluster.start(&[2]);
+    cluster.recovered().await;
+    cluster.compared().await;
+}
+
+#[tokio::test]
+async fn three_sound_voters_of_five_go_on_although_one_of_them_is_a_fresh_copy() {
+    let mut cluster = Cluster::new(5).await;
+    let values = Values::write(&cluster.client(), [KIB]).await;
+    cluster.recovered().await;
+    cluster.kill(&cluster.all());
+    plant_row(&cluster, 3);
+    let (disk, copied) =
+        (OsDisk::open(cluster.data_dir(1)).unwrap(), Copied { source: ServerId(0), index: 1 });
+    note::save(&disk, cluster.owner(1), "copied-from", &copied).unwrap();
+    drop(disk);
+    cluster.start(&[0, 1, 2, 3]);
+    says(&mut cluster, 3, "no majority has this server's").await;
+    let sound = cluster.client_of(&[0, 1, 2]);
+    eventually("a put", async || Ok(sound.put(BUCKET, "key", "value").await?)).await;
+    values.check(&sound).await;
 }
 
 #[tokio::test]

@@ -47,6 +47,20 @@ impl Clocks {
         fs::rename(new, self.link(id)).unwrap();
     }
 
+    /// Restarts two of three servers, the first with this error. No majority of clocks then agrees,
+    /// since the third has not been heard since the start.
+    pub async fn put_in_doubt(&self, cluster: &mut Cluster, seconds: i64) {
+        cluster.settled().await;
+        cluster.kill(&cluster.all());
+        self.set(0, seconds);
+        for id in [0, 1] {
+            let mut command = cluster.command("node", id);
+            self.give(id, &mut command);
+            cluster.start_with(id, &mut command);
+        }
+        cluster.leader().await;
+    }
+
     fn link(&self, id: usize) -> PathBuf {
         self.library.with_file_name(format!("clock-{id}"))
     }

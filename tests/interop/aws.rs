@@ -6,7 +6,9 @@ use std::process::Command;
 
 use shardwright_client::Config;
 
-use crate::harness::{BUCKET, Cluster, KIB, MIB, Site, Up, Value, fails, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, Cluster, KIB, MIB, Site, Up, Value, eventually, fails, succeeds,
+};
 
 pub fn require(what: &str, program: &str, arguments: &[&str]) {
     let works =
@@ -111,6 +113,32 @@ async fn the_aws_cli_uploads_and_then_downloads_with_twelve_servers_killed() {
     }
     aws(&cluster, "s3 rb --force s3://video").await;
     assert_eq!(cluster.client().buckets().await.unwrap(), [BUCKET]);
+}
+
+#[tokio::test]
+async fn the_aws_cli_syncs_a_changed_file_that_it_first_sent_beside_a_fast_clock() {
+    require("the AWS CLI", "aws", &["--version"]);
+    let mut cluster = Cluster::formatted_sets(1, 3).await;
+    let clocks = Clocks::open(&mut cluster).await;
+    let (client, up) = (cluster.client_of(&[1]), cluster.site.path("up"));
+    let sync = async |cluster: &Cluster| {
+        let mut command = configured(cluster, "aws");
+        command.args(["--endpoint-url", &url(cluster, 1), "s3", "sync", "up"]);
+        succeeds(command.arg(format!("s3://{BUCKET}"))).await
+    };
+    fs::create_dir(&up).unwrap();
+    fs::write(up.join("film"), "one").unwrap();
+    clocks.put_in_doubt(&mut cluster, 400 * 86_400).await;
+    eventually("a put", async || Ok(client.put(BUCKET, "other", "").await?)).await;
+    sync(&cluster).await;
+
+    // The file changes before the clocks agree again, and keeps its size.
+    fs::write(up.join("film"), "two").unwrap();
+    clocks.set(0, 0);
+    cluster.start(&[2]);
+    cluster.recovered().await;
+    assert!(sync(&cluster).await.contains("upload: up/film"), "the file was skipped");
+    assert_eq!(sync(&cluster).await, "", "the file was sent once more");
 }
 
 #[tokio::test]

@@ -62,7 +62,7 @@ impl Packs {
                 info: Info {
                     position,
                     size: PACK_BYTES.into(),
-                    modified_ms: FIRST_MS,
+                    modified: FIRST_MS.into(),
                     shares_second: false,
                     attributes,
                     version: None,

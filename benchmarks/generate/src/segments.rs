@@ -97,7 +97,7 @@ impl Segments {
         let info = Info {
             position: self.first_position + turn,
             size: extents.iter().map(|extent| u64::from(extent.len)).sum(),
-            modified_ms: FIRST_MS + age_ms,
+            modified: (FIRST_MS + age_ms).into(),
             shares_second: false,
             attributes: Attributes {
                 etag: Etag::of(md5.to_be_bytes()),

@@ -127,7 +127,8 @@ impl ExpectedFields {
         self.tags.as_ref().is_none_or(|tags| tags.contains(&info.attributes.etag))
             && self.size.is_none_or(|size| size == info.size)
             && self.modified_s.is_none_or(|seconds| {
-                seconds == info.modified_ms / 1000 && (self.tags.is_some() || !info.shares_second)
+                seconds == info.modified.earliest_ms() / 1000
+                    && (self.tags.is_some() || info.owns_its_second())
             })
     }
 }

@@ -184,4 +184,8 @@ pub enum Refusal {
     TimeInDoubt,
     #[error("the key is under a redundant prefix, and keeps its value: {}", crate::OWN_DIRECTORIES)]
     NameReused { position: Position, etag: Etag },
+    #[error(
+        "the cluster remembers no more idempotency keys, or completions of uploads, until some are ten minutes old"
+    )]
+    TooManyToRemember,
 }

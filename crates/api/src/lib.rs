@@ -17,6 +17,7 @@ mod checksummed;
 mod command;
 mod config;
 mod content;
+mod date;
 mod error;
 pub mod fair;
 mod history;
@@ -71,6 +72,7 @@ pub use config::{
     PrefixPattern,
 };
 pub use content::{Content, Edge, Window, is_playlist};
+pub use date::Date;
 pub use error::{Error, Refusal, Result};
 pub use fair::Client;
 pub use history::{History, Mark};
@@ -92,7 +94,7 @@ pub use read::{
 };
 pub use receipt::{CALL_OFF_HEADER, LEVEL_HEADER, ONCE_HEADER, Receipt, SETTLED_HEADER};
 pub use renumbering::{Fork, Renumbering, STORED_POSITIONS_HEADER};
-pub use stamp::{LineTime, Stamp, Writer};
+pub use stamp::{Stamp, Writer};
 pub use status::{
     BucketUsage, DriveState, DriveStatus, IndexSpace, Links, NodeState, NodeStatus, Phase, RoomFor,
     SetStatus, SnapshotProgress, Status,

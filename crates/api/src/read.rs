@@ -8,7 +8,8 @@ use futures::stream::BoxStream;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Attributes, Etag, Key, Position, Refusal, Result, Stamp, UploadId, VersionId, VersionState,
+    Attributes, Date, Etag, Key, Position, Refusal, Result, Stamp, UploadId, VersionId,
+    VersionState,
 };
 
 /// A way to name a value.
@@ -36,8 +37,8 @@ pub struct Info {
     pub position: Position,
     /// Its length in bytes.
     pub size: u64,
-    /// When it was written, by a majority of the voters' clocks, in milliseconds since 1970.
-    pub modified_ms: u64,
+    /// When it was written, by a majority of the voters' clocks.
+    pub modified: Date,
     /// Whether an earlier value of its key was written in the same second. HTTP's dates have whole
     /// seconds, so that date then does not say which of them a client has.
     pub shares_second: bool,
@@ -45,6 +46,13 @@ pub struct Info {
     pub attributes: Attributes,
     /// Only an object in a bucket with versions has this. See [`Info::state`].
     pub version: Option<Box<VersionState>>,
+}
+
+impl Info {
+    /// Whether the second that clients are shown is that of no other value of its key.
+    pub fn owns_its_second(&self) -> bool {
+        self.modified.is_plain() && !self.shares_second
+    }
 }
 
 /// An HTTP byte range, which means something only once the value's size is known.

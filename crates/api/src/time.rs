@@ -13,6 +13,9 @@ pub struct Time {
 }
 
 impl Time {
+    /// Clocks that count as right may differ by this much.
+    pub const TOLERANCE_MS: u64 = 2000;
+
     /// A time that is not in doubt.
     pub fn exactly(ms: u64) -> Time {
         Time { earliest_ms: ms, latest_ms: ms }
@@ -22,7 +25,14 @@ impl Time {
     /// heard a majority's clocks gives no lower bound, which is no sign of a wrong one.
     pub fn spread_ms(self) -> Option<u64> {
         let spread_ms = self.latest_ms.saturating_sub(self.earliest_ms);
-        (self.earliest_ms > 0 && spread_ms > 2000).then_some(spread_ms)
+        (self.earliest_ms > 0 && spread_ms > Time::TOLERANCE_MS).then_some(spread_ms)
+    }
+
+    /// What to show for a date that was stored as the latest that it could be, and by which nobody compares
+    /// two values. If it may lie in the future, the present stands for it.
+    pub fn at_most(self, date_ms: u64) -> u64 {
+        let is_ahead = date_ms > self.earliest_ms.saturating_add(Time::TOLERANCE_MS);
+        if is_ahead { self.earliest_ms } else { date_ms }
     }
 
     /// Whether the bounds are over a minute apart.

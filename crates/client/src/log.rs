@@ -58,9 +58,12 @@ pub struct LogLine {
     /// When it was ordered, such as `2027-01-08T14:49:48.120Z`. Lines of earlier releases lack this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub time: Option<String>,
-    /// How early it may have been, if the clocks disagreed. An append never has this.
+    /// How early it may have been, if the clocks disagreed.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub earliest: Option<String>,
+    /// How much later than its `time` it may then have been.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub doubt_ms: Option<u64>,
     /// The id of the key or the token that made it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub author: Option<String>,

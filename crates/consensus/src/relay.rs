@@ -224,11 +224,12 @@ impl Relay {
         let reach = reach(&queries);
         let is_inline = reach == Reach::Row && queries.len() <= INLINE_ROWS;
         let bucket = queries.iter().find_map(AnyQuery::listed_bucket).map(str::to_owned);
+        let now = self.context.peers.time();
         let answer = move |state: &State| {
             let mut answers = Vec::new();
             let mut bytes = 0;
             for query in &queries {
-                let answer = query.answer(state)?;
+                let answer = query.answer(state, now)?;
                 bytes += answer.len();
                 answers.push(answer.into());
                 if bytes >= ANSWER_BYTES {

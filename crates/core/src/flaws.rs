@@ -168,6 +168,12 @@ pub enum Flaw {
     TakeRivalsOutcome,
     /// The leader dates writes by its own clock alone.
     DateByOwnClock,
+    /// A write that is made while the time is in doubt is stored with only the latest time that it could be.
+    StoreLatestDate,
+    /// A date that was stored so is shown as it is.
+    ShowStoredDates,
+    /// An idempotency key is forgotten once there are too many, however new it is.
+    ForgetKeysByCount,
     /// The leader expires objects by its own clock alone.
     ExpireByOwnClock,
     /// The raise to level 13 aborts clients' uploads with the hidden ones.
@@ -242,7 +248,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 80] = [
+    pub const ALL: [Flaw; 83] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -319,6 +325,9 @@ impl Flaw {
         Flaw::WatchThroughSnapshot,
         Flaw::TakeRivalsOutcome,
         Flaw::DateByOwnClock,
+        Flaw::StoreLatestDate,
+        Flaw::ShowStoredDates,
+        Flaw::ForgetKeysByCount,
         Flaw::ExpireByOwnClock,
         Flaw::FreeEveryUpload,
         Flaw::EndStreamBeforeCommit,

@@ -173,7 +173,7 @@ impl Counters {
             ),
             compared_indexes: all.counter(
                 "index_comparisons_total",
-                "Passes over the voters' indexes that this server has finished as the leader, with no difference.",
+                "Passes over the voters' indexes that this server has finished as the leader, in which every voter answered and none differed.",
             ),
             memory_errors: all.counter(
                 "memory_errors_total",

@@ -105,7 +105,7 @@ pub struct Settings {
     /// The cap on history, which is the log's lines other than appends. The leader's setting
     /// counts, and it is capped at 1/8 of the leader's file system.
     pub history_bytes: u64,
-    /// How many idempotency keys are remembered. The leader's setting counts.
+    /// How many idempotency keys are remembered once they are ten minutes old. The leader's setting counts.
     pub idempotency_keys: u64,
     /// How long the Raft log is kept for a voter that is down, whatever its size, so that the voter
     /// needs no snapshot.

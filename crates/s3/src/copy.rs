@@ -318,7 +318,10 @@ async fn transfer(
 
 /// The date that the log has given to a copy. If that can no longer be read, the present stands for it.
 async fn date_of(service: &dyn Service, copy: &Name) -> u64 {
-    service.head(copy).await.map_or_else(|_| service.time().latest_ms, |info| info.modified_ms)
+    service
+        .head(copy)
+        .await
+        .map_or_else(|_| service.time().earliest_ms, |info| info.modified.earliest_ms())
 }
 
 fn describe(verified: &Verified, date_ms: u64) -> Document {

@@ -165,9 +165,11 @@ impl Writer {
 
     /// Notes whether the log remembers this result for all copies.
     fn noted<T>(&self, result: Result<T>) -> Result<T> {
-        use Refusal::{InDoubt, PartsChanged, Revoked, TimeInDoubt, TooLate};
+        use Refusal::{InDoubt, PartsChanged, Revoked, TimeInDoubt, TooLate, TooManyToRemember};
         let is_settled = match result {
-            Err(Error::Refused(InDoubt | PartsChanged | Revoked | TimeInDoubt | TooLate)) => false,
+            Err(Error::Refused(
+                InDoubt | PartsChanged | Revoked | TimeInDoubt | TooLate | TooManyToRemember,
+            )) => false,
             Ok(_) | Err(Error::Refused(_)) => true,
             Err(_) => false,
         };

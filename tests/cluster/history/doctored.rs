@@ -26,6 +26,7 @@ fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> Log
         was_latest: None,
         time: None,
         earliest: None,
+        doubt_ms: None,
         author: None,
         cause: None,
         position,

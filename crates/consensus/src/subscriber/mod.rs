@@ -22,7 +22,9 @@ use shardwright_core::model::effect::Effect;
 use shardwright_core::model::ids::{Incarnation, ServerId, SetId};
 use shardwright_core::model::record::Record;
 use shardwright_core::model::set::{SetView, Size};
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::room::Room;
+use shardwright_core::state::dating::Dater;
 use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_core::voting::disk_budget::RecordLimit;
 use shardwright_env::Lane;
@@ -133,13 +135,19 @@ impl Subscriber {
 
     pub(crate) async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found> {
         let answer = match Q::REACH {
-            Reach::Row => self.look_up(query.into()).await,
-            Reach::Page => self.ask_alone(&self.pages, query.into()).await?,
-            Reach::Listing => self.ask_alone(&self.listings, query.into()).await?,
-            Reach::Upkeep => self.ask_alone(&self.upkeep, query.into()).await?,
+            Reach::Row => self.look_up(query.clone().into()).await,
+            Reach::Page => self.ask_alone(&self.pages, query.clone().into()).await?,
+            Reach::Listing => self.ask_alone(&self.listings, query.clone().into()).await?,
+            Reach::Upkeep => self.ask_alone(&self.upkeep, query.clone().into()).await?,
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
-        Ok(answer.map_err(|_| invalid_peer_reply())??)
+        let mut found = answer.map_err(|_| invalid_peer_reply())??;
+        if self.context.peers.level() < Format::V13 {
+            let (catalog, now) = (self.set_view.get().catalog, self.context.peers.time());
+            let dated = query.date(&mut found, || Ok(Dater::without_index(&catalog, now)));
+            dated.expect("it reads no rows");
+        }
+        Ok(found)
     }
 
     /// A query that has been sent cannot be called back. So it keeps its turn until the relay has

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::stored::Format;
 use shardwright_core::state::query::Reach;
 use shardwright_core::state::read::State;
 use shardwright_core::voting::comparison::{Comparison, Copies, Finding, Question, Slice};
@@ -30,6 +31,28 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 const GAIN: u64 = 3;
 /// After this much of the log, the next slice follows at once.
 const BUSY_BYTES: u64 = 256 << 10;
+/// A slice is asked for again this often, if all voters run but one has not answered.
+const REPEATS: u32 = 3;
+
+/// Whether every voter has answered for each slice of a pass over the index.
+#[derive(Default)]
+struct Pass {
+    is_unbroken: bool,
+    repeats: u32,
+}
+
+impl Pass {
+    /// Takes note of a slice on which those who answered agree, and returns whether to go on to the next.
+    fn moves_on(&mut self, slice: &Slice, have_all_answered: bool, do_all_run: bool) -> bool {
+        self.is_unbroken |= slice.from.is_empty();
+        if self.is_unbroken && !have_all_answered && do_all_run && self.repeats < REPEATS {
+            self.repeats += 1;
+            return false;
+        }
+        *self = Pass { is_unbroken: self.is_unbroken && have_all_answered, repeats: 0 };
+        true
+    }
+}
 
 impl Voter {
     /// Answers [`Request::Digest`].
@@ -68,7 +91,8 @@ impl Voter {
         let me = context.identity.me;
         let own = comparison.digests.get(&me).map(|&digest| (comparison.index, digest));
         if own == *self.shared.comparing.given.lock()
-            && let Finding::Outvoted(voters) = comparison.finding(context.identity.shape, copies)
+            && let Finding::Outvoted(voters) =
+                comparison.finding(context.identity.shape, copies, Format::CURRENT)
             && voters.contains(&me)
         {
             dissent::halt(context, comparison, self.servers_of_all_sets());
@@ -87,22 +111,23 @@ impl Voter {
         let (mut logged_bytes, mut has_agreed) = (0, false);
         // The copies that have been borne out in each slice of this pass, and of the last whole one.
         let (mut borne_out, mut confirmed) = (Copies::new(), Copies::new());
-        let mut is_confirming = false;
+        let (mut is_confirming, mut pass) = (false, Pass::default());
         loop {
             let is_urgent = std::mem::take(&mut is_confirming)
+                || pass.repeats > 0
                 || !suspects.is_empty()
                 || context.peers.is_undecided()
                 || logged_bytes >= BUSY_BYTES;
             context.env.sleep(if is_urgent { LEAD_TIME } else { INTERVAL }).await;
             // A slice that has shown a difference is asked for again as it was.
-            if suspects.is_empty() {
+            if suspects.is_empty() && pass.repeats == 0 {
                 logged_bytes = std::mem::take(&mut *self.shared.comparing.applied_bytes.lock());
             }
             if !self.is_leader() || context.peers.is_halted() {
                 suspects.clear();
                 borne_out.clear();
                 confirmed.clear();
-                has_agreed = false;
+                (has_agreed, pass) = (false, Pass::default());
                 continue;
             }
             let tie = context.peers.tie.get();
@@ -113,11 +138,15 @@ impl Voter {
             let question =
                 Question { index, slice, is_tied, confirmed: std::mem::take(&mut confirmed) };
             let (comparison, copies, next) = self.gather_digests(&question).await;
-            let is_conclusive = comparison.is_conclusive(context.identity.shape, &copies);
+            let (shape, level) = (context.identity.shape, context.peers.level());
+            let is_conclusive = comparison.is_conclusive(shape, &copies, level);
             let stays_tied = is_tied == Some(true) && !is_conclusive;
-            let dissenters = match comparison.finding(context.identity.shape, &copies) {
+            let dissenters = match comparison.finding(shape, &copies, level) {
                 Finding::Outvoted(voters) if !voters.is_empty() || !stays_tied => voters,
-                Finding::Nothing if !stays_tied => continue,
+                Finding::Nothing if !stays_tied => {
+                    pass.repeats = 0;
+                    continue;
+                }
                 _ => {
                     context.peers.tie.set(Some(question.slice));
                     context.peers.show_undecided(&self.servers_of_all_sets());
@@ -133,8 +162,14 @@ impl Voter {
                     confirmed = std::mem::take(&mut borne_out);
                 }
                 is_confirming = is_conclusive && !copies.is_empty();
-                context.counters.compared_indexes.inc_by(next.is_empty().into());
-                *self.shared.comparing.from.lock() = next;
+                let have_all_answered = comparison.digests.len() == shape.servers();
+                let do_all_run =
+                    context.peers.of_serving_peers(|_| ()).len() + 1 == shape.servers();
+                if pass.moves_on(&question.slice, have_all_answered, do_all_run) {
+                    let is_whole = next.is_empty() && pass.is_unbroken;
+                    context.counters.compared_indexes.inc_by(is_whole.into());
+                    *self.shared.comparing.from.lock() = next;
+                }
                 context.peers.tie.set(None);
                 context.peers.show_agreement(&self.servers_of_all_sets(), comparison.index);
                 has_agreed = true;

@@ -11,6 +11,7 @@ use shardwright_api::RoomFor;
 use shardwright_core::maintenance::compaction;
 use shardwright_core::maintenance::history::LastHour;
 use shardwright_core::model::index::Index;
+use shardwright_core::model::repeats;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::policy::room::{Purpose, Room};
 use shardwright_core::state::read::State;
@@ -277,9 +278,14 @@ impl DiskBudget {
         });
     }
 
-    /// The default cap on history grows to hold the last hour. Any other is kept as it is.
+    /// The default cap on history grows to hold the last hour. Any other is kept as it is. The cap on
+    /// idempotency keys grows to hold those that no trim would remove.
     fn caps(&self) -> Caps {
         let (mut caps, state) = (self.context.settings.caps(), self.state.get());
+        if state.meta.retained.idempotency_keys > caps.idempotency_keys {
+            let recent = repeats::recent_keys(&state).unwrap_or(u64::MAX);
+            caps.idempotency_keys = caps.idempotency_keys.max(recent);
+        }
         if caps.history_bytes == Settings::default().history_bytes
             && state.meta.retained.history_bytes > caps.history_bytes / 2
         {

@@ -191,19 +191,20 @@ impl Voter {
     /// Answers a query linearizably.
     pub async fn ask<Q: Query>(&self, query: Q) -> Result<Q::Found, Error> {
         let state = self.state_for(Q::REACH).await;
+        let now = self.shared.context.peers.time();
         if Q::REACH == Reach::Row {
-            return Ok(self.look_up(state, move |state| query.answer(state)).await??);
+            return Ok(self.look_up(state, move |state| query.answer_at(state, now)).await??);
         }
         let sent: Option<AnyQuery> = (Q::REACH == Reach::Listing).then(|| query.clone().into());
         let bucket = sent.as_ref().and_then(AnyQuery::listed_bucket);
-        Ok(self.query(Q::REACH, bucket, state, move |state| query.answer(state)).await??)
+        Ok(self.query(Q::REACH, bucket, state, move |state| query.answer_at(state, now)).await??)
     }
 
     /// A value as this server has applied it, which may be stale, and the Raft index of that state.
     /// It is `None` if the lookup would need the disk.
     pub fn guess(&self, name: &Name) -> Option<(u64, Value)> {
-        let state = self.state();
-        Some((state.meta.applied, state.cached().value(name).ok()?.ok()?))
+        let (state, now) = (self.state(), self.shared.context.peers.time());
+        Some((state.meta.applied, name.answer_at(&state.cached(), now).ok()?.ok()?))
     }
 
     /// Looks the name up linearizably. Returns `None` if nothing has been applied since the guess,
@@ -213,8 +214,8 @@ impl Voter {
         if state.meta.applied == applied {
             return Ok(None);
         }
-        let name = name.clone();
-        Ok(Some(self.look_up(state, move |state| state.value(&name)).await??))
+        let (name, now) = (name.clone(), self.shared.context.peers.time());
+        Ok(Some(self.look_up(state, move |state| name.answer_at(state, now)).await??))
     }
 
     async fn state_for(&self, reach: Reach) -> State {

@@ -67,7 +67,11 @@ impl ExpiryRule {
         let (start, number, extents) = match self.target {
             ExpiryTarget::Object | ExpiryTarget::ObjectEndingIn(_) => {
                 let Value { info, extents, .. } = rows::decode(row)?;
-                ((Birth::Write(info.position), info.modified_ms), info.position.0, extents.len())
+                (
+                    (Birth::Write(info.position), info.modified.latest_ms()),
+                    info.position.0,
+                    extents.len(),
+                )
             }
             ExpiryTarget::Upload => {
                 let Pending { begun_ms, upload, .. } = rows::decode(row)?;

@@ -80,7 +80,7 @@ impl LiveExtent {
         value: &Value,
         is_wanted: impl Fn(&Extent) -> bool,
     ) -> Vec<LiveExtent> {
-        let Info { position, modified_ms, ref attributes, .. } = value.info;
+        let Info { position, modified, ref attributes, .. } = value.info;
         let is_whole = value.extents.len() == 1;
         let mut origin = Origin { position, md5: attributes.etag.md5, start: 0 };
         let mut found = Vec::new();
@@ -89,7 +89,7 @@ impl LiveExtent {
                 found.push(LiveExtent {
                     name: name.lasting(&value.info),
                     extent,
-                    modified_ms,
+                    modified_ms: modified.latest_ms(),
                     origin,
                     is_whole,
                 });

@@ -1,8 +1,7 @@
 //! How old a write is at least, if it was dated while the time was in doubt.
 //!
-//! Such a write gets the latest time that it could be, which one fast clock can put years ahead. Its
-//! date stays, since clients compare by it. But once the clocks agree again, the leader notes a
-//! [`Ceiling`], and expiry counts the write's age from that.
+//! The latest time that it could be may lie years ahead, if one clock was fast. Once the clocks agree
+//! again, the leader notes a [`Ceiling`], and expiry counts the write's age from that.
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Position, Time, UploadId};
@@ -44,6 +43,16 @@ impl Doubts {
     /// Those of a state.
     pub fn read(view: &dyn View) -> Result<Doubts> {
         view.get(rows::DOUBTS)?.map_or_else(|| Ok(Doubts::default()), |row| rows::decode(&row))
+    }
+
+    /// Whether the time has ever been in doubt.
+    pub(crate) fn has_any(&self) -> bool {
+        self.ahead_ms > 0
+    }
+
+    /// Whether a date may be one of those that were given in doubt.
+    pub(crate) fn covers(&self, date_ms: u64) -> bool {
+        self.has_any() && date_ms <= self.ahead_ms
     }
 
     /// The ceiling to propose, if a date may lie ahead. `now` must have been read after `meta`.

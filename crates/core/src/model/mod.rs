@@ -35,6 +35,7 @@ pub mod numbering;
 pub mod point;
 pub mod quorum;
 pub mod record;
+pub mod repeats;
 pub mod replays;
 pub mod retained;
 pub mod row_map;

@@ -33,7 +33,7 @@ pub struct Replay {
     pub command: Command,
     /// The administrator whose command it is, if it needs one.
     pub author: Option<Author>,
-    /// When it was ordered, in milliseconds since 1970.
+    /// When it was ordered, as the bits of a [`Date`](shardwright_api::Date).
     pub time_ms: u64,
     /// The server that received it.
     pub gateway: ServerId,

@@ -89,6 +89,6 @@ impl Retained {
 pub struct Caps {
     /// The most bytes of history.
     pub history_bytes: u64,
-    /// The most idempotency keys.
+    /// The most idempotency keys. From level 13 on, [recent](super::repeats) ones stay beyond that.
     pub idempotency_keys: u64,
 }

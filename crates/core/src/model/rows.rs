@@ -3,14 +3,16 @@
 //! | key | value |
 //! |---|---|
 //! | `B` | the tables of [backups](super::backups) |
-//! | `J` | the slot for the next completion of an upload, from level 12 on |
-//! | `J` slot | a completion's idempotency key. The slots are used in turn. |
+//! | `J` | the slot for the next completion of an upload, at level 12 |
+//! | `J` slot, or number | a completion's idempotency key |
 //! | `N`, `O` | the [versions](super::versions) of keys, other than their current values |
 //! | `T` bucket, 0, serial number | nothing: the tokens that name a bucket, from level 12 on |
 //! | `U` bucket | its [`UploadUsage`], if it has any unfinished uploads |
 //! | `Wc` | the clock by which write ids age |
 //! | `Wa` | the [`Doubts`](super::doubts::Doubts) about dates that may lie ahead |
+//! | `Wb` | the first position of level 13, if there were any such doubts before it |
 //! | `Wd` day, token, sender | nothing: the senders, by when they may be merged into `k` |
+//! | `Wi`, `Wj` | how many idempotency keys and completions are [recent](super::repeats), from level 13 on |
 //! | `Ws` token, sender | when it sent the latest of its writes whose ids are forgotten |
 //! | `Wu` | the upload at which the search for hidden ones goes on, just after the raise to level 13 |
 //! | `a` position | an appended [`Value`] |
@@ -78,6 +80,9 @@ pub fn new_reader(key_id: &str, random: u64) -> u64 {
 pub(crate) const NEXT_COMPLETION: &[u8] = b"J";
 pub(crate) const DOUBTS: &[u8] = b"Wa";
 pub(crate) const NEXT_HIDDEN_UPLOAD: &[u8] = b"Wu";
+pub(crate) const BOUNDED_FROM: &[u8] = b"Wb";
+pub(crate) const RECENT_KEYS: &[u8] = b"Wi";
+pub(crate) const COMPLETIONS: &[u8] = b"Wj";
 pub(crate) const ID_CLOCK: &[u8] = b"Wc";
 
 pub(crate) fn sender(token: TokenSerial, sender: u64) -> Vec<u8> {
@@ -201,9 +206,9 @@ pub struct Pack {
 impl Value {
     /// Adds what a hash must cover to tell this write from any other, wherever its bytes are stored.
     pub(crate) fn describe_to(&self, description: &mut Vec<u8>) {
-        let Info { position, size, modified_ms, attributes, .. } = &self.info;
+        let Info { position, size, modified, attributes, .. } = &self.info;
         let lengths = [attributes.headers.len(), self.extents.len()].map(|len| len as u64);
-        for number in [position.0, *size, *modified_ms].into_iter().chain(lengths) {
+        for number in [position.0, *size, modified.to_bits()].into_iter().chain(lengths) {
             description.extend(number.to_le_bytes());
         }
         description.extend(attributes.etag.md5.iter().chain(&attributes.headers));

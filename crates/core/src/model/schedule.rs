@@ -115,7 +115,7 @@ impl ExpiryTarget {
                 Some((Birth::Write(it.position), it.since_ms))
             }
             (ExpiryTarget::Marker(end), None) if key.key.ends_with(end) => {
-                Some((Birth::Write(version.info.position), version.info.modified_ms))
+                Some((Birth::Write(version.info.position), version.info.modified.latest_ms()))
             }
             _ => None,
         }

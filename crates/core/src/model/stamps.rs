@@ -8,7 +8,7 @@ use std::iter::repeat_n;
 use std::mem::take;
 
 use serde::Serialize;
-use shardwright_api::{LineTime, Writer};
+use shardwright_api::{Date, Writer};
 
 use crate::model::record::Action;
 
@@ -23,14 +23,14 @@ pub struct Stamps {
 
 impl Stamps {
     /// Begins those of a row with this time.
-    pub fn at(time: impl Into<LineTime>) -> Stamps {
+    pub fn at(time: impl Into<Date>) -> Stamps {
         let mut stamps = Stamps { bytes: Vec::with_capacity(64), writer_at: 0, lines_before: 0 };
         stamps.push(&time.into());
         Stamps { writer_at: stamps.bytes.len(), ..stamps }
     }
 
     /// Those of a row with one writer.
-    pub fn of(writer: Writer<&str>, time: impl Into<LineTime>) -> Stamps {
+    pub fn of(writer: Writer<&str>, time: impl Into<Date>) -> Stamps {
         let mut stamps = Stamps::at(time);
         stamps.attribute_from(0, writer);
         stamps
@@ -64,7 +64,7 @@ impl Stamps {
 }
 
 /// The time of a row of this many lines, and each one's writer, unless these bytes do not say.
-pub fn read(bytes: &[u8], lines: usize) -> Option<(LineTime, Vec<Writer<&str>>)> {
+pub fn read(bytes: &[u8], lines: usize) -> Option<(Date, Vec<Writer<&str>>)> {
     let (time, mut rest) = postcard::take_from_bytes(bytes).ok()?;
     let mut runs: Vec<(Writer<&str>, usize)> = Vec::new();
     while !rest.is_empty() {

@@ -18,6 +18,7 @@ use crate::model::id_page::{IdClock, IdPage};
 use crate::model::ids::SetId;
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
+use crate::model::repeats::{Completions, Recent};
 use crate::model::replays::Replay;
 use crate::model::rows::{self, Pack, PartGc, Unlisted, UploadUsage, Usage, Value};
 use crate::model::schedule;
@@ -59,6 +60,9 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
         b'W' => match (name.first()?, name.len()) {
             (b'a', 1) => exactly::<Doubts>(row),
             (b'u', 1) => exactly::<(Key, UploadId)>(row),
+            (b'b', 1) => exactly::<Position>(row),
+            (b'i', 1) => exactly::<Recent>(row),
+            (b'j', 1) => exactly::<Completions>(row),
             (b'c', 1) => exactly::<IdClock>(row),
             (b'd', 25) => exactly::<()>(row),
             (b's', 17) => exactly::<Sender>(row),

@@ -5,12 +5,13 @@
 //! values that a subscriber can send to a voter.
 //!
 //! The other modules serve one task each: [`abandon`] ends a query that nobody waits for,
-//! [`audit`] describes administrative changes, [`lookahead`]
+//! [`audit`] describes administrative changes, [`dating`] bounds the dates in answers, [`lookahead`]
 //! warms the index's caches before a record is applied, [`lost_values`] finds the values that
 //! were in lost packs, and [`undecided`] reads the writes that a recovery has yet to replay.
 
 pub mod abandon;
 pub mod audit;
+pub mod dating;
 mod digest;
 mod listing;
 mod live_values;

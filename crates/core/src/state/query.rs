@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
     BackupAnswer, BackupQuery, BucketUsage, History, Line, ListRequest, Listing, LogRequest, Mark,
-    Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, TokenRecord,
+    Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Time, TokenRecord,
     TokenSerial, UploadId, UploadListing, UploadsRequest, VersionListing, VersionsRequest,
 };
 
@@ -17,7 +17,8 @@ use crate::model::contents::{Entry, LiveExtent, LiveExtents};
 use crate::model::ids::{PackId, SetId};
 use crate::model::index::Result;
 use crate::model::rows::{Pack, Value};
-use crate::model::stored;
+use crate::model::stored::{self, Format};
+use crate::state::dating::Dater;
 use crate::state::lost_values::Suspects;
 use crate::state::read::{Answer, State};
 use crate::state::trimmed::SkipTrimmed;
@@ -30,6 +31,21 @@ pub trait Query: Clone + Into<AnyQuery> + Send + 'static {
     const REACH: Reach;
     /// Runs the query.
     fn answer(&self, state: &State) -> Answer<Self::Found>;
+    /// Gives the dates in its result their bounds, if clients are shown any.
+    fn date<'a>(
+        &self,
+        found: &mut Self::Found,
+        dater: impl FnOnce() -> Result<Dater<'a>>,
+    ) -> Result<()>;
+
+    /// Runs the query, and dates its result at this time.
+    fn answer_at(&self, state: &State, now: Time) -> Answer<Self::Found> {
+        let mut answer = self.answer(state)?;
+        if let Ok(found) = &mut answer {
+            self.date(found, || Dater::of(state, now))?;
+        }
+        Ok(answer)
+    }
 }
 
 /// How much of the index a query reads.
@@ -114,7 +130,7 @@ impl AnyQuery {
 }
 
 macro_rules! queries {
-    ($($query:ident -> $found:ty, $reach:ident: $answer:expr;)*) => {
+    ($($query:ident -> $found:ty, $reach:ident: $answer:expr $(, dated by $date:expr)?;)*) => {
         /// Any query, in the form in which it is sent.
         #[derive(Clone, Debug, Serialize, Deserialize)]
         #[allow(missing_docs, reason = "each is the type of the same name")]
@@ -126,9 +142,12 @@ macro_rules! queries {
                 match self { $(Self::$query(_) => Reach::$reach,)* }
             }
 
-            /// Its answer or refusal, in postcard.
-            pub fn answer(&self, state: &State) -> Result<Vec<u8>> {
+            /// Its answer or refusal, in postcard. Until level 13 a date is sent as it is stored.
+            pub fn answer(&self, state: &State, now: Time) -> Result<Vec<u8>> {
                 match self {
+                    $(Self::$query(query) if state.meta.format >= Format::V13 => {
+                        Ok(stored::unmarked(&query.answer_at(state, now)?))
+                    })*
                     $(Self::$query(query) => Ok(stored::unmarked(&query.answer(state)?)),)*
                 }
             }
@@ -148,14 +167,26 @@ macro_rules! queries {
                 let answer: fn(&State, &Self) -> Answer<$found> = $answer;
                 answer(state, self)
             }
+
+            fn date<'a>(
+                &self,
+                _found: &mut $found,
+                _dater: impl FnOnce() -> Result<Dater<'a>>,
+            ) -> Result<()> {
+                $(
+                    let date: fn(&Dater, &Self, &mut $found) -> Result<()> = $date;
+                    date(&_dater()?, self, _found)?;
+                )?
+                Ok(())
+            }
         })*
     };
 }
 
 queries! {
-    Name -> Value, Row: State::value;
-    ListRequest -> Listing, Listing: State::list;
-    LogRequest -> Vec<Line>, Page: |state, request| state.log(*request);
+    Name -> Value, Row: State::value, dated by |dater, name, value| dater.date_named(name, &mut value.info);
+    ListRequest -> Listing, Listing: State::list, dated by |dater, asked, page| dater.date_listed(&asked.bucket, &mut page.objects);
+    LogRequest -> Vec<Line>, Page: |state, request| state.log(*request), dated by |dater, _, lines| lines.iter_mut().try_for_each(|line| dater.date_line(line));
     SkipTrimmed -> Position, Page: |state, asked| state.skip_trimmed(asked.0, &asked.1).map(Ok);
     InPlace -> Vec<bool>, Upkeep: |state, asked| state.in_place(&asked.0).map(Ok);
     LiveExtentsIn -> Vec<LiveExtents>, Upkeep: |state, asked| state.live_extents_in(asked.set, &asked.tables).map(Ok);
@@ -163,7 +194,7 @@ queries! {
     SearchFor -> (Vec<LiveExtent>, Option<Vec<u8>>), Upkeep: |state, asked| state.search(&asked.packs, &asked.from).map(Ok);
     UploadsRequest -> UploadListing, Listing: State::uploads;
     PartsRequest -> PartListing, Page: State::parts;
-    ObjectPartsRequest -> ObjectParts, Page: State::object_parts;
+    ObjectPartsRequest -> ObjectParts, Page: State::object_parts, dated by |dater, asked, found| dater.date_value(Some(&asked.key.bucket), &mut found.info);
     PartValues -> Vec<Value>, Page: |state, asked| state.part_values(asked.upload, &asked.numbers);
     ValuesIn -> Suspects, Upkeep: |state, asked| state.values_in(&asked.packs, &asked.from).map(Ok);
     UsageOf -> BucketUsage, Row: |state, bucket| state.usage_of(&bucket.0);
@@ -171,5 +202,5 @@ queries! {
     TokensAfter -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_after(asked.0).map(Ok);
     HistoryFrom -> History, Row: |state, asked| state.history(asked.0).map(Ok);
     BackupQuery -> BackupAnswer, Upkeep: State::answer_backup;
-    VersionsRequest -> VersionListing, Listing: State::versions;
+    VersionsRequest -> VersionListing, Listing: State::versions, dated by |dater, asked, page| dater.date_listed(&asked.keys.bucket, &mut page.versions);
 }

@@ -247,7 +247,7 @@ impl State {
 
 fn appended(row: &[u8]) -> Result<(Op, Option<Stamp>)> {
     let Value { info, appender, .. } = rows::decode(row)?;
-    let stamp = appender.map(|id| Writer::Key(&*id).at(info.modified_ms));
+    let stamp = appender.map(|id| Writer::Key(&*id).at(info.modified));
     Ok((Op::Append { size: info.size, etag: info.attributes.etag }, stamp))
 }
 

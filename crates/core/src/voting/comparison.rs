@@ -5,7 +5,8 @@
 //! all wait for them.
 //!
 //! A copy of an index has its source's errors. So the two are one witness, until the copy has been
-//! compared whole.
+//! compared whole. A majority of voters needs a majority of the witnesses too, unless it could be wrong
+//! only if more than F were faulty.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use shardwright_erasure::Shape;
 
 use crate::model::ids::ServerId;
+use crate::model::stored::Format;
 
 /// The result of [`State::digest`](crate::state::read::State::digest).
 pub type Digest = [u8; 32];
@@ -74,13 +76,13 @@ pub enum Finding {
 
 impl Comparison {
     /// Counts the digests.
-    pub fn finding(&self, shape: Shape, copies: &Copies) -> Finding {
+    pub fn finding(&self, shape: Shape, copies: &Copies, level: Format) -> Finding {
         let groups = self.digests.values().sorted().dedup_with_count();
         let Some((most, commonest)) = groups.max() else { return Finding::Nothing };
         let silent = self.silent(shape);
         if most == self.digests.len() {
             if most >= shape.threshold() { Finding::Outvoted(Vec::new()) } else { Finding::Nothing }
-        } else if self.bears_out(commonest, shape, copies) {
+        } else if self.bears_out(commonest, shape, copies, level) {
             let others = self.digests.iter().filter(|&(_, digest)| digest != commonest);
             Finding::Outvoted(others.map(|(&voter, _)| voter).collect())
         } else if silent > 0 && most + silent >= shape.threshold() {
@@ -91,17 +93,27 @@ impl Comparison {
     }
 
     /// Whether all who answered agree, and would outvote the silent voters.
-    pub fn is_conclusive(&self, shape: Shape, copies: &Copies) -> bool {
-        self.digests.values().all_equal_value().is_ok_and(|it| self.bears_out(it, shape, copies))
+    pub fn is_conclusive(&self, shape: Shape, copies: &Copies, level: Format) -> bool {
+        self.digests
+            .values()
+            .all_equal_value()
+            .is_ok_and(|it| self.bears_out(it, shape, copies, level))
     }
 
-    /// Whether this digest has a majority both of the voters and of the witnesses. One that is on both
+    /// Whether this digest has a majority of the voters, and enough witnesses. One that is on both
     /// sides counts for the digest, since that difference arose after the copying.
-    fn bears_out(&self, digest: &Digest, shape: Shape, copies: &Copies) -> bool {
+    fn bears_out(&self, digest: &Digest, shape: Shape, copies: &Copies, level: Format) -> bool {
         let alike = || self.digests.keys().filter(|voter| self.digests[voter] == *digest);
         let witness = |&voter: &ServerId| witness(copies, voter);
-        let all = self.digests.keys().map(witness).unique().count() + self.silent(shape);
-        alike().count() >= shape.threshold() && 2 * alike().map(witness).unique().count() > all
+        let (heard, silent) =
+            (self.digests.keys().map(witness).unique().count(), self.silent(shape));
+        let own = alike().map(witness).unique().count();
+        // The silent are faulty in any case, so its witnesses cannot all have gone wrong as well. A
+        // voter of the last release would not halt on this evidence.
+        let is_beyond_bound = level >= Format::V13
+            && own + silent > shape.faults().into()
+            && own > (heard - own).max(1);
+        alike().count() >= shape.threshold() && (2 * own > heard + silent || is_beyond_bound)
     }
 
     fn silent(&self, shape: Shape) -> usize {
@@ -140,7 +152,11 @@ mod tests {
     }
 
     fn after_copying(pairs: &[(u16, u16)], answers: &str) -> Finding {
-        comparison(answers).finding(Shape::new(answers.len()).unwrap(), &copies(pairs))
+        comparison(answers).finding(
+            Shape::new(answers.len()).unwrap(),
+            &copies(pairs),
+            Format::CURRENT,
+        )
     }
 
     fn outvoted(ids: &[u16]) -> Finding {
@@ -163,9 +179,42 @@ mod tests {
     }
 
     #[test]
+    fn one_copy_among_three_sound_voters_of_five_makes_no_tie() {
+        let (shape, copies) = (Shape::new(5).unwrap(), &copies(&[(1, 0)]));
+        let findings =
+            [Format::V12, Format::V13].map(|it| comparison("aaab-").finding(shape, copies, it));
+        assert_eq!(findings, [Finding::Undecided, outvoted(&[3])]);
+        assert!(comparison("aaa--").is_conclusive(shape, copies, Format::V13));
+        assert_eq!(after_copying(&[(1, 0)], "aaabb"), outvoted(&[0, 1, 2, 3, 4]));
+    }
+
+    #[test]
+    fn no_errors_within_the_bound_outvote_a_sound_voter_while_others_are_silent() {
+        let pairs = || (0..7).cartesian_product(0..7).filter(|(to, from)| to != from);
+        for (wrong, silent) in [(1, 2), (2, 1), (1, 1)] {
+            for copied in pairs().cartesian_product(pairs()).map(<[_; 2]>::from) {
+                let mut states =
+                    Vec::from_iter((0..7).map(|id| if id < wrong { 'b' } else { 'a' }));
+                copied
+                    .iter()
+                    .for_each(|&(to, from)| states[usize::from(to)] = states[usize::from(from)]);
+                states[7 - silent..].fill('-');
+                let sound = Vec::from_iter((0..7).filter(|&it| states[usize::from(it)] == 'a'));
+                let found = after_copying(&copied, &String::from_iter(states));
+                assert!(sound.is_empty() || found != outvoted(&sound), "{wrong}, {copied:?}");
+            }
+        }
+    }
+
+    #[test]
     fn a_copy_is_not_confirmed_by_its_source_while_another_witness_is_silent() {
-        let is_conclusive =
-            |answers| comparison(answers).is_conclusive(Shape::new(3).unwrap(), &copies(&[(2, 0)]));
+        let is_conclusive = |answers| {
+            comparison(answers).is_conclusive(
+                Shape::new(3).unwrap(),
+                &copies(&[(2, 0)]),
+                Format::CURRENT,
+            )
+        };
         assert_eq!(["aaa", "-aa", "a-a", "aab"].map(is_conclusive), [true, true, false, false]);
     }
 

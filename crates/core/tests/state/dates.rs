@@ -1,7 +1,6 @@
 //! The dates of objects.
 
 use shardwright_api::{Command, Name, Time};
-use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::{self, Value};
 use shardwright_core::model::stored::Format;
 
@@ -14,7 +13,7 @@ const HOUR_MS: u64 = 3_600_000;
 fn dated(story: &mut Story, time: Time, name: &str) -> u64 {
     write(story, time, put(name));
     let row = story.state.view().get(&rows::object(&key(name))).unwrap().unwrap();
-    rows::decode::<Value>(&row).unwrap().info.modified_ms
+    rows::decode::<Value>(&row).unwrap().info.modified.later_ms()
 }
 
 fn write(story: &mut Story, time: Time, command: Command) {
@@ -23,7 +22,7 @@ fn write(story: &mut Story, time: Time, command: Command) {
 
 #[test]
 fn a_date_that_lies_ahead_moves_only_its_own_key_and_outlives_a_delete() {
-    let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
+    let (mut story, now) = (Story::at(crate::LEVEL.min(Format::V12)), Time::exactly(NOW_MS));
     let step_ms = if crate::LEVEL < Format::V12 { 1000 } else { 0 };
     let ahead_ms = NOW_MS + HOUR_MS;
     assert_eq!(dated(&mut story, Time { latest_ms: ahead_ms, ..now }, "k"), ahead_ms);
@@ -68,7 +67,7 @@ fn a_batch_of_an_earlier_build_is_dated_by_its_gateway_alone() {
     story.write_at(NOW_MS, [put("k"), put("j"), delete("j")]);
     story.write_at(5, [put("k")]);
     let row = story.state.view().get(&rows::object(&key("k"))).unwrap().unwrap();
-    assert_eq!(rows::decode::<Value>(&row).unwrap().info.modified_ms, 5);
+    assert_eq!(rows::decode::<Value>(&row).unwrap().info.modified.later_ms(), 5);
     let meta = &story.state.meta;
     assert_eq!(
         [meta.passed_ms, meta.tombstones, meta.tombstones_from_ms, meta.forgotten_ms],
@@ -106,8 +105,7 @@ fn an_object_knows_whether_its_key_had_another_value_in_its_second() {
 
 #[test]
 fn overwrites_add_nothing_to_a_date_that_lies_ahead() {
-    let (mut story, now) = (Story::new(), Time::exactly(NOW_MS));
-    story.apply(Record::Found(Format::V12));
+    let (mut story, now) = (Story::at(Format::V12), Time::exactly(NOW_MS));
     let ahead_ms = dated(&mut story, Time { latest_ms: NOW_MS + HOUR_MS, ..now }, "k");
     assert_eq!([(); 3].map(|()| dated(&mut story, now, "k")), [ahead_ms; 3]);
 }

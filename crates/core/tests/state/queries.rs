@@ -73,6 +73,7 @@ fn trimming_frees_appends_and_spares_objects() {
 fn the_caps_forget_history_and_old_idempotency_keys_but_no_append() {
     let mut story = Story::new();
     story.write([append(1, Some("old")), put("a"), append(1, Some("new"))]);
+    story.serve_until(700_000);
     story.apply(Record::Trim(Caps { history_bytes: 0, idempotency_keys: 1 }));
     assert_eq!(
         positions(&story, Position(1), false),

@@ -40,7 +40,7 @@ pub fn complete(upload: UploadId, numbers: &[u16]) -> Command {
 
 /// The tables that have rows once every upload and object is gone, if some upload was completed.
 fn after_completions() -> String {
-    if crate::LEVEL < Format::V12 { "hijz" } else { "Jhiz" }.into()
+    if crate::LEVEL < Format::V13 { "Jhiz" } else { "JWhiz" }.into()
 }
 
 impl Story {

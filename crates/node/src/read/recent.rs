@@ -71,8 +71,9 @@ impl Reader {
                 && !self.order.would_delay_leader(context, *gateway, info.size as usize)
                 && context.peers.reserve_for_optional_work(*gateway)
         };
-        Duration::from_millis(context.peers.time().latest_ms.saturating_sub(info.modified_ms))
-            < RECENT
+        Duration::from_millis(
+            context.peers.time().latest_ms.saturating_sub(info.modified.latest_ms()),
+        ) < RECENT
             && (*gateway == context.identity.me || is_worth_asking())
     }
 

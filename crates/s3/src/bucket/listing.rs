@@ -109,7 +109,7 @@ impl Page {
             key: Some(encode(key)),
             size: Some(info.size as i64),
             e_tag: Some(ETag::Strong(info.attributes.etag.to_string())),
-            last_modified: Some(reply::exact_time(info.modified_ms).into()),
+            last_modified: Some(reply::exact_time(info.modified.earliest_ms()).into()),
             storage_class: Some(ObjectStorageClass::from_static(ObjectStorageClass::STANDARD)),
             owner: owner.clone(),
             ..Default::default()

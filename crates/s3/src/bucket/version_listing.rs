@@ -61,7 +61,7 @@ fn entry(key: String, info: &Info) -> Document {
         .text("Key", key)
         .text("VersionId", state.id)
         .text("IsLatest", state.successor.is_none())
-        .time("LastModified", reply::exact_time(info.modified_ms))
+        .time("LastModified", reply::exact_time(info.modified.earliest_ms()))
         .each("Owner", [owner]);
     if state.is_marker {
         return entry;

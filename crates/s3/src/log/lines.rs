@@ -17,6 +17,8 @@ pub struct JsonLine<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     earliest: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    doubt_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     author: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<&'static str>,
@@ -107,11 +109,13 @@ impl<'a> JsonLine<'a> {
             Writer::Expiry => "expiry",
             _ => "request",
         });
-        let time = line.stamp.as_ref().map(|stamp| date::rfc3339(stamp.time.latest_ms()));
-        // An append's line outlasts its row of history, and must read the same afterwards.
-        let stamp = line.stamp.as_ref().filter(|_| !matches!(line.op, Op::Append { .. }));
-        let earliest = stamp.and_then(|stamp| stamp.time.earliest_ms()).map(date::rfc3339);
-        JsonLine { position: line.position, op, was: line.was, time, earliest, author, cause }
+        let date = line.stamp.as_ref().map(|stamp| stamp.time);
+        let time = date.map(|date| date::rfc3339(date.earliest_ms()));
+        let unsure = date.filter(|date| date.is_in_doubt());
+        let doubt_ms = unsure.map(|date| date.latest_ms().saturating_sub(date.earliest_ms()));
+        let earliest = time.clone().filter(|_| unsure.is_some());
+        let Line { position, was, .. } = *line;
+        JsonLine { position, op, was, time, earliest, doubt_ms, author, cause }
     }
 }
 

@@ -43,7 +43,7 @@ const DEFAULT_HEARTBEAT_S: u16 = 5;
 const PAGE_LINES: u64 = 1000;
 /// A follower that has caught up asks for short pages, so that each reserves little memory.
 const SHORTEST_PAGE_LINES: u64 = 16;
-/// Every voter stores the last million idempotency keys, so each must be short.
+/// Every voter stores millions of idempotency keys, so each must be short.
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 
 pub async fn append(

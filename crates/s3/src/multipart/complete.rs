@@ -278,7 +278,7 @@ mod tests {
         let sized = |size| Info {
             position: Position(0),
             size,
-            modified_ms: 0,
+            modified: 0.into(),
             shares_second: false,
             attributes: Attributes::default(),
             version: None,

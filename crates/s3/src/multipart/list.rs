@@ -30,10 +30,11 @@ pub async fn parts(
     let after = marker.try_into().unwrap_or(u16::MAX);
     let listing = service.parts(PartsRequest { key, upload, after, limit }).await;
     let listing = listing.map_err(from_service)?;
+    let now = service.time();
     let listed = |(number, part): &(u16, Info)| {
         Ok(Document::default()
             .text("PartNumber", number)
-            .time("LastModified", reply::time(part.modified_ms))
+            .time("LastModified", reply::time(now.at_most(part.modified.earliest_ms())))
             .text("ETag", format!("\"{}\"", part.attributes.etag))
             .text("Size", part.size)
             .checksums(&stored::checksums(&part.attributes.headers)?))
@@ -63,9 +64,10 @@ pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -
     let mut listing = service.uploads(request).await.map_err(from_service)?;
     // One with no options is no client's: below level 13, it may hold a redundant encoder's spare segment.
     listing.uploads.retain(|(_, pending)| !pending.headers.is_empty());
+    let now = service.time();
     let upload = |(key, pending): &(String, Pending)| {
         let document = Document::default().text("Key", encode(key));
-        describe(pending, document.time("Initiated", reply::time(pending.begun_ms)))
+        describe(pending, document.time("Initiated", reply::time(now.at_most(pending.begun_ms))))
     };
     let prefix = |prefix: &String| Document::default().text("Prefix", encode(prefix));
     Ok(document

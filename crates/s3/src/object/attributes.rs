@@ -51,7 +51,7 @@ pub async fn get(
         };
     }
     let mut reply = reply::at(info.position, document.reply("GetObjectAttributesResponse"));
-    reply.headers_mut().insert(LAST_MODIFIED, reply::date(info.modified_ms));
+    reply.headers_mut().insert(LAST_MODIFIED, reply::date(info.modified.earliest_ms()));
     version::announce(info, version::ID, reply.headers_mut());
     Ok(reply)
 }

@@ -120,8 +120,8 @@ impl<'a> Read<'a> {
 
     /// Whether the client has this version already. Fails if it demanded another.
     pub fn is_cached(&self, info: &Info) -> S3Result<bool> {
-        let modified = reply::time(info.modified_ms);
-        let is_unchanged = |since| modified < since || modified == since && !info.shares_second;
+        let modified = reply::time(info.modified.later_ms());
+        let is_unchanged = |since| modified < since || modified == since && info.owns_its_second();
         let matches = |tag: &str| tag == "*" || parse_tag(tag) == Some(info.attributes.etag);
         let acceptable = match self.if_match {
             Some(list) => tags(list).any(matches),

@@ -186,7 +186,7 @@ fn authenticate(
     let mut reply = reply::at(info.position, reply::empty(status));
     tags::announce(&info.attributes.tags, &mut reply);
     let headers = reply.headers_mut();
-    headers.insert(header::LAST_MODIFIED, reply::date(info.modified_ms));
+    headers.insert(header::LAST_MODIFIED, reply::date(info.modified.earliest_ms()));
     headers.insert(header::ETAG, reply::quoted(info.attributes.etag));
     version::announce(info, version::ID, headers);
     lock::announce(info.attributes.lock, headers);

@@ -85,6 +85,7 @@ fn from_refusal(refusal: Refusal, message: String) -> S3Error {
         Refusal::NoObjectLock => standard(S3ErrorCode::InvalidRequest),
         Refusal::VersioningStays => standard(S3ErrorCode::InvalidBucketState),
         Refusal::NoSuchSnapshot => custom(StatusCode::NOT_FOUND, "NoSuchSnapshot"),
+        Refusal::TooManyToRemember => standard(S3ErrorCode::SlowDown),
         Refusal::Restoring | Refusal::TimeInDoubt | Refusal::TooLate | Refusal::InDoubt => {
             standard(S3ErrorCode::ServiceUnavailable)
         }

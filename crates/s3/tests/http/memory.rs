@@ -76,7 +76,7 @@ impl State {
                 Info {
                     position,
                     size,
-                    modified_ms: NOW_MS,
+                    modified: NOW_MS.into(),
                     shares_second: false,
                     attributes,
                     version: None,

@@ -294,7 +294,7 @@ mod tests {
         let info = Info {
             position: Position(1),
             size: 0,
-            modified_ms: 0,
+            modified: 0.into(),
             shares_second: false,
             attributes: Attributes::default(),
             version: None,

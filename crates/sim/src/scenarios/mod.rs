@@ -9,6 +9,7 @@ mod brief_leaders;
 mod cache_owners;
 mod catalog;
 mod catching_up;
+mod dates;
 mod degraded;
 mod downloads;
 mod drained_uploads;

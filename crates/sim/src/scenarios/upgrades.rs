@@ -29,7 +29,7 @@ async fn install(cluster: &Arc<Cluster>, id: usize, release: Format) {
 }
 
 /// Returns `false` if the cluster refuses.
-async fn raise(cluster: &Cluster, gateway: usize, ignores_down: bool) -> bool {
+pub(super) async fn raise(cluster: &Cluster, gateway: usize, ignores_down: bool) -> bool {
     loop {
         let (pid, node) = cluster.process(gateway).expect("it runs");
         let change = Change::Raise { level: NEW.0, ignores_down };

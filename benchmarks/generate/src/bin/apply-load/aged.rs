@@ -40,7 +40,7 @@ fn row(first_key: &[u8], number: u64) -> Row {
     let info = Info {
         position: Position(number * 180_000 + noise % 180_000),
         size: len.into(),
-        modified_ms: 1_790_000_000_000 + number * 2000,
+        modified: (1_790_000_000_000 + number * 2000).into(),
         shares_second: false,
         attributes: attributes(noise, false),
         version: None,

@@ -20,8 +20,8 @@ pub fn parse(text: &str) -> Result<OffsetDateTime, &'static str> {
 /// A position after every line up to that time which this client is shown, and before the others.
 pub async fn position_at(client: &Client, time: OffsetDateTime, end: Position) -> Result<Position> {
     let (start, mut is_sure) = lower_bound(client, time, end).await?;
-    // A line that was ordered while the clocks disagreed has the latest time that it could be. Before
-    // level 12 it does not say so, but any line after it can show it. So all of them are read.
+    // Before level 12, a line that was ordered while the clocks disagreed got the latest time that it
+    // could be, and does not say so. Any line after it can show that, so all of them are read.
     let now = OffsetDateTime::now_utc();
     let (mut position, mut next_time, mut ceiling) = (start, None, now);
     let mut next_earliest = None;
@@ -86,8 +86,10 @@ async fn lower_bound(
     Ok((low, is_sure))
 }
 
+/// The latest time at which a line can have been ordered.
 fn time_of(line: &LogLine) -> Option<OffsetDateTime> {
-    parsed(&line.time)
+    let doubt = std::time::Duration::from_millis(line.doubt_ms.unwrap_or(0));
+    Some(parsed(&line.time)?.saturating_add(doubt.try_into().unwrap_or(Duration::MAX)))
 }
 
 fn parsed(time: &Option<String>) -> Option<OffsetDateTime> {

@@ -35,6 +35,7 @@ use crate::model::id_page::{Held, IdClock, IdPage, PageHead};
 use crate::model::losses::Fallback;
 use crate::model::meta::ClusterMeta;
 use crate::model::record::Record;
+use crate::model::repeats::{Completions, Recent};
 use crate::model::replays::Replay;
 use crate::model::rows::{Pack, PartGc, Unlisted, UploadUsage, Usage, Value};
 use crate::model::stored::{Format, Stored};
@@ -82,6 +83,8 @@ stored! {
     Sender;
     IdClock;
     Doubts;
+    Recent;
+    Completions;
     Sent;
     (Position, Etag);
     (Result<Position, Refusal>, Option<Etag>);

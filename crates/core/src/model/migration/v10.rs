@@ -40,7 +40,7 @@ frozen! {
     struct Info => api::Info {
         position: Position,
         size: u64,
-        modified_ms: u64,
+        modified: api::Date,
         [old] attributes: Attributes,
     } with { shares_second: false, version: None };
 

@@ -170,7 +170,7 @@ impl Machine {
                 let token = self.buffer.get::<TokenRecord>(&rows::token(bid.input))?;
                 Ok(token.map(|it| it.created_ms))
             };
-            let times = (held.info.modified_ms, time_ms);
+            let times = (held.info.modified.latest_ms(), time_ms);
             if contest.is_name_reused(level, (bid.input, content, new), times, token_ms)? {
                 return Ok(Err(Refusal::NameReused { position, etag }));
             }

@@ -32,8 +32,9 @@ impl Machine {
         expiry.ordered.map_or(Ok(()), |time| self.note_doubt(time))?;
         let mut ops = Vec::new();
         expiry.keys.iter().try_for_each(|key| self.delete_expired(&expiry, key, &mut ops))?;
-        let time = self.line_time(expiry.date_ms(), expiry.ordered);
-        self.add_history(&ops, Some(Stamps::of(Writer::Expiry, time)));
+        let date =
+            self.line_date(self.date_of_entry(expiry.date_ms(), expiry.ordered), expiry.ordered);
+        self.add_history(&ops, Some(Stamps::of(Writer::Expiry, date)));
         Ok(())
     }
 
@@ -82,7 +83,7 @@ impl Machine {
                 let Some(Value { info, .. }) = self.buffer.get(&row)? else { return Ok(()) };
                 let is_replaced = info.position != Position(number)
                     || replays.iter().any(|it| it.changes_object());
-                let start = (Birth::Write(info.position), info.modified_ms);
+                let start = (Birth::Write(info.position), info.modified.latest_ms());
                 if is_replaced || !is_over(self, start, &info.attributes.tags)? {
                     return Ok(());
                 }
@@ -90,13 +91,16 @@ impl Machine {
                     self.free_object(bucket, &row, &Condition::Always)?
                         .expect("there is no condition");
                     // A rule with a date can delete an object whose own second has not passed.
-                    if !self.meta.follows(Old::SecondsAreNotKeptApart) || info.modified_ms > time_ms
+                    if !self.meta.follows(Old::SecondsAreNotKeptApart)
+                        || self.held_ms(&info) > time_ms
                     {
-                        self.leave_tombstone(&row, info.modified_ms)?;
+                        self.leave_tombstone(&row, self.held_ms(&info))?;
                     }
                     self.buffer.remove(row);
                 } else {
-                    let incoming = &mut Incoming::without_value(expiry.date_ms());
+                    let date = self.date_of_entry(expiry.date_ms(), expiry.ordered);
+                    let incoming =
+                        &mut Incoming { date, ..Incoming::without_value(expiry.date_ms()) };
                     self.replace(key.clone(), &Condition::Always, None, incoming)?;
                 }
                 self.add_expiry(Op::Delete { key }, time_ms, ops);

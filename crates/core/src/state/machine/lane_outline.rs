@@ -55,7 +55,7 @@ fn steps(record: &Record) -> Option<Vec<Step>> {
     match record {
         Record::Batch(Batch { ordered: Some(time), .. })
         | Record::Expire(Expiry { ordered: Some(time), .. })
-            if time.is_in_doubt() || time.spread_ms().is_some() =>
+            if dates::is_unsure(*time) =>
         {
             None
         }

@@ -31,6 +31,7 @@ mod migration;
 mod overruled;
 mod pins;
 mod quotas;
+mod recent;
 mod repeats;
 mod replays;
 mod restores;

@@ -45,7 +45,8 @@ impl Machine {
         };
         let result = self.receipt(&verdict, incoming);
         // Those refusals only say to try again.
-        if !matches!(result, Err(Refusal::PartsChanged | Refusal::TimeInDoubt)) {
+        use Refusal::{PartsChanged, TimeInDoubt, TooManyToRemember};
+        if !matches!(result, Err(PartsChanged | TimeInDoubt | TooManyToRemember)) {
             self.remember_id(id, Remembered { result, etag, seal })?;
         }
         Ok(verdict)

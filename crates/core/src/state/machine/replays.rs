@@ -9,10 +9,10 @@ use shardwright_api::{
     VersionChange, VersionId, Versioning, Writer,
 };
 
-use super::Machine;
 use super::quotas::Growth;
 use super::tail::Note;
 use super::writes::Incoming;
+use super::{Machine, dates};
 use crate::flaws::Flaw;
 use crate::model::index::Result;
 use crate::model::migration::Old;
@@ -22,6 +22,7 @@ use crate::model::rows::{self, ByKey, Value};
 use crate::model::stamps::Stamps;
 use crate::state::read::Answer;
 use crate::state::undecided::replays_under;
+use shardwright_api::Date;
 
 /// What becomes of a replay.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -217,11 +218,13 @@ impl Machine {
     pub(super) fn conclude(&mut self, replay: Replay, fate: Fate) -> Result<()> {
         let held: Option<Value> = self.buffer.get(&replay.held_row())?;
         self.buffer.remove(replay.held_row());
+        let date = dates::not_before(Date::from_bits(replay.time_ms), self.meta.passed_ms);
         let mut incoming = Incoming {
             extents: held.map(|value| value.extents).unwrap_or_default(),
             gateway: replay.gateway,
             replayed_under: Some(replay.versioning),
-            ..Incoming::without_value(replay.time_ms.max(self.meta.passed_ms))
+            date,
+            ..Incoming::without_value(date.latest_ms())
         };
         match fate {
             Fate::Replayed => self.replay(&replay, &mut incoming)?,
@@ -272,7 +275,7 @@ impl Machine {
                 self.note(|| Note::Replayed(replay.name(), replay.number, new));
             }
         }
-        self.add_history(&ops, Some(Stamps::of(writer, incoming.time_ms)));
+        self.add_history(&ops, Some(Stamps::of(writer, incoming.date)));
         self.last_writes.append(&mut ops);
         Ok(())
     }

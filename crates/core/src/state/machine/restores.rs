@@ -134,7 +134,7 @@ impl Machine {
             None if is_open => Info {
                 position,
                 size,
-                modified_ms: incoming.time_ms,
+                modified: incoming.date,
                 shares_second: false,
                 attributes,
                 version: None,

@@ -106,7 +106,7 @@ impl Machine {
         incoming: &mut Incoming,
         ops: &mut Vec<Op>,
     ) -> Answer<Receipt> {
-        let Incoming { time_ms, gateway, .. } = *incoming;
+        let (time_ms, gateway) = (incoming.date.to_bits(), incoming.gateway);
         let mut unused = incoming.extents.clone();
         let before = self.meta.position;
         let is_copy = action.command().map_or(Ok(false), |it| self.is_remembered(it))?;

@@ -150,7 +150,8 @@ impl Machine {
     }
 
     fn trim_idempotency_keys(&mut self, cap: u64) -> Result<()> {
-        let excess = self.meta.retained.idempotency_keys.saturating_sub(cap);
+        let kept = cap.max(self.recent_keys()?);
+        let excess = self.meta.retained.idempotency_keys.saturating_sub(kept);
         if excess == 0 {
             return Ok(());
         }

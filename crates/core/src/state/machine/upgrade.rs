@@ -13,6 +13,8 @@ impl Machine {
         self.end_old_formats(before)?;
         if before < Format::V13 && format >= Format::V13 {
             self.end_contests()?;
+            self.begin_bounded_dates()?;
+            self.begin_counting_keys()?;
         }
         Ok(())
     }

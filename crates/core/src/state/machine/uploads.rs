@@ -10,7 +10,6 @@ use shardwright_api::{
     VersionId, Versioning,
 };
 
-use super::dates::Date;
 use super::quotas::Growth;
 use super::versions::Opening;
 use super::writes::{Incoming, Verdict};
@@ -19,16 +18,16 @@ use crate::flaws;
 use crate::model::index::{IndexError, Result};
 use crate::model::migration::Old;
 use crate::model::record::RECORD_EXTENTS;
+use crate::model::repeats::COMPLETIONS;
 use crate::model::rows::{self, PartGc, Value};
 use crate::model::seal::checksum;
+use crate::model::stored::Format;
 
 /// Deleting a bucket aborts up to this many pending uploads. With more, it counts as not empty.
 const MOST_ABORTED: usize = 1024;
 /// A value with at most this many extents is always freed at once, since queueing it would cost as
 /// much.
 const FEW_EXTENTS: usize = 4;
-/// How many completions are remembered.
-const COMPLETIONS: u64 = 1_000_000;
 const NO_SUCH_UPLOAD: Verdict = Verdict::Refused(Refusal::NoSuchUpload);
 const OVER_QUOTA: Verdict = Verdict::Refused(Refusal::QuotaExceeded);
 
@@ -125,6 +124,9 @@ impl Machine {
         let Some((parts, size)) = layout.measure().filter(|_| replaced == pending.replaced) else {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
         };
+        if let Some(refusal) = self.refusal_of_completion(incoming)? {
+            return Ok(Verdict::Refused(refusal));
+        }
         let row = rows::object(&key);
         let contest = match self.hold_contest((&key, &row), condition, Some(etag), incoming)? {
             Ok(contest) => contest,
@@ -135,8 +137,7 @@ impl Machine {
                 Ok(opening) => opening,
                 Err(refusal) => return Ok(Verdict::Refused(refusal)),
             };
-        let Date { ms: modified_ms, shares_second } =
-            self.date_object(&row, incoming.time_ms, replaced_ms)?;
+        let (modified, shares_second) = self.date_object(&row, incoming.date, replaced_ms)?;
         self.count_added(&key.bucket, size);
         if parts != pending.parts {
             self.queue_part_gc(layout.clone());
@@ -145,7 +146,7 @@ impl Machine {
         let info = Info {
             position: self.meta.position + 1,
             size,
-            modified_ms,
+            modified,
             shares_second,
             attributes,
             version,
@@ -168,12 +169,15 @@ impl Machine {
         Ok(Verdict::New(Op::Put { key, size, etag }))
     }
 
-    /// Gives a key to the completion that is about to get the next position. It takes
+    /// Gives a key to the completion that is about to get the next position. At level 12 it takes
     /// the place of the oldest completion's, and never of an append's.
     fn remember_completion(&mut self, key: String, etag: Etag) -> Result<()> {
         if self.meta.follows(Old::CompletionsDisplaceAppends) {
             self.record_idempotency_key(key, etag);
             return Ok(());
+        }
+        if self.meta.format >= Format::V13 {
+            return self.add_completion(key, etag);
         }
         let slot = self.buffer.get::<u64>(rows::NEXT_COMPLETION)?.unwrap_or(0) % COMPLETIONS;
         if let Some(oldest) = self.buffer.get::<String>(&rows::completion(slot))? {

@@ -21,7 +21,7 @@ use crate::state::read::Answer;
 
 /// The place that has been made for a key's next value, or for its deletion.
 pub(super) struct Opening {
-    /// The date of what the key held.
+    /// The latest date that a client may hold for the key.
     pub(super) replaced_ms: Option<u64>,
     /// The state of the new version, if the bucket has versions.
     pub(super) version: Option<Box<VersionState>>,
@@ -80,7 +80,7 @@ impl Machine {
             Some(refusal) => return Ok(Err(refusal)),
             None => {}
         }
-        let replaced_ms = latest.as_ref().map(|it| it.info.modified_ms);
+        let replaced_ms = latest.as_ref().map(|it| self.held_ms(&it.info));
         let mut since_ms = incoming.time_ms;
         if id == VersionId::Null
             && let Some(null) = versions::find(&self.buffer, key, Some(id))?
@@ -124,7 +124,7 @@ impl Machine {
         let info = Info {
             position: self.meta.position + 1,
             size: 0,
-            modified_ms: incoming.time_ms.max(opening.replaced_ms.unwrap_or(0)),
+            modified: self.date_after(incoming.date, opening.replaced_ms.unwrap_or(0))?,
             shares_second: false,
             attributes: Attributes::default(),
             version: opening.version,
@@ -242,7 +242,7 @@ impl Machine {
                 let newer = versions::linked(&self.buffer, key, newer.position)?;
                 self.relink(key, newer, |state| state.older = older)?;
             }
-            None => self.leave_tombstone(&row, version.info.modified_ms)?,
+            None => self.leave_tombstone(&row, self.held_ms(&version.info))?,
         }
         if let Some(older) = older {
             self.relink(key, versions::linked(&self.buffer, key, older)?, |state| {

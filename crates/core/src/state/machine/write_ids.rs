@@ -146,11 +146,11 @@ impl Machine {
         self.buffer.put(rows::ID_CLOCK, &clock);
     }
 
-    /// Keeps the ids from ageing by a leap of the time, which was `before_ms` until this entry.
+    /// Keeps the ids and the idempotency keys from ageing by a leap of the time, which was `before_ms` until this entry.
     pub(super) fn skip_leap(&mut self, before_ms: u64) -> Result<()> {
         if !self.meta.follows(Old::IdsAgeByLeaps)
             && IdClock::is_leap(before_ms, self.meta.passed_ms)
-            && self.meta.write_ids.end > 0
+            && (self.meta.write_ids.end > 0 || self.counts_repeats()?)
         {
             let mut clock = self.id_clock()?;
             clock.skip(before_ms, self.meta.passed_ms);

@@ -2,12 +2,11 @@
 //! pack's live bytes.
 
 use shardwright_api::{
-    Attributes, Command, Condition, Digest, Etag, Grantee, Info, Key, LEASE_KEY, Name, Op, Pending,
-    Position, Receipt, Refusal, Right, VersionId, VersionState, Versioning,
+    Attributes, Command, Condition, Date, Digest, Etag, Grantee, Info, Key, LEASE_KEY, Name, Op,
+    Pending, Position, Receipt, Refusal, Right, VersionId, VersionState, Versioning,
 };
 
 use super::Machine;
-use super::dates::Date;
 use super::tail::Note;
 use crate::flaws::Flaw;
 use crate::model::ids::{PackId, ServerId, SetId};
@@ -39,7 +38,10 @@ pub(super) enum Verdict {
 /// A write's value, before it has a position.
 pub(super) struct Incoming {
     pub(super) extents: Vec<Extent>,
+    /// The latest time that it can be.
     pub(super) time_ms: u64,
+    /// The date that it gets, if its name has had no other value.
+    pub(super) date: Date,
     pub(super) gateway: ServerId,
     /// What it competes with, if it is a redundant encoder's.
     pub(super) bid: Option<Bid>,
@@ -80,6 +82,7 @@ impl Incoming {
         Incoming {
             extents: Vec::new(),
             time_ms,
+            date: time_ms.into(),
             gateway: ServerId(0),
             bid: None,
             is_limited: false,
@@ -115,11 +118,12 @@ impl Machine {
         self.add_packs(batch, batch.time_ms);
         self.note(|| Note::Packs(batch.clone()));
         let mut results = Vec::with_capacity(batch.writes.len());
-        let (mut ops, mut stamps) =
-            (Vec::new(), Stamps::at(self.line_time(batch.time_ms, batch.ordered)));
+        let date = self.date_of_entry(batch.time_ms, batch.ordered);
+        let (mut ops, mut stamps) = (Vec::new(), Stamps::at(self.line_date(date, batch.ordered)));
         for write in std::mem::take(&mut batch.writes) {
             stamps.attribute_from(ops.len(), write.action.writer());
-            let incoming = Incoming::new(batch, &write.slices, batch.time_ms, gateway);
+            let incoming =
+                Incoming { date, ..Incoming::new(batch, &write.slices, batch.time_ms, gateway) };
             results.push(self.apply_write(write.action, incoming, &mut ops)?);
         }
         let taken = self.meta.position - first_position;
@@ -310,7 +314,7 @@ impl Machine {
         };
         Ok(Verdict::New(match new {
             Some(attributes) => {
-                let date = self.date_object(&row, incoming.time_ms, opening.replaced_ms)?;
+                let date = self.date_object(&row, incoming.date, opening.replaced_ms)?;
                 let (size, etag) = self.store_dated(
                     row,
                     attributes,
@@ -351,7 +355,7 @@ impl Machine {
         let Some(old) = old else { return Ok(Ok(None)) };
         self.count_removed(bucket, old.info.size);
         self.free_unless_held(row, &old)?;
-        Ok(Ok(Some(old.info.modified_ms)))
+        Ok(Ok(Some(self.held_ms(&old.info))))
     }
 
     /// Why a condition, which may be a lease, does not hold of this value.
@@ -388,6 +392,9 @@ impl Machine {
         if let Some(sealed) = idempotency_key {
             if let Some(verdict) = self.repeated_append(&sealed, attributes.etag)? {
                 return Ok(verdict);
+            }
+            if let Some(refusal) = self.admit_key(incoming)? {
+                return Ok(Verdict::Refused(refusal));
             }
             let (key, seal) = shardwright_api::unseal(&sealed);
             self.record_idempotency_key(key.into(), seal.unwrap_or(attributes.etag));
@@ -462,21 +469,14 @@ impl Machine {
         appender: Option<Box<str>>,
         incoming: &mut Incoming,
     ) -> (u64, Etag) {
-        self.store_dated(
-            row,
-            attributes,
-            Date::first(incoming.time_ms),
-            (None, None),
-            appender,
-            incoming,
-        )
+        self.store_dated(row, attributes, (incoming.date, false), (None, None), appender, incoming)
     }
 
     fn store_dated(
         &mut self,
         row: Vec<u8>,
         attributes: Attributes,
-        Date { ms: modified_ms, shares_second }: Date,
+        (modified, shares_second): (Date, bool),
         (contest, version): (Option<Box<Contest>>, Option<Box<VersionState>>),
         appender: Option<Box<str>>,
         incoming: &mut Incoming,
@@ -484,7 +484,7 @@ impl Machine {
         let (size, etag) = (incoming.bytes(), attributes.etag);
         let extents = std::mem::take(&mut incoming.extents);
         let position = self.meta.position + 1;
-        let info = Info { position, size, modified_ms, shares_second, attributes, version };
+        let info = Info { position, size, modified, shares_second, attributes, version };
         let value =
             Value { info, extents, layout: None, gateway: incoming.gateway, contest, appender };
         self.absorb_value(&value);
