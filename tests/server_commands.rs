@@ -498,7 +498,7 @@ async fn mistakes_are_named_and_leave_no_cluster_behind() {
     for (options, complaint) in [
         ("--nodes 3 --port PORT", taken.as_str()),
         ("--nodes 4", "odd number"),
-        ("--nodes 173", "from 1 to 171, not 173"),
+        ("--nodes 173", "from 1 to 25, not 173"),
         ("--sets 2000", "past 65535"),
         ("--port 65500", "past 65535"),
         ("--tune colour=red", "unknown field `colour`"),

@@ -74,9 +74,14 @@ impl Cluster {
 
     async fn formatted_on(site: Site, sets: usize, set_size: usize, options: &str) -> Cluster {
         let (hosts, port) = (vec!["127.0.0.1"; sets * set_size].join(","), site.port());
-        let init =
-            format!("cluster init --hosts {hosts} --nodes {set_size} --port {port} {options}");
+        let is_large = set_size > 25;
+        let nodes = if is_large { 1 } else { set_size };
+        let init = format!("cluster init --hosts {hosts} --nodes {nodes} --port {port} {options}");
         succeeds(shardwright(&init).arg("--dir").arg(site.dir())).await;
+        if is_large {
+            assert_eq!(sets, 1, "a large set is its cluster's only one");
+            join_into_one_set(&site);
+        }
         let file = ClusterFile::load(&site.path(ClusterFile::NAME)).unwrap();
         let mut cluster =
             Cluster { servers: Vec::new(), set_size, file, has_default_threads: false, site };
@@ -176,6 +181,22 @@ impl Cluster {
             fs::write(path, config.to_string()).unwrap();
         }
     }
+}
+
+/// Turns the files of sets of one server into those that an earlier release wrote for one large set.
+fn join_into_one_set(site: &Site) {
+    let path = site.path(ClusterFile::NAME);
+    let mut file = ClusterFile::load(&path).unwrap();
+    let read = |path| fs::read_to_string(path).unwrap().parse::<toml::Table>().unwrap();
+    let configs = Vec::from_iter(file.nodes.iter().map(|node| read(node.config.clone())));
+    let peers = Vec::from_iter(configs.iter().map(|config| config["peers"][0].clone()));
+    for (node, mut config) in file.nodes.iter_mut().zip(configs) {
+        config.remove("voters");
+        config.insert("peers".into(), peers.clone().into());
+        fs::write(&node.config, config.to_string()).unwrap();
+        node.set = 0;
+    }
+    fs::write(path, serde_json::to_vec(&file).unwrap()).unwrap();
 }
 
 /// Finding things.

@@ -38,7 +38,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(50);
 pub struct Args {
     #[command(flatten)]
     dir: DirOption,
-    /// Servers in the new set: an odd number, 2F+1, to survive F failures [default: as in the last set]
+    /// Servers in the new set: an odd number up to 25, 2F+1, to survive F failures [default: as in the last set]
     #[arg(long, value_name = "N")]
     nodes: Option<usize>,
     #[command(flatten)]
@@ -67,7 +67,8 @@ pub async fn run(args: Args) -> Result<()> {
     let hosts = args.hosts.list()?;
     let (voter, path) = (dir.read_config(ServerId(0))?, dir.path().display());
     let known = dir.numbering(&voter)?;
-    let shape = args.nodes.map_or(Ok(known.last().shape), Shape::new).context("--nodes")?;
+    let servers = args.nodes.unwrap_or(known.last().shape.servers());
+    let shape = configs::new_shape(servers).context("--nodes")?;
     let is_local = dir.created_marker_path().exists();
     ensure!(voter.https.is_some() || !args.overrides.https, "--https is for a whole cluster");
     if is_local {

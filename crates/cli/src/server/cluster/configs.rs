@@ -3,6 +3,7 @@
 use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
+use anyhow::{Context, Result};
 use rand::distr::{Alphanumeric, SampleString};
 use shardwright_core::model::ids::{Generation, ServerId, SetId};
 use shardwright_core::model::numbering::Numbering;
@@ -16,6 +17,19 @@ use crate::server::config::{Config, TlsFiles, default_domains, default_region};
 pub fn random_key() -> (String, String) {
     let text = |len| Alphanumeric.sample_string(&mut rand::rng(), len);
     (text(20).to_uppercase(), text(40))
+}
+
+/// The most servers in a new set. In a larger one, the choices among wrong shares are too many to try.
+pub const MAX_NEW_SERVERS: usize = 25;
+
+/// The shape of a set that is about to be made. Sets that exist may be larger.
+pub fn new_shape(servers: usize) -> Result<Shape> {
+    Shape::new(servers).ok().filter(|_| servers <= MAX_NEW_SERVERS).with_context(|| {
+        format!(
+            "a new set needs an odd number of servers from 1 to {MAX_NEW_SERVERS}, not {servers}; \
+             a larger cluster has several sets"
+        )
+    })
 }
 
 /// The configurations of a new cluster, with a fresh id and S3 keys.

@@ -4,9 +4,8 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use shardwright_client::{ClusterFile, ClusterNode};
-use shardwright_erasure::Shape;
 
-use super::configs;
+use super::configs::{self, new_shape};
 use super::directory::Directory;
 use super::hosts::{self, DEFAULT_NODES, Hosts, OnHost, Placement};
 use super::layout::Layout;
@@ -22,7 +21,7 @@ const SERVERS_LISTED: usize = 25;
 pub struct Args {
     #[command(flatten)]
     hosts: Hosts,
-    /// Servers in each set. The hosts are divided into sets in the order given, if that is safe
+    /// Servers in each set: an odd number up to 25. The hosts are divided into sets in the order given, if that is safe
     /// [default: all of them if they make a set, else 25]
     #[arg(long)]
     nodes: Option<usize>,
@@ -55,11 +54,11 @@ pub fn run(args: Args) -> Result<()> {
     }
     let hosts = args.hosts.list()?;
     ensure!(!hosts.is_empty(), "name the machines with --hosts or --hosts-file");
-    let usual = Shape::new(hosts.len()).map_or(DEFAULT_NODES, |shape| shape.servers());
-    let shape = Shape::new(args.nodes.unwrap_or(usual)).context("--nodes")?;
+    let usual = new_shape(hosts.len()).map_or(DEFAULT_NODES, |shape| shape.servers());
+    let shape = new_shape(args.nodes.unwrap_or(usual)).context("--nodes")?;
     ensure!(
         hosts.len().is_multiple_of(shape.servers()),
-        "{} hosts do not make whole sets of {}; a set has an odd number of servers, up to 171. {}",
+        "{} hosts do not make whole sets of {}; a set has an odd number of servers, up to 25. {}",
         hosts.len(),
         shape.servers(),
         advice(hosts.len())
@@ -92,7 +91,7 @@ pub fn run(args: Args) -> Result<()> {
 
 /// How to make whole sets of this many hosts.
 fn advice(hosts: usize) -> String {
-    let fits = |&nodes: &usize| hosts.is_multiple_of(nodes) && Shape::new(nodes).is_ok();
+    let fits = |&nodes: &usize| hosts.is_multiple_of(nodes) && new_shape(nodes).is_ok();
     match (3..=hosts).rfind(fits) {
         Some(nodes) => format!("Try --nodes {nodes}"),
         None => "Add a host, or leave one out".into(),

@@ -37,7 +37,7 @@ use crate::server::data_dir::UNBORN;
     after_help = "A cluster that is resumed keeps its earlier options, unless they are given again."
 )]
 pub struct Args {
-    /// Servers in each set: an odd number up to 171 [default: 25]
+    /// Servers in each set: an odd number up to 25 [default: 25]
     #[arg(long)]
     nodes: Option<usize>,
     /// The sets of servers that a new cluster begins with [default: 1]
@@ -64,14 +64,16 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let shape = Shape::new(args.nodes.unwrap_or(DEFAULT_NODES)).context("--nodes")?;
+    let shape = configs::new_shape(args.nodes.unwrap_or(DEFAULT_NODES)).context("--nodes");
+    // A cluster that exists may have larger sets. Otherwise no directory is made.
+    let shape = if args.dir.exists() { shape } else { Ok(shape?) };
     process::raise_open_file_limit();
     let dir = Directory::lock(&args.dir)?;
     let (configs, roster) = if dir.created_marker_path().exists() {
         let roster = Roster::read(dir.path())?;
         (resume(&dir, &roster, &args)?, roster)
     } else {
-        (create(&dir, shape, &args)?, Roster::default())
+        (create(&dir, shape?, &args)?, Roster::default())
     };
     block_on(async {
         let mut signals = process::StopSignals::catch()?;
