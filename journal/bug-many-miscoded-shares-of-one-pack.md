@@ -1,5 +1,7 @@
 # Many miscoded shares of one pack can keep it from being read
 
+**It is open only for sets of over 25 servers,** which are no longer made. In any other, [the search goes on until it has tried everything](hash-trees.md#the-search), so the value is late at worst. The limit of a million decodings, below, is gone.
+
 **How it showed.** Six of 25 servers were down, and six others held shares of one pack that were wrong in the same byte, under valid checksums. That is twelve failures, so the value should have been readable.
 With all servers up, eleven such shares were enough. Faulty memory strikes one server, and not the same byte on many. One gateway codes all the shares of a pack, though, so a fault there can make many of them wrong.
 

@@ -1,6 +1,6 @@
 # A wrong share that keeps its CRC-32C is served
 
-**Found by** a model that tested the promises about damage. It is fixed for reads of whole extents, and open for ranges.
+**Found by** a model that tested the promises about damage. It is fixed: ranges are now checked by [hash trees](hash-trees.md). What follows describes the first fix, which covered only whole extents.
 
 **How it shows.** Five bytes of one plain fragment are changed on disk, by the CRC's own polynomial. Every server then returns wrong bytes, with 200 or 206.
 The change was crafted. Random damage keeps a CRC once in 2^32 times, and a change within 32 bits in a row never does. But `docs/limits.md` makes no such exception for a share that passes its checksums.
@@ -10,7 +10,7 @@ The extent's hash was checked [only where bytes are chosen or moved](verified-by
 
 **Fix.** Every fetch of a whole extent checks its hash too, and reads around a share that fails it. That is the first option below. It costs a pass of BLAKE3, which [takes 145 µs for 1 MiB](verified-bytes.md#what-it-costs).
 
-**Why the rest is open.** No small fix is whole.
+**Why the rest stayed open.** No small fix is whole.
 
 | option | what it lacks |
 |---|---|
@@ -21,4 +21,4 @@ The extent's hash was checked [only where bytes are chosen or moved](verified-by
 
 A client that compares a whole value with its ETag, or with a SHA-256 that it stored, sees the change.
 
-**Test.** `a_share_that_is_changed_without_changing_its_crc_is_read_around`. `a_range_of_a_share_that_is_changed_without_changing_its_crc_is_read_around` is expected to fail.
+**Test.** `a_share_that_is_changed_without_changing_its_crc_is_read_around`. `a_range_of_a_share_that_is_changed_without_changing_its_crc_is_read_around` was an expected failure until the trees.

@@ -100,12 +100,11 @@ Paths are under `crates/`.
 
 Every 4 KiB block has a checksum that is salted with its cluster, server, pack, layer and offset
 (`core/src/model/seal.rs`). It is made once, where the share is coded, and checked on arrival, on every
-read from disk, and by the reader. That cannot show a share that was *miscoded*: wrong before it was sealed. So each extent has a checksum of its bytes as they
-were written, and no byte is used before it has passed that (`node/src/read/verify.rs`). The first read of a short range therefore asks the extent's holders for a
-checksum of every 32 KiB. If those add up to the extent's, they check the range. Otherwise the whole extent is fetched.
+read from disk, and by the reader. That cannot show a share that was *miscoded*: wrong before it was sealed. So each extent has a checksum and a hash of its bytes as they
+were written, and no byte is used before it has matched that hash (`node/src/read/verify.rs`). A range is checked by [the extent's hash tree](hash-trees.md).
 
 If intact blocks fail that check, the reader lets the shares vote, and then tries every choice of them against the checksum (`node/src/read/choices.rs`). A match may be chance, so it must also have the extent's *hash*: 128 bits of BLAKE3.
-A whole pack is judged by the hashes of its live values. A value from before format 11 is judged by its ETag, until a move gives it hashes (`node/src/read/judge.rs`).
+A whole pack is judged by the hashes of its live values. A value from before format 11 is first given hashes, by its ETag (`node/src/read/unhashed.rs`).
 The reader tells the holder of the wrong share (`node/src/read/miscoded.rs`). The holder is `recovering` until it has read and verified the whole pack itself, coded its share afresh, and found its disk to agree (`node/src/maintenance/miscoded.rs`).
 
 Shares that nobody reads are *cross-checked*: one holder of each pack compares the [fingerprints](#faulty-memory) of all its shares, at half the pace of the scrub (`node/src/maintenance/cross_check.rs`).

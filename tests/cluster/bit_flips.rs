@@ -3,6 +3,7 @@
 use anyhow::ensure;
 use bytes::Bytes;
 use shardwright_client::Status;
+use shardwright_core::model::contents;
 
 use crate::harness::memory::FaultyMemory;
 use crate::harness::monitoring::total;
@@ -143,7 +144,8 @@ async fn a_bit_that_flips_in_the_cache_is_not_served() {
     let (cluster, memory) = faulty_cluster(&[("recent_bytes", 0)]).await;
     let value = FaultyMemory::marked_value(VALUE_BYTES);
     cluster.client().put(BUCKET, "key", value.clone()).await.unwrap();
-    memory.flip_in_copy(1, VALUE_BYTES / 2);
+    // That is the value's part of the second fragment, which also has its hash tree.
+    memory.flip_in_copy(1, (VALUE_BYTES - contents::tail_len(VALUE_BYTES)) / 2);
     for _ in 0..4 {
         assert!(read(&cluster, 1, "key").await == Some(value.clone()));
     }

@@ -2,12 +2,12 @@
 
 use std::os::unix::fs::FileExt;
 
-use anyhow::Context;
 use bytes::Bytes;
 use shardwright_client::{Span, Status};
+use shardwright_core::model::contents;
 use shardwright_core::model::seal::{BLOCK_BYTES, Sealed, checksum};
 
-use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Value, expect_failure, files};
+use crate::harness::{BUCKET, Cluster, KIB, Request, UNCACHED, Value, files};
 
 const VALUE_BYTES: usize = 256 * KIB;
 
@@ -24,14 +24,14 @@ async fn write_changed(cluster: &mut Cluster, key: &str, change: fn(&mut [u8])) 
     cluster.settled().await;
     let (right, mut wrong) = (&value[..BLOCK_BYTES], value[..BLOCK_BYTES].to_vec());
     change(&mut wrong);
-    let mut holder = None;
+    let (mut holder, pack_len) = (None, VALUE_BYTES + contents::tail_len(VALUE_BYTES));
     for id in cluster.all() {
         for (path, bytes) in files::contents(&cluster.data_dir(id).join("shares")) {
             let Some(start) = bytes.windows(BLOCK_BYTES).position(|it| it == right) else {
                 continue;
             };
             // The checksum is salted by an exclusive or.
-            let sum_at = start - Sealed::sums_len(VALUE_BYTES / 2);
+            let sum_at = start - Sealed::sums_len(pack_len / 2);
             let sum = u32::from_le_bytes(*bytes[sum_at..].first_chunk().unwrap());
             let sum = sum ^ checksum(right) ^ checksum(&wrong);
             files::edit(&path).write_all_at(&sum.to_le_bytes(), sum_at as u64).unwrap();
@@ -114,6 +114,5 @@ async fn a_range_of_a_share_that_is_changed_without_changing_its_crc_is_read_aro
         .await
         .unwrap()
         .unwrap();
-    let verdict = (read.bytes == value[..=99]).then_some(()).context("wrong bytes");
-    expect_failure("share-with-same-crc-is-served", "wrong bytes", verdict);
+    assert!(read.bytes == value[..=99], "the range has wrong bytes");
 }

@@ -81,6 +81,10 @@ pub enum Flaw {
     FreeUnreadable,
     /// A read of a range checks its blocks' checksums, and not that of the value as it was written.
     TrustBlocksOfRanges,
+    /// A range is served without being compared with the leaves of its hash tree.
+    TrustLeaves,
+    /// A value that has no hash is given that of any bytes which have its checksums.
+    TrustOldChecksums,
     /// Shares are sent as the coder made them, without a check.
     TrustCoder,
     /// A helper does not check a decoded pack again for the servers that it has invited.
@@ -229,6 +233,23 @@ pub(crate) fn spoils_tables() -> bool {
 }
 
 #[cfg(feature = "flaws")]
+thread_local!(static OMITS_HASHES: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
+
+/// Makes the gateways on this thread write values without hashes, as they were before format 11.
+#[cfg(feature = "flaws")]
+pub fn omit_hashes(is_on: bool) {
+    OMITS_HASHES.set(is_on);
+}
+
+/// Whether `omit_hashes` is on.
+pub fn omits_hashes() -> bool {
+    #[cfg(feature = "flaws")]
+    return OMITS_HASHES.get();
+    #[cfg(not(feature = "flaws"))]
+    false
+}
+
+#[cfg(feature = "flaws")]
 thread_local!(static CLOSES_GAPS: std::cell::Cell<bool> = const { std::cell::Cell::new(false) });
 
 /// Makes the gateways on this thread number their batches one by one. A resumed one then always
@@ -248,7 +269,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 83] = [
+    pub const ALL: [Flaw; 85] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -282,6 +303,8 @@ impl Flaw {
         Flaw::KeepIdleGuests,
         Flaw::FreeUnreadable,
         Flaw::TrustBlocksOfRanges,
+        Flaw::TrustLeaves,
+        Flaw::TrustOldChecksums,
         Flaw::TrustCoder,
         Flaw::TrustDecodedPack,
         Flaw::TrustMover,

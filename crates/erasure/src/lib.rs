@@ -39,9 +39,11 @@ mod layered;
 mod range;
 mod reed_solomon;
 mod shape;
+mod subsets;
 
 pub use check::DecodeError;
 pub use dispute::{Columns, Dispute, Verdict};
 pub use fingerprint::{Consistency, Fingerprint};
 pub use layered::{Code, Coded};
 pub use shape::{BadShape, CodeRow, Level, Shape};
+pub use subsets::Subsets;

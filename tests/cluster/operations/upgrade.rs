@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use serde::Deserialize;
 use shardwright_api::Key;
-use shardwright_client::{Client, Config, LogOp, LogQuery};
+use shardwright_client::{Client, Config, LogOp, LogQuery, Span};
 use shardwright_core::model::stored::Format;
 use shardwright_store::{OsDisk, note};
 
@@ -14,6 +14,7 @@ use crate::harness::{
     BUCKET, Cluster, KIB, Request, UNCACHED, Values, eventually, files, refusal, shardwright,
     succeeds,
 };
+use crate::hashes::forge_shares;
 use crate::lost_values::forge;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
@@ -290,6 +291,28 @@ async fn an_old_value_is_moved_from_the_shares_that_give_its_etag() {
         assert!(server.exit().await.success());
     }
     check_old_data(&cluster.client(), 10).await;
+}
+
+/// The same change, in one server's shares of a whole value and of a part.
+#[tokio::test]
+async fn an_old_value_is_served_only_from_the_shares_that_give_its_etag() {
+    let mut cluster = on_old_directories(10).await;
+    let starts = [("key-3-20000", "key-3-20000\nkey-"), ("completed", "a part of")];
+    for ((key, start), set) in starts.into_iter().zip([&[3, 4, 5], &[0, 1, 2]]) {
+        let is_changed = |&id: &usize| forge_shares(&cluster, id, start.as_bytes()) > 0;
+        assert!(set.iter().any(is_changed), "no share has the start of {key}");
+    }
+    cluster.start(&cluster.all());
+    cluster.recovered().await;
+    for (id, bucket) in cluster.all().into_iter().flat_map(|id| BUCKETS.map(|it| (id, it))) {
+        let client = cluster.client_of(&[id]);
+        let get = async |key, first| {
+            let span = Span::From { first, last: None };
+            client.get_range(bucket, key, span).await.unwrap().unwrap().bytes
+        };
+        assert_eq!(get("completed", 1).await, " part of completed");
+        assert!(get("key-3-20000", 12).await == "key-3-20000\n".repeat(1700)[12..20_000]);
+    }
 }
 
 /// See `tests/fixtures/make-reused-name`.

@@ -13,6 +13,9 @@
 //! [`Origin`] of each such piece, with which a recovery can put the value together again. A pack that
 //! holds one has a table even if it holds nothing else. Tables from before format 11 end with their
 //! entries.
+//!
+//! A pack's row says how many bytes its values take, and the table begins there. But [hash trees](tree)
+//! lie between the values, so a pack that has any ends with a *footer*, which gives the table's length.
 
 use std::ops::Range;
 
@@ -25,7 +28,8 @@ use crate::flaws;
 use crate::model::catalog::Catalog;
 use crate::model::record::{Action, Write};
 use crate::model::rows::{Extent, MAX_PACK_BYTES, Pack, Unlisted, Value};
-use crate::model::stored;
+use crate::model::stored::{self, Format};
+use crate::model::tree;
 
 /// The most values in a pack. One record moves all of a volume's values, and clients' writes wait
 /// while it is applied.
@@ -34,6 +38,13 @@ pub const MAX_ENTRIES: usize = 1024;
 pub const MAX_TABLE_BYTES: u32 = 2 << 20;
 /// The most packs whose live values one query looks up.
 pub const PAGE_PACKS: usize = 64;
+
+/// The length of a footer.
+pub const FOOTER_BYTES: usize = 4;
+/// The last byte of a footer. A table ends with a varint, and so with a byte below 128.
+const FOOTER_MARK: u8 = 0xff;
+/// An extent that is longer than this gets no tree, since its pack may have no room for one.
+pub const MAX_BYTES_WITH_TREE: usize = MAX_PACK_BYTES as usize - (16 << 10);
 
 /// A value's name, and where it starts in its pack.
 pub type Entry = (Name, u32);
@@ -157,8 +168,30 @@ pub fn encode(writes: &[Write], origins: &[(u32, Origin)]) -> Vec<u8> {
         .unwrap_or_default()
 }
 
-/// Reads a table of contents. One that is malformed is empty.
+/// What follows a table of this length, in a pack that has trees.
+pub fn footer(table_len: usize) -> [u8; FOOTER_BYTES] {
+    let [low, middle, high, _] = (table_len as u32).to_le_bytes();
+    [low, middle, high, FOOTER_MARK]
+}
+
+/// What follows a value of this length if it has a tree and is alone in its pack.
+pub fn tail_len(value_len: usize) -> usize {
+    match tree::stored_len(value_len) {
+        tree_len @ 1.. if value_len <= MAX_BYTES_WITH_TREE => tree_len + FOOTER_BYTES,
+        _ => 0,
+    }
+}
+
+/// If these bytes end with a footer: those before its table, and that table.
+pub fn split_at_table(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (rest, &[low, middle, high, FOOTER_MARK]) = bytes.split_last_chunk()? else { return None };
+    let table_len = u32::from_le_bytes([low, middle, high, 0]) as usize;
+    Some(rest.split_at(rest.len().checked_sub(table_len)?))
+}
+
+/// Reads a table of contents, given its pack from [`Pack::value_bytes`] on. One that is malformed is empty.
 pub fn decode(bytes: &[u8]) -> Table {
+    let bytes = split_at_table(bytes).map_or(bytes, |(_, table)| table);
     let Some((entries, rest)) = take_list(bytes, MAX_ENTRIES) else { return Table::default() };
     Table { origins: take_list(rest, MAX_ENTRIES).map(|(origins, _)| origins), entries }
 }
@@ -183,8 +216,26 @@ pub fn guess_values(padded: &[u8], threshold: usize) -> Vec<Guess> {
     let starts = least_len.saturating_sub(MAX_TABLE_BYTES as usize)..least_len;
     let tables = starts.rev().filter_map(|start| listed_at(padded, start, least_len));
     let whole = (least_len..=padded.len()).map(|len| (0..len, None));
-    let guesses = tables.take(MOST_TABLES).flatten().chain(whole);
-    guesses.filter(|(range, _)| (1..=MAX_PACK_BYTES as usize).contains(&range.len())).collect()
+    let guesses = tables.take(MOST_TABLES).flatten().chain(before_footer(&padded[..least_len]));
+    let is_possible = |(range, _): &Guess| (1..=MAX_PACK_BYTES as usize).contains(&range.len());
+    guesses.chain(whole).filter(is_possible).collect()
+}
+
+/// The values of a pack that ends with a footer. Any of them may be followed by its tree.
+fn before_footer(pack: &[u8]) -> Vec<Guess> {
+    let spans = match split_at_table(pack) {
+        None => None,
+        Some((values, [])) => Some(vec![(0..values.len(), None)]),
+        Some((values, table)) => {
+            let end = values.len() + table.len();
+            listed_at(&pack[..end], values.len(), end)
+        }
+    };
+    let guess = |(span, origin): Guess| {
+        let without_tree = tree::extent_len(span.len()).map(|len| span.start..span.start + len);
+        without_tree.into_iter().chain([span]).map(move |range| (range, origin))
+    };
+    spans.into_iter().flatten().flat_map(guess).collect()
 }
 
 /// The values of a table that begins at `start`, lists all that precedes it, and ends its pack.
@@ -218,7 +269,7 @@ impl Unlisted {
         pack: &Pack,
         writes: &[Write],
         first: Position,
-        catalog: &Catalog,
+        (catalog, format): (&Catalog, Format),
     ) -> Unlisted {
         let is_append = |write: &Write| {
             matches!(write.action.command().map(Command::plain), Some(Command::Append { .. }))
@@ -227,7 +278,11 @@ impl Unlisted {
             return Unlisted::Appends { first, count: writes.len() as u32 };
         }
         let mut values = writes.iter().filter(|write| !write.slices.is_empty());
-        let name = (pack.value_bytes == pack.len).then(|| values.next()?.action.value_name());
+        let tail_len = (pack.len - pack.value_bytes) as usize;
+        let has_only_tree = format >= Format::V13
+            && values.clone().count() == 1
+            && tail_len == self::tail_len(pack.value_bytes as usize);
+        let name = (tail_len == 0 || has_only_tree).then(|| values.next()?.action.value_name());
         let mut keys = writes.iter().filter_map(|write| write.action.command()?.key());
         if keys.any(|key| catalog.versioning(&key.bucket).is_enabled()) {
             return Unlisted::Versions { first, count: writes.len() as u32, whole: name.flatten() };
@@ -301,6 +356,26 @@ mod tests {
             let guesses = guesses(&pack);
             assert!(ranges.iter().all(|range| guesses.contains(range)), "{count} of {len} bytes");
         }
+    }
+
+    #[test]
+    fn the_table_and_the_values_of_a_pack_with_trees_are_found() {
+        let (large, name) = (vec![7; 200_000], Name::Position(Position(7)));
+        let with_tree = [large.clone(), tree::hash_and_tree(&large).1].concat();
+        let alone = [&with_tree[..], &footer(0)].concat();
+        assert_eq!(alone.len(), large.len() + tail_len(large.len()));
+        assert_eq!(decode(&alone[large.len()..]), Table::default());
+        assert!(guesses(&alone).contains(&(0..200_000)));
+
+        let entries = Vec::from_iter([0, 200_224, 200_227].map(|at| (name.clone(), at)));
+        let table = stored::unmarked(&(&entries, Vec::<(u32, Origin)>::new()));
+        let pack = [&with_tree[..], &[1; 3], &with_tree, &table, &footer(table.len())].concat();
+        assert_eq!(pack[pack.len() - 4..], [15, 0, 0, 0xff]);
+        assert_eq!(decode(&pack[400_003..]), Table { entries, origins: Some(Vec::new()) });
+        let guesses = guesses(&pack);
+        assert!(
+            [0..200_000, 200_224..200_227, 200_227..400_227].iter().all(|it| guesses.contains(it))
+        );
     }
 
     #[test]

@@ -12,7 +12,8 @@
 //!   there.
 //!
 //! Values' bytes are not replicated. They are stored in packs, which end with a table of
-//! [`contents`], and whose shares carry the checksums of [`seal`]. [`ids`] names all of these.
+//! [`contents`], and whose shares carry the checksums of [`seal`]. A large value has its hash [`tree`]
+//! there too. [`ids`] names all of these.
 
 pub mod backups;
 pub mod catalog;
@@ -47,6 +48,7 @@ pub mod session;
 pub mod set;
 pub mod stamps;
 pub mod stored;
+pub mod tree;
 pub mod validate;
 pub mod versions;
 pub mod watermarks;

@@ -129,6 +129,8 @@ pub enum Record {
         /// Those with a later date keep their rows.
         through_ms: u64,
     },
+    /// These extents of a value from before format 11 have these hashes. It is written from level 13 on.
+    Hashed(Name, Vec<Extent>),
 }
 
 /// The writes that reached one gateway together.

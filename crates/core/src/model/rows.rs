@@ -160,7 +160,7 @@ pub struct Extent {
     pub len: u32,
     /// The checksum of its bytes.
     pub checksum: u32,
-    /// Their hash. What was written before format 11 has none.
+    /// Their hash. What was written before format 11 has none, until it is checked against its ETag.
     pub hash: Option<Hash>,
 }
 
@@ -194,8 +194,8 @@ pub struct Pack {
     pub level: Level,
     /// How many of its bytes belong to live values.
     pub live_bytes: u32,
-    /// Bytes of values in the pack when it was written, live or since deleted. The rest of `len`,
-    /// at the pack's end, is its table of contents.
+    /// Bytes of values in the pack when it was written, live or since deleted. The rest of `len`
+    /// is their hash trees, and the table of contents at the pack's end.
     pub value_bytes: u32,
     /// When it was ordered, in seconds since 1970.
     pub born_s: u32,

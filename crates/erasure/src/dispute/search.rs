@@ -16,9 +16,10 @@ use super::{Dispute, implied};
 use crate::CodeRow;
 use crate::field::{Nonzero, ORDER};
 use crate::reed_solomon::{Piece, distances};
+use crate::subsets::choose;
 
 /// Up to this many choices are all tried, which is enough for a set of 25.
-const MAX_CHOICES: f64 = 6e6;
+const MAX_CHOICES: u128 = 6_000_000;
 /// Of more choices, only as many are tried as take about this many look-ups in the table.
 const SAMPLED_LOOKUPS: usize = 1 << 29;
 /// Millions of choices may give the same wrong bytes. A search ends after this many matches.
@@ -48,6 +49,12 @@ impl Dispute {
         sum: impl Fn(usize, CodeRow, &[u8]) -> u32,
         mut is_right: impl FnMut(&[CodeRow]) -> bool,
     ) -> Verdict {
+        if self.parts.iter().all(|part| part.samples.is_empty()) {
+            // No fragment contradicts another, so every choice gives the same bytes.
+            let mut search = Search::new(self, checksum, sum, &mut is_right);
+            (self.threshold..self.rows.len()).for_each(|place| search.leave_out(place));
+            return search.try_choice().break_value().unwrap_or(Verdict::NoMatch);
+        }
         let is_complete = choose(self.rows.len(), self.threshold) <= MAX_CHOICES;
         let mut search = Search::new(self, checksum, sum, &mut is_right);
         match is_complete {
@@ -238,9 +245,4 @@ impl<'a> Search<'a> {
         }
         change
     }
-}
-
-/// The number of ways to choose `some` of `all`.
-fn choose(all: usize, some: usize) -> f64 {
-    (0..some).fold(1.0, |ways, taken| ways * (all - taken) as f64 / (taken + 1) as f64)
 }

@@ -56,7 +56,6 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Incarnation, PackId, Serial};
 use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::rows::PackPage;
-use shardwright_core::model::seal::{BLOCK_BYTES, checksum};
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::{Limit, Purpose};
 use shardwright_core::prune::patience::Patience;
@@ -250,24 +249,6 @@ impl Holder {
             }),
             None => answer(&self.context, responder, None),
         }
-    }
-
-    /// Serves a reader the checksums of consecutive pieces of layer 0, which have these lengths.
-    pub(crate) fn serve_checksums(
-        &self,
-        pack: PackId,
-        start: usize,
-        steps: Vec<u32>,
-        responder: Responder,
-    ) {
-        let len: usize = steps.iter().map(|&step| step as usize).sum();
-        let Some(store) = self.shares.holding(pack) else { return responder.reply(Reply::Refused) };
-        self.serve(store, responder, move |shares| {
-            let blocks = shares.read(pack, 0, start..start + len)?.bytes;
-            let mut rest = blocks.get(start % BLOCK_BYTES..)?;
-            let sum = |&step: &u32| rest.split_off(..step as usize).map(checksum);
-            Some(Reply::Checksums(steps.iter().map(sum).collect::<Option<_>>()?))
-        });
     }
 
     /// Serves a reader the parts of all its layers that these columns depend on.

@@ -11,11 +11,13 @@ use futures::future::join;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::record::Record;
 use shardwright_core::model::rows::Pack;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::health::Work;
 use shardwright_core::state::query::LiveExtentsIn;
 use shardwright_runtime::context::{Context, on_disk};
 use shardwright_runtime::notes;
 
+use crate::read::Judgement;
 use crate::server::Server;
 
 /// The note that says where the round has got to. A round may outlast many restarts.
@@ -88,13 +90,15 @@ async fn check(Server { context, reader, .. }: &Server, id: PackId, pack: &Pack)
         tracing::error!(pack = %id, "a share is miscoded: the fingerprints of a pack contradict each other");
         reader.suspect(id);
     }
-    // Before format 11 a pack's checksum was taken afresh, so it does not vouch for the values.
+    // Before format 11 values got no hashes, and a pack's checksum did not vouch for them.
     let table = reader.read_contents(id, pack).await;
     if table.origins.is_none() {
         let found = reader.look_up(LiveExtentsIn { set, tables: vec![(id, table.entries)] }).await;
         for live in found.into_iter().flatten().next().unwrap_or_default().found {
-            if (live.extent.len, live.extent.checksum) != (pack.len, pack.checksum) {
-                reader.read_in_background(&live.extent).await;
+            // Until hashes can be recorded, a large value would be checked once for each of its packs.
+            let is_due = live.origin.start == 0 || context.peers.level() >= Format::V13;
+            if live.extent.hash.is_none() && is_due {
+                reader.give_hashes(&live).await;
             }
         }
     }
@@ -110,7 +114,9 @@ async fn retry_damaged(Server { context, order, reader, .. }: &Server) {
         for extent in damaged {
             let started = env.now();
             if is_responsible(context, extent.pack)
-                && reader.read_in_background(&extent).await.is_some()
+                && let Some(bytes) = reader.read_in_background(&extent).await
+                && (extent.hash.is_some()
+                    || reader.judge(&extent, &bytes).await == Judgement::Right)
             {
                 tracing::info!(event = "value_mended", pack = %extent.pack, "a damaged value can be read again");
                 order.propose_once(Record::Mended(extent));

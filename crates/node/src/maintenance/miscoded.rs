@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
+use futures::future::{join_all, join3};
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_env::{Lane, Moment};
 use shardwright_runtime::rpc::message::{Reply, Request};
@@ -32,7 +32,8 @@ const MAX_URGENT_WAIT: Duration = Duration::from_secs(8);
 const MAX_WAIT: Duration = Duration::from_secs(512);
 
 pub(crate) async fn run(server: Arc<Server>) {
-    join(tell_holders(&server), audit_packs(&server)).await;
+    let search = server.reader.finish_searches(|pack| server.holder.is_dead(pack));
+    join3(tell_holders(&server), audit_packs(&server), search).await;
 }
 
 async fn tell_holders(server: &Server) {

@@ -10,12 +10,12 @@ use std::sync::atomic::{AtomicU32, Ordering};
 
 use bytes::Bytes;
 use quick_cache::sync::DefaultLifecycle;
-use quick_cache::{OptionsBuilder, Weighter};
+use quick_cache::{OptionsBuilder, UnitWeighter, Weighter};
 use shardwright_api::Result;
 use shardwright_core::bit_flips::Site;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::PackId;
-use shardwright_core::model::rows::Extent;
+use shardwright_core::model::rows::{Extent, Hash};
 use shardwright_core::model::seal::{checksum, extend_checksum};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::settings::Settings;
@@ -35,12 +35,28 @@ const STEP_BYTES: usize = 64 << 10;
 /// size in any case, since a crowd on one key would take more memory without it.
 const SPARE_DIVISOR: u64 = 8;
 
-/// An extent's pack, offset, length and checksum. With all four in the key, a peer's wrong request
-/// cannot poison the entry for a correct one.
-pub(super) type Key = (PackId, u32, u32, u32);
+/// An extent's pack, offset, length, checksum and hash. With all these in the key, neither a peer's wrong
+/// request nor one without a hash can poison the entry for a correct one.
+pub(super) type Key = (PackId, u32, u32, u32, Option<Hash>);
 
 pub(super) fn key(extent: &Extent) -> Key {
-    (extent.pack, extent.offset, extent.len, extent.checksum)
+    (extent.pack, extent.offset, extent.len, extent.checksum, extent.hash)
+}
+
+/// A small cache of what a reader has found out.
+pub(super) type Memo<K, V, W = UnitWeighter> =
+    quick_cache::sync::Cache<K, V, W, BuildHasherDefault<DefaultHasher>>;
+
+/// One that holds about so many items, and at most this weight.
+pub(super) fn memo<K: Eq + std::hash::Hash, V: Clone, W: Weighter<K, V> + Clone>(
+    items: usize,
+    weight: u64,
+    weighter: W,
+) -> Memo<K, V, W> {
+    let mut options = OptionsBuilder::new();
+    options.shards(1).weight_capacity(weight).estimated_items_capacity(items);
+    let options = options.build().expect("both capacities are given");
+    Memo::with_options(options, weighter, Default::default(), DefaultLifecycle::default())
 }
 
 #[derive(Clone)]

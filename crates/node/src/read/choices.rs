@@ -3,98 +3,45 @@
 //! 1. The fragments vote. That is cheap, and enough unless many are wrong in one column.
 //! 2. The shares are compared in all their layers and columns together.
 //! 3. Every choice of K fragments is tried against the extent's checksum.
-//! 4. Where upper layers allow other choices, the shares are decoded in many orders.
+//! 4. Where upper layers allow other choices, or the third step had too many, each choice is decoded.
+//!    That can take long, so it is done [in steps](super::searches).
 //!
 //! Each choice that is tried is a chance for wrong bytes to pass the checksum, so a match must have the
 //! extent's hash too. If it has none, the match is only a candidate, for the [judge](super::judge).
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::sync::Arc;
 
 use bytes::Bytes;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, UnitWeighter};
-use shardwright_api::fair::Sharing;
 use shardwright_core::model::rows::{Extent, Hash};
 use shardwright_core::model::seal::{checksum, checksum_of, extend_checksum};
-use shardwright_env::Env;
-use shardwright_erasure::{Code, CodeRow, Columns, Dispute, Level, Shape, Verdict};
-use shardwright_runtime::budget::{Budget, Reservation};
-use shardwright_runtime::context::Context;
-use shardwright_runtime::threads::Threads;
+use shardwright_erasure::{Code, CodeRow, Columns, Dispute, Level, Shape, Subsets, Verdict};
+use shardwright_runtime::budget::Reservation;
 
 use super::cache::key;
 use super::decode::{Share, decode_stripe};
 use super::stripe::Stripe;
 
-/// The memory for the shares that are being chosen from.
-const MEMORY_BYTES: u64 = 64 << 20;
-/// Nearly always enough, while one order in 100,000 is right.
-const MAX_ORDERS: usize = 1 << 20;
-/// Each order takes a whole decoding, so a search tries this many, and the next one goes on.
-const ORDERS_AT_ONCE: usize = 128;
-const REMEMBERED_SEARCHES: usize = 4096;
-
-type FixedHasher = BuildHasherDefault<DefaultHasher>;
+/// How many choices one step decodes.
+const CHOICES_IN_STEP: usize = 128;
 
 /// How far the search among some shares has come.
 #[derive(Clone)]
-enum Progress {
+pub(super) enum Progress {
     /// These rows give the right bytes.
     Found(Vec<CodeRow>),
-    /// The orders from this number on have yet to be tried.
-    Orders(usize),
-}
-
-/// The searches of one server. They have memory and a thread of their own, so that the readers of a
-/// miscoded pack delay no others, and each is remembered, so that it is not made again.
-pub(super) struct Searches {
-    pub(super) memory: Budget,
-    thread: Threads,
-    progress: Arc<Cache<u64, Progress, UnitWeighter, FixedHasher>>,
-}
-
-impl Searches {
-    pub(super) fn new(env: &Env) -> Searches {
-        let mut options = OptionsBuilder::new();
-        options.shards(1).weight_capacity(REMEMBERED_SEARCHES as u64);
-        let options = options.estimated_items_capacity(REMEMBERED_SEARCHES).build();
-        let options = options.expect("both capacities are given");
-        let (hasher, lifecycle) = (FixedHasher::default(), DefaultLifecycle::default());
-        Searches {
-            memory: Budget::new(env.clone(), MEMORY_BYTES),
-            thread: Threads::new(env, 1, Sharing::Turns),
-            progress: Arc::new(Cache::with_options(options, UnitWeighter, hasher, lifecycle)),
-        }
-    }
-
-    /// The extent's bytes, after a vote has failed. The result is remembered even if nobody waits
-    /// for it any more.
-    pub(super) async fn run(&self, context: &Arc<Context>, shares: Arc<Gathered>) -> Option<Bytes> {
-        let (context, remembered) = (context.clone(), self.progress.clone());
-        let search = move || {
-            let (code, digest) = (&context.code, shares.digest());
-            let progress = match remembered.get(&digest).unwrap_or_else(|| shares.search(code)) {
-                Progress::Orders(next) => shares.try_orders(code, next),
-                found => found,
-            };
-            remembered.insert(digest, progress.clone());
-            let Progress::Found(rows) = progress else { return None };
-            shares.decode(code, &rows)
-        };
-        self.thread.run(search).await
-    }
+    /// The choices that are left, by level. The levels take turns.
+    Untried(VecDeque<Subsets>),
 }
 
 /// All the shares that came for an extent.
 pub(super) struct Gathered {
-    extent: Extent,
+    pub(super) extent: Extent,
     /// The shares are in the order of their rows.
     stripes: Vec<(Stripe, Vec<Share>)>,
     /// The hashes of the candidates that have been judged wrong.
-    rejected: Vec<Hash>,
-    _memory: Reservation,
+    pub(super) rejected: Vec<Hash>,
+    _memory: Option<Reservation>,
 }
 
 impl Gathered {
@@ -102,7 +49,7 @@ impl Gathered {
         extent: Extent,
         mut stripes: Vec<(Stripe, Vec<Share>)>,
         rejected: Vec<Hash>,
-        memory: Reservation,
+        memory: Option<Reservation>,
     ) -> Gathered {
         stripes.iter_mut().for_each(|(_, shares)| shares.sort_by_key(|share| share.0));
         Gathered { extent, stripes, rejected, _memory: memory }
@@ -113,9 +60,9 @@ impl Gathered {
         self.stripes.iter().all(|(_, shares)| shares.len() == shape.servers())
     }
 
-    /// Whether the shares of these rows would give the extent, if all were right.
-    pub(super) fn suffice(&self, shape: Shape, rows: &[CodeRow]) -> bool {
-        let level = |(row, layers): &Share| rows.contains(row).then(|| (layers.len() - 1) as Level);
+    /// Whether the shares would give the extent, if all were right.
+    pub(super) fn suffice(&self, shape: Shape) -> bool {
+        let level = |(_, layers): &Share| Some((layers.len() - 1) as Level);
         let levels = |shares: &[Share]| Vec::from_iter(shares.iter().map(level));
         self.stripes.iter().all(|(_, shares)| shape.rebuild_level(&levels(shares)).is_some())
     }
@@ -155,7 +102,7 @@ impl Gathered {
     }
 
     /// Compares the shares, and then tries the choices of K fragments.
-    fn search(&self, code: &Code) -> Progress {
+    pub(super) fn search(&self, code: &Code) -> Progress {
         if let Some(rows) = (0..=code.shape().faults()).find_map(|it| self.agreeing_rows(code, it))
         {
             return Progress::Found(rows);
@@ -169,35 +116,45 @@ impl Gathered {
             };
             dispute.search(self.extent.checksum, sum, |rows| self.decode(code, rows).is_some())
         });
-        let mut shares = self.stripes.iter().flat_map(|(_, shares)| shares);
-        match verdict {
+        let lowest = match verdict {
             Verdict::Right(rows) => return Progress::Found(rows),
-            Verdict::TooMany => return Progress::Orders(0),
-            Verdict::NoMatch => {}
-        }
-        Progress::Orders(if shares.any(|(_, layers)| layers.len() > 1) { 0 } else { MAX_ORDERS })
+            Verdict::TooMany => 0,
+            Verdict::NoMatch => 1,
+        };
+        let shape = code.shape();
+        let choices = |level: usize| {
+            let rows = self.rows_with_layer(shape, level);
+            let size = shape.threshold() - level;
+            (rows.len() >= size).then(|| Subsets::new(rows, size))
+        };
+        Progress::Untried((lowest..shape.threshold()).rev().filter_map(choices).collect())
     }
 
-    /// Decodes from the first rows of each order that suffice. The first orders are the rotations of
-    /// the rows, and the others have no pattern.
-    fn try_orders(&self, code: &Code, first: usize) -> Progress {
-        let choice = |number: usize| {
-            let mut rows = Vec::from_iter(code.shape().rows());
-            if number < rows.len() {
-                rows.rotate_left(number);
-            } else {
-                rows.sort_by_cached_key(|row| FixedHasher::default().hash_one((number, row.0)));
+    /// Decodes the next few choices, if the search has not ended.
+    pub(super) fn go_on(&self, code: &Code, progress: Progress) -> Progress {
+        let Progress::Untried(mut levels) = progress else { return progress };
+        for _ in 0..CHOICES_IN_STEP {
+            let Some(mut choices) = levels.pop_front() else { break };
+            let Some(rows) = choices.next() else { continue };
+            if self.decode(code, &rows).is_some() {
+                return Progress::Found(rows);
             }
-            let count = (1..=rows.len()).find(|&it| self.suffice(code.shape(), &rows[..it]))?;
-            Some(rows[..count].to_vec())
+            levels.push_back(choices);
+        }
+        Progress::Untried(levels)
+    }
+
+    /// The rows whose shares have come with this layer, for every stripe.
+    fn rows_with_layer(&self, shape: Shape, layer: usize) -> Vec<CodeRow> {
+        let has_come = |row: &CodeRow| {
+            let has_it = |(given, layers): &Share| given == row && layers.len() > layer;
+            self.stripes.iter().all(|(_, shares)| shares.iter().any(has_it))
         };
-        let end = MAX_ORDERS.min(first + ORDERS_AT_ONCE);
-        let found = (first..end).filter_map(choice).find(|rows| self.decode(code, rows).is_some());
-        found.map_or(Progress::Orders(end), Progress::Found)
+        shape.rows().filter(has_come).collect()
     }
 
     /// Decodes from these rows, with as few layers as will do, and checks the result.
-    fn decode(&self, code: &Code, rows: &[CodeRow]) -> Option<Bytes> {
+    pub(super) fn decode(&self, code: &Code, rows: &[CodeRow]) -> Option<Bytes> {
         let decode = |(stripe, shares): &(Stripe, Vec<Share>)| {
             let shares = Vec::from_iter(shares.iter().filter(|it| rows.contains(&it.0)).cloned());
             decode_stripe(code, self.extent.pack_len, stripe, &shares)
@@ -210,10 +167,7 @@ impl Gathered {
     /// The dispute among the fragments that came for every stripe, if they are K or more. Its columns
     /// are cut wherever a piece begins or ends, and the list says where each run of them ends.
     fn dispute(&self, code: &Code) -> Option<(Dispute, Vec<usize>)> {
-        let has_come = |row: &CodeRow| {
-            self.stripes.iter().all(|(_, shares)| shares.iter().any(|share| share.0 == *row))
-        };
-        let rows = Vec::from_iter(code.shape().rows().filter(has_come));
+        let rows = self.rows_with_layer(code.shape(), 0);
         let (mut runs, mut ends) = (Vec::new(), Vec::new());
         for (Stripe { columns, pieces }, shares) in &self.stripes {
             let cuts = BTreeSet::from_iter(pieces.iter().flat_map(|(_, it)| [it.start, it.end]));
@@ -232,19 +186,17 @@ impl Gathered {
     }
 
     /// Tells these shares from any others. If two collide, a search is put off, but no byte is wrong.
-    fn digest(&self) -> u64 {
+    pub(super) fn digest(&self) -> u64 {
         let of = |(row, layers): &Share| (row.0, layers.len(), checksum_of(layers));
         let shares = self.stripes.iter().map(|(_, shares)| Vec::from_iter(shares.iter().map(of)));
-        let hashes = (self.extent.hash, &self.rejected);
-        FixedHasher::default().hash_one((key(&self.extent), hashes, Vec::from_iter(shares)))
+        let all = (key(&self.extent), &self.rejected, Vec::from_iter(shares));
+        BuildHasherDefault::<DefaultHasher>::default().hash_one(all)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
-    use shardwright_api::Client;
-    use shardwright_api::fair::Semaphore;
     use shardwright_core::model::ids::{PackId, SetId};
 
     use super::*;
@@ -274,8 +226,7 @@ mod tests {
             (stripe, shares.iter().map(cut).collect())
         };
         let stripes = Stripe::across(code, &extent, 0..right.len()).into_iter().map(gather);
-        let memory = Semaphore::new(1, Sharing::Turns).permit(Client::default());
-        Gathered::new(extent, stripes.collect(), Vec::new(), memory)
+        Gathered::new(extent, stripes.collect(), Vec::new(), None)
     }
 
     #[test]
@@ -287,7 +238,7 @@ mod tests {
         let shares = Vec::from_iter(code.shape().rows().zip(code.encode(&wrong, 0)));
         let mut gathered = gather(&code, right.len(), 0, &right, &shares);
         assert_eq!(gathered.vote(&code), None);
-        assert!(matches!(gathered.search(&code), Progress::Orders(MAX_ORDERS)));
+        assert!(matches!(gathered.search(&code), Progress::Untried(left) if left.is_empty()));
 
         // Without a hash they are a candidate, until they have been rejected.
         gathered.extent.hash = None;
@@ -345,8 +296,8 @@ mod tests {
             let gathered = gather(&code, pack.len(), offset, &right, &shares);
 
             let mut progress = gathered.search(&code);
-            while let Progress::Orders(next @ ..MAX_ORDERS) = progress {
-                progress = gathered.try_orders(&code, next);
+            while matches!(&progress, Progress::Untried(left) if !left.is_empty()) {
+                progress = gathered.go_on(&code, progress);
             }
             let Progress::Found(rows) = progress else {
                 panic!("{:?} is not found", gathered.extent)

@@ -11,15 +11,17 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardwright_api::{Layout, Name, Position, Refusal, Result};
+use shardwright_api::{Client, Layout, Name, Position, Refusal, Result};
 use shardwright_core::model::rows::{Extent, Value};
 use shardwright_core::state::query::PartValues;
+use shardwright_env::Rank;
 use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;
 
 use super::Reader;
 use super::fetch::Source;
 use super::leases::Lease;
+use super::read_ahead::BufferHandle;
 
 const PAGE_PARTS: usize = 256;
 /// Every download may list this many chunks, outside the budget.
@@ -40,12 +42,31 @@ pub(super) struct Chunk {
     pub(super) range: Range<usize>,
     /// How to read the extent, if all of it is wanted.
     source: Source,
+    /// The whole value or part, if the extent has no hash.
+    pub(super) unhashed: Option<Arc<Value>>,
 }
 
 impl Chunk {
-    /// How to read some `range` of this chunk.
-    pub(super) fn source(&self, range: &Range<usize>) -> Source {
-        if range.len() == self.extent.len as usize { self.source } else { Source::Fragments }
+    /// Its extent, with a hash. Returns `None` if an old value cannot be [given one](super::unhashed).
+    pub(super) async fn hashed(&self, reader: &Arc<Reader>) -> Option<Extent> {
+        match &self.unhashed {
+            Some(value) => Box::pin(reader.hashed_for_client(&self.name, value, self.extent)).await,
+            None => Some(self.extent),
+        }
+    }
+
+    /// Reads some of it into a read-ahead buffer. Returns `None` if too few right shares came.
+    pub(super) async fn read(
+        &self,
+        reader: &Arc<Reader>,
+        client: Client,
+        range: Range<usize>,
+        rank: Rank,
+    ) -> Result<Option<BufferHandle>> {
+        let Some(extent) = self.hashed(reader).await else { return Ok(None) };
+        let source =
+            if range.len() == extent.len as usize { self.source } else { Source::Fragments };
+        reader.read_chunk(client, &extent, range, source, rank).await
     }
 }
 
@@ -180,7 +201,7 @@ impl Remaining {
         value: &Value,
         mut start: u64,
     ) -> bool {
-        let position = value.info.position;
+        let (position, mut shared) = (value.info.position, None);
         for (number, &extent) in value.extents.iter().enumerate() {
             let held = start..start + u64::from(extent.len);
             start = held.end;
@@ -195,7 +216,17 @@ impl Remaining {
             if let Source::Value { is_first, .. } = &mut self.source {
                 *is_first = false;
             }
-            self.chunks.push_back(Chunk { name, position, number, extent, range, source });
+            let share = || shared.get_or_insert_with(|| Arc::new(value.clone())).clone();
+            let unhashed = extent.hash.is_none().then(share);
+            self.chunks.push_back(Chunk {
+                name,
+                position,
+                number,
+                extent,
+                range,
+                source,
+                unhashed,
+            });
         }
         true
     }

@@ -94,9 +94,7 @@ impl DownloadStream {
             rank,
         };
         let Some(first) = first else { return Ok(Some(download)) };
-        let range = first.range.clone();
-        let source = first.source(&first.range);
-        let read = reader.read_chunk(client, &first.extent, range, source, rank);
+        let read = first.read(&reader, client, first.range.clone(), rank);
         // The read is polled first, so it comes first in every queue.
         let (handle, ()) = join(read, async { download.fetch_ahead_of(&first) }).await;
         Ok(handle?.map(|handle| DownloadStream { current: Some((first, handle)), ..download }))
@@ -262,7 +260,7 @@ async fn fetch_with_retries(
     max_bytes: usize,
     rank: Rank,
 ) -> Result<Fetched> {
-    // A fetch that stops at the end of a step can be verified without fetching more.
+    // A step is a leaf of a hash tree, so a fetch that stops at the end of one can be verified without fetching more.
     let step_bytes = reader.read_ahead.copy_bytes();
     let end = match chunk.range.start + max_bytes {
         end if end >= chunk.range.end => chunk.range.end,
@@ -271,9 +269,7 @@ async fn fetch_with_retries(
     let range = chunk.range.start..end;
     let mut misses = 0;
     loop {
-        let source = chunk.source(&range);
-        let read = reader.read_chunk(client, &chunk.extent, range.clone(), source, rank);
-        let is_miss = match read.await {
+        let is_miss = match chunk.read(&reader, client, range.clone(), rank).await {
             Ok(Some(handle)) => return Ok((chunk, handle)),
             outcome => outcome.is_ok(),
         };
@@ -292,12 +288,13 @@ async fn fetch_with_retries(
             && !has_died
             && let Some(&extent) = value.extents.get(chunk.number)
             && (extent.len, extent.checksum) == (chunk.extent.len, chunk.extent.checksum)
-            && extent.is_valid()
+            && value.is_valid()
         {
             if extent.set != chunk.extent.set {
                 tracing::debug!("a download followed its value to another set");
             }
             chunk.extent = extent;
+            chunk.unhashed = extent.hash.is_none().then(|| Arc::new(value));
         }
     }
 }

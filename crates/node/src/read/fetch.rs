@@ -28,14 +28,15 @@ use shardwright_runtime::hedges::HedgeBudget;
 
 use super::cache::Cache;
 use super::cache_owner::HitRate;
-use super::choices::Searches;
 use super::decodings::Decodings;
 use super::leases::Leases;
 use super::miscoded::Suspicions;
 use super::read_ahead::{BufferHandle, ReadAhead};
 use super::rebuild::REBUILD_BYTES;
 use super::recent::UnpacedLink;
+use super::searches::Searches;
 use super::stripe::{Stripe, StripeRead, TooFew};
+use super::unhashed::Unhashed;
 use super::verify::Verified;
 use super::volume::SENDING_BYTES;
 use super::written::Recent;
@@ -61,6 +62,7 @@ pub(crate) struct Reader {
     pub(crate) recent: Recent,
     pub(super) unpaced_link: UnpacedLink,
     pub(super) verified: Verified,
+    pub(super) unhashed: Unhashed,
     pub(crate) suspicions: Suspicions,
     pub(super) searches: Searches,
     pub(super) owner_hits: HitRate,
@@ -104,6 +106,7 @@ impl Reader {
             recent: Recent::new(context.settings.recent_bytes),
             unpaced_link: UnpacedLink::default(),
             verified: Verified::new(&context.env),
+            unhashed: Unhashed::new(),
             suspicions: Suspicions::default(),
             searches: Searches::new(&context.env),
             owner_hits: HitRate::default(),
@@ -143,6 +146,7 @@ impl Reader {
         rank: Rank,
     ) -> Result<Option<BufferHandle>> {
         assert!(extent.is_valid(), "an extent is checked before it is read");
+        assert!(extent.hash.is_some(), "a client gets only bytes that have a hash");
         assert!(range.end <= extent.len as usize, "a read stays inside its extent");
         let bytes = self.bytes_to_fetch(extent, &range);
         let memory = self.read_ahead.reserve(client, bytes as u64).await?;

@@ -23,13 +23,14 @@ use tokio::sync::Notify;
 
 use super::Reader;
 use super::choices::Gathered;
+use super::decode::Share;
+use super::judge::Judgement;
+use super::searches::Searched;
 use super::stripe::Stripe;
 use crate::coding;
 
 /// Further suspicions are dropped. The next read of such a pack raises them again.
 const MAX_SUSPICIONS: usize = 4096;
-/// One search in 800 meets a wrong candidate, so chance alone never gives this many.
-const MAX_CANDIDATES: usize = 8;
 /// So few servers have at most ten choices of fragments. If the judge cannot tell, a checksum is then
 /// enough, as it is for a vote.
 const FEW_SERVERS: usize = 5;
@@ -59,17 +60,19 @@ pub(crate) struct Audit {
 pub(super) struct Candidate {
     pub(super) bytes: Bytes,
     /// Whether one choice of shares gave them, such as a vote's, with no search.
-    pub(super) is_voted: bool,
+    is_voted: bool,
     /// The plain rows whose fragments differ from them.
     contradicted: Vec<CodeRow>,
 }
 
 /// Why an extent's bytes were not found.
+#[derive(PartialEq, Eq)]
 pub(super) enum NotFound {
     TooFewShares,
-    /// Enough shares came, but no choice of them is known to be right.
+    /// Enough shares came, but no choice of them is known to be right. That is final if every share
+    /// came, and every choice has been tried.
     Undecodable {
-        has_seen_all: bool,
+        is_final: bool,
     },
 }
 
@@ -77,9 +80,15 @@ impl Reader {
     /// Reads an extent that has failed its checksum. It is not known which share is wrong, so this
     /// fetches all that it can, and [chooses](super::choices) among them.
     pub(super) async fn search_shares(&self, extent: &Extent, lane: Lane) -> Option<Bytes> {
+        let found = Box::pin(self.find_right_bytes(extent, lane)).await;
+        self.note_outcome(extent, &found);
+        Some(found.ok()?.bytes)
+    }
+
+    /// Raises the suspicions that follow from a search.
+    pub(super) fn note_outcome(&self, extent: &Extent, found: &Result<Candidate, NotFound>) {
         self.context.counters.miscoded_reads.inc();
         tracing::error!(pack = %extent.pack, "a share is miscoded, so the value is decoded from others");
-        let found = Box::pin(self.find_right_bytes(extent, lane)).await;
         let rows = found.as_ref().map_or(&[][..], |found| &found.contradicted);
         if rows.is_empty() {
             self.suspect(extent.pack);
@@ -90,7 +99,6 @@ impl Reader {
         {
             undecodable.insert(extent.address(), *extent);
         }
-        Some(found.ok()?.bytes)
     }
 
     /// Has a pack audited, because one of its shares is wrong.
@@ -101,19 +109,18 @@ impl Reader {
     async fn find_right_bytes(&self, extent: &Extent, lane: Lane) -> Result<Candidate, NotFound> {
         let has_few_choices = self.context.identity.shape.servers() <= FEW_SERVERS;
         let mut rejected = Vec::new();
-        while rejected.len() < MAX_CANDIDATES {
+        loop {
             let candidate = self.find_candidate(extent, rejected.clone(), lane).await?;
             if extent.hash.is_some() {
                 return Ok(candidate);
             }
-            match self.judge(extent, &candidate).await {
-                Some(true) => return Ok(candidate),
-                Some(false) => rejected.push(Hash::of(&candidate.bytes)),
-                None if candidate.is_voted || has_few_choices => return Ok(candidate),
-                None => break,
+            match self.judge(extent, &candidate.bytes).await {
+                Judgement::Right => return Ok(candidate),
+                Judgement::Wrong => rejected.push(Hash::of(&candidate.bytes)),
+                _ if candidate.is_voted || has_few_choices => return Ok(candidate),
+                _ => return Err(NotFound::Undecodable { is_final: false }),
             }
         }
-        Err(NotFound::Undecodable { has_seen_all: false })
     }
 
     /// The first bytes that match an extent, and have not been `rejected`.
@@ -123,32 +130,43 @@ impl Reader {
         rejected: Vec<Hash>,
         lane: Lane,
     ) -> Result<Candidate, NotFound> {
-        let (env, shape) = (&self.context.env, self.context.identity.shape);
+        let shape = self.context.identity.shape;
         let most_bytes = u64::from(extent.pack_len) * shape.servers() as u64;
         let memory =
             self.searches.memory.reserve(most_bytes).await.or(Err(NotFound::TooFewShares))?;
-        let gather = async |stripe: Stripe| {
-            let holders = self.context.identity.servers();
-            let arrivals = self.ask_for_shares(holders, extent, &stripe.columns, lane);
-            let limit = env.sleep(self.wait_for_shares(extent, lane));
-            (stripe, arrivals.take_until(limit).collect::<Vec<_>>().await)
-        };
-        let stripes = Stripe::across(&self.context.code, extent, 0..extent.len as usize);
-        let stripes = stripes.into_iter().map(gather);
-        let gathered = Arc::new(Gathered::new(*extent, join_all(stripes).await, rejected, memory));
+        let stripes = self.gather_all(extent, lane).await;
+        let gathered = Arc::new(Gathered::new(*extent, stripes, rejected, Some(memory)));
         let (context, shares) = (self.context.clone(), gathered.clone());
         let voted = self.context.computations.run(move || shares.vote(&context.code)).await;
         let is_voted = voted.is_some();
         let bytes = match voted {
             Some(bytes) => bytes,
-            None if gathered.suffice(shape, &Vec::from_iter(shape.rows())) => self
-                .searches
-                .run(&self.context, gathered.clone())
-                .await
-                .ok_or(NotFound::Undecodable { has_seen_all: gathered.has_all(shape) })?,
-            None => return Err(NotFound::TooFewShares),
+            None if !gathered.suffice(shape) => return Err(NotFound::TooFewShares),
+            None => match self.searches.step(&self.context, gathered.clone()).await {
+                Searched::Found(bytes) => bytes,
+                Searched::Unfinished => return Err(NotFound::Undecodable { is_final: false }),
+                Searched::Exhausted => {
+                    return Err(NotFound::Undecodable { is_final: gathered.has_all(shape) });
+                }
+            },
         };
         Ok(Candidate { contradicted: gathered.contradicted(&bytes), bytes, is_voted })
+    }
+
+    /// The shares of each of an extent's stripes, from all the servers that answer in time.
+    pub(super) async fn gather_all(
+        &self,
+        extent: &Extent,
+        lane: Lane,
+    ) -> Vec<(Stripe, Vec<Share>)> {
+        let gather = async |stripe: Stripe| {
+            let holders = self.context.identity.servers();
+            let arrivals = self.ask_for_shares(holders, extent, &stripe.columns, lane);
+            let limit = self.context.env.sleep(self.wait_for_shares(extent, lane));
+            (stripe, arrivals.take_until(limit).collect::<Vec<_>>().await)
+        };
+        let stripes = Stripe::across(&self.context.code, extent, 0..extent.len as usize);
+        join_all(stripes.into_iter().map(gather)).await
     }
 
     /// Reads and verifies a whole pack of this set, codes it afresh, and blames each server whose
@@ -157,7 +175,7 @@ impl Reader {
         let (identity, lane) = (self.context.identity, Lane::Background);
         let extent = pack.extent(identity.set(), id);
         let _memory = self.rebuilds.reserve(pack.len.into()).await.ok()?;
-        let bytes = Box::pin(self.read_to_audit(&extent)).await?;
+        let bytes = Box::pin(self.read_to_audit(pack, &extent)).await?;
         let whole = Checksummed { bytes, checksum: pack.checksum };
         let encode = async |server: ServerId, level| {
             let (context, whole) = (self.context.clone(), whole.clone());
@@ -190,16 +208,42 @@ impl Reader {
 
     /// Shares will be overwritten from these bytes, so the pack's checksum is not enough: its values'
     /// hashes must not contradict them.
-    async fn read_to_audit(&self, pack: &Extent) -> Option<Bytes> {
-        let bytes = self.read_in_background(pack).await?;
-        let read = Candidate { bytes, is_voted: true, contradicted: Vec::new() };
-        if self.judge(pack, &read).await != Some(false) {
-            return Some(read.bytes);
+    async fn read_to_audit(&self, pack: &Pack, whole: &Extent) -> Option<Bytes> {
+        let bytes = self.read_in_background(whole).await?;
+        match self.judge_in(pack, whole, &bytes).await {
+            Judgement::Right | Judgement::Partial => Some(bytes),
+            Judgement::Wrong => self.better_than(bytes, whole).await,
+            Judgement::Postponed => None,
         }
-        match self.find_right_bytes(pack, Lane::Background).await {
-            Ok(found) => Some(found.bytes),
+    }
+
+    /// A whole pack, from which a lost share is to be coded. A repair must go on without a leader. It
+    /// is then enough that no share contradicts the others.
+    pub(crate) async fn read_to_repair(&self, pack: &Pack, whole: &Extent) -> Option<Bytes> {
+        let bytes = self.read_in_background(whole).await?;
+        let judgement = match self.order.leader() {
+            Some(_) => Box::pin(self.judge_in(pack, whole, &bytes)).await,
+            None => Judgement::Postponed,
+        };
+        match judgement {
+            Judgement::Wrong => {
+                self.suspect(whole.pack);
+                Box::pin(self.better_than(bytes, whole)).await
+            }
+            Judgement::Postponed if self.has_wrong_share(whole).await => {
+                self.suspect(whole.pack);
+                None
+            }
+            _ => Some(bytes),
+        }
+    }
+
+    /// The right bytes of a pack, given some that have its checksum but have been judged wrong.
+    async fn better_than(&self, wrong: Bytes, whole: &Extent) -> Option<Bytes> {
+        match self.find_right_bytes(whole, Lane::Background).await {
+            Ok(found) => Some(found.bytes).filter(|found| *found != wrong),
             // A value was altered before it was coded, so these bytes are all that there is.
-            Err(NotFound::Undecodable { has_seen_all: true }) => Some(read.bytes),
+            Err(NotFound::Undecodable { is_final: true }) => Some(wrong),
             Err(_) => None,
         }
     }

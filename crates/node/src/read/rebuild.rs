@@ -1,14 +1,12 @@
 //! Reading whole extents and packs, for compaction and for other servers' repairs.
 
 use bytes::Bytes;
-use md5::{Digest, Md5};
 use shardwright_core::model::contents::{self, LiveExtent, MAX_TABLE_BYTES, Table};
 use shardwright_core::model::ids::PackId;
-use shardwright_core::model::rows::{Extent, Hash, MAX_VOLUME_BYTES, Pack};
+use shardwright_core::model::rows::{Extent, MAX_VOLUME_BYTES, Pack};
 use shardwright_env::{Lane, Rank};
 
 use super::Reader;
-use super::miscoded::NotFound;
 use super::stripe::Stripe;
 
 /// The memory for packs that are being read whole in order to check them: two volumes.
@@ -29,31 +27,9 @@ impl Reader {
         }
     }
 
-    /// Reads an extent that is to be moved. An old one then gets its hash from these bytes, so if it
-    /// is a whole value they are compared with its ETag.
+    /// Reads an extent that is to be moved, and checks it against its hash. An old one is given that first.
     pub(crate) async fn read_to_move(&self, live: &LiveExtent) -> Option<Bytes> {
-        let LiveExtent { extent, origin, .. } = live;
-        let has_etag = async |bytes: &Bytes| {
-            self.digest(Md5::new(), bytes.clone()).await.finalize()[..] == origin.md5
-        };
-        let bytes = self.read_in_background(extent).await?;
-        if extent.hash.is_some() || !live.is_whole || has_etag(&bytes).await {
-            return Some(bytes);
-        }
-        match self.find_candidate(extent, vec![Hash::of(&bytes)], Lane::Background).await {
-            Ok(other) if has_etag(&other.bytes).await => Some(other.bytes),
-            Err(NotFound::TooFewShares | NotFound::Undecodable { has_seen_all: false }) => None,
-            // It was altered before it was coded, so these bytes are all that there is.
-            _ => {
-                let position = origin.position.0;
-                tracing::error!(
-                    event = "value_altered",
-                    position,
-                    "a value from before format 11 does not match its ETag"
-                );
-                Some(bytes)
-            }
-        }
+        self.read_in_background(&self.hashed(live).await.ok()?).await
     }
 
     /// A whole extent, of which only the blocks' checksums have been checked.

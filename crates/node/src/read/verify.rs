@@ -1,124 +1,88 @@
-//! Checking what was fetched against the checksum of the value as it was written.
+//! Checking what was fetched from shares against the hash that the index has.
 //!
-//! A block's own checksum shows only that it has not changed since it was coded. The index has a
-//! checksum of the bytes before coding, but only one for each extent. So the first read of a short
-//! range asks the extent's holders for the checksums of their pieces, in steps of 32 KiB. If those
-//! add up to the extent's checksum, they are remembered, and check any run of steps. If they do not,
-//! or a holder does not answer, they are computed from the whole extent. Whenever a whole extent is
-//! fetched, its hash is checked too.
+//! A block's own checksum shows only that it has not changed since it was coded, and a change can keep
+//! any CRC. So a whole extent must have its hash. A range is widened to whole leaves of the extent's
+//! [hash tree](shardwright_core::model::tree), and must match those. The tree is read from behind the
+//! extent. If none is there, the extent is read whole, and the tree is computed. Either way it is remembered.
 
-use std::hash::{BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
-use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::try_join_all;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
+use quick_cache::Weighter;
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::rows::Extent;
-use shardwright_core::model::seal::{checksum, checksum_of, extend_checksum};
-use shardwright_core::policy::health::Work;
+use shardwright_core::model::seal::checksum_of;
+use shardwright_core::model::tree::{self, LEAF_BYTES, MAX_TREELESS_BYTES, Tree};
 use shardwright_env::{Env, Rank};
 use shardwright_runtime::budget::Budget;
-use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
-use super::cache::{Key, key};
+use super::cache::{Key, Memo, key, memo};
 use super::fetch::lane_of;
 
-/// Enough for an extent of 4 MiB for each of the most connections that a server takes.
+/// Enough for 7,000 extents of 4 MiB.
 const MEMORY_BYTES: u64 = 16 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
-/// The memory for whole extents that are read only for their checksums.
+/// The memory for whole extents that are read only to learn their trees or their hashes.
 const FETCH_BYTES: u64 = 32 << 20;
-
-/// The checksums of an extent's first 0, 1, 2... steps. The last is the extent's own.
-type Prefixes = Arc<[u32]>;
 
 #[derive(Clone)]
 struct ByLength;
 
-impl Weighter<Key, Prefixes> for ByLength {
-    fn weight(&self, _: &Key, prefixes: &Prefixes) -> u64 {
-        size_of_val(&**prefixes) as u64 + ENTRY_OVERHEAD_BYTES
+impl Weighter<Key, Tree> for ByLength {
+    fn weight(&self, _: &Key, tree: &Tree) -> u64 {
+        tree.memory_bytes() + ENTRY_OVERHEAD_BYTES
     }
 }
 
 /// The extents of which ranges have been read lately.
 pub(super) struct Verified {
-    prefixes: Cache<Key, Prefixes, ByLength, BuildHasherDefault<DefaultHasher>>,
-    fetches: Budget,
+    trees: Memo<Key, Tree, ByLength>,
+    pub(super) fetches: Budget,
 }
 
 impl Verified {
     pub(super) fn new(env: &Env) -> Verified {
-        let mut options = OptionsBuilder::new();
-        options.shards(1).weight_capacity(MEMORY_BYTES).estimated_items_capacity(16 << 10);
-        let options = options.build().expect("both capacities are given");
-        let (hasher, lifecycle) = (Default::default(), DefaultLifecycle::default());
         Verified {
-            prefixes: Cache::with_options(options, ByLength, hasher, lifecycle),
+            trees: memo(16 << 10, MEMORY_BYTES, ByLength),
             fetches: Budget::new(env.clone(), FETCH_BYTES),
         }
     }
 }
 
 impl Reader {
-    /// A range of an extent of this server's set, as it was written.
+    /// A range of an extent of this server's set, as it was written. If the extent has no hash, only
+    /// its checksum is compared: such bytes are good for nothing but [learning one](super::unhashed).
     pub(super) async fn fetch_verified(
         &self,
         extent: &Extent,
         range: Range<usize>,
         rank: Rank,
     ) -> Option<Vec<Bytes>> {
-        let (len, steps) = (extent.len as usize, self.steps_around(extent, &range));
+        let (len, fetched) = (extent.len as usize, widened(extent, &range));
         if range.len() < len && Flaw::TrustBlocksOfRanges.is_planted() {
             return self.fetch_stripes(extent, range, rank).await;
         }
-        let sums = if steps.len() == len {
-            (checksum(&[]), extent.checksum)
-        } else {
-            let prefixes = Box::pin(self.prefixes_of(extent, rank)).await?;
-            let at = |offset: usize| prefixes[offset.div_ceil(self.step_bytes())];
-            (at(steps.start), at(steps.end))
+        let pieces = match fetched.len() == len {
+            true => self.fetch_all(extent, rank).await?,
+            false => Box::pin(self.fetch_leaves(extent, fetched.clone(), rank)).await?,
         };
-        let pieces = self.fetch_matching(extent, steps.clone(), sums, rank).await?;
-        let wanted = range.start - steps.start..range.end - steps.start;
-        Some(if steps == range { pieces } else { vec![copy_of(&pieces, wanted)] })
+        let wanted = range.start - fetched.start..range.end - fetched.start;
+        Some(if fetched == range { pieces } else { vec![copy_of(&pieces, wanted)] })
     }
 
     /// How many bytes this server must fetch in order to read a range of an extent.
     pub(super) fn bytes_to_fetch(&self, extent: &Extent, range: &Range<usize>) -> usize {
         let is_own = extent.set == self.context.identity.set();
-        if is_own { self.steps_around(extent, range).len() } else { range.len() }
+        if is_own { widened(extent, range).len() } else { range.len() }
     }
 
-    /// The whole steps that a range lies in, or the whole extent if that is not much more.
-    fn steps_around(&self, extent: &Extent, range: &Range<usize>) -> Range<usize> {
-        let (len, step) = (extent.len as usize, self.step_bytes());
-        let steps = range.start / step * step..len.min(range.end.next_multiple_of(step));
-        if steps.len() * 4 > len * 3 { 0..len } else { steps }
-    }
-
-    /// A range of an extent, given the extent's checksums up to its start and up to its end.
-    async fn fetch_matching(
-        &self,
-        extent: &Extent,
-        range: Range<usize>,
-        (before, after): (u32, u32),
-        rank: Rank,
-    ) -> Option<Vec<Bytes>> {
-        let pieces = match self.decoded_range(extent, range.clone()).await {
-            Some(bytes) => vec![bytes],
-            None => self.fetch_stripes(extent, range.clone(), rank).await?,
-        };
-        if extend_checksum(before, checksum_of(&pieces), range.len() as u32) == after
-            && (range.len() < extent.len as usize || self.has_hash(extent, &pieces).await)
-        {
+    async fn fetch_all(&self, extent: &Extent, rank: Rank) -> Option<Vec<Bytes>> {
+        let pieces = self.fetch_unchecked(extent, 0..extent.len as usize, rank).await?;
+        if checksum_of(&pieces) == extent.checksum && self.has_hash(extent, &pieces).await {
             return Some(pieces);
         }
-        Some(vec![copy_of(&[self.search_shares(extent, lane_of(rank)).await?], range)])
+        Some(vec![self.search_shares(extent, lane_of(rank)).await?])
     }
 
     /// Whether all of an extent's bytes have its hash, if it has one.
@@ -131,100 +95,87 @@ impl Reader {
         expected == self.compute(extent.len, hash).await.into()
     }
 
-    /// Readers that want the same extent's prefixes at the same time share one fetch.
-    async fn prefixes_of(&self, extent: &Extent, rank: Rank) -> Option<Prefixes> {
-        let place = match self.verified.prefixes.get_value_or_guard_async(&key(extent)).await {
-            Ok(prefixes) => return Some(prefixes),
-            Err(place) => place,
-        };
-        let prefixes = match self.ask_for_prefixes(extent, rank).await {
-            Some(prefixes) => prefixes,
-            None => {
-                let _memory = self.verified.fetches.reserve(extent.len.into()).await.ok()?;
-                let (whole, sums) = (0..extent.len as usize, (checksum(&[]), extent.checksum));
-                let pieces = self.fetch_matching(extent, whole.clone(), sums, rank).await?;
-                let steps = cut_into_steps(whole, self.step_bytes());
-                self.add_up(
-                    extent,
-                    steps.map(|step| (step.end, checksum_of(&slices(&pieces, step)))),
-                )?
-            }
-        };
-        place.insert(prefixes.clone()).ok();
-        Some(prefixes)
-    }
-
-    async fn ask_for_prefixes(&self, extent: &Extent, rank: Rank) -> Option<Prefixes> {
-        let (context, shape, step) =
-            (&self.context, self.context.identity.shape, self.step_bytes());
-        let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-        let (mut end, mut asked) = (0, Vec::new());
-        for (row, range) in context.code.locate(extent.pack_len as usize, in_pack) {
-            let server = context.identity.server(extent.pack.place(shape, row));
-            if !context.peers.can_do(server, Work::Optional) {
-                return None;
-            }
-            let in_extent = end..end + range.len();
-            end = in_extent.end;
-            let request = Request::Checksums {
-                pack: extent.pack,
-                start: range.start as u32,
-                steps: cut_into_steps(in_extent.clone(), step).map(|it| it.len() as u32).collect(),
-            };
-            let reply = context.peers.call(server, lane_of(rank), request);
-            asked.push(async move {
-                let Reply::Checksums(sums) = reply.await else { return Err(()) };
-                Ok(cut_into_steps(in_extent, step).map(|it| it.end).zip(sums))
-            });
-        }
-        let sums =
-            context.env.timeout(self.longest_hedge(lane_of(rank)), try_join_all(asked)).await;
-        self.add_up(extent, sums?.ok()?.into_iter().flatten())
-    }
-
-    /// Joins the checksums of an extent's pieces, each with the offset at which it ends. Returns
-    /// `None` unless they add up to the extent's own.
-    fn add_up(
+    /// A range of whole leaves. Readers that want the same extent's tree at the same time share one fetch.
+    async fn fetch_leaves(
         &self,
         extent: &Extent,
-        sums: impl Iterator<Item = (usize, u32)>,
-    ) -> Option<Prefixes> {
-        let (len, step) = (extent.len as usize, self.step_bytes());
-        let (mut start, mut so_far) = (0, checksum(&[]));
-        let mut prefixes = vec![so_far];
-        for (end, sum) in sums {
-            (start, so_far) = (end, extend_checksum(so_far, sum, (end - start) as u32));
-            prefixes.extend((end == len || end.is_multiple_of(step)).then_some(so_far));
+        range: Range<usize>,
+        rank: Rank,
+    ) -> Option<Vec<Bytes>> {
+        let tree = match self.verified.trees.get_value_or_guard_async(&key(extent)).await {
+            Ok(tree) => tree,
+            Err(place) => match self.stored_tree(extent, rank).await {
+                Some(tree) => {
+                    place.insert(tree.clone()).ok();
+                    tree
+                }
+                None => {
+                    let _memory = self.verified.fetches.reserve(extent.len.into()).await.ok()?;
+                    let (tree, pieces) = self.computed_tree(extent, rank).await?;
+                    place.insert(tree).ok();
+                    return Some(vec![copy_of(&pieces, range)]);
+                }
+            },
+        };
+        let pieces = self.fetch_unchecked(extent, range.clone(), rank).await?;
+        let (start, checked) = (range.start, pieces.clone());
+        if self.compute(range.len() as u32, move || tree.matches(start, &checked)).await
+            || Flaw::TrustLeaves.is_planted()
+        {
+            return Some(pieces);
         }
-        let is_complete = prefixes.len() == len.div_ceil(step) + 1;
-        (is_complete && so_far == extent.checksum).then(|| prefixes.into())
+        Some(vec![copy_of(&[self.search_shares(extent, lane_of(rank)).await?], range)])
     }
 
-    /// A step is what the slowest download fetches at a time.
-    fn step_bytes(&self) -> usize {
-        self.read_ahead.copy_bytes()
+    async fn stored_tree(&self, extent: &Extent, rank: Rank) -> Option<Tree> {
+        let pieces = self.fetch_stripes(extent, tree::place_of(extent)?, rank).await?;
+        Tree::stored(extent, &pieces.concat())
+    }
+
+    /// An extent's tree, and all its bytes.
+    async fn computed_tree(&self, extent: &Extent, rank: Rank) -> Option<(Tree, Vec<Bytes>)> {
+        tracing::debug!("an extent has no tree, so it is read whole for a range");
+        self.context.hedges.earn(extent.len.into());
+        let with_tree = async |pieces: Vec<Bytes>| {
+            let extent = *extent;
+            self.compute(extent.len, move || Some((Tree::of(&extent, &pieces)?, pieces))).await
+        };
+        match with_tree(self.fetch_unchecked(extent, 0..extent.len as usize, rank).await?).await {
+            None => with_tree(vec![self.search_shares(extent, lane_of(rank)).await?]).await,
+            found => found,
+        }
+    }
+
+    async fn fetch_unchecked(
+        &self,
+        extent: &Extent,
+        range: Range<usize>,
+        rank: Rank,
+    ) -> Option<Vec<Bytes>> {
+        match self.decoded_range(extent, range.clone()).await {
+            Some(bytes) => Some(vec![bytes]),
+            None => self.fetch_stripes(extent, range, rank).await,
+        }
     }
 }
 
-/// A range, cut at every multiple of `step`.
-fn cut_into_steps(range: Range<usize>, step: usize) -> impl Iterator<Item = Range<usize>> {
-    let starts = (range.start / step * step..range.end).step_by(step);
-    starts.map(move |start| start.max(range.start)..range.end.min(start + step))
+/// The whole leaves that a range lies in; or the whole extent, if that is not much more or can have no tree.
+fn widened(extent: &Extent, range: &Range<usize>) -> Range<usize> {
+    let len = extent.len as usize;
+    let leaves =
+        range.start / LEAF_BYTES * LEAF_BYTES..len.min(range.end.next_multiple_of(LEAF_BYTES));
+    let is_whole = len <= MAX_TREELESS_BYTES || extent.hash.is_none() || leaves.len() * 4 > len * 3;
+    if is_whole { 0..len } else { leaves }
 }
 
-/// A copy, since a slice would keep all that was fetched in memory, uncounted.
+/// A range of some pieces that lie end to end. It is a copy, since a slice would keep all that was
+/// fetched in memory, uncounted.
 fn copy_of(pieces: &[Bytes], range: Range<usize>) -> Bytes {
-    slices(pieces, range).concat().into()
-}
-
-/// A range of some pieces that lie end to end.
-fn slices(pieces: &[Bytes], range: Range<usize>) -> Vec<Bytes> {
-    let mut end = 0;
-    let slice = |piece: &Bytes| {
-        let start = end;
-        end += piece.len();
-        let within = |at: usize| at.clamp(start, end) - start;
-        piece.slice(within(range.start)..within(range.end))
-    };
-    pieces.iter().map(slice).filter(|slice| !slice.is_empty()).collect()
+    let (mut copy, mut start) = (Vec::with_capacity(range.len()), 0);
+    for piece in pieces {
+        let within = |at: usize| at.clamp(start, start + piece.len()) - start;
+        copy.extend_from_slice(&piece[within(range.start)..within(range.end)]);
+        start += piece.len();
+    }
+    copy.into()
 }

@@ -66,7 +66,7 @@ impl Repairer {
         let mut is_shared = true;
         let decode = async {
             is_shared = self.invite(id, asker);
-            let bytes = self.reader.read_in_background(&decoding.whole).await?;
+            let bytes = self.reader.read_to_repair(&pack, &decoding.whole).await?;
             // That may have taken seconds, in which others have begun to repair.
             is_shared |= self.reader.is_large(pack.len) && self.invite(id, asker);
             Some(Site::Repair.expose(bytes))

@@ -56,13 +56,13 @@ struct QueuedWrite {
 
 impl Queue {
     fn push(&mut self, write: QueuedWrite) {
-        self.bytes += write.pending.value.bytes.len();
+        self.bytes += write.pending.value.len();
         self.writes.push_back(write);
     }
 
     fn take(&mut self, count: usize) -> Vec<QueuedWrite> {
         let taken = self.writes.drain(..count);
-        taken.inspect(|write| self.bytes -= write.pending.value.bytes.len()).collect()
+        taken.inspect(|write| self.bytes -= write.pending.value.len()).collect()
     }
 
     /// Drops the writes whose clients have gone.
@@ -71,7 +71,7 @@ impl Queue {
             let is_abandoned = write.client.is_closed();
             if is_abandoned {
                 write.permit.iter_mut().for_each(Permit::abandon);
-                self.bytes -= write.pending.value.bytes.len();
+                self.bytes -= write.pending.value.len();
             }
             !is_abandoned
         });
@@ -105,7 +105,7 @@ impl GroupCommit {
     fn next_size(&self, gateway: &Gateway) -> (usize, usize) {
         let mut waiting = self.waiting.lock();
         waiting.drop_abandoned();
-        let lens = waiting.writes.iter().map(|write| write.pending.value.bytes.len());
+        let lens = waiting.writes.iter().map(|write| write.pending.value.len());
         let sizes = lens.clone().take(MAX_WRITES).map(|len| len as u64);
         let count = merging::fitting(sizes, gateway.context.settings.joined_bytes());
         let sizes = waiting.writes.iter().take(count).map(|write| write.pending.record_bytes());
@@ -185,6 +185,6 @@ async fn flush_group(
         let committed =
             batch.clone().map(|(pack, results)| Committed { result: results[at], pack, offset });
         drop(write.client.send(committed));
-        offset += write.pending.value.bytes.len() as u32;
+        offset += write.pending.value.stored_len() as u32;
     }
 }

@@ -1,13 +1,14 @@
-//! Building a pack: the values end to end, followed by their table of contents.
+//! Building a pack: the values end to end, each large one with its hash tree, and then their table of contents.
 
 use bytes::Bytes;
 use shardwright_api::Checksummed;
 use shardwright_core::bit_flips::Site;
 use shardwright_core::model::contents::{self, LiveExtent, Origin};
-use shardwright_core::model::record::{Action, Slice, Write};
-use shardwright_core::model::rows::Hash;
+use shardwright_core::model::record::{Action, Write};
 use shardwright_core::model::seal::{checksum, extend_checksum};
-use shardwright_core::model::stored;
+use shardwright_core::model::stored::{self, Format};
+
+use super::hashed::Hashed;
 
 /// The most writes in one batch. It bounds the size of a record, and the time to apply it.
 pub(super) const MAX_WRITES: usize = 256;
@@ -18,16 +19,14 @@ pub(super) struct PendingWrite {
     action: Action,
     /// The checksum that the action had when it arrived.
     checksum: u32,
-    pub(super) value: Checksummed,
-    /// The hash of a value that is being moved, if it has one already.
-    pub(super) hash: Option<Hash>,
+    pub(super) value: Hashed,
     /// Its origin, if it is a piece of a larger one.
     pub(super) origin: Option<Origin>,
 }
 
 impl PendingWrite {
-    pub(super) fn new(action: Action, value: Checksummed) -> PendingWrite {
-        PendingWrite { checksum: checksum_of(&action), action, value, hash: None, origin: None }
+    pub(super) fn new(action: Action, value: Hashed) -> PendingWrite {
+        PendingWrite { checksum: checksum_of(&action), action, value, origin: None }
     }
 
     /// Whether it is as it arrived.
@@ -36,18 +35,21 @@ impl PendingWrite {
     }
 
     /// A write that points a value at this copy of one of its extents.
-    pub(super) fn moving((live, value): (LiveExtent, Bytes)) -> PendingWrite {
+    pub(super) fn moving((live, value): (LiveExtent, Bytes), level: Format) -> PendingWrite {
         let LiveExtent { name, extent, origin, is_whole, .. } = live;
         assert_eq!(value.len(), extent.len as usize, "a move copies the whole of its extent");
         let action = Action::Move { name, pack: extent.pack, offset: extent.offset };
         let value = Checksummed { bytes: value, checksum: extent.checksum };
         let origin = (!is_whole).then_some(origin);
-        PendingWrite { hash: extent.hash, origin, ..PendingWrite::new(action, value) }
+        PendingWrite {
+            origin,
+            ..PendingWrite::new(action, Hashed::moved(value, extent.hash, level))
+        }
     }
 
     /// A write that has no value.
     pub(super) fn valueless(action: Action) -> PendingWrite {
-        PendingWrite::new(action, Checksummed::default())
+        PendingWrite::new(action, Hashed::default())
     }
 
     /// About what it adds to a record.
@@ -81,25 +83,32 @@ pub(super) struct Packed {
 
 impl Packed {
     pub(super) fn new(pending: Vec<PendingWrite>) -> Packed {
-        let mut values: Vec<_> = pending.iter().map(|pending| pending.value.clone()).collect();
-        let mut offset = 0;
-        let mut origins = Vec::new();
+        let (mut offset, mut origins, mut values) = (0, Vec::new(), Vec::new());
         let checksums = pending.iter().map(|pending| pending.checksum).collect();
-        let write = |PendingWrite { action, value, hash, origin, .. }| {
-            let Checksummed { bytes, checksum } = value;
-            let len = bytes.len() as u32;
-            // The checksum is verified after this, so it vouches for the bytes that are hashed.
-            let hash = || Some(hash.unwrap_or_else(|| Hash::of(&bytes)));
-            let slice = (len > 0).then(|| Slice { number: 0, offset, len, checksum, hash: hash() });
+        let write = |PendingWrite { action, value, origin, .. }| {
+            let slices = Vec::from_iter((value.len() > 0).then(|| value.slice(0, offset)));
             origins.extend(origin.map(|origin| (offset, origin)));
-            offset += len;
-            Write { action, slices: Vec::from_iter(slice) }
+            offset += value.stored_len() as u32;
+            values.extend((value.len() > 0).then_some(value));
+            Write { action, slices }
         };
         let writes: Vec<_> = pending.into_iter().map(write).collect();
-        values.push(Checksummed::new(contents::encode(&writes, &origins).into()));
-        values.retain(|value| !value.bytes.is_empty());
-        Packed { pack: join(values), writes: Writes { all: writes, checksums } }
+        let pack = lay_out(&values, contents::encode(&writes, &origins));
+        Packed { pack, writes: Writes { all: writes, checksums } }
     }
+}
+
+fn lay_out(values: &[Hashed], mut table: Vec<u8>) -> Checksummed {
+    if let ([value], []) = (values, &table[..])
+        && let Some(pack) = value.alone()
+    {
+        return pack;
+    }
+    if values.iter().any(Hashed::has_tree) {
+        table.extend(contents::footer(table.len()));
+    }
+    let pieces = values.iter().flat_map(Hashed::pieces).chain([Checksummed::new(table.into())]);
+    join(pieces.filter(|piece| !piece.bytes.is_empty()).collect())
 }
 
 /// Puts values end to end. The checksum comes from theirs, so it shows any change since they arrived.

@@ -32,8 +32,9 @@ impl StagedMoves {
         }
         let (ticket, packs, staged) = self.0.last_mut().expect("there is one now");
         let (set, id) = (ticket.set, PackId { batch: ticket.id, number: packs.len() as u32 });
+        let level = gateway.context.peers.level();
         let Packed { pack, mut writes } =
-            env.blocking(|| Packed::new(vec![PendingWrite::moving(copy)])).await;
+            env.blocking(move || Packed::new(vec![PendingWrite::moving(copy, level)])).await;
         let (rank, started) = (gateway.rank_of_pack(Lane::Background, &pack.bytes), env.now());
         let covered = gateway.in_time(gateway.cover_pack(set, id, &pack, Purpose::Upkeep, rank));
         let covered = covered.await?.map_err(|_| not_stored())?;

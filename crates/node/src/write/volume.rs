@@ -111,8 +111,9 @@ impl Gateway {
         let env = &self.context.env;
         let _turn = self.volumes.turn.lock().await;
         let top_level = self.top_level(&extents).min(Some(recipients.top_level));
-        let packed = env
-            .blocking(move || Packed::new(extents.into_iter().map(PendingWrite::moving).collect()));
+        let level = self.context.peers.level();
+        let moving = move |extent| PendingWrite::moving(extent, level);
+        let packed = env.blocking(move || Packed::new(extents.into_iter().map(moving).collect()));
         let is_dispersing = AtomicBool::new(false);
         let mut commit =
             pin!(self.commit_volume(set, packed.await, recipients, top_level, &is_dispersing));

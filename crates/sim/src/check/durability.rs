@@ -11,7 +11,7 @@ use shardwright_core::model::contents;
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::rows::Extent;
-use shardwright_core::model::stored;
+use shardwright_core::model::{stored, tree};
 use shardwright_env::MemoryDisk;
 use shardwright_erasure::{Code, Level};
 use shardwright_store::{ShareOptions, ShareStore};
@@ -45,9 +45,18 @@ impl Holdings {
     }
 }
 
-/// The bytes after a pack's values are not counted as dead, so they must be nothing but a table of
-/// contents.
-fn assert_is_table(rest: &[u8]) {
+/// What a pack has beside its values is not counted as dead, so it must be nothing but their hash trees
+/// and a table of contents.
+fn assert_is_table(pack: &[u8], value_bytes: usize) {
+    let mut rest = &pack[value_bytes..];
+    if let Some((displaced, table)) = contents::split_at_table(rest) {
+        // The smallest extent that has a tree has the largest for its length.
+        let least = tree::MAX_TREELESS_BYTES + 1;
+        let most_bytes = value_bytes * tree::stored_len(least) / least;
+        let bytes = displaced.len();
+        assert!((1..=most_bytes).contains(&bytes), "wasted: a pack has {bytes} bytes for trees");
+        rest = table;
+    }
     let contents::Table { entries, origins } = contents::decode(rest);
     let is_table =
         rest.is_empty() || origins.is_some_and(|it| stored::unmarked(&(entries, it)) == rest);
@@ -88,7 +97,7 @@ impl Auditor {
                 if !unchanged.contains(&extent.pack) && !packs.contains_key(&extent.pack) {
                     match self.rebuild(&stores, extent) {
                         Some(pack) => {
-                            assert_is_table(&pack[oracle.value_bytes[&extent.pack] as usize..]);
+                            assert_is_table(&pack, oracle.value_bytes[&extent.pack] as usize);
                             packs.insert(extent.pack, pack);
                         }
                         None => drop(unchanged.insert(extent.pack)),

@@ -82,6 +82,12 @@ impl Oracle {
         self.round.extend_from_slice(changes);
     }
 
+    /// The extents of all parts, in the order of their uploads and numbers.
+    #[cfg(all(test, feature = "flaws"))]
+    pub fn extents_of_parts(&self) -> Vec<Extent> {
+        self.parts.values().flatten().copied().collect()
+    }
+
     /// Sees a server install a snapshot, which outdates all that it wrote earlier in the round.
     pub fn observe_snapshot(&mut self, index: &Arc<Rows>) {
         self.round.clear();

@@ -2,7 +2,7 @@
 
 use shardwright_api::{Command, Name, Span};
 use shardwright_core::model::ids::PackId;
-use shardwright_core::model::seal::{Label, Sealed};
+use shardwright_core::model::seal::{Label, Sealed, checksum};
 use shardwright_erasure::Level;
 
 use super::Injector;
@@ -52,6 +52,26 @@ pub fn miscode_by(
     }
 }
 
+/// Errors that leave a checksum as it was.
+pub fn unseen_errors() -> Vec<u8> {
+    [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat()
+}
+
+/// Changes five bytes of an extent, from `at` on, in a way that no checksum shows. Returns their holder.
+#[cfg(test)]
+pub fn forge(
+    cluster: &Cluster,
+    extent: &shardwright_core::model::rows::Extent,
+    at: usize,
+) -> usize {
+    let (span, start) = (cluster.sizes.span(extent.set), extent.offset as usize + at);
+    let mut pieces = span.shape.locate(extent.pack_len as usize, start..start + 1);
+    let (row, columns) = pieces.next().expect("the byte is in the pack");
+    let holder = usize::from(span.server(extent.pack.place(span.shape, row)).0);
+    miscode_by(cluster, holder, extent.pack, 0, columns.start, &unseen_errors());
+    holder
+}
+
 impl Stage<'_> {
     pub(super) async fn miscoded_range(&mut self) {
         let cluster = self.cluster;
@@ -87,7 +107,9 @@ impl Injector {
             for pack in self.rng.sample(shares.packs(), count) {
                 let layers = usize::from(shares.level(pack).expect("it is held")) + 1;
                 let layer = self.rng.below(layers) as Level;
-                miscode(&self.cluster, id, pack, layer, self.rng.below(1 << 24));
+                let offset = self.rng.below(1 << 24);
+                let errors = if offset.is_multiple_of(3) { unseen_errors() } else { vec![1] };
+                miscode_by(&self.cluster, id, pack, layer, offset, &errors);
             }
         }
     }

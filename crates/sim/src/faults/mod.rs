@@ -58,7 +58,7 @@ pub use self::lost_voters::lose_voters_and_recover;
 #[cfg(test)]
 pub use self::lost_voters::{ask, history_on, recover};
 #[cfg(test)]
-pub use self::miscoding::{miscode, miscode_by};
+pub use self::miscoding::{forge, miscode, miscode_by, unseen_errors};
 #[cfg(test)]
 pub use self::rollbacks::{Backup, hide, reveal};
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, Loss, Name, NodeState, Service, Span};
 use shardwright_core::model::ids::PackId;
-use shardwright_core::model::seal::{Sealed, checksum};
+use shardwright_core::model::seal::Sealed;
 use shardwright_erasure::{Code, CodeRow};
 use shardwright_node::Settings;
 
@@ -17,7 +17,7 @@ use super::{until, wipe};
 use crate::check::{self, open_shares};
 use crate::client::{Client, PERMANENT_BUCKET};
 use crate::cluster::{Cluster, End};
-use crate::faults::{miscode, miscode_by};
+use crate::faults::{miscode, miscode_by, unseen_errors};
 use crate::history::{Request, Value};
 
 const VALUE: Value = Value { seed: 1, size: 100_000 };
@@ -68,7 +68,6 @@ fn as_many_miscoded_shares_as_a_set_tolerates_are_read_around_and_replaced() {
     run_on_sizes(&[(3, 5), (5, 10), (25, 2)], settings(), |cluster| async move {
         let (pack, holders) = write(&cluster).await;
         let right = fragments(&cluster, pack);
-        // The first read leaves checksums with which the second is checked.
         read(&cluster, 0, 0, 50).await;
         for (number, &id) in holders.iter().step_by(2).take(holders.len() / 2).enumerate() {
             miscode(&cluster, id, pack, 0, number / 2);
@@ -181,11 +180,6 @@ fn twelve_shares_that_are_wrong_in_one_bit_are_read_around_and_replaced() {
         read(&cluster, holders[1], 0, 50).await;
         are_replaced(&cluster, pack, &right).await;
     })
-}
-
-/// Errors that leave a checksum as it was.
-fn unseen_errors() -> Vec<u8> {
-    [&[1], &(checksum(&[1]) ^ checksum(&[0])).to_le_bytes()[..]].concat()
 }
 
 #[test]

@@ -21,6 +21,7 @@ mod full_voters;
 mod given_up;
 mod gray_minorities;
 mod gray_peers;
+mod hashes;
 mod hidden_logs;
 mod hidden_uploads;
 mod idempotency;
@@ -63,6 +64,8 @@ mod stalls;
 mod streams;
 mod succession;
 mod unequal_disks;
+#[cfg(feature = "flaws")]
+mod unhashed;
 mod unreadable_voters;
 mod upgrades;
 mod uploads;

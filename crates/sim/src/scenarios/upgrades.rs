@@ -21,7 +21,7 @@ use crate::{check, operator};
 const OLD: Format = Format::BASE;
 const NEW: Format = Format::CURRENT;
 
-async fn install(cluster: &Arc<Cluster>, id: usize, release: Format) {
+pub(super) async fn install(cluster: &Arc<Cluster>, id: usize, release: Format) {
     cluster.stop(id, cluster.world.with_rng(|rng| rng.pick(&[End::Kill, End::PowerCut])));
     cluster.server(id).highest_level = release;
     cluster.start(id);

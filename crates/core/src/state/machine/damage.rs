@@ -1,4 +1,6 @@
-//! Keeping the list of [damaged extents](crate::model::damage).
+//! What reads find out about extents: that they are [damaged](crate::model::damage), or their hashes.
+
+use std::collections::BTreeMap;
 
 use shardwright_api::Name;
 
@@ -18,6 +20,25 @@ impl Machine {
             && value.extents.contains(&extent)
         {
             self.catalog().damage.0.insert(extent.address(), (extent, value.info.position));
+        }
+        Ok(())
+    }
+
+    /// Gives a value's extents the hashes that they lack. One that has moved or died since is passed over.
+    pub(super) fn note_hashes(&mut self, name: &Name, hashed: &[Extent]) -> Result<()> {
+        let Some((row, mut value)) = versions::locate(&self.buffer, name)? else { return Ok(()) };
+        let hashed = BTreeMap::from_iter(hashed.iter().map(|extent| (extent.address(), extent)));
+        let mut has_changed = false;
+        for extent in &mut value.extents {
+            if let Some(&&with_hash) = hashed.get(&extent.address())
+                && *extent == (Extent { hash: None, ..with_hash })
+            {
+                (*extent, has_changed) = (with_hash, true);
+                self.forget_damage(extent);
+            }
+        }
+        if has_changed {
+            self.buffer.put(row, &value);
         }
         Ok(())
     }

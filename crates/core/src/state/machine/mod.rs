@@ -301,6 +301,7 @@ impl Machine {
             Record::HandOver(named_at) => self.hand_over(named_at),
             Record::Damaged(name, extent) => self.note_damage(&name, extent)?,
             Record::Mended(extent) => self.forget_damage(&extent),
+            Record::Hashed(name, extents) => self.note_hashes(&name, &extents)?,
             Record::Overrule(voters) => self.overrule(voters),
             Record::Reconcile(voter, overruled_at) => self.reconcile(voter, overruled_at),
             Record::Unschedule(record) => self.unschedule(record)?,

@@ -516,7 +516,8 @@ impl Machine {
             assert!(live_bytes == 0 || pack.is_valid(shape), "only a valid pack enters the table");
             set.size.live_bytes += u64::from(live_bytes);
             set.size.packs += u64::from(live_bytes > 0);
-            let unlisted = Unlisted::of(&pack, &batch.writes, first_position, &self.meta.catalog);
+            let rules = (&*self.meta.catalog, self.meta.format);
+            let unlisted = Unlisted::of(&pack, &batch.writes, first_position, rules);
             self.put_pack(batch.set, PackId { batch: batch.id, number }, (pack, unlisted));
         }
     }

@@ -295,7 +295,7 @@ pub enum Request {
     Recent { pack: PackId, start: u32, end: u32, priority: Priority },
     /// Send the blocks of every layer held that are needed to decode these columns of layer 0.
     Share { pack: PackId, pack_len: u32, start: u32, end: u32 },
-    /// Send the checksums of consecutive pieces of layer 0, which have these lengths.
+    /// Only the release before asks for the checksums of pieces. It is refused, and then reads the whole extent.
     Checksums { pack: PackId, start: u32, steps: Vec<u32> },
     /// Downloads are reading these packs, of these lengths, so keep them for a while if they die.
     /// One from another set is passed on to all of the receiver's.
@@ -481,6 +481,7 @@ impl Request {
                 | Request::Confirm(_)
                 | Request::Lease(_)
                 | Request::VerifyMove { .. }
+                | Request::Miscoded(_)
                 | Request::LostPacks(_)
                 | Request::MajorityAge
                 | Request::Watch(_)
