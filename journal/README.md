@@ -74,6 +74,7 @@ In this order, they explain why the system is as it is.
 - [Repair through every helper, with one decoding for all](repair-by-helper.md)
 - [Writes and cold reads while many servers are down](degraded-service.md)
 - [Waiting for the links while many servers are down](turnstile.md)
+- [Checking every byte by a hash](hash-trees.md)
 
 ### Keeping a year of data
 
@@ -101,6 +102,7 @@ In this order, they explain why the system is as it is.
 - [Removing the contest between redundant encoders](no-contest.md)
 - [One path for encoders](one-path-for-encoders.md)
 - [The checksums that S3 added after CRC64NVME](newer-checksums.md)
+- [Dates have two bounds, and clients see the earlier](dates-with-bounds.md)
 
 ### Operations
 
@@ -630,6 +632,7 @@ the [known issues](../docs/known-issues.md).
 - [A bucket took 300 MB before its quota of 1 kB refused them](bug-quota-takes-whole-body.md)
 - [Commands took slips in a hosts file, and ignored the cluster's variable](bug-slips-in-hosts-file.md)
 - [Harmless requests got 403 or 501](bug-viewers-refused-too-much.md)
+- [A retry appended twice after a million other keys](bug-idempotency-keys-forgotten-by-count.md)
 
 ### Security, and clients that harm others
 
@@ -796,6 +799,7 @@ the [known issues](../docs/known-issues.md).
 - [Upgrading a voter while F others are down stops the cluster](bug-upgrade-beside-dead-voters-waits.md)
 - [A starting voter throws away `cluster go-on`, which reports success](bug-go-on-is-thrown-away.md)
 - [A new `cluster up` that is stopped at once waits as after a boot](bug-up-leaves-no-bookmark.md)
+- [A comparison counted a silent voter, and one copy made a tie](bug-comparison-counts-the-silent.md)
 
 ### Low latency and redundant encoders
 
@@ -830,6 +834,7 @@ the [known issues](../docs/known-issues.md).
 - [A stream is ended while an encoder runs that the cluster cannot see](bug-unseen-encoder-is-ended.md)
 - [A late challenge cuts off the start of `curlhttpsink`'s stream](bug-late-challenge-cuts-curl-sink.md)
 - [A cache that fetches in slices cut off live viewers](bug-slicing-cache-cuts-viewers.md)
+- [A cache's slice is told from an HLS part only by its shape](bug-slice-is-told-by-its-shape.md)
 
 ### Tests that failed by chance
 

@@ -12,7 +12,7 @@ use shardwright_api::{
 
 use crate::model::damage::Damage;
 use crate::model::ids::{Generation, ServerId, SetId};
-use crate::model::migration::Old;
+use crate::model::migration::old_catalog;
 use crate::model::seat::Voting;
 use crate::model::stored;
 
@@ -198,7 +198,7 @@ impl Catalog {
         }
         let free_bytes = match self.config_bytes {
             Some(all_bytes) => ALL_CONFIG_BYTES.saturating_sub(all_bytes),
-            None => Old::ALL_CONFIG_BYTES.saturating_sub(self.measure_configs()),
+            None => old_catalog::ALL_CONFIG_BYTES.saturating_sub(self.measure_configs()),
         };
         if bytes > BUCKET_CONFIG_BYTES || bytes - old_bytes > free_bytes {
             return Err(Refusal::TooMuchConfig);

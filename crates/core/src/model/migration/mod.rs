@@ -20,6 +20,7 @@
 
 pub mod contest;
 mod convert;
+pub(crate) mod old_catalog;
 mod rules;
 mod v10;
 

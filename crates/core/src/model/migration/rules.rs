@@ -95,8 +95,6 @@ pub(crate) enum Old {
 impl Old {
     /// The limit of [`Old::KeysAreFew`].
     pub(crate) const MAX_KEYS: usize = 2000;
-    /// The limit on all buckets' configuration before format 11, which began to count it.
-    pub(crate) const ALL_CONFIG_BYTES: usize = 1 << 20;
 
     /// The first format without it.
     fn ended_in(self) -> Format {
