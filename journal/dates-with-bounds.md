@@ -35,4 +35,5 @@ At level 12 voters send dates as they are stored, so a server of another set can
 
 ## Tests
 
-`no_date_is_later_than_its_write_or_matches_a_later_value_while_the_time_is_in_doubt` and `nor_is_one_that_level_12_has_stored_ahead` judge dates by the simulator's true time, and `storing_or_showing_the_latest_time_is_caught` plants a flaw in each.
+`no_date_is_later_than_its_write_or_matches_a_later_value_while_the_time_is_in_doubt` and `nor_is_one_that_level_12_has_stored_ahead` judge dates by the simulator's true time, and `storing_only_the_latest_time_is_caught` and `showing_dates_as_level_12_stored_them_is_caught` plant a flaw in each.
+The first flaw went unnoticed at first. Reads hide a date for as long as it lies ahead, so it takes a clock that is only seconds fast.

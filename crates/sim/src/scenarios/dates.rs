@@ -121,7 +121,11 @@ async fn write_in_doubt(cluster: Arc<Cluster>) {
     } else {
         70_000
     };
-    let error_ms = rng.spread(least_ms..=1 << 36);
+    // A date that is only a little ahead passes during the run, and nothing shows afterwards that it was.
+    let error_ms = match !is_old && rng.chance(0.5) {
+        true => rng.within(3000..=30_000),
+        false => rng.spread(least_ms..=1 << 36),
+    };
     let wrong_ms = if rng.chance(0.7) { ORIGIN_MS + error_ms } else { ORIGIN_MS - error_ms };
     let absent = cluster.shape.threshold()..cluster.shape.servers();
     let present = Vec::from_iter(cluster.ids().filter(|id| !absent.contains(id)));
@@ -175,7 +179,12 @@ fn nor_is_one_that_level_12_has_stored_ahead() {
 
 #[cfg(feature = "flaws")]
 #[test]
-fn storing_or_showing_the_latest_time_is_caught() {
+fn storing_only_the_latest_time_is_caught() {
     super::fails_with(crate::Flaw::StoreLatestDate, "ms ahead", || play_at(Format::V13));
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn showing_dates_as_level_12_stored_them_is_caught() {
     super::fails_with(crate::Flaw::ShowStoredDates, "ms ahead", || play_at(Format::V12));
 }
