@@ -38,7 +38,7 @@ At level 12 every record must do what it does in `ef3e5266`. So three remnants o
 
 ### The forgotten token
 
-The raise ends a signing key that no election would end. No record of level 12 does that, other than issuing a token.
+The raise ends the signing key. At level 12 an election ends only some keys, and the one before the raise to 12 ends none. The first attempt spared those keys, and its test failed.
 
 ### The silent gap
 

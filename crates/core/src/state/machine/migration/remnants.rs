@@ -48,9 +48,9 @@ impl Machine {
         }
     }
 
-    /// Limits a signing key that no election ends to the tokens that this history knows of.
+    /// Limits the signing key to the tokens that this history knows of. No election below level 12 did.
     fn end_lasting_token_key(&mut self) {
-        if self.meta.catalog.keyring.token_key.as_ref().is_some_and(|it| !it.is_for_one_term()) {
+        if self.meta.catalog.keyring.token_key.is_some() {
             let last = self.meta.tokens.last_serial;
             self.keyring().close_token_key(last);
         }
