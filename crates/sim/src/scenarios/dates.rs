@@ -174,7 +174,7 @@ fn no_date_is_later_than_its_write_or_matches_a_later_value_while_the_time_is_in
 
 #[test]
 fn nor_is_one_that_level_12_has_stored_ahead() {
-    play_at(Format::V12);
+    play_at(Format::BASE);
 }
 
 #[cfg(feature = "flaws")]
@@ -186,5 +186,5 @@ fn storing_only_the_latest_time_is_caught() {
 #[cfg(feature = "flaws")]
 #[test]
 fn showing_dates_as_level_12_stored_them_is_caught() {
-    super::fails_with(crate::Flaw::ShowStoredDates, "ms ahead", || play_at(Format::V12));
+    super::fails_with(crate::Flaw::ShowStoredDates, "ms ahead", || play_at(Format::BASE));
 }
