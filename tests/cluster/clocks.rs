@@ -9,7 +9,9 @@ use shardwright_client::{
 };
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Clocks, Cluster, Request, eventually, run, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, Cluster, Request, eventually, expect_failure, run, shardwright, succeeds,
+};
 
 const DAY_S: i64 = 86_400;
 
@@ -256,6 +258,9 @@ async fn a_machine_that_was_suspended_beside_a_dead_server_does_not_outvote_the_
     issue_token(&cluster, 0, None).await;
     let asked_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
     let id = issue_token(&cluster, 0, None).await.id;
+    // The stored date is shown only once it is known to have passed.
+    cluster.start(&[2]);
+    cluster.recovered().await;
     let listed = eventually("a list", async || Ok(cluster.at(1).credentials().await?)).await;
     let created_ms = listed.iter().find(|it| it.id == id).unwrap().created_ms.unwrap();
     assert!(created_ms + 2000 > asked_ms, "it is dated {} ms early", asked_ms - created_ms);
@@ -391,4 +396,52 @@ async fn an_overwrite_is_modified_while_the_time_is_in_doubt_and_afterwards() {
         }
     };
     tokio::join!(try_with(400 * DAY_S), try_with(-400 * DAY_S));
+}
+
+#[tokio::test]
+async fn no_credential_is_listed_with_a_date_from_the_future_beside_a_fast_clock() {
+    let (mut cluster, clocks) = start(1).await;
+    clocks.put_in_doubt(&mut cluster, 400 * DAY_S).await;
+    let id = issue_token(&cluster, 1, None).await.id;
+    for at in [0, 1] {
+        let listed = eventually("a list", async || Ok(cluster.at(at).credentials().await?)).await;
+        let created_ms = listed.iter().find(|it| it.id == id).unwrap().created_ms.unwrap();
+        let created = UNIX_EPOCH + Duration::from_millis(created_ms);
+        assert!(created < SystemTime::now() + Duration::from_secs(2), "{created:?}");
+    }
+}
+
+/// Writes a key, and returns the date that is then shown for it.
+async fn date_of_new_value(cluster: &Cluster) -> SystemTime {
+    answer_to(cluster, &format!("PUT {BUCKET}/film"), &[]).await;
+    let head = answer_to(cluster, &format!("GET {BUCKET}/film"), &[]).await;
+    httpdate::parse_http_date(head.strip_prefix("last-modified: ").unwrap()).unwrap()
+}
+
+#[tokio::test]
+async fn a_leader_that_was_paused_just_before_dates_no_write_early() {
+    let (mut cluster, _clocks) = start(1).await;
+    let leader = cluster.leader().await;
+    let others = cluster.all_but(&[leader]);
+    // The leader's last pings wait for them, and one of them takes over as soon as it has read those.
+    cluster.pause(&others);
+    sleep(Duration::from_secs(10)).await;
+    cluster.resume(&others);
+    let sent = SystemTime::now();
+    let early = sent.duration_since(date_of_new_value(&cluster).await).unwrap_or_default();
+    assert!(early < Duration::from_secs(3), "it is dated {early:?} early");
+}
+
+#[tokio::test]
+async fn an_overwrite_shows_a_later_date_beside_a_slow_clock() {
+    let (mut cluster, clocks) = start(1).await;
+    let first = date_of_new_value(&cluster).await;
+    tokio::join!(clocks.put_in_doubt(&mut cluster, -DAY_S), sleep(Duration::from_secs(5)));
+    let later = date_of_new_value(&cluster).await.duration_since(first).unwrap();
+    let verdict = if later < Duration::from_secs(3) {
+        Err(anyhow::anyhow!("the date has stood still: it is {later:?} later"))
+    } else {
+        Ok(())
+    };
+    expect_failure("slow-clock-holds-dates-back", "has stood still", verdict);
 }

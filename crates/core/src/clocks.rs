@@ -156,7 +156,10 @@ impl Clocks {
         if is_agreed || now.steady_ms >= self.agreed_until_ms {
             self.bounds = Some(bounds);
         }
-        self.passed_ms(now);
+        // A ping that has waited through a pause would look like a step back, and the next like one forward.
+        if trip_ms < FRESH_MS {
+            self.passed_ms(now);
+        }
     }
 
     /// How much of the time since the last reading may never have passed. Pings come far more often, so

@@ -9,8 +9,8 @@ use s3s::path::check_bucket_name;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Author, Change, Credential, CredentialKind, Grant, IssuedCredential, ListedCredential,
-    NewCredential, Refusal, Right, Secret, Service, Terms, Time, TokenRecord, TokenSerial,
-    token_id, token_serial,
+    NewCredential, Refusal, Right, Secret, Service, Terms, TokenRecord, TokenSerial, token_id,
+    token_serial,
 };
 
 use crate::auth::{expiry, issuers, token};
@@ -237,7 +237,7 @@ async fn list(
     listed.extend(tokens.into_iter().map(listed_token));
     let now = service.time();
     for it in &mut listed {
-        it.created_ms = it.created_ms.map(|ms| Time::exactly(now.latest_ms).at_most(ms));
+        it.created_ms = it.created_ms.map(|ms| now.at_most(ms));
         it.suspended = match token_serial(&it.id) {
             Some(serial) => keyring.suspended.tokens.contains(serial),
             None => keyring.suspended.keys.contains(&it.id),
