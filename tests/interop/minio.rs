@@ -206,6 +206,18 @@ async fn the_move_from_minio_keeps_an_overwrite_of_the_same_size_during_the_copy
 }
 
 #[tokio::test]
+async fn the_move_from_minio_names_an_object_whose_expires_it_has_dropped() {
+    let cluster = Cluster::new(1).await;
+    // The empty directory is the last that `mc` lists.
+    let before = "mc mb old/video old/video/z/; mc ilm rule add old/video --expire-days 9
+        put() { curl -fsS --aws-sigv4 aws:amz:us-east-1:s3 -u admin:password -X PUT -d '' \
+            -H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' \"$@\" $RCLONE_CONFIG_OLD_ENDPOINT/video/dated; }
+        put -H 'Expires: Wed, 21 Oct 2037 07:28:00 GMT'";
+    let meanwhile = format!("({}) > said && exit 1; grep -q 'dated.*2037' said; put", step(6));
+    move_in(&cluster, before, &meanwhile).await;
+}
+
+#[tokio::test]
 async fn the_move_from_minio_keeps_locks() {
     let cluster = Cluster::new(1).await;
     let before = "mc mb --with-lock old/video; echo frames > film
