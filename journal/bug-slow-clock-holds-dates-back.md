@@ -5,7 +5,7 @@
 **How it shows.** One server of three is down, another's clock is a day slow, and both running servers have restarted since they heard the third. A key that is overwritten then shows the time of the cluster's last write before that, for good.
 If that write was the key's own, its `Last-Modified` does not change. A program that copies *from* the cluster, and compares only sizes and dates, misses the overwrite. Conditions on dates and ETags are right, and so is a sync *to* the cluster.
 
-**Cause.** The two servers cannot tell this from a fast clock on the other one. The later time may then lie in the future, so they show the earlier. Before level 13 they showed the later, which was right in this case and years ahead in the other.
+**Cause.** The two servers cannot tell this from a fast clock on the other one. The later time may then lie in the future, so they show the earlier. Earlier releases showed the later, which was right in this case and years ahead in the other.
 
 | rejected, without being built | why |
 |---|---|
