@@ -633,6 +633,8 @@ the [known issues](../docs/known-issues.md).
 - [Commands took slips in a hosts file, and ignored the cluster's variable](bug-slips-in-hosts-file.md)
 - [Harmless requests got 403 or 501](bug-viewers-refused-too-much.md)
 - [A retry appended twice after a million other keys](bug-idempotency-keys-forgotten-by-count.md)
+- [A slow clock holds dates back](bug-slow-clock-holds-dates-back.md)
+- [A new leader dated writes from before its own pause](bug-stale-ping-dates-writes-early.md)
 
 ### Security, and clients that harm others
 

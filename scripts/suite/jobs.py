@@ -16,6 +16,8 @@ HERE = Path(__file__).resolve().parent
 ROOT = HERE.parent.parent
 TARGET = (ROOT / os.environ.get("CARGO_TARGET_DIR", "target")).resolve()
 OUT = TARGET / "suite"
+# For programs that take minutes to build, and are the same for every clone.
+CACHE = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "shardwright"
 ALL_CORES = sorted(os.sched_getaffinity(0))
 CORES = len(ALL_CORES)
 # A server that wakes up takes the core from such a program at once.

@@ -12,10 +12,10 @@ from xml.etree import ElementTree
 import lanes
 import weights
 from binaries import Test, names_in
-from jobs import HERE, OUT, TARGET, Failed, Job
+from jobs import CACHE, HERE, OUT, Failed, Job
 
 VERSION = "0.9.148"
-HOME = TARGET / f"nextest-{VERSION}"
+HOME = CACHE / f"nextest-{VERSION}"
 PROGRAM = HOME / "bin/cargo-nextest"
 RUN_ONE = HERE / "run-one"
 WORKSPACE = OUT / "workspace.json"
