@@ -180,6 +180,8 @@ pub enum Flaw {
     ForgetKeysByCount,
     /// The leader expires objects by its own clock alone.
     ExpireByOwnClock,
+    /// Objects go on expiring while a restore surveys the cluster.
+    ExpireDuringSurvey,
     /// The raise to level 13 aborts clients' uploads with the hidden ones.
     FreeEveryUpload,
     /// The readers of an upload end cleanly when its last byte has arrived.
@@ -269,7 +271,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 85] = [
+    pub const ALL: [Flaw; 86] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -352,6 +354,7 @@ impl Flaw {
         Flaw::ShowStoredDates,
         Flaw::ForgetKeysByCount,
         Flaw::ExpireByOwnClock,
+        Flaw::ExpireDuringSurvey,
         Flaw::FreeEveryUpload,
         Flaw::EndStreamBeforeCommit,
         Flaw::StreamDeletedValue,

@@ -23,6 +23,7 @@ use shardwright_api::{
     SnapshotId, Tags, UploadId, series_of,
 };
 
+use crate::flaws::Flaw;
 use crate::model::ids::COUNTER_LIMIT;
 use crate::model::index::{IndexError, Result};
 use crate::model::stored::Stored;
@@ -132,7 +133,9 @@ impl Backups {
     /// Whether a restore is surveying or changing the cluster, so that nothing may expire. A restore
     /// that dies stops renewing its snapshot, which then ends.
     pub(crate) fn is_restore_running(&self) -> bool {
-        let is_restores = |hold: &Hold| series_of(hold.id) == RESTORE_SERIES;
+        let is_restores = |hold: &Hold| {
+            series_of(hold.id) == RESTORE_SERIES && !Flaw::ExpireDuringSurvey.is_planted()
+        };
         self.holds.iter().any(|hold| is_restores(hold) || self.restoring.is_some())
     }
 

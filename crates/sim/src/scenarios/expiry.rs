@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_api::{
-    BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime, Name, Refusal, Service,
+    Author, BackupChange, BucketSetting, Change, Command, Condition, Key, LifecycleRule, Lifetime,
+    Name, Position, RESTORE_SERIES, Refusal, Service, SnapshotId,
 };
 use shardwright_node::Settings;
 use test_case::test_matrix;
@@ -48,12 +49,14 @@ async fn make_rule_for(cluster: Arc<Cluster>, lifetime: Duration) {
 pub(super) async fn insist_on_rule(cluster: Arc<Cluster>, bucket: &str, rule: LifecycleRule) {
     let setting = BucketSetting::Lifecycle(vec![rule]);
     let change = Change::Configure { bucket: bucket.into(), setting };
+    insist(&cluster, crate::operator::author(), change).await;
+}
+
+async fn insist(cluster: &Cluster, author: Author, change: Change) {
     loop {
         if let Some((pid, node)) = cluster.process(0) {
-            let change = change.clone();
-            let answer = cluster
-                .world
-                .call(pid, async move { node.change(crate::operator::author(), change).await });
+            let (author, change) = (author.clone(), change.clone());
+            let answer = cluster.world.call(pid, async move { node.change(author, change).await });
             if let Some(Ok(())) = answer.await {
                 return;
             }
@@ -183,6 +186,39 @@ fn a_key_written_just_as_it_expires_keeps_its_new_value_whoever_leads() {
         let live = || Vec::from_iter(cluster.oracle.lock().contents.live().map(|(name, _)| name));
         until(&cluster, || live() == [Name::Key(key("k2"))]).await;
     });
+}
+
+#[test]
+fn nothing_expires_while_a_restore_surveys_the_cluster_whoever_leads() {
+    run_on_sets(1, 3, Settings::default(), |cluster| async move {
+        let id = SnapshotId::from(RESTORE_SERIES) << 32;
+        let change = async |change| {
+            let change = Change::Backup { change: Box::new(change), founder: "founder".into() };
+            insist(&cluster, Author::FoundingKey("founder".into()), change).await;
+        };
+        let live = || cluster.oracle.lock().contents.live().count();
+        make_rule(cluster.clone()).await;
+        change(BackupChange::Take { id, parent: None, after: Position(0) }).await;
+        Client::new(&cluster).retry(0, || put(&cluster, PREFIX)).await;
+        for _ in 0..3 {
+            until(&cluster, || cluster.leader().is_some()).await;
+            let leader = cluster.leader().expect("as above");
+            cluster.stop(leader, End::Kill);
+            cluster.start(leader);
+            change(BackupChange::Renew(id)).await;
+            cluster.sleep(LIFETIME * 2).await;
+            assert_eq!(live(), 1, "it has expired during the survey");
+        }
+        change(BackupChange::Release { id, is_head: false }).await;
+        until(&cluster, || live() == 0).await;
+    });
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn expiring_during_a_survey_is_caught() {
+    let scenario = nothing_expires_while_a_restore_surveys_the_cluster_whoever_leads;
+    super::fails_with(crate::Flaw::ExpireDuringSurvey, "expired during the survey", scenario);
 }
 
 const KEYS: u64 = 8;
