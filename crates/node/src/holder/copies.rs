@@ -116,7 +116,12 @@ impl Holder {
         self.shares.doubles.set_kept(pack, others.len() < count);
         let level = keeper.shares().level(pack);
         // The share of another history would be pruned from the disk that keeps it.
-        others.retain(|other| other.highest_stored(pack) <= level && !other.is_in_doubt());
+        let in_doubt = Vec::from_iter(others.extract_if(.., |other| other.is_in_doubt()));
+        // A drive's shares are all reviewed when its doubt ends, but those on flash only on demand.
+        if in_doubt.contains(&self.shares.on_flash()) {
+            self.shares.hold.pass_over();
+        }
+        others.retain(|other| other.highest_stored(pack) <= level);
         if others.is_empty() {
             return;
         }

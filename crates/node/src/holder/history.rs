@@ -66,6 +66,11 @@ impl Hold {
         may_prune
     }
 
+    /// Has all shares reviewed again, as soon as they may be pruned.
+    pub(super) fn pass_over(&self) {
+        self.has_passed_over.store(true, Ordering::Relaxed);
+    }
+
     pub(super) fn is_lacked(&self) -> bool {
         self.is_lacked.load(Ordering::Relaxed)
     }
