@@ -51,6 +51,7 @@ A value that no choice gives its ETag used to be served, and logged when it was 
 
 Both code shares from a whole pack, which has only a CRC. A repair would have copied a change that keeps it into the new share, and so have turned one wrong share into two.
 It now asks the index for the pack's live values, and compares their hashes. That is one query and one pass of BLAKE3 for each pack. Without a leader it compares the shares' fingerprints instead.
+An old value that lies whole in the pack is compared with its ETag there. At first each was looked up and fetched again, one after another, and a volume holds thousands.
 An audit believed the CRC whenever the index did not answer, and could then overwrite right shares. It now waits.
 
 ## The search

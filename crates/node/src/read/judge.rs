@@ -5,6 +5,7 @@
 //! contents, and the index.
 
 use bytes::Bytes;
+use md5::{Digest, Md5};
 use shardwright_core::model::contents::{self, LiveExtent};
 use shardwright_core::model::rows::{Extent, Pack};
 use shardwright_core::state::query::{LiveExtentsIn, PackRow, Query};
@@ -56,8 +57,16 @@ impl Reader {
         values.found.retain(|live| is_pack || live.extent.offset == offset);
         let is_complete = !values.found.is_empty() && (!is_pack || values.missing_bytes == 0);
         let mut otherwise = if is_complete { Judgement::Right } else { Judgement::Partial };
+        // An old value that is all here has shown its ETag, and need not be fetched again for a hash.
+        let bytes = candidate.clone();
+        let has_etag = move |live: &LiveExtent| {
+            let is_old = live.extent.hash.is_none() && live.is_whole;
+            let bytes = part_of(&bytes, offset, &live.extent).filter(|_| is_old);
+            bytes.is_some_and(|bytes| Md5::digest(bytes)[..] == live.origin.md5)
+        };
+        let unproven = move || Vec::from_iter(values.found.into_iter().filter(|it| !has_etag(it)));
         let mut expected = Vec::new();
-        for live in &values.found {
+        for live in &self.compute(extent.len, unproven).await {
             match self.hashed_to_judge(live).await {
                 Ok(hashed) => expected.push(hashed),
                 Err(Unchecked::Altered) => return Judgement::Wrong,
@@ -66,9 +75,7 @@ impl Reader {
         }
         let bytes = candidate.clone();
         let is_there = move |value: &Extent| {
-            let start = value.offset.checked_sub(offset).map(|it| it as usize);
-            let bytes = start.and_then(|start| bytes.get(start..start + value.len as usize));
-            bytes.is_some_and(|bytes| value.matches(bytes))
+            part_of(&bytes, offset, value).is_some_and(|bytes| value.matches(bytes))
         };
         let are_right = self.compute(extent.len, move || expected.iter().all(is_there)).await;
         if are_right { otherwise } else { Judgement::Wrong }
@@ -89,4 +96,10 @@ impl Reader {
         let limit = self.context.settings.request_timeout() / 4;
         self.context.env.timeout(limit, self.order.ask(query)).await?.ok()
     }
+}
+
+/// An extent's bytes, among some of its pack's that begin at this offset.
+fn part_of<'a>(bytes: &'a [u8], offset: u32, extent: &Extent) -> Option<&'a [u8]> {
+    let start = extent.offset.checked_sub(offset)? as usize;
+    bytes.get(start..start + extent.len as usize)
 }

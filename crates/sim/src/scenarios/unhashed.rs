@@ -14,8 +14,8 @@ use shardwright_core::model::rows::Extent;
 use shardwright_node::Settings;
 
 use super::lasting::{end_disk_stalls, play_all, run_on_sizes};
-use super::until;
-use crate::check;
+use super::{until, wipe};
+use crate::check::{self, open_shares};
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::{Cluster, End};
 use crate::faults::forge;
@@ -56,7 +56,8 @@ async fn write(cluster: &Arc<Cluster>, is_altered: bool) {
     let complete = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
     node.execute(command(complete)).await.unwrap();
     cluster.sleep(Duration::from_secs(5)).await;
-    assert!(extents(cluster).len() == 8 && extents(cluster).iter().all(|it| it.hash.is_none()));
+    let count = if cluster.settings.pack_bytes == 1000 { 8 } else { 2 };
+    assert!(extents(cluster).len() == count && extents(cluster).iter().all(|it| it.hash.is_none()));
 }
 
 fn extents(cluster: &Cluster) -> Vec<Extent> {
@@ -133,4 +134,51 @@ fn an_old_part_that_does_not_have_its_etag_is_refused_and_listed() {
         let lost = cluster.process(2).expect("it runs").1.lost(None).await.unwrap().values;
         assert_eq!(lost.len(), 1, "{lost:?}");
     });
+}
+
+/// A volume has thousands of values. Looking each up and fetching it again would take a repair as many round trips.
+#[test]
+fn a_repair_fetches_no_old_value_again_that_its_pack_holds_whole() {
+    run_on_sizes(&[(3, 2)], settings(), |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let node = cluster.process(0).expect("it runs").1;
+        let command = |step| Command::Multipart { key: key(), step: Box::new(step) };
+        let Position(upload) =
+            node.execute(command(Step::Begin { headers: Vec::new() })).await.unwrap();
+        flaws::omit_hashes(true);
+        for (number, bytes) in (1..).zip(FILM.bytes().chunks(200)) {
+            let mut part = node.upload(Default::default(), Some(200)).await.unwrap();
+            part.push(bytes.to_vec().into()).await.unwrap();
+            let etag = Etag::of(Md5::digest(bytes).into());
+            let attributes = Attributes { etag, ..Attributes::default() };
+            part.finish(command(Step::Part { upload, number, attributes })).await.unwrap();
+        }
+        flaws::omit_hashes(false);
+        cluster.sleep(Duration::from_secs(5)).await;
+        let (checks, old) = (counted(CHECK), extents(&cluster));
+        assert!(old.len() == 30 && old.iter().all(|it| it.hash.is_none()));
+        wipe(&cluster, 2);
+        let is_held = |it: &Extent| open_shares(cluster.disk(2).copy(), 2).level(it.pack).is_some();
+        until(&cluster, || old.iter().all(is_held)).await;
+        assert_eq!(counted(CHECK), checks);
+    });
+}
+
+#[test]
+fn a_repair_does_not_spread_a_change_of_an_old_value() {
+    for pack_bytes in [1000, 20_000] {
+        run_on_sizes(&[(5, 3)], Settings { pack_bytes, ..settings() }, |cluster| async move {
+            write(&cluster, false).await;
+            let (extent, shape) = (extents(&cluster)[0], cluster.shape);
+            let lost = usize::from(extent.pack.place(shape, shape.rows().last().unwrap()).0);
+            let shares = || open_shares(cluster.disk(lost).copy(), lost);
+            let share = || shares().read(extent.pack, 0, 0..usize::MAX);
+            let right = share();
+            forge(&cluster, &extent, 0);
+            wipe(&cluster, lost);
+            until(&cluster, || share().is_some()).await;
+            assert!(share() == right, "altered: the repaired share is wrong");
+        });
+    }
 }
