@@ -1,6 +1,6 @@
 # A cluster that started on old data directories deleted the newer shares on its drives
 
-**What holds now.** [Stamps in the batches](history-stamps.md) have replaced the note. Voters whose machines have not booted [know that their disks are old](outdated-logs.md), and elect nobody. The case of a boot is open.
+**What holds now.** [Stamps in the batches](history-stamps.md) have replaced the note. Voters whose machines have not booted [know that their disks are old](outdated-logs.md), and elect nobody. The case of a boot is open, and so is that of directories from before their servers rejoined: `voters_on_directories_of_earlier_incarnations_deny_no_newer_key` is expected to fail.
 
 **How it showed.** The voters' data directories were copied to new disks, which were mounted over the originals. At a later start those mounts were missing, but the drives were there.
 Within seconds the servers had deleted every volume that was written since the copy. When the right directories were mounted again, those values were gone. Restoring every `data_dir` from a backup does the same.

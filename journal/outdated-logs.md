@@ -1,6 +1,6 @@
 # A bookmark that is ahead of its log
 
-**What holds now.** A voter whose Raft log is behind [its bookmark](bookmarks.md) recovers only through a leader, or at `cluster go-on`. So no number of old disks begins a second history, unless their machines have booted.
+**What holds now.** A voter whose Raft log is behind [its bookmark](bookmarks.md) recovers only through a leader, or at `cluster go-on`. So no number of old disks begins a second history, unless their machines have booted, or the disks are of earlier incarnations.
 
 ## The problem
 
@@ -25,6 +25,18 @@ Within the bound nothing waits longer, since the voter is one of the F. Putting 
 A log of an earlier incarnation still counts as after a boot. [After a real boot](bug-old-data-directories-empty-drives.md) nothing shows that a disk is old.
 
 Tests that take a whole cluster back, to see what backups, mirrors and stamps then do, now remove the bookmarks first. That gives them the state that they had before.
+
+## What a model found when it tested this
+
+| case | what happened | now |
+|---|---|---|
+| The old directories are of a format before 12. | The migration removed the bookmarks, and newer keys got 404. | It marks them, so they vouch for nothing and still warn. |
+| They are from before the first start. | `Origin::Formatted` hid the proof, and an empty cluster served. | The proof comes first. |
+| The cluster has gone back to before a move of the voters, and makes it again. | The heirs' empty logs were behind their bookmarks, so nobody led. | An heir that the voters ask counts as after a boot. |
+| A second clone runs at the addresses of the first. | Its voters waited. | `cluster clone` removes the bookmarks on its own machine. Others need `cluster go-on`. |
+| Every voter has rejoined since its old directory was current. | Newer keys get 404. | [Open](bug-old-data-directories-empty-drives.md): a former incarnation's votes may still be needed. |
+
+Five tests that put a disk back had come to pass by the bookmark alone, whatever the mechanism that they were written for did. They remove it now.
 
 ## Tests
 

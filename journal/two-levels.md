@@ -28,6 +28,9 @@ And the new server's own frames of level 12 would have stopped every peer of `6b
 So a server whose directory is old, empty or a newcomer's names level 0, which every release accepts, and listens for up to three seconds. A frame of level 12 or more ends the wait.
 If only older ones come, it exits. Waiting for a majority of new servers would need no timer, but an empty directory could then not even say what it waits for. Safety does not rest on the timer: an old peer that is overlooked follows the raise, or stops at it.
 
+At first a server without a vote stamped its directory after those three seconds of silence, although the voters might then exit for a redundant prefix. Now it waits for a frame, with no timer.
+One that has an index does not, since in the middle of a move of the voters no server may count as a voter.
+
 The simulator cannot make a directory of level 11, so tests with the real `ef3e5266` cover this.
 
 ## What waits for level 13

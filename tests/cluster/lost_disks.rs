@@ -107,6 +107,7 @@ async fn one_voter_that_remembers_is_enough_after_the_whole_cluster_was_killed()
     values.write_more(&cluster.client(), SIZES).await;
     cluster.kill(&[2, 3, 4]);
     cluster.restore(2);
+    cluster.site.remove_bookmark(2);
     cluster.start(&[3]);
     cluster.until(3, "the only holder to start", |status| status.problem.is_some()).await;
     cluster.start(&[0, 1, 2]);

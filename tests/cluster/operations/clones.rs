@@ -85,6 +85,26 @@ async fn a_clone_of_cluster_up_runs_beside_the_original() {
 }
 
 #[tokio::test]
+async fn a_second_clone_starts_where_the_first_has_run() {
+    let site = Arc::new(Site::new(6).await);
+    let mut original =
+        Up::start(&site, "original", &format!("--nodes 3 --port {}", site.port())).await;
+    original.client().create_bucket(BUCKET).await.unwrap();
+    let values = Values::write(&original.client(), [KIB]).await;
+    original.stop(Signal::TERM).await;
+    for name in ["first", "second"] {
+        let words = format!("cluster clone --dir original --to {name} --port {}", site.port() + 6);
+        succeeds(shardwright(&words).current_dir(site.dir())).await;
+        let mut clone = Up::start(&site, name, "").await;
+        values.check(&clone.client()).await;
+        for _ in 0..20 {
+            clone.client().put(BUCKET, "drill", "value").await.unwrap();
+        }
+        clone.stop(Signal::TERM).await;
+    }
+}
+
+#[tokio::test]
 async fn a_clone_is_never_given_the_directories_of_the_original() {
     let site = Site::new(1).await;
     let run = |arguments: &str| {

@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, anyhow, ensure};
 use futures::future::join_all;
 use shardwright_api::{Acl, BackupChange, BucketConfig};
-use shardwright_client::{CredentialKind, Grant, NewCredential, Right, Status};
+use shardwright_client::{CredentialKind, Grant, Mode, NewCredential, Right, Status};
 
 use super::upgrade::{check_old_data, on_old_directories, raise, with_old_directories};
 use crate::harness::{
@@ -106,6 +106,45 @@ async fn beside_running_peers_a_server_exits_unchanged_and_stopping_all_loses_no
     }
     check_old_data(&cluster.client(), 11).await;
     cluster.compared().await;
+}
+
+#[tokio::test]
+async fn servers_without_a_vote_stay_unchanged_while_the_voters_refuse_the_upgrade() {
+    let mut cluster = on_old_directories(11).await;
+    let (all, voters, others) = (cluster.all(), cluster.set(0), cluster.set(1));
+    start_old(&mut cluster, &all);
+    cluster.serving().await;
+    cluster.at(0).set_mode("logged", "live/", Mode::Redundant(true)).await.unwrap();
+    cluster.settled().await;
+    cluster.at(0).create_bucket(BUCKET).await.unwrap();
+    cluster.settled().await;
+    cluster.kill(&all);
+    let contents = |cluster: &Cluster| {
+        Vec::from_iter(all.iter().map(|&id| files::contents(cluster.data_dir(id))))
+    };
+    let before = contents(&cluster);
+
+    cluster.start(&others);
+    for &id in &voters {
+        assert!(fails(&mut cluster.command("node", id)).await.contains("redundant"));
+    }
+    assert!(contents(&cluster) == before, "a directory was changed");
+    for &id in &others {
+        let says_why = |it: &Status| it.problem.iter().any(|it| it.contains("earlier format"));
+        cluster.until(id, "an explanation", says_why).await;
+    }
+
+    // They exit beside the old voters, and follow the new ones.
+    let leaving = cluster.release(&others);
+    start_old(&mut cluster, &voters);
+    for mut server in leaving {
+        assert_eq!(server.exit().await.code(), Some(1));
+    }
+    assert!(contents(&cluster)[voters.len()..] == before[voters.len()..]);
+    cluster.kill(&voters);
+    cluster.switch_on("start_beside_redundant_prefixes");
+    migrate(&mut cluster).await;
+    check_old_data(&cluster.client(), 11).await;
 }
 
 /// An older release may have run since, which moves no bookmark. So the disk could be a snapshot.
@@ -207,6 +246,7 @@ async fn a_token_of_level_11_that_old_disks_have_forgotten_ends_at_the_upgrade()
     let forgotten = client.create_credential(&token).await.unwrap();
     cluster.kill(&[0]);
     cluster.restore(0);
+    cluster.site.remove_bookmark(0);
     migrate(&mut cluster).await;
     let client = cluster.at(0);
     client.put(BUCKET, "key", "value").await.unwrap();

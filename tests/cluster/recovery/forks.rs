@@ -365,6 +365,7 @@ async fn voters_that_were_formatted_by_mistake_halt_on_meeting_a_set_that_has_da
     for &id in &voters {
         cluster.back_up(id);
         cluster.wipe(&[id]);
+        cluster.site.remove_bookmark(id);
         succeeds(&mut cluster.command("format", id)).await;
     }
     cluster.start(&voters);

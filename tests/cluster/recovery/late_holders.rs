@@ -78,6 +78,7 @@ async fn loses_nothing(cluster: &mut Cluster, values: &Values, arrive: impl FnOn
 async fn a_holder_whose_shares_are_slow_to_open_is_not_overruled() {
     let (mut cluster, values) = crashed().await;
     cluster.restore(OLD);
+    cluster.site.remove_bookmark(OLD);
     let shim = Shim::new(&cluster).await;
     let stall = shim.stall(&[HOLDER], SHARES);
     shim.start_stallable(&mut cluster, &[HOLDER]);
@@ -89,6 +90,7 @@ async fn a_holder_whose_shares_are_slow_to_open_is_not_overruled() {
 async fn a_directory_that_was_copied_back_waits_for_the_holder_until_it_has_caught_up() {
     let (mut cluster, mut values) = crashed().await;
     cluster.restore_files(OLD);
+    cluster.site.remove_bookmark(OLD);
     loses_nothing(&mut cluster, &values, |cluster| cluster.start(&[HOLDER])).await;
 
     let dir = cluster.data_dir(OLD).to_owned();
@@ -144,6 +146,7 @@ async fn a_raft_log_that_was_copied_into_its_own_files_waits_for_the_holder() {
 async fn a_copied_log_says_why_it_waits_and_goes_on_at_an_operators_word() {
     let (mut cluster, _) = crashed().await;
     cluster.restore_files(OLD);
+    cluster.site.remove_bookmark(OLD);
     cluster.start(&[AWAY, OLD]);
     let explains = |status: &Status| {
         let problem = status.problem.as_deref().unwrap_or("");

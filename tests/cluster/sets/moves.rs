@@ -116,6 +116,7 @@ async fn a_front_sends_nothing_to_the_addresses_of_a_removed_set() {
 
     // Like a clone, this has the cluster's id and keys.
     cluster.restore(0);
+    cluster.site.remove_bookmark(0);
     fs::write(cluster.config(0), config).unwrap();
     cluster.stubs().into_iter().for_each(files::remove);
     cluster.start(&[0]);
@@ -250,6 +251,34 @@ async fn a_whole_cluster_goes_back_to_before_a_move_at_an_operators_word() {
     cluster.kill(&[0]);
     cluster.start(&[0]);
     values.check(&cluster.client_of(&[0])).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cluster_that_has_gone_back_to_before_a_move_makes_it_again() {
+    let (mut cluster, mut values) = two_sets(1, 3).await;
+    let all = cluster.all();
+    cluster.kill(&all);
+    all.iter().for_each(|&id| cluster.back_up(id));
+    let configs = Vec::from_iter(all.iter().map(|&id| fs::read(cluster.config(id)).unwrap()));
+    cluster.start(&all);
+    cluster.settled().await;
+    move_voters(&mut cluster, 1).await;
+    cluster.settled().await;
+    cluster.kill(&all);
+    for (&id, config) in all.iter().zip(configs) {
+        cluster.restore(id);
+        fs::write(cluster.config(id), config).unwrap();
+    }
+    cluster.start(&all);
+    succeeds(&mut cluster.command("cluster go-on --yes", 0)).await;
+    cluster.settled().await;
+
+    succeeds(&mut command(&cluster, "move-voters --to-set 1 --no-wait")).await;
+
+    let leads = |it: &Status| it.voting_set == 1 && it.leader.is_some_and(|it| it > 0);
+    cluster.until(1, "a leader among the new voters", leads).await;
+    values.write_more(&cluster.client(), [KIB]).await;
+    values.check(&cluster.client()).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

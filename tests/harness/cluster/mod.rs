@@ -164,6 +164,8 @@ impl Cluster {
             let config = fs::read_to_string(self.config(server)).unwrap();
             fs::write(self.config(server), config.replace(&own_id, id.trim())).unwrap();
             self.wipe(&[server]);
+            // The id is the fixture's, so a test that was killed may have left one.
+            self.site.remove_bookmark(server);
             super::files::copy(&fixture.join(format!("node-{server}")), self.data_dir(server));
         }
     }

@@ -79,6 +79,11 @@ pub(super) fn vouch(config: &Config, disk: &Arc<dyn Disk>) -> Result<()> {
         .map_err(|stop| anyhow!("cannot read the new Raft log: {stop}"))
 }
 
+/// Removes what an earlier server with this one's id and address has left on this machine.
+pub(super) fn remove(config: &Config) {
+    SharedMemory::of(config).set(None);
+}
+
 #[cfg(test)]
 mod tests {
     #[test]

@@ -13,7 +13,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shardwright_core::model::ids::Owner;
+use shardwright_core::model::ids::{Incarnation, Owner};
 use shardwright_env::Disk;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::{Bookmark, LogMark};
@@ -108,4 +108,20 @@ pub fn vouch_for_log(
     let (log, _) = RaftLog::open(disk.clone(), owner)?;
     bookmark.set(Some(mark_of(&log)));
     Ok(())
+}
+
+/// Has the bookmark vouch for no log. It still shows that one with less progress is outdated.
+pub fn stop_vouching(bookmark: &dyn Bookmark) {
+    bookmark.set(bookmark.get().map(|mark| LogMark { progress: mark.progress | WARNING, ..mark }));
+}
+
+/// Makes way for the empty log of an heir whose voters still lead, so that it has yet to promise anything.
+pub(super) fn expect_new_log(bookmark: &dyn Bookmark, incarnation: Incarnation) {
+    let progress = match bookmark.get() {
+        Some(mark) if mark.incarnation > incarnation => return,
+        // It has voted in a history that was given up, or the question is late. So nothing is known.
+        Some(mark) if mark.incarnation == incarnation && mark.progress > 0 => WARNING,
+        _ => 0,
+    };
+    bookmark.set(Some(LogMark { incarnation, progress }));
 }

@@ -21,10 +21,10 @@ use shardwright_runtime::dissent;
 use shardwright_runtime::rpc::message::{Bequest, Reply, Request};
 use shardwright_runtime::rpc::peers::Responder;
 use shardwright_runtime::stop::Stop;
-use shardwright_runtime::surroundings::LogMark;
 use shardwright_runtime::watch::Watch;
 
 use crate::voter::apply::stop_for;
+use crate::voter::currency::expect_new_log;
 use crate::voter::disk_budget::has_room_to_vote;
 use crate::voter::snapshot::pass::{Copier, Failure, Pass};
 
@@ -78,9 +78,8 @@ impl Heir {
             let is_ready = env.timeout(TIMEOUT, has_it).await.is_some()
                 && identity.peers().all(|peer| peers.can_do(peer, Work::Necessary))
                 && self.has_room.get();
-            // The old voters still lead, so this server has yet to promise anything.
-            if is_ready && bookmark.get().is_none_or(|mark| mark.incarnation < incarnation) {
-                bookmark.set(Some(LogMark { incarnation, progress: 0 }));
+            if is_ready && !peers.is_voter() {
+                expect_new_log(&**bookmark, incarnation);
             }
             responder.reply(if is_ready {
                 Reply::IsHeirReady(incarnation)

@@ -73,7 +73,7 @@ use shardwright_runtime::rpc::peers::Responder;
 use self::apply::lookahead::Lookahead;
 use self::change_log::ChangeLog;
 pub(crate) use self::copied::explain_peers;
-pub use self::currency::vouch_for_log;
+pub use self::currency::{stop_vouching, vouch_for_log};
 pub use self::disk_budget::DiskBudget;
 use self::driver::Driver;
 pub use self::estate::Estate;

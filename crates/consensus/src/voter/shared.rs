@@ -116,7 +116,7 @@ impl Shared {
         disk_budget.set_archive_bytes(archived.iter().map(|file| file.bytes).sum());
         let currency = Currency::new(context.bookmark.clone(), log);
         let origin = match storage.origin {
-            Origin::Plain if currency.is_outdated() => Origin::Outdated,
+            Origin::Plain | Origin::Formatted if currency.is_outdated() => Origin::Outdated,
             origin => origin,
         };
         let shared = Shared {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::RoomFor;
-use shardwright_consensus::voter::VoterStorage;
+use shardwright_consensus::voter::{VoterStorage, stop_vouching};
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::{Generation, Incarnation, ServerId};
 use shardwright_core::model::index::IndexError;
@@ -218,7 +218,7 @@ pub(super) fn check_origin(context: &Context) -> Result<(), Stop> {
         }
         if version < Format::BASE {
             // A release that keeps no bookmark may have run since this one was set.
-            context.bookmark.set(None);
+            stop_vouching(&*context.bookmark);
         }
         if version < least {
             stamp(identity, disk, least)?;

@@ -2,7 +2,7 @@
 //!
 //! Such a cluster must stop as a whole. Each server then stamps its directory as it starts, and the first
 //! leader raises the level by one record. A server that starts too early must leave its directory to the old
-//! program, and send nothing that would stop its peers.
+//! program, and send nothing that would stop its peers. One without a vote waits for the voters to go first.
 //!
 //! Safety does not rest on the wait here. If old peers are overlooked, they follow the raise or stop at it.
 
@@ -23,6 +23,8 @@ use crate::succession::files;
 /// How long the peers have to show their level.
 const PATIENCE: Duration = Duration::from_secs(3);
 const ASKING_INTERVAL: Duration = Duration::from_millis(250);
+const AWAITING_VOTERS: &str = "this server leaves its data directory in the earlier format until a \
+    voter has begun the upgrade: start the voters, or read in their logs why they exit";
 
 /// Fails if only peers of an old level answer. It writes nothing.
 pub(super) async fn check_peers(context: &Arc<Context>) -> Result<(), Stop> {
@@ -34,9 +36,22 @@ pub(super) async fn check_peers(context: &Arc<Context>) -> Result<(), Stop> {
     let heard = context.peers.heard_level();
     // The last release also names an old level while it has no directory, so one such frame proves nothing.
     let is_current = heard.wait(|it| it.filter(|&(level, _)| level >= Format::BASE));
+    let is_current = context.env.timeout(PATIENCE, is_current);
+    // The voters may yet refuse the upgrade, and need no server that has no part of their state.
+    let has_state = |it: &Context| it.disk.list("index").is_ok_and(|files| !files.is_empty());
+    let awaits_voters = version.is_some_and(|it| it < Format::BASE)
+        && !context.peers.is_voter()
+        && !on_disk(context, has_state).await;
+    let listen = async {
+        if is_current.await.is_none() && awaits_voters && heard.get().is_none() {
+            context.startup_status.explain(AWAITING_VOTERS.into());
+            heard.wait(|it| *it).await;
+            context.startup_status.obstacle.set(None);
+        }
+    };
     tokio::select! {
         biased;
-        _ = context.env.timeout(PATIENCE, is_current) => {}
+        () = listen => {}
         () = ask_voters(context) => {}
     }
     match heard.get() {

@@ -22,6 +22,7 @@ use super::loopback::Loopback;
 use super::terminal::{program, say, server_bar};
 use super::{configs, https, init, roster};
 use crate::files;
+use crate::server::bookmark;
 use crate::server::config::Config;
 
 #[derive(clap::Args)]
@@ -82,7 +83,10 @@ pub fn run(args: Args) -> Result<()> {
         // Half a data directory must never be started.
         target.cluster_entries()?.iter().try_for_each(|path| files::remove(path))?;
     }
-    print_instructions(&target, clones.len(), &written?);
+    let left = written?;
+    // An earlier clone may have got further at these addresses, and these disks would count as old.
+    clones.iter().for_each(bookmark::remove);
+    print_instructions(&target, clones.len(), &left);
     Ok(())
 }
 
