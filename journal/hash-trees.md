@@ -54,6 +54,10 @@ It now asks the index for the pack's live values, and compares their hashes. Tha
 An old value that lies whole in the pack is compared with its ETag there. At first each was looked up and fetched again, one after another, and a volume holds thousands.
 An audit believed the CRC whenever the index did not answer, and could then overwrite right shares. It now waits.
 
+Both still believed the CRC for the values that a pack's table of contents omits. Seed 34, with `--spoil-tables`, lost a value that way: two shares of five were wrong, and audits overwrote two right ones.
+An audit now searches the whole index for such values, as compaction does. A repair does so only if the shares contradict each other.
+Refusing to judge such a pack would have needed no search, but would have left an accused holder `recovering` for good.
+
 ## The search
 
 Where upper layers are needed, each choice of shares takes a whole decoding. The search tried a million random orders, 128 for each failed read, and then gave up for good.

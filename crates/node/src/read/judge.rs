@@ -2,13 +2,15 @@
 //!
 //! A whole pack has no hash, but each of its live values has, and nobody will read the rest. An extent
 //! from before format 11 [is given one](super::unhashed). Both are found through the pack's table of
-//! contents, and the index.
+//! contents, and the index. The table is only a hint, and may itself be what is wrong. So where shares are
+//! in dispute, the index is searched for the values that it omits.
 
 use bytes::Bytes;
 use md5::{Digest, Md5};
 use shardwright_core::model::contents::{self, LiveExtent};
+use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::{Extent, Pack};
-use shardwright_core::state::query::{LiveExtentsIn, PackRow, Query};
+use shardwright_core::state::query::{LiveExtentsIn, PackRow, Query, SearchFor};
 
 use super::Reader;
 use super::unhashed::Unchecked;
@@ -24,11 +26,19 @@ pub(crate) enum Judgement {
     Postponed,
 }
 
+/// What to do about the values that a whole pack's table of contents omits.
+#[derive(PartialEq, Eq)]
+pub(super) enum Omitted {
+    Skip,
+    /// That takes a pass over the whole index.
+    Search,
+}
+
 impl Reader {
     /// Compares some bytes with every live value that lies in this extent.
     pub(crate) async fn judge(&self, extent: &Extent, candidate: &Bytes) -> Judgement {
         match self.look_up(PackRow(extent.set, extent.pack)).await {
-            Some(Some(pack)) => self.judge_in(&pack, extent, candidate).await,
+            Some(Some(pack)) => self.judge_in(&pack, extent, candidate, Omitted::Search).await,
             Some(None) => Judgement::Partial,
             None => Judgement::Postponed,
         }
@@ -40,6 +50,7 @@ impl Reader {
         pack: &Pack,
         extent: &Extent,
         candidate: &Bytes,
+        omitted: Omitted,
     ) -> Judgement {
         let Extent { set, pack: id, offset, .. } = *extent;
         if !pack.is_valid(self.context.identity.shape) {
@@ -54,6 +65,16 @@ impl Reader {
         let Some(mut values) = found.and_then(|mut found| found.pop()) else {
             return Judgement::Postponed;
         };
+        if is_pack && values.missing_bytes > 0 && omitted == Omitted::Search {
+            let Some(found) = self.search_index(id).await else { return Judgement::Postponed };
+            for live in found {
+                if !values.found.iter().any(|it| it.extent == live.extent) {
+                    values.missing_bytes =
+                        values.missing_bytes.saturating_sub(live.extent.len.into());
+                    values.found.push(live);
+                }
+            }
+        }
         values.found.retain(|live| is_pack || live.extent.offset == offset);
         let is_complete = !values.found.is_empty() && (!is_pack || values.missing_bytes == 0);
         let mut otherwise = if is_complete { Judgement::Right } else { Judgement::Partial };
@@ -79,6 +100,18 @@ impl Reader {
         };
         let are_right = self.compute(extent.len, move || expected.iter().all(is_there)).await;
         if are_right { otherwise } else { Judgement::Wrong }
+    }
+
+    /// A pack's live values, found without its table of contents.
+    async fn search_index(&self, pack: PackId) -> Option<Vec<LiveExtent>> {
+        tracing::debug!("searching the index for the values of a disputed pack");
+        let (mut values, mut next) = (Vec::new(), Some(Vec::new()));
+        while let Some(from) = next {
+            let (found, rest) = self.look_up(SearchFor { packs: [pack].into(), from }).await?;
+            values.extend(found.into_iter().filter(LiveExtent::is_valid));
+            next = rest;
+        }
+        Some(values)
     }
 
     /// Two sets must not wait for each other, each in order to judge its own extent of one value.

@@ -24,7 +24,7 @@ use tokio::sync::Notify;
 use super::Reader;
 use super::choices::Gathered;
 use super::decode::Share;
-use super::judge::Judgement;
+use super::judge::{Judgement, Omitted};
 use super::searches::Searched;
 use super::stripe::Stripe;
 use crate::coding;
@@ -210,7 +210,7 @@ impl Reader {
     /// hashes must not contradict them.
     async fn read_to_audit(&self, pack: &Pack, whole: &Extent) -> Option<Bytes> {
         let bytes = self.read_in_background(whole).await?;
-        match self.judge_in(pack, whole, &bytes).await {
+        match self.judge_in(pack, whole, &bytes, Omitted::Search).await {
             Judgement::Right | Judgement::Partial => Some(bytes),
             Judgement::Wrong => self.better_than(bytes, whole).await,
             Judgement::Postponed => None,
@@ -222,7 +222,7 @@ impl Reader {
     pub(crate) async fn read_to_repair(&self, pack: &Pack, whole: &Extent) -> Option<Bytes> {
         let bytes = self.read_in_background(whole).await?;
         let judgement = match self.order.leader() {
-            Some(_) => Box::pin(self.judge_in(pack, whole, &bytes)).await,
+            Some(_) => Box::pin(self.judge_in(pack, whole, &bytes, Omitted::Skip)).await,
             None => Judgement::Postponed,
         };
         match judgement {
@@ -233,6 +233,10 @@ impl Reader {
             Judgement::Postponed if self.has_wrong_share(whole).await => {
                 self.suspect(whole.pack);
                 None
+            }
+            Judgement::Partial if self.has_wrong_share(whole).await => {
+                self.suspect(whole.pack);
+                Box::pin(self.read_to_audit(pack, whole)).await
             }
             _ => Some(bytes),
         }

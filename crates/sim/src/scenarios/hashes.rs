@@ -141,6 +141,39 @@ fn a_repair_does_not_spread_a_change_that_keeps_the_checksums() {
     });
 }
 
+/// Changes the last value of a pack whose table of contents is wrong. Then the cross-check finds that,
+/// or a repair does.
+#[cfg(feature = "flaws")]
+#[test_case::test_matrix([false, true])]
+fn a_change_to_a_value_that_its_pack_does_not_list_spreads_to_no_other_share(is_repaired: bool) {
+    shardwright_core::flaws::spoil_tables(true);
+    let settings = if is_repaired { settings() } else { Settings::default() };
+    run_on_sizes(&[(5, 6)], settings, move |cluster| async move {
+        let values = Vec::from_iter((0..8).map(|seed| Value { seed, size: 3000 }));
+        write(&cluster, &values).await;
+        let extents = values.iter().flat_map(|&value| extents_of(&cluster, value));
+        let extent = extents.max_by_key(|extent| extent.offset).expect("there are values");
+        let share =
+            |id| open_shares(cluster.disk(id).copy(), id).read(extent.pack, 0, 0..usize::MAX);
+        let right = Vec::from_iter(cluster.ids().map(share));
+        let holder = forge(&cluster, &extent, 0);
+        if is_repaired {
+            let last = cluster.shape.rows().last().unwrap();
+            wipe(&cluster, usize::from(extent.pack.place(cluster.shape, last).0));
+        }
+        for _ in 0..600 {
+            cluster.sleep(Duration::from_millis(500)).await;
+            let differing = Vec::from_iter(cluster.ids().filter(|&id| share(id) != right[id]));
+            let spread = differing.iter().find(|&&id| id != holder && share(id).is_some());
+            assert_eq!(spread, None, "altered: another server's share is wrong");
+            if differing.is_empty() {
+                return;
+            }
+        }
+        panic!("the share has not been replaced");
+    });
+}
+
 /// Values of every kind are written before the raise and after it, and then merged into volumes.
 #[test]
 fn changed_shares_reach_no_range_through_an_upgrade_and_merging() {
