@@ -3,6 +3,7 @@
 use shardwright_api::{BackupChange, BucketSetting, Command, Key, Position, RESTORE_SERIES};
 use shardwright_core::maintenance::expiry_rounds::Rounds;
 use shardwright_core::model::record::{Expiry, Record};
+use shardwright_core::model::stored::Format;
 
 use crate::backups::change;
 use crate::lifecycle::{MINUTE_MS, rule};
@@ -89,7 +90,9 @@ fn a_round_that_a_restore_overtakes_deletes_nothing_until_that_has_ended() {
     assert!(change(&mut story, BackupChange::Take { id, parent: None, after: Position(0) }));
     let before = story.state.meta.position;
     overtaken.into_iter().for_each(|expiry| story.apply(Record::Expire(expiry)));
-    assert_eq!(story.state.meta.position, before);
+    // Until the raise, every voter must apply such a record as the last release does.
+    let deleted = if crate::LEVEL < Format::V13 { 3 } else { 0 };
+    assert_eq!(story.state.meta.position, before + deleted);
     assert!(rounds.note_restore(&story.state.meta.backups));
 
     assert!(change(&mut story, BackupChange::Release { id, is_head: false }));
