@@ -157,7 +157,8 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery(part: u64, parts: u
 /// With this setting no operator helps, so any F+1 voters must serve by themselves.
 #[test_matrix(1..=3, 3)]
 fn seeds_pass_when_disks_are_trusted_after_a_boot(part: u64, parts: u64) {
-    passes(Part(part, parts).of(170), Options { trust_disks: true, ..Options::default() });
+    let options = Options { trust_disks: true, ..Options::default() };
+    passes_and_reaches(Part(part, parts), 170, options, &[]);
 }
 
 #[test_matrix(1..=4, 4)]
@@ -188,17 +189,18 @@ fn twenty_five(sets: usize) -> Options {
 
 #[test_matrix(1..=4, 4)]
 fn twenty_five_servers_pass(part: u64, parts: u64) {
-    passes(Part(part, parts).of(12), twenty_five(1));
+    passes_and_reaches(Part(part, parts), 12, twenty_five(1), &[]);
 }
 
-#[test_matrix([0, 1])]
-fn two_sets_of_twenty_five_pass(seed: u64) {
-    passes(seed..seed + 1, twenty_five(2));
+#[test_matrix(1..=2, 2)]
+fn two_sets_of_twenty_five_pass(part: u64, parts: u64) {
+    passes_and_reaches(Part(part, parts), 2, twenty_five(2), &[]);
 }
 
 #[test_matrix(1..=8, 8)]
 fn no_server_panics_whatever_its_peers_say(part: u64, parts: u64) {
-    let totals = passes(Part(part, parts).of(1000), Options { garble: true, ..Options::default() });
+    let options = Options { garble: true, ..Options::default() };
+    let totals = passes_and_reaches(Part(part, parts), 1000, options, &[]);
     for what in ["fault: frame garbled", "answer: read", "server: installed a snapshot"] {
         assert!(totals.contains_key(what), "no run reached `{what}`");
     }

@@ -38,6 +38,9 @@ impl Part {
     }
 }
 
+/// Marks a seed that has shown the known issue, among what the runs have reached.
+const KNOWN_ISSUE: &str = "known issue in seed";
+
 pub fn threads() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from).min(8)
 }
@@ -51,6 +54,7 @@ pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
         match report.failure {
             Some(failure) if !has_shown && shows_a_voter_without_room(&failure) => {
                 has_shown = true;
+                totals.insert(format!("{KNOWN_ISSUE} {}", report.seed), 1);
                 let note = "expected failure, journal/bug-no-room-for-a-second-index.md\n";
                 std::io::stderr().write_all(note.as_bytes()).unwrap();
             }
@@ -75,6 +79,8 @@ fn shows_a_voter_without_room(failure: &str) -> bool {
 pub fn passes_and_reaches(part: Part, seeds: u64, options: Options, expected: &[&str]) -> Counts {
     let (mut totals, mut next) = (passes(part.of(seeds), options), seeds);
     let Some(pooled) = part.pool(&format!("{seeds} {options:?}"), &totals) else { return totals };
+    let shown = Vec::from_iter(pooled.iter().filter(|what| what.starts_with(KNOWN_ISSUE)));
+    assert!(shown.len() <= 1, "only one seed of all the parts may show it: {shown:?}");
     let missing = Vec::from_iter(expected.iter().filter(|&&what| !pooled.contains(what)));
     while let Some(what) = missing.iter().find(|&&&what| !totals.contains_key(what)) {
         assert!(next < 10 * seeds, "no run reached `{what}`");
