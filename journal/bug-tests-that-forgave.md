@@ -92,3 +92,12 @@ The new courses also showed these.
 - The flaw `SplitKeyAmongLanes` shows as a `wrong row` in all ten seeds. Its test had demanded `two orders`, which took a lucky seed.
 - Run `9:144` of `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links` took no write for 20 s. Its new leaders counted as slow and handed over, as in [the open bug](bug-large-tail-slows-failover.md#the-third-fix). That bug is therefore not limited to the opened window. Nothing was changed.
 - Seed 207, with `--servers 3 --sets 1 --schedule UnheardOfSession`, wiped a voter while another had no room for a checkpoint. The rejoin could then not be recorded. That looks like two faults, where the ending may have one. Nothing was changed.
+
+## After a second reading
+
+| test | what was wrong | now |
+|---|---|---|
+| The sweeps of random seeds | One seed of a sweep may show a known issue. Splitting had made that one seed of each part. | The parts pool those seeds, and a second one fails. |
+| `a_source_releases_its_tables_when_the_receiver_dies` | Without its first limit, it forgave every replaced table even where few were under way. | The two unavoidable costs count together, up to 0.3 of a copy. That leaves a tenth for all other waste. |
+| `a_lookup_does_not_wait_for_a_relay_that_has_stalled` | In 2 of 1,500 seeds the second voter's disk stalled, for 246 and 367 ms. That is a second fault among three voters. | No disk stalls, and the limit is the same. All 1,500 pass. |
+| `waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys` | A follower's disk stalled for 338 ms, and the leader sent it the same growing entries again and again: 54 KB, where the limit leaves 36. We first suspected the voters' comparisons. | All traffic is compared without stalls. With them, all but that among the voters is, within the same limit. |

@@ -82,6 +82,7 @@ struct State {
     busy_until: Vec<[Duration; 2]>,
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
+    first_set_bytes: usize,
     /// The servers whose frames are being recorded.
     recording: Option<(Vec<usize>, Tape)>,
     listeners: Vec<Option<(Pid, Arc<dyn Inbox>)>>,
@@ -143,6 +144,7 @@ impl SimNetwork {
             bytes_per_s: None,
             busy_until: vec![[Duration::ZERO; 2]; servers],
             sent_bytes: 0,
+            first_set_bytes: 0,
             recording: None,
             listeners: vec![None; servers],
             refuses: vec![false; servers],
@@ -183,6 +185,12 @@ impl SimNetwork {
     #[cfg(test)]
     pub fn sent_bytes(&self) -> usize {
         self.state.lock().sent_bytes
+    }
+
+    /// The part of those that the servers of the first set have sent each other.
+    #[cfg(test)]
+    pub fn first_set_bytes(&self) -> usize {
+        self.state.lock().first_set_bytes
     }
 
     /// Records what these servers send during some work.
@@ -295,6 +303,9 @@ impl SimNetwork {
             return false;
         }
         state.sent_bytes += frame.len();
+        if set(link.from) == 0 && set(link.to) == 0 {
+            state.first_set_bytes += frame.len();
+        }
         if let Some((_, tape)) =
             state.recording.as_mut().filter(|(from, _)| from.contains(&link.from))
         {

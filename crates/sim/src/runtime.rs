@@ -46,7 +46,9 @@ impl ServerRuntime {
             rng.millis(10..=1000)
         } else if rng.chance(0.002) && !self.timing.lock().never_stalls {
             count("fault: disk stall");
-            rng.millis(20..=500)
+            let stall = rng.millis(20..=500);
+            crate::trace::say(format_args!("a disk stalls for {stall:?}"));
+            stall
         } else {
             rng.micros(20..=4000)
         }

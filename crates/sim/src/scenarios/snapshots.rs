@@ -297,31 +297,37 @@ fn a_source_releases_its_tables_when_the_receiver_dies() {
 }
 
 /// The receiver stays down until its source has released the snapshot. A finished table that the source
-/// replaces meanwhile must be sent again, so only such tables are left out of the limit.
+/// replaces meanwhile must be sent again, like those that were under way. Both kinds together count as
+/// 0.3 of a copy at most, which leaves a tenth for all other waste.
 async fn outlast_the_source(cluster: Arc<Cluster>) {
-    copy(&cluster, Limit::Always(1.4), async |Halfway { receiver, source, .. }| {
-        let finished = progress(&cluster, receiver).expect("it is copying").copied_bytes;
-        let offered = tables(&cluster, source);
-        let bytes = stop_receiver(&cluster, receiver);
-        let released = "server: released a snapshot whose receiver has fallen silent";
-        until(&cluster, || counted(released) == 1).await;
-        cluster.start(receiver);
-        let deadline = cluster.world.now() + Duration::from_secs(60);
-        let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
-        until(&cluster, || held() > 0).await;
-        let kept = held();
-        // By then the source has deleted the tables that it no longer offers.
-        until(&cluster, || counted(INSTALLS) == 1).await;
-        let now = tables(&cluster, source);
-        let replaced: u64 = offered.iter().filter(|it| !now.contains(it)).map(|it| it.1).sum();
-        assert!(
-            kept + replaced >= finished,
-            "it kept {kept} of {finished}, and {replaced} were replaced"
-        );
-        until(&cluster, || is_up(&cluster, receiver)).await;
-        assert!(cluster.world.now() < deadline, "it took over a minute to come up");
-        bytes - finished.saturating_sub(kept) as i64
-    })
+    copy(
+        &cluster,
+        Limit::Always(1.4),
+        async |Halfway { receiver, source, index_bytes, .. }| {
+            let finished = progress(&cluster, receiver).expect("it is copying").copied_bytes;
+            let offered = tables(&cluster, source);
+            let bytes = stop_receiver(&cluster, receiver);
+            let released = "server: released a snapshot whose receiver has fallen silent";
+            until(&cluster, || counted(released) == 1).await;
+            cluster.start(receiver);
+            let deadline = cluster.world.now() + Duration::from_secs(60);
+            let held = || progress(&cluster, receiver).map_or(0, |it| it.copied_bytes);
+            until(&cluster, || held() > 0).await;
+            let kept = held();
+            // By then the source has deleted the tables that it no longer offers.
+            until(&cluster, || counted(INSTALLS) == 1).await;
+            let now = tables(&cluster, source);
+            let replaced: u64 = offered.iter().filter(|it| !now.contains(it)).map(|it| it.1).sum();
+            assert!(
+                kept + replaced >= finished,
+                "it kept {kept} of {finished}, and {replaced} were replaced"
+            );
+            until(&cluster, || is_up(&cluster, receiver)).await;
+            assert!(cluster.world.now() < deadline, "it took over a minute to come up");
+            let unavoidable = (bytes as u64).saturating_sub(kept.min(finished));
+            bytes - unavoidable.saturating_sub(index_bytes * 3 / 10) as i64
+        },
+    )
     .await;
 }
 

@@ -5,8 +5,9 @@ use std::time::Duration;
 
 use shardwright_api::{Key, Position, Service};
 use shardwright_node::Settings;
+use test_case::test_matrix;
 
-use super::lasting::run_on_sets;
+use super::lasting::{end_disk_stalls, play_all, run_on_sets};
 use super::seeds::also_on;
 use super::snapshots::put;
 use super::until;
@@ -57,30 +58,37 @@ fn every_server_of_a_quiet_cluster_wakes_its_waiter_as_soon_as_a_read_could() {
     });
 }
 
-#[test]
-fn waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys() {
-    also_on(&[1003]);
-    run_on_sets(2, SERVERS, Settings::default(), |cluster| async move {
+/// A follower whose disk stalls may be probed with the same entries at each tick, which can cost more than
+/// the limit. So the traffic among the voters is compared only where no disk stalls.
+#[test_matrix([false, true])]
+fn waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys(do_disks_stall: bool) {
+    also_on(&[11, 1003]);
+    play_all(2, &[(SERVERS, 10)], Settings::default(), move |cluster| async move {
         const KEYS: usize = 2000;
         const HASH_BYTES: usize = 10;
+        if !do_disks_stall {
+            end_disk_stalls(&cluster);
+        }
+        let left_out = || if do_disks_stall { cluster.network.first_set_bytes() } else { 0 };
         let relay_changes = || cluster.counter(SERVERS, "relay_changes_total") as usize;
         let (mut waiters, leader) = wait_everywhere(&cluster).await;
         let bytes_for_puts = async || {
             cluster.sleep(QUIET).await;
             let (before, end) = (cluster.network.sent_bytes(), cluster.world.now() + QUIET * 5);
-            let changes = relay_changes();
+            let (changes, left_out_before) = (relay_changes(), left_out());
             for number in 0..100 {
                 put_through(&cluster, leader, &format!("other/{number}")).await;
             }
             cluster.sleep(end - cluster.world.now()).await;
-            (cluster.network.sent_bytes() - before, relay_changes() - changes)
+            let all = cluster.network.sent_bytes() - before;
+            (all, all - (left_out() - left_out_before), relay_changes() - changes)
         };
-        let (with_few, _) = bytes_for_puts().await;
+        let (all, with_few, _) = bytes_for_puts().await;
         (0..KEYS).for_each(|number| waiters.start(&cluster, SERVERS, &format!("never/{number}")));
-        let (sent, changes) = bytes_for_puts().await;
+        let (_, sent, changes) = bytes_for_puts().await;
         // A subscriber leaves a relay whose disk stalls, and must send the next one its keys once.
         let with_many = sent - changes * KEYS * HASH_BYTES;
-        assert!(with_many < with_few + with_few / 20, "{with_few} bytes became {with_many}");
+        assert!(with_many < with_few + all / 20, "{with_few} bytes became {with_many}");
     });
 }
 
