@@ -802,6 +802,7 @@ the [known issues](../docs/known-issues.md).
 - [A starting voter throws away `cluster go-on`, which reports success](bug-go-on-is-thrown-away.md)
 - [A new `cluster up` that is stopped at once waits as after a boot](bug-up-leaves-no-bookmark.md)
 - [A comparison counted a silent voter, and one copy made a tie](bug-comparison-counts-the-silent.md)
+- [Orphans of a history that was given up keep a set from settling](bug-orphans-of-a-given-up-history.md)
 
 ### Low latency and redundant encoders
 

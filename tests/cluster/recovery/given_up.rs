@@ -3,11 +3,12 @@
 use std::fs;
 
 use anyhow::ensure;
+use shardwright_client::NodeState::Up;
 use shardwright_client::Status;
 
 use super::forks::has_diverged;
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
-use crate::harness::{Cluster, Values, eventually};
+use crate::harness::{Cluster, PATIENCE, Values, eventually, expect_failure, within};
 
 /// Takes all the voters back to an earlier state, after the second set has followed them further and
 /// its last server has rejoined. Returns once they have halted, with the values of the earlier state.
@@ -53,6 +54,29 @@ fn keep_history(cluster: &Cluster) {
     remove(cluster, &halted, "diverged");
 }
 
+/// Waits until the cluster has settled. Only if the second set has nothing left to do but to drop the
+/// orphans of the other history may that take new sessions.
+async fn settle(cluster: &mut Cluster) {
+    cluster.recovered().await;
+    let server = cluster.at(0);
+    let verdict = within(PATIENCE, async || {
+        let status = server.status().await?;
+        let is_whole = status.nodes.iter().all(|it| it.state == Up && it.repair_packs == 0);
+        ensure!(is_whole && status.problem.is_none(), "{status:#?}");
+        ensure!(status.settled, "all is repaired, but not settled");
+        Ok(())
+    })
+    .await;
+    let has_orphans = verdict.is_err();
+    expect_failure("orphans-of-a-given-up-history", "but not settled", verdict);
+    if has_orphans {
+        let gateways = cluster.set(1);
+        cluster.kill(&gateways);
+        cluster.start(&gateways);
+    }
+    cluster.settled().await;
+}
+
 /// Removes a note from these servers' data directories.
 fn remove(cluster: &Cluster, ids: &[usize], note: &str) {
     ids.iter().for_each(|&id| fs::remove_file(cluster.data_dir(id).join(note)).unwrap());
@@ -74,7 +98,7 @@ async fn a_set_that_missed_the_runbook_keeps_its_shares_and_waits_while_the_vote
     cluster.kill(&[3, 4]);
     remove(&cluster, &[3, 4], "followed");
     cluster.start(&[3, 4]);
-    cluster.settled().await;
+    settle(&mut cluster).await;
     values.check(&cluster.client()).await;
 }
 
@@ -85,7 +109,7 @@ async fn a_server_that_rejoined_in_a_history_that_was_given_up_rejoins_again() {
     keep_history(&cluster);
     remove(&cluster, &cluster.set(1), "followed");
     cluster.start(&cluster.all());
-    cluster.settled().await;
+    settle(&mut cluster).await;
     cluster.kill(&[3]);
     values.write_more(&cluster.client_of(&[4, 5]), SIZES).await;
     values.check(&cluster.client()).await;
