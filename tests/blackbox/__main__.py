@@ -24,6 +24,7 @@ import workload
 from cluster import Cluster
 from recorder import Target, note
 from report import report
+from upgrade import Upgrade
 
 WINDOW_NOTES = [f"{kind}-{edge}" for kind in ("no-majority", "minority-down", "set-down") for edge in ("begin", "end")]
 DATA_FAULTS = [
@@ -33,7 +34,7 @@ DATA_FAULTS = [
 DATA_CHECKS = [
     "durable", "unaltered", "survives", "linearizable", "conditions", "one_order", "refusals", "at_most_once", "no_false_404",
     "needs_majority", "recovers", "uploads", "copies", "batches", "follows", "large_segments", "usage", "posts",
-    "versions", "locks", "tags", "quotas", "log_fields", "log_filters",
+    "versions", "locks", "tags", "quotas", "log_fields", "log_filters", "dates",
 ]  # fmt: skip
 """What `quick` and `peak` must exercise. Any check may find a violation."""
 
@@ -119,12 +120,15 @@ def run(options):
         raise SystemExit(f"{options.record} already exists")
     if options.grow and (options.sets > 1 or options.away):
         raise SystemExit("--grow cannot be combined with --sets or --away")
+    if options.previous and options.away:
+        raise SystemExit("--previous cannot be combined with --away")
     with tempfile.TemporaryDirectory(prefix="shardwright-blackbox-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
         settings = {**options.tuning, **(drills.UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
         tuning = [f"{key}={setting}" for key, setting in settings.items()]
         directory = Path(data).resolve() / "cluster"
-        cluster = Cluster(options.binary, directory, logs, options.sets, options.nodes, options.port, tuning, options.drives)
+        first = options.previous or options.binary
+        cluster = Cluster(first, directory, logs, options.sets, options.nodes, options.port, tuning, options.drives)
         try:
             cluster.start(*["--dedicated-voters"] * options.dedicated_voters)
             video_rate = video.highest_rate(cluster) if options.video is None else options.video
@@ -138,6 +142,8 @@ def run(options):
                 elif options.away:
                     injector.keep_away(options.away, options.away_after, options.seconds)
                 else:
+                    if options.previous:
+                        Upgrade(injector, options.binary).run()
                     for size in options.grow:
                         injector.kill_leader()
                         injector.heal()
@@ -146,6 +152,7 @@ def run(options):
                     if options.rot_last:
                         injector.corrupt()
                     injector.heal()
+            readback.repeat_appends(cluster.target, options.record)
             readback.finish(cluster.target, options.record, options.settle_seconds, options.read_seconds)
             if options.dedicated_voters:
                 injector.note_dedicated_voters()
@@ -223,6 +230,7 @@ def add_run_options(command):
     command.add_argument("--sets", type=int, default=1, help="each fault strikes all of them at once")
     command.add_argument("--nodes", type=int, default=25, help="in each set")
     command.add_argument("--grow", type=int, nargs="+", default=[], metavar="N", help="before the faults, replace the only set with one of each size")
+    command.add_argument("--previous", type=Path, metavar="PROGRAM", help="begin with this release, and upgrade under faults")
     command.add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
     command.add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
     command.add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)

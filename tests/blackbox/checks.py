@@ -16,6 +16,7 @@ import origin_checks
 import restart_checks
 import restore_checks
 import stream_checks
+import time_checks
 import upkeep_checks
 import vault_checks
 import video_checks
@@ -262,7 +263,7 @@ CHECKS = [
     needs_majority, disk, recovers, *feature_checks.CHECKS, *bulk_checks.CHECKS, *aimed_checks.CHECKS,
     *restart_checks.CHECKS, *upkeep_checks.CHECKS, *live_checks.CHECKS, *drive_checks.CHECKS,
     *drill_checks.CHECKS, *encoder_checks.CHECKS, *restore_checks.CHECKS, *stream_checks.CHECKS, *origin_checks.CHECKS, *video_checks.CHECKS,
-    *vault_checks.CHECKS,
+    *vault_checks.CHECKS, *time_checks.CHECKS,
 ]  # fmt: skip
 USUAL = [promise.__name__ for promise in CHECKS if promise not in video_checks.CHECKS]
 NEED_NO_LOG = (survives, needs_majority, recovers, restart_checks.comes_back, restart_checks.hidden_logs, drill_checks.advice)

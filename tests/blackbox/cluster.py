@@ -46,6 +46,8 @@ class Cluster:
         self.drives, self.first_port = drives, port
         self.witness = lambda servers, number: None
         """Is told of each signal, just before it is sent."""
+        self.programs = {}
+        """What a server runs from its next start, if not `binary`."""
         self.children, self.pids, self.processes, self.nodes, self.newest = [], {}, {}, {}, -1
 
     def start(self, *options):
@@ -168,10 +170,10 @@ class Cluster:
         if self.spawn("cluster", *arguments).wait():
             raise SystemExit(f"{arguments[:2]} failed; see {self.logs}")
 
-    def spawn(self, log_name, *arguments, env=None):
+    def spawn(self, log_name, *arguments, env=None, program=None):
         self.logs.mkdir(parents=True, exist_ok=True)
         with open(self.logs / f"{log_name}.log", "ab") as log:
-            command = [*OBEYING_MODES, self.binary, *map(str, arguments)]
+            command = [*OBEYING_MODES, program or self.binary, *map(str, arguments)]
             child = subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True, env=env)
         self.children.append(child)
         return child
@@ -217,8 +219,8 @@ class Cluster:
 
     def restart(self, servers):
         for server in servers:
-            env = self.environment(server)
-            self.processes[server] = self.spawn(f"node-{server}", "node", "--config", self._confine(server), env=env)
+            options = {"env": self.environment(server), "program": self.programs.get(server)}
+            self.processes[server] = self.spawn(f"node-{server}", "node", "--config", self._confine(server), **options)
             self.pids[server] = self.processes[server].pid
 
     def environment(self, server):

@@ -60,10 +60,6 @@ class Drill(Faults):
         """A drill whose fault struck nothing proves nothing."""
         note(self.directory, "felt", what=what, count=int(count))
 
-    def saw(self, what, case, got, *documented):
-        """Notes an outcome beside those that the documents allow."""
-        note(self.directory, "outcome", what=what, case=case, got=got, documented=documented)
-
     def reader(self, phase, servers=None, seconds=READ_S):
         endpoints = list(map(self.endpoint, servers or self.everyone))
         return readback.Reader(self.target, self.directory, f"{phase}-{time.monotonic_ns()}", endpoints, seconds)

@@ -24,6 +24,7 @@ import sandbox
 import security_drills  # noqa: F401
 import server_drills  # noqa: F401
 import stream_drills  # noqa: F401
+import time_drills  # noqa: F401
 import upkeep_drills  # noqa: F401
 import vault_drills  # noqa: F401
 import workload

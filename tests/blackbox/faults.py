@@ -323,6 +323,10 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
     def asking(self, servers):
         return readback.asking(self.target, self.directory, list(map(self.endpoint, servers)))
 
+    def saw(self, what, case, got, *documented):
+        """Notes an outcome beside those that the documents allow."""
+        note(self.directory, "outcome", what=what, case=case, got=got, documented=documented)
+
     def note_exits(self, servers=None):
         for server in [s for s in servers or list(self.cluster.pids) if not self.cluster.running(s)]:
             print(f"{'':8}  server {server} stopped unasked", flush=True)
@@ -334,7 +338,7 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         """No fault here flips a bit in memory, so no server may blame its own."""
         for log in sorted(self.cluster.logs.glob("node-*.log")):
             count = log.read_text(errors="replace").count("bytes have changed in this server's memory")
-            note(self.directory, "outcome", what="alarms about sound memory", case=log.name, got=count, documented=[0])
+            self.saw("alarms about sound memory", log.name, count, 0)
 
     def note_signal(self, servers, number):
         """Whose clients may be cut off now, and whether some set then has more than F servers that are stopped or damaged."""

@@ -4,13 +4,15 @@ Here a refusal is retried through other servers, each attempt a line of its own,
 """
 
 import contextlib
+import json
 import os
 import random
 import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from recorder import Recorder, has_own_checks, note, read_meta, succeeded, undecided
+from recorder import Recorder, Target, has_own_checks, note, read_meta, succeeded, undecided
 from workload import HOT_KEYS
 
 PATIENCE_S = 20
@@ -124,6 +126,16 @@ def retry_until(stop, target, directory):
         with reader.open() as recorder:
             reader.insist(recorder.put, "retried", 70_000)
             reader.insist(recorder.get, "retried")
+
+
+def repeat_appends(target: Target, directory: Path, count: int = 300) -> None:
+    """Once the load has ended, sends a sample of its appends again, whatever their answers were."""
+    lines = (line for path in directory.glob("requests-*.jsonl") for line in path.read_text().splitlines())
+    appends = [json.loads(line) for line in lines if line.startswith('{"op":"append"')]
+    reader = Reader(target, directory, "repeated", target.endpoints, PATIENCE_S)
+    with reader.open() as recorder:
+        for append in random.sample(appends, min(count, len(appends))):
+            reader.insist(recorder.append, append["value"], append["size"])
 
 
 def finish(target, directory, settle_s, read_s):

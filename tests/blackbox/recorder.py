@@ -2,6 +2,7 @@
 
 A record is a directory: `meta.json`, one `requests-*.jsonl` per writer, and `notes.jsonl` for
 what was done to the cluster. All times are nanoseconds of this machine's monotonic clock.
+Only a request's `clock` is the date at which it ended.
 """
 
 import base64
@@ -81,7 +82,8 @@ def _parse_listing(body):
         [item.findtext("{*}Key"), item.findtext("{*}ETag").strip('"'), int(item.findtext("{*}Size"))]
         for item in root.findall("{*}Contents")
     ]
-    return {"objects": objects, "truncated": root.findtext("{*}IsTruncated") == "true"}
+    newest = max((date.text for date in root.findall("{*}Contents/{*}LastModified")), default=None)
+    return {"objects": objects, "modified": newest, "truncated": root.findtext("{*}IsTruncated") == "true"}
 
 
 def parse_value(body):
@@ -165,7 +167,7 @@ class Recorder:
     def send(self, line, endpoint, method, path, parse=None, **request):
         line.update(phase=self.phase, endpoint=endpoint, begin=time.monotonic_ns())
         answer = self.client.request(endpoint, method, path, **request)
-        line.update(end=time.monotonic_ns(), status=answer.status)
+        line.update(end=time.monotonic_ns(), clock=time.time(), status=answer.status)
         if answer.status == 200 and "source" in line and b"<Error>" in answer.body:
             # A slow copy is answered 200 at once, and says only at its end that it failed.
             answer = answer._replace(status=500)
@@ -197,8 +199,9 @@ def header_facts(method, headers):
         facts["position"] = int(headers["x-shardwright-position"])
     if "etag" in headers:
         facts["etag"] = headers["etag"].strip('"')
+    if "last-modified" in headers:
+        facts["modified"] = headers["last-modified"]
     if method == "HEAD":
-        facts["modified"] = headers.get("last-modified")
         facts["got_size"] = int(headers["content-length"])
     return facts
 

@@ -225,7 +225,7 @@ def assert_each_is_caught(test, tell, doctorings):
 class Checks(unittest.TestCase):
     def test_a_good_record_passes_all_that_it_exercises(self):
         verdicts = Story().verdicts()
-        for promise in ("disk", *FEATURES):
+        for promise in ("disk", "dates", *FEATURES):
             self.assertEqual(verdicts.pop(promise), NOT_EXERCISED)
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 

@@ -161,7 +161,7 @@ class FeatureChecks(unittest.TestCase):
             del verdicts[promise]
         for promise in ("provisional_reads", "blocking_reloads", "published_bytes"):
             del verdicts[promise]
-        for promise in ("versions", "locks", "tags", "quotas", "log_fields", "log_filters"):
+        for promise in ("versions", "locks", "tags", "quotas", "log_fields", "log_filters", "dates"):
             del verdicts[promise]
         self.assertEqual(verdicts, dict.fromkeys(verdicts, PASSED))
 
