@@ -26,6 +26,8 @@ const FRESH_MS: u64 = 3000;
 /// A step forward counts there only once it has lasted for one or two of these periods. Otherwise
 /// the last reading of a clock that has been put right could join that of one that has gone wrong.
 const STEADY_MS: u64 = 1000;
+/// A reading that may be this old is no sign of a step back. Its ping may have waited through a pause.
+const LATE_MS: u64 = 2000;
 
 /// This server's two clocks, read together.
 #[derive(Clone, Copy, Debug)]
@@ -72,6 +74,8 @@ impl Offset {
 struct Peer {
     /// Its last reading, and when that arrived.
     last: Now,
+    /// How old it may have been by then.
+    trip_ms: u64,
     offset: Offset,
     is_outvoted: bool,
     /// F+1 clocks agreed on the time when it arrived.
@@ -83,6 +87,10 @@ struct Peer {
 impl Peer {
     fn is_fresh(&self, now: Now) -> bool {
         now.steady_ms.saturating_sub(self.last.steady_ms) < FRESH_MS
+    }
+
+    fn is_late(&self, now: Now) -> bool {
+        now.steady_ms.saturating_sub(self.last.steady_ms).saturating_add(self.trip_ms) >= LATE_MS
     }
 }
 
@@ -130,7 +138,14 @@ impl Clocks {
         let offset = old.and_then(|old| old.narrowed_by(new)).unwrap_or(new);
         self.peers.insert(
             peer,
-            Peer { last, offset, is_outvoted: false, is_checked: false, may_be_slow: false },
+            Peer {
+                last,
+                trip_ms,
+                offset,
+                is_outvoted: false,
+                is_checked: false,
+                may_be_slow: false,
+            },
         );
 
         let has_vote = |peer: &&Peer| !peer.is_outvoted && (peer.is_checked || peer.is_fresh(now));
@@ -156,10 +171,7 @@ impl Clocks {
         if is_agreed || now.steady_ms >= self.agreed_until_ms {
             self.bounds = Some(bounds);
         }
-        // A ping that has waited through a pause would look like a step back, and the next like one forward.
-        if trip_ms < FRESH_MS {
-            self.passed_ms(now);
-        }
+        self.passed_ms(now);
     }
 
     /// How much of the time since the last reading may never have passed. Pings come far more often, so
@@ -208,12 +220,13 @@ impl Clocks {
             return Some(now.wall_ms);
         }
         let fresh = self.peers.values().filter(|peer| peer.is_fresh(now));
-        let readings = fresh.map(|peer| peer.last).chain([now]);
-        let mut readings: Vec<_> = readings.map(|reading| reading.wall_ms).collect();
+        let readings = fresh.map(|peer| (peer.last.wall_ms, peer.is_late(now)));
+        let mut readings: Vec<_> = readings.chain([(now.wall_ms, false)]).collect();
         readings.sort_unstable();
-        let wall_ms = *readings.iter().rev().nth(self.faults)?;
+        let (wall_ms, is_late) = *readings.iter().rev().nth(self.faults)?;
 
-        let (period, lowest) = &mut self.lowest;
+        let mut passing = self.lowest;
+        let (period, lowest) = if is_late { &mut passing } else { &mut self.lowest };
         if std::mem::replace(period, now.steady_ms / STEADY_MS) != *period {
             *lowest = [i64::MAX, lowest[0]];
         }
@@ -355,6 +368,23 @@ mod tests {
                 clocks.hear(ServerId(id), TRUE_MS, trip_ms, own);
             }
             assert_eq!(clocks.time(own), Time::exactly(TRUE_MS));
+        }
+    }
+
+    #[test]
+    fn pings_that_have_waited_through_a_pause_leave_the_time_in_no_doubt() {
+        for pause_ms in [10_000, 3250, 3001, 2500, 1999] {
+            let mut clocks = Clocks::new(Shape::new(5).unwrap());
+            hear(&mut clocks, now(0, 0), &[0; 4]);
+            // Two peers have run meanwhile. One's pings overtake the other's.
+            let own = now(pause_ms, 0);
+            for (id, sent_ms) in [(1, 0), (2, 0), (1, pause_ms), (2, pause_ms)] {
+                clocks.hear(ServerId(id), TRUE_MS + sent_ms, pause_ms - sent_ms, own);
+            }
+            hear(&mut clocks, now(pause_ms + 250, 0), &[0; 4]);
+            let time = clocks.time_for_log(now(pause_ms + 250, 0));
+            assert_eq!(time.latest_ms, TRUE_MS + pause_ms + 250);
+            assert!(time.latest_ms - time.earliest_ms <= 1000, "{time:?} after {pause_ms} ms");
         }
     }
 
