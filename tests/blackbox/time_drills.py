@@ -34,11 +34,15 @@ def write_while_the_time_is_in_doubt(drill: Drill) -> Callable[[], None]:
             drill.do("kill", dead)
             for server in fast:
                 drill.cluster.shift_clock(server, FAST_S)
+            # Otherwise the last readings of the dead would outvote the fast clocks.
+            drill.do("kill", drill.others(dead))
+            drill.do("restart", drill.others(dead))
             time.sleep(5)
             buckets = [f"/doubt-{leader}-{server}-{int(has_leader)}" for server in drill.others(dead)]
             for server, bucket in zip(drill.others(dead), buckets, strict=True):
                 _write_each_kind(drill, server, bucket)
             _look_at_dates(drill, drill.others(dead), buckets)
+            drill.felt("lines in doubt", drill.call(fast, "GET", LOG, query={"bucket": buckets[0][1:]}).body.count(b'"earliest"'))
             for server in fast:
                 drill.cluster.shift_clock(server, 0)
             drill.heal()
