@@ -6,8 +6,18 @@
 
 **Cause.** That sink sends its password only after a 401. libcurl waits a second for one, and then begins the body. After a later 401 it asks the sink to rewind, and the sink goes back only to the start of its present buffer. The second request is a sound put of the rest. With the token in its URL it waits to be challenged too.
 
-**Fix.** A front or a server challenges such a request only if none of its body has come, and answers 400 otherwise, which fails a pipeline that has not reached its end. A server also challenges at once, without asking the cluster, as a front always did.
+**The first fix was not enough.** A front or a server challenged such a request only if none of its body had come with its head, and answered 400 otherwise. A 401 that was sent in time, but took the rest of that second to arrive, still cut the stream. We thought that nothing ties the second request to the first.
 
-**What is left.** A 401 that is sent in time, but takes the rest of that second to arrive, has the same effect. Nothing ties the second request to the first. A front on the encoder's machine leaves a window of microseconds. `a_curl_sink_whose_challenge_is_held_up_stores_all_of_its_stream_or_nothing` is an expected failure.
+**Fix.** The address and the URL tie them, and the first connection shows what happened: libcurl closes it before it opens the second. So the challenged connection is read to its end, and the put waits for that (`auth/challenges.rs`). It is taken only if the sink closed cleanly after its head. A byte of the body, a reset or a timeout gives 400, which fails a pipeline that has not reached its end. The look at the first read is gone. A server challenges at once, without asking the cluster, as a front always did.
 
-**Tests.** `a_curl_sink_that_begins_at_a_frozen_server_fails_and_leaves_its_key_as_it_was`, and `gstreamers_curl_sink_is_challenged_only_before_it_has_begun_its_stream`.
+A client that closes with bytes unread sends a reset, and would be refused. So the 401 goes out in one write, and we send neither a FIN nor TLS's closing alert before the client has closed.
+
+**Other options.**
+
+- Requiring the second request on the same connection: libcurl closes it when a chunked request is challenged.
+- A nonce, by Digest authentication: the server would need the token's text to check it, and only the password has that.
+- Requiring a confirmed challenge for every such put: libcurl programs that send their password unasked look the same, and would be refused.
+
+**What it rests on.** Both connections come from one address and reach one process, and no second sink at that address is challenged for the same URL between them.
+
+**Tests.** `a_curl_sink_whose_challenge_is_held_up_stores_all_of_its_stream_or_nothing`, its twin at a front, `a_curl_sink_that_begins_at_a_frozen_server_fails_and_leaves_its_key_as_it_was`, and `gstreamers_curl_sink_is_taken_only_if_it_sent_nothing_before_its_challenge`.

@@ -16,7 +16,7 @@ use crate::aws::require;
 use crate::encoders::{SEGMENTS, Studio, ffmpeg};
 use crate::harness::front::Front;
 use crate::harness::monitoring::{total, watch};
-use crate::harness::{BUCKET, KIB, MIB, Process, Value, eventually, expect_failure, run, succeeds};
+use crate::harness::{BUCKET, KIB, MIB, Process, Value, eventually, run, succeeds};
 
 /// The leader is frozen when the streams begin, and dies with what it has been sent.
 #[tokio::test]
@@ -210,7 +210,18 @@ async fn a_curl_sink_that_begins_at_a_frozen_server_fails_and_leaves_its_key_as_
 
 #[tokio::test]
 async fn a_curl_sink_whose_challenge_is_held_up_stores_all_of_its_stream_or_nothing() {
+    hold_a_challenge_up(Studio::new().await).await;
+}
+
+#[tokio::test]
+async fn a_curl_sink_whose_challenge_from_a_front_is_held_up_stores_all_of_its_stream_or_nothing() {
     let mut studio = Studio::new().await;
+    let front = Front::start(&studio.cluster.site, "").await;
+    studio.address = front.address.clone();
+    hold_a_challenge_up(studio).await;
+}
+
+async fn hold_a_challenge_up(mut studio: Studio) {
     let (value, file) = (Value::fresh(2 * MIB).bytes(), studio.cluster.site.path("stream"));
     fs::write(&file, &value).unwrap();
     let link = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -226,11 +237,10 @@ async fn a_curl_sink_whose_challenge_is_held_up_stores_all_of_its_stream_or_noth
         copy_bidirectional(&mut link.accept().await?.0, &mut TcpStream::connect(&server).await?)
             .await
     });
-    run(&mut gstreamer(&studio, &file, "curlhttpsink", "a.ts")).await;
+    let (status, ..) = run(&mut gstreamer(&studio, &file, "curlhttpsink", "a.ts")).await;
     let stored = studio.cluster.client().get(BUCKET, "live/a.ts").await.unwrap();
-    let verdict =
-        stored.is_none_or(|it| it.bytes == value).then_some(()).context("its start is missing");
-    expect_failure("late-challenge-cuts-curl-sink", "its start is missing", verdict);
+    assert_eq!(status.success(), stored.is_some());
+    assert!(stored.is_none_or(|it| it.bytes == value), "its start is missing");
 }
 
 #[tokio::test]

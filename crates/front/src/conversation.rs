@@ -12,14 +12,15 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
-    Arrivals, CloseSignal, HOP_HEADER_COPIES, Host, Latest, Link, RefusedEncoder,
+    Arrivals, CROSSED, Challenge, CloseSignal, HOP_HEADER_COPIES, Host, LATE_CHALLENGE, Latest,
+    Link, RefusedEncoder,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::unconstrained;
 
 use crate::credentials;
-use crate::gateway::{Awaited, Gateway, ready};
+use crate::gateway::{self, Awaited, Gateway, invalid, ready};
 use crate::http1::{self, Framing, Head, Input};
 use crate::order::Predecessors;
 use crate::reply::Reply;
@@ -63,14 +64,18 @@ impl Host for Conversations {
         let (input, mut output) = tokio::io::split(stream);
         let (owe, owed) = mpsc::channel(MAX_UNANSWERED);
         let conversation = Conversation { gateway: &self.0, link, unanswered: AtomicUsize::new(0) };
+        let (mut input, mut challenge) = (Input::new(input), None);
         let read = async {
-            conversation.read(Input::new(input), owe, close).await?;
+            challenge = conversation.read(&mut input, owe, close).await?;
             std::future::pending().await
         };
         tokio::select! {
             biased;
             abandoned = read => return abandoned,
             answered = conversation.answer(&mut output, owed) => answered?,
+        }
+        if let Some(challenge) = challenge {
+            conversation.challenge(challenge, &mut input, &mut output, close).await?;
         }
         output.shutdown().await
     }
@@ -98,15 +103,15 @@ struct Owed {
 }
 
 impl Conversation<'_> {
-    /// Reads requests until there are no more. It fails if the last needs no answer any more.
+    /// Reads requests until there are no more, or one is to be challenged. It fails if the last needs no answer any more.
     async fn read(
         &self,
-        mut input: Input<impl AsyncRead + Unpin>,
+        input: &mut Input<impl AsyncRead + Unpin>,
         owe: mpsc::Sender<Owed>,
         close: &mut CloseSignal,
-    ) -> io::Result<()> {
+    ) -> io::Result<Option<Challenge>> {
         let mut predecessors = Predecessors::default();
-        while self.await_request(&mut input, close).await {
+        while self.await_request(input, close).await {
             let head = match self.gateway.patiently(input.head()).await {
                 Ok(head) => head,
                 Err(error) => {
@@ -117,11 +122,15 @@ impl Conversation<'_> {
                     break;
                 }
             };
-            if let Some(encoder) = RefusedEncoder::of(&head.parts, input.has_bytes()) {
+            if let Some(encoder) = RefusedEncoder::of(&head.parts) {
                 let reply = self.gateway.refuse(&head.parts, invalid(encoder.message()));
                 self.unanswered.fetch_add(1, Ordering::Relaxed);
                 let _ = owe.send(last_answer(reply, Some(encoder))).await;
                 break;
+            }
+            let (address, number) = (self.link.client_address(), self.link.number());
+            if let Some(challenge) = self.gateway.challenges.begin(&head.parts, address, number) {
+                return Ok(Some(challenge));
             }
             let head_bytes = head.bytes;
             let (mut recorder, owed, mut sent) = self.begin(head, &mut predecessors).await;
@@ -133,7 +142,7 @@ impl Conversation<'_> {
             }
             let tape = recorder.tape().clone();
             recorder.charge(2 * head_bytes + WRITE_BYTES);
-            if record(&mut input, recorder, self.gateway).await.is_err() {
+            if record(input, recorder, self.gateway).await.is_err() {
                 break;
             }
             if is_spooled
@@ -157,6 +166,30 @@ impl Conversation<'_> {
             if is_last {
                 break;
             }
+        }
+        Ok(None)
+    }
+
+    /// Sends a challenge, and sees whether its client leaves without having begun its body.
+    async fn challenge(
+        &self,
+        challenge: Challenge,
+        input: &mut Input<impl AsyncRead + Unpin>,
+        output: &mut (impl AsyncWrite + Unpin),
+        close: &mut CloseSignal,
+    ) -> io::Result<()> {
+        let (reply, mut whole) = (ready(gateway::challenge()).await, Vec::new());
+        http1::send(&mut whole, reply, Framing::Length, true, None).await?;
+        output.write_all(&whole).await?;
+        output.flush().await?;
+        tokio::select! {
+            biased;
+            piece = self.gateway.patiently(input.piece()) => {
+                if piece.is_err_and(|error| error.kind() == ErrorKind::UnexpectedEof) {
+                    challenge.confirm();
+                }
+            }
+            () = self.link.until_due(close) => {}
         }
         Ok(())
     }
@@ -202,7 +235,14 @@ impl Conversation<'_> {
                 predecessors.settled().await;
             }
             let admitted = link.admit(&write, turn, follows_unanswered);
-            gateway.spool(parts, write, turn, admitted, predecessors)
+            let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
+            let refusal = async move {
+                if !admitted.await {
+                    return Some(Reply::error(StatusCode::CONFLICT, "OperationAborted", CROSSED));
+                }
+                (!was_in_time.await).then(|| invalid(LATE_CHALLENGE))
+            };
+            gateway.spool(parts, write, turn, refusal, predecessors)
         } else if let Some(reply) = gateway.own_answer(&parts) {
             // Whether the client sends its body all the same cannot be known.
             is_last |= std::mem::take(&mut awaits_continue);
@@ -296,10 +336,6 @@ async fn record(
         }
     }
     Err(ErrorKind::FileTooLarge.into())
-}
-
-fn invalid(why: &str) -> Reply {
-    Reply::error(StatusCode::BAD_REQUEST, "InvalidRequest", why)
 }
 
 /// An answer after which the connection ends, with the request's body unread.

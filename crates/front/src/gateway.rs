@@ -12,7 +12,7 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
-use shardwright_s3::proxying::{self, CROSSED, ObjectWrite, Turn, is_playlist};
+use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Turn, is_playlist};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::credentials;
@@ -40,6 +40,7 @@ pub type Awaited = BoxFuture<'static, Reply<Pieces>>;
 pub struct Gateway {
     domains: Vec<String>,
     pub order: Arc<Order>,
+    pub challenges: Challenges,
     /// Whether it has been told to stop. Its port closes a little later.
     pub is_leaving: AtomicBool,
     pub stopped_at: OnceLock<Instant>,
@@ -56,6 +57,18 @@ pub fn ready(reply: Reply) -> Awaited {
     future::ready(reply.map(download::whole)).boxed()
 }
 
+/// Asks for a token.
+pub fn challenge() -> Reply {
+    let why = "the request must have a token";
+    let mut reply = Reply::error(StatusCode::UNAUTHORIZED, "AccessDenied", why);
+    reply.headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(proxying::CHALLENGE));
+    reply
+}
+
+pub fn invalid(why: &str) -> Reply {
+    Reply::error(StatusCode::BAD_REQUEST, "InvalidRequest", why)
+}
+
 impl Gateway {
     pub fn new(
         name: String,
@@ -66,6 +79,7 @@ impl Gateway {
         Gateway {
             domains,
             order: Arc::default(),
+            challenges: Challenges::default(),
             is_leaving: AtomicBool::new(false),
             stopped_at: OnceLock::new(),
             writer: Writer::new(name, servers.clone()),
@@ -92,10 +106,7 @@ impl Gateway {
     pub fn own_answer(&self, head: &Parts) -> Option<Reply> {
         // An encoder must get its challenge even while no server answers.
         if proxying::awaits_challenge(head) {
-            let why = "the request must have a token";
-            let mut reply = Reply::error(StatusCode::UNAUTHORIZED, "AccessDenied", why);
-            reply.headers.insert(WWW_AUTHENTICATE, HeaderValue::from_static(proxying::CHALLENGE));
-            return Some(reply);
+            return Some(challenge());
         }
         match head.uri.path() {
             _ if !head.method.is_safe() => None,
@@ -124,13 +135,13 @@ impl Gateway {
         Reply::new(status, "application/json", format!("{report}\n"))
     }
 
-    /// Begins a write that goes on whether or not anybody waits for its answer.
+    /// Begins a write that goes on whether or not anybody waits for its answer, unless it has a refusal.
     pub fn spool(
         self: &Arc<Self>,
         head: Parts,
         write: ObjectWrite,
         turn: Turn,
-        admitted: impl Future<Output = bool> + Send + 'static,
+        refusal: impl Future<Output = Option<Reply>> + Send + 'static,
         predecessors: &mut Predecessors,
     ) -> (Recorder, Awaited) {
         let recorder = Recorder::new(Some(self.spool.room(is_playlist(&write.path))));
@@ -141,13 +152,11 @@ impl Gateway {
         let gateway = self.clone();
         let stored = tokio::spawn(async move {
             let write = async {
-                match admitted.await {
-                    true => gateway.writer.write(&head, &tape, &place).await,
-                    false => {
-                        place.await_connection().await;
-                        Reply::error(StatusCode::CONFLICT, "OperationAborted", CROSSED)
-                    }
-                }
+                let Some(refusal) = refusal.await else {
+                    return gateway.writer.write(&head, &tape, &place).await;
+                };
+                place.await_connection().await;
+                refusal
             };
             let reply = tokio::select! {
                 reply = write => reply,

@@ -1,10 +1,9 @@
 //! Telling encoders by their headers, and the ways of publishing that fronts and servers refuse.
 
-use hyper::header::{ACCEPT, CONNECTION, TRANSFER_ENCODING, USER_AGENT};
+use hyper::header::{CONNECTION, USER_AGENT};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 
-use crate::auth::token::awaits_challenge;
 use crate::head;
 use crate::socket::Latest;
 
@@ -16,21 +15,16 @@ pub enum RefusedEncoder {
     PersistentFfmpeg,
     /// GStreamer's `souphttpclientsink` sends a stream in many puts, which do not say whose they are.
     SoupSink,
-    /// GStreamer's `curlhttpsink` waits only a second to be challenged for its password, and then begins its
-    /// stream. If it were challenged after that, it would put the rest alone, and report success.
-    UnchallengedCurlSink,
 }
 
 impl RefusedEncoder {
     /// Recognises even a first write, so that nothing of such a stream is stored.
-    pub fn of(head: &Parts, has_body_begun: bool) -> Option<RefusedEncoder> {
+    pub fn of(head: &Parts) -> Option<RefusedEncoder> {
         let Parts { method, headers, .. } = head;
         if !matches!(*method, Method::PUT | Method::POST | Method::DELETE) {
             None
         } else if head::says(headers, CONNECTION, "keep-alive") && is_ffmpeg(headers) {
             Some(RefusedEncoder::PersistentFfmpeg)
-        } else if has_body_begun && awaits_challenge(head) && is_curl_sink(headers) {
-            Some(RefusedEncoder::UnchallengedCurlSink)
         } else {
             // An S3 client says this header, and may be named after the pipeline that it runs in.
             let is_sink =
@@ -44,7 +38,6 @@ impl RefusedEncoder {
         match self {
             RefusedEncoder::PersistentFfmpeg => "Leave out -http_persistent",
             RefusedEncoder::SoupSink => "Use curlhttpsink",
-            RefusedEncoder::UnchallengedCurlSink => "Begun before its challenge",
         }
     }
 
@@ -56,10 +49,6 @@ impl RefusedEncoder {
                  -http_persistent and -multiple_requests"
             }
             RefusedEncoder::SoupSink => PIECES,
-            RefusedEncoder::UnchallengedCurlSink => {
-                "this stream began before it could be challenged for its token, and its start would be \
-                 lost: run it again, through a front on its own machine"
-            }
         }
     }
 
@@ -67,7 +56,7 @@ impl RefusedEncoder {
     pub fn latest(self) -> Latest {
         match self {
             RefusedEncoder::PersistentFfmpeg => Latest::Reset,
-            RefusedEncoder::SoupSink | RefusedEncoder::UnchallengedCurlSink => Latest::Ordinary,
+            RefusedEncoder::SoupSink => Latest::Ordinary,
         }
     }
 }
@@ -80,13 +69,6 @@ pub const PIECES: &str = "a value cannot be put in pieces with Content-Range, as
 /// it also asks for a radio station's metadata, as no other writer does.
 pub fn is_ffmpeg(headers: &HeaderMap) -> bool {
     headers.contains_key("icy-metadata") || is_named(headers, "Lavf/")
-}
-
-/// Whether a stream is from libcurl, and from no program that gives itself a name.
-fn is_curl_sink(headers: &HeaderMap) -> bool {
-    headers.contains_key(TRANSFER_ENCODING)
-        && headers.get(ACCEPT).is_some_and(|types| types == "*/*")
-        && !headers.contains_key(USER_AGENT)
 }
 
 fn is_named(headers: &HeaderMap, name: &str) -> bool {

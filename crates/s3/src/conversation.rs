@@ -4,6 +4,7 @@
 //! the connection is idle, a read waits or a download is sent, it is [suspended](crate::suspension).
 
 use std::convert::Infallible;
+use std::error::Error;
 use std::future::poll_fn;
 use std::io;
 use std::net::IpAddr;
@@ -20,12 +21,14 @@ use hyper::header::CONTENT_LENGTH;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::agent::RefusedEncoder;
 use crate::arrivals::Arrivals;
+use crate::auth::challenges::Challenge;
 use crate::budget::porch::{APPEND_PATH, Verdict};
 use crate::connections::{CloseSignal, Connection};
 use crate::detached::DetachedWrite;
@@ -86,6 +89,7 @@ impl Host for Router {
         let Link { connection, arrival, latest } = link;
         let detached = &DetachedWrite::default();
         let suspension = &Suspension::default();
+        let challenged = &Mutex::new(None);
         let send = |mut reply: Reply| {
             let is_download = suspension.note_reply(&mut reply);
             reply.map(|body| Answer((!is_download).then(|| (body, connection.clone()))))
@@ -102,9 +106,14 @@ impl Host for Router {
             }
             let (head, body) = request.into_parts();
             // This cannot wait for the first poll, which never comes if the encoder has hung up.
-            if let Some(encoder) = RefusedEncoder::of(&head, suspension.has_body_begun()) {
+            if let Some(encoder) = RefusedEncoder::of(&head) {
                 *latest.lock() = encoder.latest();
                 return Either::Left(ok(send(router.refuse_encoder(connection, encoder, head))));
+            }
+            let (address, number) = (connection.client_address(), arrival.first_number());
+            if let Some(challenge) = router.challenges.begin(&head, address, number) {
+                *challenged.lock() = Some(Box::new((challenge, body)));
+                return Either::Left(ok(send(router.challenge(connection, head))));
             }
             let request = hyper::Request::from_parts(head, body);
             let lacks_chunks = request.version() == Version::HTTP_10;
@@ -190,6 +199,7 @@ impl Host for Router {
                             }
                             polled = serving.poll_unpin(cx);
                         }
+                        poll_challenged(&mut challenged.lock(), cx);
                         polled
                     });
                     tokio::select! {
@@ -225,8 +235,23 @@ impl Host for Router {
                 Err(outcome) => break outcome.map_err(io::Error::other),
             }
         };
+        challenged.lock().take();
         detached.finish().await;
         outcome
+    }
+}
+
+/// Looks for the body of a request that has been challenged. `hyper` keeps the connection open while that
+/// exists. This must follow `hyper`'s poll, which has sent the 401, or it would send `100 Continue`.
+fn poll_challenged(challenged: &mut Option<Box<(Challenge, Incoming)>>, cx: &mut Context) {
+    let polled = challenged.as_mut().map(|it| Pin::new(&mut it.1).poll_frame(cx));
+    if let Some(Poll::Ready(frame)) = polled
+        && let Some(challenged) = challenged.take()
+        && let Some(Err(error)) = frame
+        && let Some(cause) = error.source().and_then(|it| it.downcast_ref::<io::Error>())
+        && cause.kind() == io::ErrorKind::UnexpectedEof
+    {
+        challenged.0.confirm();
     }
 }
 

@@ -10,6 +10,7 @@ use sha2::{Digest, Sha256};
 
 pub use crate::agent::RefusedEncoder;
 pub use crate::arrivals::{Arrivals, Turn};
+pub use crate::auth::challenges::{Challenge, Challenges, LATE_CHALLENGE};
 pub use crate::auth::hops::COPIES as HOP_HEADER_COPIES;
 use crate::auth::sigv4::Signature;
 pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented_token};
@@ -77,6 +78,11 @@ impl Link<'_> {
     /// Where the connection comes from.
     pub fn client_address(&self) -> IpAddr {
         self.connection.client_address()
+    }
+
+    /// The number with which the connection was accepted.
+    pub fn number(&self) -> u64 {
+        self.arrival.first_number()
     }
 
     /// Notes that a request's head has been read, and says when it arrived. A writer's connections

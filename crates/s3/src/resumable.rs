@@ -21,8 +21,6 @@ const FIRST_READ_BYTES: usize = 4 << 10;
 pub struct Output {
     /// Whether its last read was a long one, so that more is probably waiting.
     pub has_more_input: AtomicBool,
-    /// Whether the first read of the latest request went beyond its head.
-    pub has_body_begun: AtomicBool,
     /// Whether `hyper` may still hold a part of an answer, which dropping it would lose, or is closing
     /// the connection.
     pub is_writing: AtomicBool,
@@ -66,8 +64,6 @@ impl<'a, S: AsyncRead + Unpin> Resumable<'a, S> {
             let mut bytes = [MaybeUninit::uninit(); FIRST_READ_BYTES];
             let mut buffer = ReadBuf::uninit(&mut bytes);
             ready!(Pin::new(&mut self.socket).poll_read(cx, &mut buffer))?;
-            let head_end = buffer.filled().windows(5).position(|it| it.starts_with(b"\r\n\r\n"));
-            self.output.has_body_begun.store(head_end.is_some(), Ordering::Relaxed);
             self.unread.0 = Bytes::copy_from_slice(buffer.filled());
         }
         Poll::Ready(Ok(!self.unread.0.is_empty()))

@@ -14,7 +14,7 @@ use hyper::ext::ReasonPhrase;
 use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
     CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, LEVEL_HEADER, Right, Service, Time,
@@ -26,6 +26,7 @@ use crate::agent::RefusedEncoder;
 use crate::arrivals::Arrival;
 use crate::auth::access::Basis;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
+use crate::auth::challenges::{Challenges, LATE_CHALLENGE};
 use crate::auth::{access, tenure, token};
 use crate::backlog::CROSSED;
 use crate::body::payload::Payload;
@@ -60,6 +61,7 @@ pub struct Router {
     dispatcher: Dispatcher,
     pub budgets: Arc<Budgets>,
     pub encoders: Encoders,
+    pub challenges: Challenges,
     monitor: Monitor,
     pub trusted_proxies: TrustedProxies,
     pub requests: Requests,
@@ -116,6 +118,7 @@ impl Router {
             dispatcher,
             budgets: Arc::new(Budgets::new(limits)),
             encoders: Encoders::default(),
+            challenges: Challenges::default(),
             request_log: RequestLog::new(options.monitor.access_log.clone()),
             monitor: options.monitor,
             trusted_proxies: options.trusted_proxies,
@@ -139,7 +142,17 @@ impl Router {
         arrival: &Arrival,
         request: hyper::Request<Incoming>,
     ) -> Reply {
-        let answer = async |request| self.answer(connection, request).await.reply().await;
+        let (head, body) = request.into_parts();
+        let was_in_time = self.challenges.was_in_time(&head, connection.client_address());
+        let request = hyper::Request::from_parts(head, body);
+        let answer = async |request: hyper::Request<Incoming>| {
+            if was_in_time.await {
+                return self.answer(connection, request).await.reply().await;
+            }
+            self.requests.refused_encoders.inc();
+            let failure = s3_error!(InvalidRequest, "{LATE_CHALLENGE}");
+            self.refuse_head(connection, request.into_parts().0, failure)
+        };
         // Strangers must not be able to evict a real encoder's write, so that waits as an upload.
         // A token that cannot write must not take the places of those that can.
         let count_wait = |headers: &HeaderMap| {
@@ -296,13 +309,27 @@ impl Router {
         reply::as_last_bytes(&reply)
     }
 
-    /// The last answer on the connection of an encoder that is not served. Its body is left unread.
+    /// The last answer on the connection of an encoder that is not served.
     pub fn refuse_encoder(
         &self,
         connection: &Connection,
         encoder: RefusedEncoder,
-        mut head: Parts,
+        head: Parts,
     ) -> Reply {
+        let failure = s3_error!(InvalidRequest, "{}", encoder.message());
+        let mut reply = self.refuse_head(connection, head, failure);
+        reply.extensions_mut().insert(ReasonPhrase::from_static(encoder.reason().as_bytes()));
+        self.requests.refused_encoders.inc();
+        reply
+    }
+
+    /// The 401 of a [challenge](crate::auth::challenges).
+    pub fn challenge(&self, connection: &Connection, head: Parts) -> Reply {
+        self.refuse_head(connection, head, token::missing())
+    }
+
+    /// Refuses a write with its body unread, as the last answer on its connection.
+    fn refuse_head(&self, connection: &Connection, mut head: Parts, failure: S3Error) -> Reply {
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry =
@@ -310,13 +337,11 @@ impl Router {
         let path = self.decoded_path(&mut head).unwrap_or_default();
         counted.kind = if head.method == Method::DELETE { Kind::Delete } else { Kind::Put };
         entry.routed(counted.kind, &head.uri);
-        let failure = s3_error!(InvalidRequest, "{}", encoder.message());
         entry.refused(&failure);
         let mut reply = failure::answer(&head, &path, failure);
+        token::challenge(&head, &mut reply);
         self.add_common_headers(&mut reply);
         reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
-        reply.extensions_mut().insert(ReasonPhrase::from_static(encoder.reason().as_bytes()));
-        self.requests.refused_encoders.inc();
         counted.answered(&reply, 0);
         entry.answered(&mut reply, 0);
         reply
@@ -360,7 +385,7 @@ impl Router {
         supported::refuse_form(request)?;
         // This must not wait for the cluster, since its client soon stops waiting for it.
         if token::awaits_challenge(head) {
-            return Err(s3_error!(AccessDenied, "the request must have a token"));
+            return Err(token::missing());
         }
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, raw_body, entry)).await;

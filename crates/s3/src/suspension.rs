@@ -119,11 +119,6 @@ impl<'a> Suspension<'a> {
         self.output.has_more_input.swap(false, Ordering::Relaxed)
     }
 
-    /// Whether bytes came together with the head of the latest request.
-    pub fn has_body_begun(&self) -> bool {
-        self.output.has_body_begun.load(Ordering::Relaxed)
-    }
-
     /// Whether `hyper` waits for a head. That may follow an answer which is being held back.
     pub fn awaits_head(&self, connection: &Connection) -> bool {
         !self.has_request.load(Ordering::Relaxed)

@@ -1,11 +1,12 @@
 //! The ways of publishing that a front and a server refuse, and the clients that resemble them.
 
 use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
+use std::time::Duration;
 
 use anyhow::ensure;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::Origin;
 use crate::harness::front::send_to;
@@ -91,17 +92,40 @@ async fn no_piece_of_gstreamers_soup_sink_is_stored() {
 }
 
 #[tokio::test]
-async fn gstreamers_curl_sink_is_challenged_only_before_it_has_begun_its_stream() {
+async fn gstreamers_curl_sink_is_taken_only_if_it_sent_nothing_before_its_challenge() {
     let origin = Origin::new("").await;
     let head = format!(
-        "POST /{BUCKET}/live/key HTTP/1.1\r\nHost: h\r\nAccept: */*\r\nTransfer-Encoding: chunked\r\n\
-         Expect: 100-continue\r\n\r\n"
+        "POST /{BUCKET}/live/key HTTP/1.1\r\nHost: h\r\nAccept: */*\r\nTransfer-Encoding: chunked\r\n"
     );
+    let first = format!("{head}Expect: 100-continue\r\n\r\n");
+    let second =
+        format!("{head}Authorization: Bearer {}\r\n\r\n4\r\nrest\r\n0\r\n\r\n", origin.token);
     for address in addresses(&origin) {
-        for (body, status) in [("", "401"), ("1\r\nx\r\n", "400")] {
-            let answer =
-                answer(&mut send_to(address, (head.clone() + body).as_bytes()).await).await;
+        for (with_head, after_second, resets, status) in [
+            ("1\r\nx\r\n", "", false, "400"),
+            ("", "1\r\nx\r\n", false, "400"),
+            ("", "0\r\n\r\n", false, "400"),
+            ("", "", true, "400"),
+            ("", "", false, "200"),
+        ] {
+            origin.cluster.client().put(BUCKET, "live/key", "earlier").await.unwrap();
+            // An earlier run, which ended before its second request, has no bearing.
+            answer(&mut send_to(address, (first.clone() + "1\r\nx\r\n").as_bytes()).await).await;
+
+            let mut challenged = send_to(address, (first.clone() + with_head).as_bytes()).await;
+            assert_eq!(&answer(&mut challenged).await[9..12], "401");
+            let mut put = send_to(address, second.as_bytes()).await;
+            // A put that did not wait for the first connection would now be stored.
+            sleep(Duration::from_millis(100)).await;
+            challenged.write_all(after_second.as_bytes()).await.unwrap();
+            if resets {
+                challenged.set_zero_linger().unwrap();
+            }
+            drop(challenged);
+            let answer = answer(&mut put).await;
             assert_eq!(&answer[9..12], status, "{answer}");
+            let wanted = if status == "200" { "rest" } else { "earlier" };
+            assert_eq!(origin.stored("key").await.unwrap(), wanted);
         }
     }
 }

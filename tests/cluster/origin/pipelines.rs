@@ -1,6 +1,6 @@
 //! An encoder's writes that lie behind one another on a connection never undo a later one on another connection.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use shardwright_client::LogQuery;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -8,7 +8,7 @@ use tokio::time::timeout;
 
 use super::run;
 use crate::harness::front::{ffmpegs_put, send_to};
-use crate::harness::{BUCKET, Cluster, PATIENCE, eventually};
+use crate::harness::{BUCKET, Cluster, PATIENCE, eventually, expect_failure};
 
 const SEGMENTS: usize = 60;
 
@@ -140,4 +140,22 @@ async fn an_earlier_put_that_stays_open_for_long_does_not_empty_a_recording() {
     _ = empty.write_all(b"0\r\n\r\n").await;
     _ = empty.read_to_end(&mut Vec::new()).await;
     is_whole().await.unwrap();
+}
+
+/// The client waits for no answer to its first put, and sends the last on a connection that it has kept.
+#[tokio::test]
+async fn a_put_on_a_new_connection_does_not_undo_a_later_one_on_a_kept_connection() {
+    let mut cluster = Cluster::new(1).await;
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    let mut kept = send_to(cluster.endpoint(0), &ffmpegs_put(&token, "0.ts", b"x")).await;
+    kept.peek(&mut [0]).await.unwrap();
+    cluster.pause(&[0]);
+    let _new = send_to(cluster.endpoint(0), &ffmpegs_put(&token, "1.ts", b"first")).await;
+    kept.write_all(&ffmpegs_put(&token, "1.ts", b"last")).await.unwrap();
+    cluster.resume(&[0]);
+
+    until_written(&cluster, "live/1.ts", 2).await;
+    let stored = cluster.client().get(BUCKET, "live/1.ts").await.unwrap().unwrap();
+    let verdict = (stored.bytes == "last").then_some(()).context("the first put has stayed");
+    expect_failure("kept-connection-passes-new-one", "the first put has stayed", verdict);
 }

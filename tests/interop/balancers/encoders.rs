@@ -66,7 +66,10 @@ async fn a_balancer_refuses_a_tokens_write_with_a_message_and_passes_its_reads_a
 
         let (token, film) = (&studio.token, format!("@{}", studio.film.display()));
         let (lower, user) = (format!("authorization: bEARER  {token}"), format!("any:{token}"));
-        for credential in [&["--oauth2-bearer", token][..], &["-H", &lower], &["-u", &user]] {
+        let tabbed = format!("Authorization:\tBearer {token}");
+        for credential in
+            [&["--oauth2-bearer", token][..], &["-H", &lower], &["-H", &tabbed], &["-u", &user]]
+        {
             let curl = async |words: &[&str]| {
                 let mut curl = Command::new("curl");
                 succeeds(

@@ -36,6 +36,8 @@ async fn a_signature_may_cover_any_header_that_a_proxy_consumes(program: Program
         &["connection: close"],
         &["connection: keep-alive", "keep-alive: timeout=5, max=9"],
         &["connection: TE", "te: trailers, deflate"],
+        &["connection: TE, close", "te: deflate,gzip;q=0.3"],
+        &["connection: keep-alive, TE", "te: trailers"],
         &["connection: Upgrade", "upgrade: h2c"],
         &["proxy-connection: keep-alive"],
         &["x-forwarded-for: 192.0.2.1, 192.0.2.2"],

@@ -54,7 +54,7 @@ impl<R: AsyncRead + Unpin> Input<R> {
     }
 
     /// Whether bytes have been read that have not been parsed.
-    pub fn has_bytes(&self) -> bool {
+    fn has_bytes(&self) -> bool {
         !self.buffer.is_empty()
     }
 

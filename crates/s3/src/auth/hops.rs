@@ -47,10 +47,16 @@ pub fn holds_as_sent(
     for (name, value) in USUAL_VALUES {
         sent.entry(name).or_insert(value.try_into().expect("it is ASCII"));
     }
+    let left = sent.get(CONNECTION).and_then(|it| it.to_str().ok()).unwrap_or_default().to_owned();
     holds(&sent)
         || is_signed(CONNECTION.as_str())
-            && CONNECTIONS.into_iter().any(|value| {
-                sent.insert(CONNECTION, value.try_into().expect("it is ASCII"));
-                holds(&sent)
-            })
+            && CONNECTIONS
+                .into_iter()
+                .flat_map(|word| {
+                    [word.into(), format!("{word}, {left}"), format!("{left}, {word}")]
+                })
+                .any(|value| {
+                    sent.insert(CONNECTION, value.try_into().expect("it is ASCII"));
+                    holds(&sent)
+                })
 }

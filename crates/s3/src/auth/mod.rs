@@ -5,6 +5,7 @@
 
 pub mod access;
 pub mod caller;
+pub mod challenges;
 mod expiry;
 pub mod hops;
 pub mod issuers;

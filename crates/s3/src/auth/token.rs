@@ -11,6 +11,7 @@ use hmac::{Hmac, KeyInit, Mac};
 use hyper::header::{AUTHORIZATION, EXPECT, HeaderValue, TRANSFER_ENCODING, WWW_AUTHENTICATE};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
+use s3s::{S3Error, s3_error};
 use sha2::Sha256;
 use shardwright_api::{Keyring, Secret, Terms, TokenSerial, token_id, token_serial};
 use subtle::ConstantTimeEq;
@@ -98,6 +99,11 @@ pub fn awaits_challenge(head: &Parts) -> bool {
         && !has(AUTHORIZATION.as_str())
         && !has("x-amz-content-sha256")
         && head.uri.query().is_none()
+}
+
+/// The refusal of a request that [awaits its challenge](awaits_challenge).
+pub fn missing() -> S3Error {
+    s3_error!(AccessDenied, "the request must have a token")
 }
 
 /// Turns a 403 into a 401 if its client [may be waiting for that](awaits_challenge).
