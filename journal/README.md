@@ -803,6 +803,7 @@ the [known issues](../docs/known-issues.md).
 - [A new `cluster up` that is stopped at once waits as after a boot](bug-up-leaves-no-bookmark.md)
 - [A comparison counted a silent voter, and one copy made a tie](bug-comparison-counts-the-silent.md)
 - [Orphans of a history that was given up keep a set from settling](bug-orphans-of-a-given-up-history.md)
+- [Second copies of shares stayed on flash](bug-second-copies-stay-on-flash.md)
 
 ### Low latency and redundant encoders
 
@@ -838,6 +839,7 @@ the [known issues](../docs/known-issues.md).
 - [A late challenge cuts off the start of `curlhttpsink`'s stream](bug-late-challenge-cuts-curl-sink.md)
 - [A cache that fetches in slices cut off live viewers](bug-slicing-cache-cuts-viewers.md)
 - [A cache's slice is told from an HLS part only by its shape](bug-slice-is-told-by-its-shape.md)
+- [A write on a kept connection passes an earlier one on a new connection](bug-kept-connection-passes-new-one.md)
 
 ### Tests that failed by chance
 
@@ -878,3 +880,4 @@ the [known issues](../docs/known-issues.md).
 - [Failing real servers under load](fault-tests.md)
 - [Trying to break the faster paths](speed-under-faults.md)
 - [Checking every promise from outside](checking-the-promises.md), and [again with level 12](checking-the-fixes.md)
+- [Checking a record of requests against the promises, with level 13](checking-level-13.md)
