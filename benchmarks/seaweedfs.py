@@ -1,4 +1,4 @@
-"""SeaweedFS with three copies and one filer, as a peer for `main-job`. See journal/seaweedfs.md."""
+"""SeaweedFS with three copies and one filer, as a peer for `main-job`. See journal/runs/seaweedfs.md."""
 
 import argparse
 import json

@@ -16,7 +16,7 @@ const _: () = assert!(
 static ALLOCATOR: Allocator = Allocator;
 
 /// How long freed memory is kept. The allocator's own second is shorter than the pause between two bursts
-/// of live video, and on a virtual machine new pages can be very slow: see `journal/cold-memory.md`.
+/// of live video, and on a virtual machine new pages can be very slow: see `journal/decisions/cold-memory.md`.
 const PURGE_DELAY_MS: std::ffi::c_long = 30_000;
 
 fn main() -> ExitCode {

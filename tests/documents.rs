@@ -87,7 +87,7 @@ fn every_test_that_a_document_names_exists() {
     let words: BTreeSet<_> = sources.split(|c: char| !c.is_alphanumeric() && c != '_').collect();
     let mut missing = Vec::new();
     // The tests that this entry names are ceph's.
-    for path in files("md").iter().filter(|path| !path.ends_with("journal/ceph-s3-tests.md")) {
+    for path in files("md").iter().filter(|path| !path.ends_with("journal/runs/ceph-s3-tests.md")) {
         for name in Document::read(path).code {
             let is_test = name.split('_').count() >= WORDS_IN_A_TEST
                 && name.chars().all(|c| c.is_ascii_lowercase() || c == '_')
@@ -107,7 +107,8 @@ fn every_page_that_the_code_names_exists() {
         let text = fs::read_to_string(&path).unwrap();
         let words = text.split(|c: char| !c.is_alphanumeric() && !"/.-".contains(c));
         for word in words.map(|word| word.trim_end_matches('.')) {
-            let is_page = word.starts_with("docs/") && word.ends_with(".md");
+            let is_ours = word.starts_with("docs/") || word.starts_with("journal/");
+            let is_page = is_ours && word.ends_with(".md");
             if is_page && !Path::new(ROOT).join(word).exists() {
                 missing.push(format!("{}: {word}", path.display()));
             }
@@ -118,11 +119,10 @@ fn every_page_that_the_code_names_exists() {
 
 #[test]
 fn the_journal_lists_each_entry_once() {
-    let index = Path::new(ROOT).join("journal/README.md");
+    let journal = Path::new(ROOT).join("journal");
+    let index = journal.join("README.md");
     let links = Document::read(&index).links;
-    for entry in
-        files("md").iter().filter(|&path| path.parent() == index.parent() && *path != index)
-    {
+    for entry in files("md").iter().filter(|&path| path.starts_with(&journal) && *path != index) {
         let mentions = links.iter().filter(|link| entry.ends_with(link)).count();
         assert_eq!(mentions, 1, "{}", entry.display());
     }
@@ -138,8 +138,7 @@ fn the_known_issues_are_the_expected_failures() {
     let tests = files("rs").into_iter().filter(|path| !path.ends_with(file!()));
     let mut sources: String = tests.map(|path| fs::read_to_string(path).unwrap()).collect();
     sources.retain(|c| !c.is_whitespace());
-    assert_eq!(
-        names_after(&page, "journal/bug-", ".md"),
-        names_after(&sources, "expect_failure(\"", "\"")
-    );
+    let entries = names_after(&page, "journal/bugs/", ".md");
+    let listed = entries.iter().filter_map(|it| Some(it.split_once('/')?.1.to_string()));
+    assert_eq!(BTreeSet::from_iter(listed), names_after(&sources, "expect_failure(\"", "\""));
 }

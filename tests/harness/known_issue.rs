@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-/// Takes the verdict of the one check that shows the bug in `journal/bug-{name}.md`, and reports it
+/// Takes the verdict of the one check that shows the bug `journal/bugs/*/{name}.md`, and reports it
 /// without failing the test, if its message has the `symptom`. Any other error fails the test.
 ///
 /// A bug may show only in some runs, so a check that passes is reported too, and is no failure.
@@ -11,10 +11,10 @@ use std::io::Write;
 pub fn expect_failure(name: &str, symptom: &str, verdict: anyhow::Result<()>) {
     let report = match verdict.map_err(|error| format!("{error:#}")) {
         Err(error) if error.contains(symptom) => {
-            format!("expected failure, journal/bug-{name}.md: {error}")
+            format!("expected failure, known issue {name}: {error}")
         }
-        Err(error) => panic!("journal/bug-{name}.md shows as {symptom:?}, but this is: {error}"),
-        Ok(()) => format!("UNEXPECTED PASS, journal/bug-{name}.md: is it fixed?"),
+        Err(error) => panic!("known issue {name} shows as {symptom:?}, but this is: {error}"),
+        Ok(()) => format!("UNEXPECTED PASS, known issue {name}: is it fixed?"),
     };
     // Unlike `eprintln!`, this is shown although the test passes.
     std::io::stderr().write_all(format!("{report}\n").as_bytes()).unwrap();

@@ -3,7 +3,7 @@
 //! Most of a server's tasks run for a few microseconds, which is less than it costs to wake a thread.
 //! Tokio's scheduler wakes one whenever two tasks are ready. Here all tasks share one queue, which
 //! one thread runs between two looks at its sockets. It calls for another when a task has waited too
-//! long, so a busy server still uses all its cores. See journal/event-loops.md.
+//! long, so a busy server still uses all its cores. See journal/decisions/event-loops.md.
 //!
 //! Tokio still provides the sockets, the timers and the threads for long disk work.
 //!

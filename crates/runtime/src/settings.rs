@@ -54,7 +54,7 @@ pub struct Settings {
     /// current, as after a power cut. One old disk can then lose writes.
     pub trust_disks_after_boot: bool,
     /// Whether a server starts although the previous release has left a prefix redundant. It is off since the
-    /// encoders there would be refused. Turn it on if they may be: see `journal/no-contest.md`.
+    /// encoders there would be refused. Turn it on if they may be: see `journal/decisions/no-contest.md`.
     pub start_beside_redundant_prefixes: bool,
     /// How long a server that is told to stop goes on taking requests, while it fails health
     /// checks.
@@ -223,7 +223,7 @@ pub struct Settings {
     /// A leader that has work, and commits none of it for this long, gives way to another.
     pub resign_after_ms: u64,
     /// Whether a leader stays although it is far slower than its peers, or its disk holds it up. Only
-    /// a test that must kill the leader itself turns it on: `journal/bug-test-failover-on-few-cores.md`.
+    /// a test that must kill the leader itself turns it on: `journal/bugs/tests/test-failover-on-few-cores.md`.
     pub slow_leader_stays: bool,
 }
 

@@ -17,7 +17,7 @@
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
 //! [`late_holders`], [`resuming`], [`unnoticed`], [`later_selves`], [`left_out`],
 //! [`polls`], [`rests`], [`sick_leaders`] and `flaws`.
-//! `journal/model-checking.md` has the results, and says what the model leaves out.
+//! `journal/decisions/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
 //! cargo test -p shardwright-core --test model -- --nocapture

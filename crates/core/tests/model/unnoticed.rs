@@ -119,7 +119,7 @@ fn expect_failure(name: &str, symptom: &str, verdict: Result<(), String>) {
         Err(story) if story.contains(symptom) => "expected failure",
         Err(story) => panic!("\n{story}"),
     };
-    writeln!(std::io::stderr(), "{outcome}, journal/bug-{name}.md").unwrap();
+    writeln!(std::io::stderr(), "{outcome}, known issue {name}").unwrap();
 }
 
 /// They are two of five. The other holders of their write are sound, but late for the canvass.

@@ -1,6 +1,6 @@
 //! When a server saves threads and wake-ups: while its machine is short of processors, and writes keep a
 //! large set busy. Each server then gets a stream of small messages, and rounds wait for their interval anyway.
-//! Few servers, a light load or reads alone would only be held up. See `journal/calm-loops.md`.
+//! Few servers, a light load or reads alone would only be held up. See `journal/decisions/calm-loops.md`.
 
 use shardwright_api::Position;
 use shardwright_env::Moment;

@@ -3,7 +3,7 @@
 //! A refused body has crossed the link like any other. If each refusal brings the next at once, they
 //! crowd out the bodies that could be stored, and a brief overload never ends. The server controls
 //! only the time between two attempts. So refusals are prompt while the stored bytes pay for them,
-//! and are otherwise held. See journal/overload.md.
+//! and are otherwise held. See journal/decisions/overload.md.
 
 use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;

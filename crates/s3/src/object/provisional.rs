@@ -31,7 +31,7 @@ const PROVISIONAL: HeaderName = HeaderName::from_static("x-shardwright-provision
 const LEAST_OPEN_END: u64 = i32::MAX as u64;
 /// The end that it recommends for that.
 const OPEN_END: u64 = (1 << 53) - 1;
-/// A slice's length is a multiple of one of these. See `journal/bug-slicing-cache-cuts-viewers.md`.
+/// A slice's length is a multiple of one of these. See `journal/bugs/live-video/slicing-cache-cuts-viewers.md`.
 const SLICE_UNITS: [u64; 3] = [64 << 10, 50 << 10, 100_000];
 /// A read that has waited this long for an upload's bytes begins to look out for other news.
 const GLANCE: Duration = Duration::from_millis(100);

@@ -136,7 +136,7 @@ fn expect_failure(name: &str, symptom: &str, scenario: fn()) {
 
 fn report(outcome: &str, name: &str) {
     // Unlike `eprintln!`, this is shown although the test passes.
-    writeln!(std::io::stderr(), "{outcome}, journal/bug-{name}.md").unwrap();
+    writeln!(std::io::stderr(), "{outcome}, known issue {name}").unwrap();
 }
 
 #[test]

@@ -2,7 +2,7 @@
 //!
 //! mimalloc hands out all the other blocks of a page before one that has just been freed. A server
 //! works in short turns, between which those leave the processor's cache, so nearly every
-//! allocation missed it. The block that was freed last is still there. See `journal/warm-blocks.md`.
+//! allocation missed it. The block that was freed last is still there. See `journal/decisions/warm-blocks.md`.
 
 #[cfg(test)]
 mod tests;

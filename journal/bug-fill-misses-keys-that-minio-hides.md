@@ -1,21 +1,0 @@
-# A fill from MinIO leaves out the keys under another key's name
-
-**Found by** a model that tested other stores. With `show` and `show/1` in the copy, a fill gives only the first, and exits with 0.
-
-**Cause.** MinIO accepts both, but lists nothing below an object's name. The mirror saw that in its samples, found the keys by name, and called the copy complete.
-SeaweedFS has siblings: it lists `show` as `show/` from then on, takes a delete of `a/` for one of `a`, and lists nothing under `.uploads/` or `NAME.versions/`.
-
-**Fix.** No prefix, delimiter or starting key that we tried makes MinIO list `show/1`, so a fill cannot find it, and the mirror must not make such a copy.
-It [tries](bug-mirror-joins-keys.md) whether the store lists both. If not, it looks above and below each key before it writes, and checks afterwards that the key is listed with its size.
-A key that clashes is not sent: it holds the position back, is named, and makes `--once` fail. So does one that a sample finds only by name. The first run over an earlier release's copy samples all of it.
-
-**Cost.** In such a store, each write takes two small listings more, and a HEAD for each slash in its key.
-
-A model that tested the operator's tools then showed the same with versioning in the copy, where the delete marker of `show` hides `show/1`. The mirror now looks for a marker above each key too, at one more HEAD for each slash, and names the versions to remove.
-It sends no delete for a name that the copy lacks and has keys under, since that would leave such a marker.
-
-**What remains.** A fill from a bucket that something else has written gets only what the store lists. We tried both listings of objects and that of versions, each with eight mixes of prefix, delimiter and starting key.
-None showed `show/1`, or any sign of it. `a_fill_gets_the_keys_that_another_writer_has_hidden_in_minio` is expected to fail.
-
-**Test.** `no_key_is_left_behind_a_delete_marker_in_minio`, `no_key_is_sent_that_minio_would_hide_or_that_would_hide_others`, `no_key_is_sent_that_seaweedfs_would_hide_or_that_would_spoil_others`,
-“keys that an earlier release left unlisted in minio are named” (since removed or renamed) and `a_key_that_a_store_leaves_out_of_its_listings_for_no_known_reason_is_named`.

@@ -1,0 +1,36 @@
+# Returning voters stalled every write
+
+**Seen.** On [four sets and their voters](../../runs/separate-machines.md), five voters were killed under 30,000 writes a second, and returned together 8 s later. With `da1dde4c`, the cluster had kept up without them. Once they were back, it stored nothing for five seconds.
+
+**Cause.** Raft sends a follower up to 64 appends of 1 MiB without waiting. The leader did that for all five, and each new entry then queued behind those on its link.
+
+**Fix.** [A new leader's ration](large-tail-slows-failover.md) now also covers committed entries that are more than 1 MiB old. Once the leader commits, it allows what the link carries in 20 ms and two round trips.
+The ration is never less than three times what the log grew by during a flight, so that followers gain on it. No test covers that floor.
+
+| by itself | before | after |
+|---|---|---|
+| the slowest write in the simulator, as three of nine return behind 10 MB/s; four seeds | 1,756 to 2,265 ms | 130 to 287 |
+| separate machines, 20,000 writes a second, one run each: the slowest write | 3,211 ms | 1,475 |
+| the same: refusals; p99 of puts | 7,119; 811 ms | 137; 598 |
+
+The test is `writes_do_not_wait_while_returning_voters_catch_up`. A second reader found no fault in the change, but did not run it.
+
+**What is left.** On separate machines, writes still pause as the servers return: for about 0.4 s after an absence of 8 s, and for up to 2 or 4 s after one of 20 s. We have not found why. The returning servers all probe their links just then, and pages from the archive are not rationed.
+
+## Servers that measure their links
+
+**Open.** A model reproduced such a pause in the simulator. Nine servers take 100 values of 64 KiB a second, and two return after 20 s.
+
+| links, Mbit/s | `link_mbit` | slowest write before the return, ms | in the 8 s after it |
+|---|---|---|---|
+| 100 | set | 47 | 68 |
+| 100 | not set | 46 | 197 |
+| 30 | set | 118 | 309 |
+| 30 | not set | about 110 | over 7,000 in three seeds of three, and in two some writes failed |
+
+**Cause.** It lies in the measuring, since nothing else differs. By reading, a server that starts is not paced until a probe has succeeded, so its repair fills its link, and that spoils the probe. A probe also pulls 9 MB that no peer paces.
+We have not told the two apart, nor shown that this is what the separate machines met. One run there failed 27 requests with `link_mbit=10000`.
+
+**Not fixed.** No fix has been tried. A server could begin at the rate that it last measured, or at its peers', and hold repair back until it has one. The first two need a new format.
+
+**Tests.** `values_do_not_wait_for_returning_servers_that_measure_their_links` is an expected failure. `values_do_not_wait_for_returning_servers_that_know_their_links` is its control.

@@ -1,41 +1,0 @@
-# Checking a record of requests against the promises, with level 13
-
-A model that had written none of the servers' changes brought [the promises](../tests/blackbox/PROMISES.md) up to date, recorded clients' requests under faults, and checked the records. The verdicts are model-labelled.
-The build was `51f4def3`, on a shared machine with load averages of 75 to 300.
-
-## What the checker had missed
-
-| promise | before | now |
-|---|---|---|
-| No date lies in the future. | One drill looked, with all servers up. | The check `dates` judges values, listings and the log in every record. A drill puts the time in doubt. |
-| An `Idempotency-Key` lasts for ten minutes. | Repeats came within seconds. | `run` repeats 300 appends after its last fault. A drill sends 1.05 million other keys first. |
-| An upgrade needs no stop. | It was not checked. | `--previous` upgrades under load and faults. |
-
-Both drills fail on `ef3e5266`. The first draft of the one on dates passed there: the dead server's last reading outvoted the fast clock, until the drill restarted the survivors.
-
-## The runs
-
-| run | seed | requests | verdict |
-|---|---|---|---|
-| The suite's `quick`, on 5 servers | 1 | 137,075 | **violated** `linearizable`, `read_conditions` and `log_fields` |
-| 25 servers, 12 of them down in most faults | 1301 | 84,029 | passed |
-| 5 servers, from `ef3e5266` through mixed releases to level 13 | 1302 | 153,529 | passed |
-| 5 servers, each of the 32 faults that need no drives or second set | 1303 | 550,665 | passed all that it exercised |
-| 36 drills, among them those on fronts, balancers, encoders, old disks and clocks | 1304 | | passed |
-| 5 servers, only losing their majority, with 19 pauses | 1305 | 85,215 | **violated** the same three |
-| The same, on a debug build with the fix below | 1305 | 79,615 | no violation, and no date in doubt |
-
-Two of the drills first broke off within 5 s, because `nft` was not installed. They passed once it was.
-
-## The violation
-
-No clock was wrong. Three voters were paused for 3.2 s, and one of them then led. It [took the pings that had waited for a step of the clocks](bug-stale-ping-dates-writes-early.md), and dated 963 writes 2.2 s early and in doubt.
-One such value counted as modified since its own date. No bytes were lost or altered.
-The last two runs were aimed at this. The others have not been repeated with the fix.
-
-## Not checked
-
-- B5 and K1 to K4 at 25 servers, for too little data. The suite's run measured 1.83 times the live bytes.
-- An upgrade of 25 servers, of several sets, or from below level 12.
-- The other 21 drills, which are mostly on backups, mirrors, recoveries, drives and full disks.
-- A leader that wakes from a pause and orders a write before any fresh ping. By the code, that write is still dated in doubt.
