@@ -26,7 +26,7 @@ We built and measured only the last.
 | **A fixed limit, with turns, and eviction from the client that has the most** | |
 
 This is longest-queue drop with round robin, as in a router. It costs nothing until a limit is reached, and needs no
-tuning. One ordering (`s3/src/eviction.rs`) serves connections and all four pools of memory.
+tuning. One ordering (`s3/src/transport/eviction.rs`) serves connections and all four pools of memory.
 
 - **A presigned URL is a client of its own.** The application that signed it usually writes with the same key, and
   must not pay for whoever it gave the URL to.

@@ -70,7 +70,7 @@ The sink also sends each further buffer as a PUT with `Content-Range`. Refusing 
 At the end of its stream it does not wait for its requests, and in five runs of six from a file it had sent no authorised byte. No server can mend that.
 
 We took the servers' order of arrival for sound, until `the_last_of_a_burst_of_playlists_is_the_one_that_stays` failed through the front. A connection that is accepted before its bytes come gets its place when the runtime reports them,
-and the accept loop can take the encoder's next connection before that. Servers had the same gap. Each accept now asks the kernel about the last 16 connections that were still silent (`s3/src/newcomers.rs`).
+and the accept loop can take the encoder's next connection before that. Servers had the same gap. Each accept now asks the kernel about the last 16 connections that were still silent (`s3/src/encoder/newcomers.rs`).
 On starved cores that test had failed in 2 runs of 12, and then failed in none of 44.
 
 The steps of this mechanism are in [the design](../../docs/design/tools.md#fronts-in-detail).

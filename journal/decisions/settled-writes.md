@@ -4,7 +4,7 @@ Models that tested the order, the clients and the S3 interface found that most k
 
 | symptom | cause | fix |
 |---|---|---|
-| A repeated DeleteObjects, trim, append or change of tags undid later writes. | Each handler had to add the id, and three did. | All go through `s3/src/writer.rs`, or refuse the id. |
+| A repeated DeleteObjects, trim, append or change of tags undid later writes. | Each handler had to add the id, and three did. | All go through `s3/src/write/writer.rs`, or refuse the id. |
 | Presigned copies both took effect. | The id's digest covered the signature. | It covers only what the query asks for. |
 | Answers told wrong version ids. | An outcome was only a position. | The state machine gives and remembers a `Receipt`. |
 | The repeat of a stored write got 507. | Room was checked before the id. | The refusal is ordered too, as `Command::Refuse`. |

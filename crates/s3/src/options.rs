@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use crate::https::Https;
 use crate::monitor::Monitor;
-use crate::proxies::TrustedProxies;
+use crate::transport::https::Https;
+use crate::transport::proxies::TrustedProxies;
 
 /// Is told the ids of keys that are about to be revoked. It may block. If it fails, they stay.
 pub type BeforeRevoking = Arc<dyn Fn(&[String]) -> std::io::Result<()> + Send + Sync>;

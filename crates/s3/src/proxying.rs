@@ -8,26 +8,25 @@ use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
 use sha2::{Digest, Sha256};
 
-pub use crate::agent::RefusedEncoder;
-pub use crate::arrivals::{Arrivals, Turn};
 pub use crate::auth::challenges::{Challenge, Challenges, LATE_CHALLENGE};
 pub use crate::auth::hops::COPIES as HOP_HEADER_COPIES;
 use crate::auth::sigv4::Signature;
 pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented_token};
-pub use crate::backlog::CROSSED;
-pub use crate::connections::CloseSignal;
-pub use crate::conversation::{BUFFER_BYTES as MAX_HEAD_BYTES, MAX_HEADERS};
 pub use crate::encoder::ORDERED_HEADER;
-use crate::head::RESERVED;
-pub use crate::head::says;
-pub use crate::host::{Host, Link};
-pub use crate::named::whole_files;
-pub use crate::redact::without_secrets;
-use crate::request::{COPY_SOURCE, Request};
-pub use crate::server::accept;
-pub use crate::socket::Latest;
-pub use crate::write_id::{HEADER as WRITE_ID_HEADER, is_playlist};
-use crate::{hoisted, query, virtual_hosts};
+pub use crate::encoder::agent::RefusedEncoder;
+pub use crate::encoder::arrivals::{Arrivals, Turn};
+pub use crate::encoder::backlog::CROSSED;
+pub use crate::encoder::named::whole_files;
+use crate::request::head::RESERVED;
+pub use crate::request::head::says;
+pub use crate::request::redact::without_secrets;
+use crate::request::{COPY_SOURCE, Request, hoisted, query, virtual_hosts};
+pub use crate::transport::connections::CloseSignal;
+pub use crate::transport::conversation::{BUFFER_BYTES as MAX_HEAD_BYTES, MAX_HEADERS};
+pub use crate::transport::host::{Host, Link};
+pub use crate::transport::server::accept;
+pub use crate::transport::socket::Latest;
+pub use crate::write::id::{HEADER as WRITE_ID_HEADER, is_playlist};
 
 /// A request that takes effect only once, however often it is sent with one write id.
 pub struct ObjectWrite {

@@ -12,7 +12,7 @@
 **Cause.** The [first fix](memory-at-the-connection-limit.md) missed them. A closing connection had a buffer of 64 KiB to discard into. A follower stayed inside `hyper`, because its answer has no length. A waiting read keeps its head.
 An encoder's write waits for up to 15 s before its token is checked.
 
-**Fix.** A closing connection discards on the stack. Every streamed answer now leaves `hyper` as a download does, and `s3/src/download.rs` frames the chunks. A waiting read whose head takes over 8 KiB counts as stalled.
+**Fix.** A closing connection discards on the stack. Every streamed answer now leaves `hyper` as a download does, and `s3/src/transport/download.rs` frames the chunks. A waiting read whose head takes over 8 KiB counts as stalled.
 A write that waits for earlier ones takes an [upload's place](steady-uploads-were-cut.md) if its token [may write](readers-took-upload-places.md) and there is one, and otherwise counts as stalled.
 
 **Cost.** Beyond [the limit](honest-crowd-was-cut.md) on stalled connections, a read that waits with such a head may be disconnected, and so may a queued write on a server that has not yet loaded its keys.

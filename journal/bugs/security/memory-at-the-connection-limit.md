@@ -8,7 +8,7 @@ in addition to the buffers that have budgets. [Sizing](../../../docs/sizing.md) 
 **Fix.** Each of those is now gone or counted.
 
 - `hyper` has a connection only from a request's first byte until its answer has been made. It is dropped when the connection falls idle, as it already was for [waiting reads](../../decisions/waiting-reads.md).
-  Of a download it formats only the head, and `s3/src/download.rs` sends the rest.
+  Of a download it formats only the head, and `s3/src/transport/download.rs` sends the rest.
 - Copies have a budget, of a quarter of `read_memory_bytes`. While that is spent they have 4 KiB, and a download takes its next only when the kernel has the last.
 - Only [so many](honest-crowd-was-cut.md) connections may wait for their clients inside `hyper`: in a head, in a body, or with another kind of answer unread. Beyond that the client with the most loses its most silent one.
   Uploads have [a limit of their own](steady-uploads-were-cut.md).

@@ -4,7 +4,7 @@
 
 **Cause.** Writes were numbered when their connections' tasks first ran, and after a pause those run in any order.
 
-**Fix.** A connection is numbered when it is accepted, and again when the kernel reports bytes on it, which happens in the order of their arrival (`s3/src/arrivals.rs`). A write first waits until the task of each connection with
+**Fix.** A connection is numbered when it is accepted, and again when the kernel reports bytes on it, which happens in the order of their arrival (`s3/src/encoder/arrivals.rs`). A write first waits until the task of each connection with
 a lower number has run, and so has shown its request. It looks again whenever an earlier write ends, since another may have been pipelined behind that.
 
 The kernel keeps no order between connections that it has yet to hand over and those that are open, nor for bytes that come behind unread ones. Those count as having come with the bytes in front of them.

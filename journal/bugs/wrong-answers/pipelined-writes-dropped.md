@@ -5,7 +5,7 @@
 **Cause.** The first answer made the encoder's kernel reset the connection. Sending the second then failed, and the server gave up the requests that it had not read yet. With real segments there is a second loss:
 the last ones are still in the encoder's kernel, which drops them with that reset.
 
-**Fix.** A failure to send the answer to an encoder's write is ignored, so the server reads on to the end. And while more bytes are waiting on the connection, such answers are held back until it has been quiet for 250 ms (`s3/src/socket.rs`).
+**Fix.** A failure to send the answer to an encoder's write is ignored, so the server reads on to the end. And while more bytes are waiting on the connection, such answers are held back until it has been quiet for 250 ms (`s3/src/transport/socket.rs`).
 
 **Cost.** A client that pipelines writes with a token, and does read the answers, gets them up to 250 ms after its last byte, or a hundred or so at a time. Each answer to an encoder takes one more system call.
 

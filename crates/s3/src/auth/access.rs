@@ -14,16 +14,14 @@ use shardwright_api::{
     Refusal, Right, Service, Versioning,
 };
 
-use crate::aliases;
-use crate::auth::caller::{Authenticated, Caller};
-use crate::auth::sigv4::UrlExpiry;
-use crate::auth::tenure;
-
-use crate::head::RESERVED;
-use crate::query::Query;
+use super::caller::{Authenticated, Caller};
+use super::sigv4::UrlExpiry;
+use super::tenure;
 use crate::reply::error::from_service;
 use crate::reply::{Finding, Reply};
-use crate::request::{Request, copy_source};
+use crate::request::head::RESERVED;
+use crate::request::query::Query;
+use crate::request::{Request, aliases, copy_source};
 
 /// The right that a request requires of its caller.
 #[derive(Clone, Copy)]

@@ -9,10 +9,12 @@ use shardwright_api::{
     WriteClass,
 };
 
-use crate::auth::expiry;
-use crate::auth::sigv4::{Claim, Signature, Verifier};
-use crate::auth::token::{self, Token};
-use crate::raw_body::RawBody;
+use super::expiry;
+use super::sigv4::{Claim, Signature, Verifier};
+use super::token::{
+    Token, {self},
+};
+use crate::body::raw::RawBody;
 use crate::reply::error::from_service;
 use crate::request::Request;
 

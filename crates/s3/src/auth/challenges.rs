@@ -15,7 +15,7 @@ use hyper::http::request::Parts;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::auth::token::awaits_challenge;
+use super::token::awaits_challenge;
 
 /// Why a put is refused by [`Challenges::was_in_time`].
 pub const LATE_CHALLENGE: &str = "this stream may have begun before it was challenged for its token, and \
@@ -23,7 +23,7 @@ pub const LATE_CHALLENGE: &str = "this stream may have begun before it was chall
 /// A put follows its challenge at once. Beyond so many that none has followed, the older half is forgotten.
 const MAX_CHALLENGES: usize = 1 << 16;
 
-/// The latest challenge of each address and target, with the [number](crate::arrivals) of its connection.
+/// The latest challenge of each address and target, with the [number](crate::encoder::arrivals) of its connection.
 #[derive(Default)]
 pub struct Challenges {
     hasher: RandomState,

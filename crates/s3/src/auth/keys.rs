@@ -13,10 +13,12 @@ use shardwright_api::{
     token_serial,
 };
 
-use crate::auth::{expiry, issuers, token};
+use super::{expiry, issuers, token};
 use crate::options::BeforeRevoking;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
 use crate::request::Request;
 
 const ID_CHARACTERS: usize = 20;

@@ -23,16 +23,13 @@ use time::format_description::well_known::Rfc2822;
 use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
-use crate::auth::expiry;
-use crate::auth::hops;
-use crate::head::SESSION_TOKEN;
-use crate::head::header;
-use crate::hoisted;
-use crate::query::{ESCAPED, ESCAPED_IN_PATH, Query};
-use crate::raw_body::RawBody;
+use super::{expiry, hops};
+use crate::body::raw::RawBody;
 use crate::reply;
-use crate::request::Request;
-use crate::virtual_hosts::as_sent;
+use crate::request::head::{SESSION_TOKEN, header};
+use crate::request::query::{ESCAPED, ESCAPED_IN_PATH, Query};
+use crate::request::virtual_hosts::as_sent;
+use crate::request::{Request, hoisted};
 
 const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";

@@ -9,10 +9,10 @@ use std::sync::Arc;
 use s3s::S3Result;
 use shardwright_api::{Bucket, Grantee, Keyring, Line, Op, Position, Refusal, Service};
 
-use crate::auth::caller::Caller;
-use crate::head::RESERVED;
+use super::caller::Caller;
 use crate::reply::Finding;
 use crate::reply::error::from_service;
+use crate::request::head::RESERVED;
 
 /// Succeeds if what a read has found is in the bucket that its sender has a right to.
 pub async fn confirm(

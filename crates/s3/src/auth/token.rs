@@ -16,11 +16,11 @@ use sha2::Sha256;
 use shardwright_api::{Keyring, Secret, Terms, TokenSerial, token_id, token_serial};
 use subtle::ConstantTimeEq;
 
-use crate::head::credentials;
 use crate::reply::Reply;
+use crate::request::head::credentials;
 
 /// Every token starts with this. Scanners for leaked secrets look for such prefixes.
-pub const PREFIX: &str = crate::redact::TOKEN_PREFIX;
+pub const PREFIX: &str = crate::request::redact::TOKEN_PREFIX;
 /// What a 401 asks for.
 pub const CHALLENGE: &str = "Basic realm=\"Shardwright token\"";
 const MAC_BYTES: usize = 20;

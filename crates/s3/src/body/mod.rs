@@ -1,7 +1,9 @@
 //! A request's body, from raw bytes to verified ones.
 //!
-//! `chunked` removes the aws-chunked framing from a [`RawBody`](crate::raw_body::RawBody). `payload` checks
+//! `chunked` removes the aws-chunked framing from a [`RawBody`](crate::body::raw::RawBody). `payload` checks
 //! the length, the signature and each checksum, and ends without an error only if all are right.
 
+pub(crate) mod checksum;
 mod chunked;
 pub mod payload;
+pub(crate) mod raw;

@@ -17,19 +17,21 @@ use shardwright_api::{
 };
 use tokio::time::{Instant, Sleep, sleep};
 
+use super::checksum::{Checksums, Verified};
+use super::chunked::Decoder;
+use super::raw::RawBody;
 use crate::auth::sigv4::Claim;
-use crate::body::chunked::Decoder;
 use crate::budget::Budgets;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::budget::slow_uploads::StalledUpload;
-use crate::checksum::{Checksums, Verified};
-use crate::connections::Connection;
-use crate::head::header;
-use crate::raw_body::RawBody;
 use crate::reply::error::{custom, from_service};
-use crate::second_reading::Target;
-use crate::write_id::Once;
-use crate::writer::{self, Patient, Writer};
+use crate::request::head::header;
+use crate::transport::connections::Connection;
+use crate::write::id::Once;
+use crate::write::recheck::Target;
+use crate::write::writer::{
+    Patient, Writer, {self},
+};
 
 /// While a client sends nothing, its upload is told this often, so that it can give up its memory.
 const STALL_NOTICE_PERIOD: Duration = Duration::from_millis(250);

@@ -13,15 +13,17 @@ use shardwright_api::{
     Acl, BucketConfig, BucketSetting, Change, Condition, Error, Refusal, Service,
 };
 
-use crate::bucket::owner::owner;
-use crate::bucket::{cors, lifecycle, policy, versioning};
-use crate::head::split;
-use crate::object::conditions;
-use crate::query::Query;
+use super::owner::owner;
+use super::{cors, lifecycle, policy, versioning};
+use crate::object::{conditions, tags};
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
-use crate::writer::Admin;
-use crate::{aliases, tags};
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::aliases;
+use crate::request::head::split;
+use crate::request::query::Query;
+use crate::write::writer::Admin;
 
 pub fn preflight(service: &dyn Service, request: &Parts, path: &str) -> S3Result<Reply> {
     cors::preflight(&service.bucket(split(path).0).unwrap_or_default().cors, &request.headers)

@@ -2,16 +2,20 @@
 //!
 //! CORS grants nothing. It tells a browser which answers a page may see.
 
-use hyper::header::{self, HeaderValue};
+use hyper::header::{
+    HeaderValue, {self},
+};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, StatusCode};
 use s3s::dto::CORSRule;
 use s3s::{S3Result, s3_error};
 use shardwright_api::CorsRule;
 
-use crate::head::header;
 use crate::reply::error::custom;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::head::header;
 
 const MAX_RULES: usize = 100;
 /// A preflight needs no credential, and compares each requested header with each pattern, so both

@@ -1,15 +1,16 @@
 //! DeleteObjects: many deletes that share one record, each with its own condition and result.
 
 use futures::future::try_join_all;
-use s3s::dto::{self, DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ObjectIdentifier};
+use s3s::dto::{
+    DeleteObjectsInput, DeleteObjectsOutput, DeletedObject, ObjectIdentifier, {self},
+};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Condition, Key, Position, Refusal, Service};
 
-use crate::object::conditions;
 use crate::object::deletion::Deletion;
+use crate::object::{conditions, version};
 use crate::reply::error::from_service;
-use crate::version;
-use crate::writer::Writer;
+use crate::write::writer::Writer;
 
 const MAX_KEYS: usize = 1000;
 const MAX_KEY_BYTES: usize = 1024;

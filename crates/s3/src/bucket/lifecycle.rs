@@ -12,17 +12,18 @@ use hyper::header::LAST_MODIFIED;
 use md5_many::Md5State;
 use percent_encoding::utf8_percent_encode;
 use s3s::dto::{
-    self, AbortIncompleteMultipartUpload, ExpirationStatus, LifecycleExpiration,
+    AbortIncompleteMultipartUpload, ExpirationStatus, LifecycleExpiration,
     LifecycleRuleAndOperator, LifecycleRuleFilter, NoncurrentVersionExpiration,
-    TransitionDefaultMinimumObjectSize as MinimumSize,
+    TransitionDefaultMinimumObjectSize as MinimumSize, {self},
 };
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime, NoncurrentRule, Tags};
 use time::{OffsetDateTime, Time, UtcOffset};
 
-use crate::date;
-use crate::query::ESCAPED;
-use crate::{reply, tags};
+use crate::object::tags;
+use crate::reply;
+use crate::request::date;
+use crate::request::query::ESCAPED;
 
 const IN_SECONDS: &str = "seconds:";
 const MAX_RULES: usize = 1000;

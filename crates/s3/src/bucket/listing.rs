@@ -6,11 +6,11 @@ use s3s::dto::*;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Error, Key, ListRequest, Listing, Name, Refusal, Service};
 
-use crate::bucket::owner::owner;
-use crate::document::xml_carries;
-use crate::query::ESCAPED_IN_PATH;
+use super::owner::owner;
 use crate::reply;
+use crate::reply::document::xml_carries;
 use crate::reply::error::from_service;
+use crate::request::query::ESCAPED_IN_PATH;
 
 const MAX_KEYS: i32 = 1000;
 

@@ -26,11 +26,14 @@ use self::listing::{check_bucket, from_token, token};
 use self::owner::owner;
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
-use crate::object::lock::{self, Subject};
+use crate::object::lock::{
+    Subject, {self},
+};
+use crate::object::tags::OfNewBucket;
+use crate::object::{tags, version};
+use crate::reply;
 use crate::reply::error::from_service;
-use crate::tags::OfNewBucket;
-use crate::writer::{Admin, Writer};
-use crate::{reply, tags, version};
+use crate::write::writer::{Admin, Writer};
 
 /// S3's first region. Clients rely on its special cases, such as an empty location constraint.
 const CLASSIC_REGION: &str = "us-east-1";

@@ -8,13 +8,15 @@ use shardwright_api::{
     Service,
 };
 
+use super::config;
 use crate::body::payload::Payload;
-use crate::bucket::config;
-use crate::query::Query;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
 use crate::request::Request;
-use crate::writer::Admin;
+use crate::request::query::Query;
+use crate::write::writer::Admin;
 
 const MAX_PREFIX_BYTES: usize = 1024;
 

@@ -7,11 +7,11 @@ use s3s::dto::{AccessControlPolicy, Grant};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Acl, Key, Service};
 
-use crate::bucket::owner::owner;
-use crate::bucket::policy;
-use crate::head::header;
+use super::owner::owner;
+use super::policy;
 use crate::reply::error::from_service;
 use crate::request::Request;
+use crate::request::head::header;
 
 pub async fn grants(service: &dyn Service, key: &Key) -> S3Result<Vec<Grant>> {
     Ok(policy::grants(owner(), is_open(service, key).await?))

@@ -8,7 +8,9 @@ use std::fmt;
 
 use s3s::dto::{Grant, Grantee, Owner, Permission, Type};
 use s3s::{S3Error, S3Result, s3_error};
-use serde::de::{self, Deserialize, Deserializer, MapAccess, SeqAccess, Visitor};
+use serde::de::{
+    Deserialize, Deserializer, MapAccess, SeqAccess, Visitor, {self},
+};
 use serde_json::{Map, Value, json};
 use shardwright_api::{Policy, PrefixPattern};
 

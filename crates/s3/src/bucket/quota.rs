@@ -4,10 +4,12 @@ use hyper::StatusCode;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{BucketSetting, Change, Quota, Service};
 
-use crate::query::Query;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
-use crate::writer::Admin;
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::query::Query;
+use crate::write::writer::Admin;
 
 pub async fn get(service: &dyn Service, bucket: &str) -> S3Result<Reply> {
     Ok(reply::json(&service.usage(bucket).await.map_err(from_service)?))

@@ -4,13 +4,15 @@
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Info, Service, VersionId, VersionListing, Versioning, VersionsRequest};
 
-use crate::bucket::listing;
-use crate::bucket::owner::owner;
-use crate::document::Document;
-use crate::query::Query;
+use super::listing;
+use super::owner::owner;
+use crate::object::version;
+use crate::reply::document::Document;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
-use crate::version;
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::query::Query;
 
 pub async fn list(service: &dyn Service, bucket: String, query: &Query<'_>) -> S3Result<Reply> {
     let [prefix, delimiter, after] =

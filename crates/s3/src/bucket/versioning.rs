@@ -2,8 +2,8 @@
 
 use hyper::StatusCode;
 use s3s::dto::{
-    self, BucketVersioningStatus as Status, MFADelete, ObjectLockConfiguration, ObjectLockEnabled,
-    ObjectLockRule, VersioningConfiguration,
+    BucketVersioningStatus as Status, MFADelete, ObjectLockConfiguration, ObjectLockEnabled,
+    ObjectLockRule, VersioningConfiguration, {self},
 };
 use s3s::{S3Result, s3_error};
 use shardwright_api::{DefaultRetention, Period, RetentionMode, Versioning};

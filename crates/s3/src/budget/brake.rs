@@ -111,8 +111,8 @@ mod tests {
     use shardwright_api::Error;
 
     use super::*;
-    use crate::failure;
     use crate::reply::error::from_service;
+    use crate::reply::failure;
 
     /// Stores 1,000 values, each after refusals of these paths. Returns how many refusals were held.
     fn held<P: IntoIterator<Item = u64>>(

@@ -2,7 +2,7 @@
 //!
 //! A fixed limit alone would let one client take everything and lock the others out. So each limit
 //! here is max-min fair: clients wait in turn, and the one that holds the most is evicted first.
-//! [`shardwright_api::fair`] defines a client and the turns, [`crate::eviction`] chooses whom to
+//! [`shardwright_api::fair`] defines a client and the turns, [`crate::transport::eviction`] chooses whom to
 //! evict, and `pool` combines the two. A plain GET or PUT waits for no pool.
 
 mod brake;

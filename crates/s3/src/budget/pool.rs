@@ -16,9 +16,9 @@ use shardwright_api::Error;
 use shardwright_api::fair::{Client, Permit, Semaphore, Sharing};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::connections::Connection;
-use crate::eviction::{Candidate, eviction_order};
 use crate::reply::error::from_service;
+use crate::transport::connections::Connection;
+use crate::transport::eviction::{Candidate, eviction_order};
 
 const SLOW: Duration = Duration::from_secs(1);
 /// How long a request waits for room. It is enough for reservations to turn slow and be evicted.

@@ -24,8 +24,10 @@ use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
-use crate::head::{self, RESERVED};
-use crate::socket::hang_up;
+use crate::request::head::{
+    RESERVED, {self},
+};
+use crate::transport::socket::hang_up;
 
 /// Each wasted upload is a debt of this much time, which the passing of time repays.
 const DEBT: Duration = Duration::from_millis(40);

@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use super::pool::{Pool, Reservation};
-use crate::connections::Connection;
+use crate::transport::connections::Connection;
 
 /// An upload whose body is arriving.
 pub struct StalledUpload<'a> {

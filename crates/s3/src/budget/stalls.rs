@@ -15,9 +15,9 @@ use shardwright_api::fair::{Permit, Semaphore, Sharing};
 use shardwright_api::{Client, Error};
 
 use super::pool::{Pool, Reservation};
-use crate::connections::Connection;
 use crate::limits::Limits;
 use crate::reply::error::from_service;
+use crate::transport::connections::Connection;
 
 /// Each takes about 64 KiB.
 pub struct Stalls {

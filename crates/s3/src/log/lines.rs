@@ -3,7 +3,7 @@
 use serde::Serialize;
 use shardwright_api::{Line, Op, Position, Writer, token_id};
 
-use crate::date;
+use crate::request::date;
 
 #[derive(Serialize)]
 pub struct JsonLine<'a> {

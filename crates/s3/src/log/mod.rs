@@ -27,15 +27,17 @@ use crate::auth::tenure;
 use crate::body::payload::Payload;
 use crate::budget::documents::ENTRY_BYTES;
 use crate::budget::pool::Pool;
-use crate::connections::Connection;
-use crate::head::header;
 use crate::object::stored;
-use crate::query::Query;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
 use crate::request::Request;
-use crate::second_reading;
-use crate::writer::{Admin, Writer};
+use crate::request::head::header;
+use crate::request::query::Query;
+use crate::transport::connections::Connection;
+use crate::write::recheck;
+use crate::write::writer::{Admin, Writer};
 
 const DEFAULT_LIMIT: u64 = 1000;
 /// Only a follower of one bucket gets heartbeats unasked. Others may take any line for a write.
@@ -66,7 +68,7 @@ pub async fn append(
     let renumbering = renumbering_for(service, caller).await?;
     let (upload, verified) = payload.upload(service).await?;
     let again = (header(request, "idempotency-key")?, &stored::encode(request)?);
-    second_reading::compare((idempotency_key.as_deref(), &headers), again).map_err(from_service)?;
+    recheck::compare((idempotency_key.as_deref(), &headers), again).map_err(from_service)?;
     let idempotency_key = idempotency_key.zip(payload.sha256).map(|(key, hash)| seal(&key, hash));
     let attributes = stored::attributes(headers, &verified);
     let sender = caller.restorer().or_else(|| Some(Grantee::Unlimited(caller.id()?.into())));

@@ -5,7 +5,7 @@ use shardwright_api::{Keyring, Op};
 
 use crate::auth::caller::Caller;
 use crate::auth::tenure;
-use crate::query::Query;
+use crate::request::query::Query;
 
 pub struct Scope {
     pub bucket: String,

@@ -2,7 +2,7 @@
 //! revalidation has anything to wait for.
 //!
 //! Each is an ordinary linearizable read. A reload whose part is not listed yet fails with [`NotYet`],
-//! which makes it a [waiting read](crate::waiting). A version is parsed and compressed once for all readers.
+//! which makes it a [waiting read](crate::object::waiting). A version is parsed and compressed once for all readers.
 
 use std::io::Write;
 use std::time::Duration;
@@ -11,7 +11,9 @@ use bytes::Bytes;
 use flate2::Compression;
 use flate2::write::GzEncoder;
 use futures::TryStreamExt;
-use hyper::header::{self, HeaderValue};
+use hyper::header::{
+    HeaderValue, {self},
+};
 use hyper::{HeaderMap, Method, StatusCode};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -19,16 +21,20 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{BucketConfig, Download, Etag, Info, Key, Name, Position, Right, Service};
 
 use super::dash;
-use super::hls::{self, Outline, Progress};
+use super::hls::{
+    Outline, Progress, {self},
+};
 use crate::auth::caller::Caller;
 use crate::body::payload::Payload;
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
-use crate::object::{self, conditions::Read};
+use crate::object::conditions::Read;
+use crate::object::waiting::{NotYet, Settled};
+use crate::object::{self, version};
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
 use crate::request::Request;
-use crate::version;
-use crate::waiting::{NotYet, Settled};
 
 /// A larger playlist is served like any value. This is a day of one-second segments.
 const MAX_PLAYLIST_BYTES: usize = 8 << 20;

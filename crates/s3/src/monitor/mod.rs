@@ -32,7 +32,9 @@ pub use self::request_log::{Entry, PendingLine, RequestLog};
 pub use self::requests::{Counted, Kind, Requests};
 use crate::auth::caller::Caller;
 use crate::auth::token;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
 use crate::request::Request;
 
 const PAGE: &str = concat!(

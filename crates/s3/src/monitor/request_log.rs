@@ -23,10 +23,11 @@ use tokio::time::Instant;
 use super::access_log::AccessLog;
 use super::requests::{ABANDONED, Kind};
 use crate::auth::caller::Caller;
-use crate::head;
-use crate::redact;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::{head, redact};
 
 const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 /// Enough for any valid bucket and key.

@@ -13,9 +13,9 @@ use shardwright_api::{Meter, RequestCounters};
 use tokio::time::Instant;
 
 use super::last_writes::LastWrites;
-use crate::head::RESERVED;
 use crate::reply::Reply;
 use crate::request::Request;
+use crate::request::head::RESERVED;
 
 const BUCKETS_S: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1., 2.5, 5., 10.];

@@ -16,14 +16,14 @@ use shardwright_api::{
 
 use super::scheme::{Scheme, TYPE};
 use super::upload::{MAX_PARTS, UploadOptions, document_for, perform};
-use crate::checksum::{Algorithm, Checksum};
-use crate::head::header;
-use crate::object::{conditions, stored};
-use crate::query::ESCAPED_IN_PATH;
+use crate::body::checksum::{Algorithm, Checksum};
+use crate::object::{conditions, stored, tags, version};
 use crate::reply::Reply;
 use crate::reply::error::{from_service, refusal_in};
-use crate::writer::Writer;
-use crate::{tags, version, xml};
+use crate::request::head::header;
+use crate::request::query::ESCAPED_IN_PATH;
+use crate::request::xml;
+use crate::write::writer::Writer;
 
 const MIN_PART_BYTES: u64 = 5 << 20;
 const MAX_OBJECT_BYTES: u64 = 5 << 40;

@@ -10,11 +10,13 @@ use super::scheme::Scheme;
 use super::upload::{UploadOptions, document_for};
 use crate::bucket::listing;
 use crate::bucket::owner::ACCOUNT;
-use crate::document::Document;
 use crate::object::stored;
-use crate::query::Query;
+use crate::reply::document::Document;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::query::Query;
 
 const MAX_LISTED: usize = 1000;
 

@@ -21,16 +21,17 @@ pub use self::list::uploads as list_uploads;
 pub use self::read_part::read as read_part;
 use self::scheme::Scheme;
 use self::upload::{UploadOptions, document_for, part_number, perform, upload_id};
+use crate::body::checksum::{Algorithm, Verified};
 use crate::body::payload::Payload;
-use crate::checksum::{Algorithm, Verified};
 use crate::encoder::with_defaults;
-use crate::object::{lock, stored};
-use crate::query::Query;
+use crate::object::{lock, stored, tags};
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
+use crate::reply::{
+    Reply, {self},
+};
 use crate::request::Request;
-use crate::tags;
-use crate::writer::Writer;
+use crate::request::query::Query;
+use crate::write::writer::Writer;
 
 /// What a request does to an upload, other than put a part.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -8,12 +8,16 @@ use shardwright_api::{Client, Key, Name, ObjectParts, ObjectPartsRequest, Servic
 
 use super::scheme::TYPE;
 use super::upload::part_number;
-use crate::checksum::{self, Algorithm};
+use crate::body::checksum::{
+    Algorithm, {self},
+};
+use crate::object;
 use crate::object::conditions::Read;
-use crate::object::stored;
-use crate::query::Query;
-use crate::reply::{self, Reply};
-use crate::{object, version};
+use crate::object::{stored, version};
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::query::Query;
 
 const ATTEMPTS: usize = 4;
 

@@ -9,9 +9,9 @@ use hyper::header::HeaderValue;
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 
-use crate::checksum::{Algorithm, Checksum};
-use crate::document::Document;
-use crate::head::header;
+use crate::body::checksum::{Algorithm, Checksum};
+use crate::reply::document::Document;
+use crate::request::head::header;
 
 pub const TYPE: &str = "x-amz-checksum-type";
 

@@ -8,10 +8,10 @@ use shardwright_api::{
 };
 
 use super::scheme::Scheme;
-use crate::document::Document;
-use crate::query::Query;
+use crate::reply::document::Document;
 use crate::reply::error::from_service;
-use crate::writer::Writer;
+use crate::request::query::Query;
+use crate::write::writer::Writer;
 
 pub const MAX_PARTS: u16 = 10_000;
 
@@ -77,7 +77,7 @@ pub fn part_number(query: &Query) -> S3Result<u16> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::checksum::Algorithm;
+    use crate::body::checksum::Algorithm;
 
     #[test]
     fn the_format_is_pinned() {

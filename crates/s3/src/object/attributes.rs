@@ -5,13 +5,14 @@ use hyper::header::LAST_MODIFIED;
 use s3s::{S3Result, s3_error};
 use shardwright_api::{Key, ObjectParts, ObjectPartsRequest, Service};
 
-use crate::document::Document;
-use crate::head::header;
-use crate::object::stored;
-use crate::query::Query;
+use super::{stored, version};
+use crate::reply::document::Document;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
-use crate::version;
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::head::header;
+use crate::request::query::Query;
 
 const MAX_PARTS: u16 = 1000;
 

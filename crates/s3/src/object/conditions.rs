@@ -12,10 +12,10 @@ use shardwright_api::{
     Condition, Etag, ExpectedFields, Info, LEASE_HEADER, Refusal, Span, parse_upload_id,
 };
 
-use crate::date;
-use crate::head::header;
 use crate::reply;
 use crate::reply::error::from_service;
+use crate::request::date;
+use crate::request::head::header;
 
 /// The most entity tags in a write's condition. They go into its Raft record, so they are bounded.
 const MAX_TAGS: usize = 16;

@@ -5,8 +5,7 @@ use shardwright_api::{
     Command, Condition, Key, Receipt, Refusal, Service, VersionChange, VersionId,
 };
 
-use super::conditions;
-use crate::version;
+use super::{conditions, version};
 
 /// A delete of a key, or of one of its versions.
 pub struct Deletion {

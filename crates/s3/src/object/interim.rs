@@ -7,10 +7,10 @@ use shardwright_api::{
     AS_STORED_HEADER, BackupAnswer, BackupQuery, Key, Name, Refusal, Service, Versioning,
 };
 
+use super::version;
 use crate::auth::caller::Caller;
 use crate::reply::error::from_service;
 use crate::request::Request;
-use crate::version;
 
 /// What to read instead, if a read has failed for such a version and its caller may have that. The holder
 /// of a presigned URL may not, nor a mirror, whose copy may be public.

@@ -11,12 +11,13 @@ use shardwright_api::{
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
 
+use super::version;
 use crate::auth::caller::Caller;
 use crate::bucket::config;
-use crate::head::header;
+use crate::reply;
 use crate::reply::error::from_service;
-use crate::writer::Writer;
-use crate::{reply, version};
+use crate::request::head::header;
+use crate::write::writer::Writer;
 
 const MODE: &str = "x-amz-object-lock-mode";
 const UNTIL: &str = "x-amz-object-lock-retain-until-date";

@@ -2,16 +2,22 @@
 
 pub mod attributes;
 pub mod conditions;
+pub(crate) mod copy;
 pub mod deletion;
 pub mod interim;
 pub mod lock;
 mod oversized;
 pub mod provisional;
 pub mod stored;
+pub(crate) mod tags;
+pub(crate) mod version;
+pub(crate) mod waiting;
 
 use std::ops::Range;
 
-use hyper::header::{self, HeaderValue};
+use hyper::header::{
+    HeaderValue, {self},
+};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
@@ -22,13 +28,16 @@ use shardwright_api::{
 use self::conditions::Read;
 use self::deletion::Deletion;
 use crate::auth::caller::Caller;
+use crate::body::checksum;
 use crate::body::payload::Payload;
-use crate::query::Query;
+use crate::encoder;
 use crate::reply::error::from_service;
-use crate::reply::{self, Reply};
-use crate::request::Request;
-use crate::virtual_hosts;
-use crate::{checksum, encoder, second_reading, tags, version};
+use crate::reply::{
+    Reply, {self},
+};
+use crate::request::query::Query;
+use crate::request::{Request, virtual_hosts};
+use crate::write::recheck;
 
 pub async fn put(
     service: &dyn Service,
@@ -58,7 +67,7 @@ pub async fn put(
         Command::Put { key: key.clone(), attributes, condition }
     };
     let put = compose((condition, headers, lock, tags.clone()));
-    second_reading::compare(Some(&put), read().ok().map(compose).as_ref()).map_err(from_service)?;
+    recheck::compare(Some(&put), read().ok().map(compose).as_ref()).map_err(from_service)?;
     let receipt = match has_passed {
         true => {
             Box::pin(payload.writer().refuse(service, Some(key.clone()), Refusal::RetentionPassed))

@@ -9,7 +9,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::header::{
+    HeaderName, HeaderValue, {self},
+};
 use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
@@ -22,9 +24,10 @@ use super::conditions::Read;
 use crate::auth::caller::Caller;
 use crate::body::payload::Payload;
 use crate::reply::error::from_service;
-use crate::reply::{self, ConfirmedAt, Reply};
-use crate::request::Request;
-use crate::{head, query, virtual_hosts};
+use crate::reply::{
+    ConfirmedAt, Reply, {self},
+};
+use crate::request::{Request, head, query, virtual_hosts};
 
 const PROVISIONAL: HeaderName = HeaderName::from_static("x-shardwright-provisional");
 /// As RFC 8673 has it, a range that ends this far on means "to the end, wherever that will be".

@@ -5,13 +5,15 @@
 //! [`Field`]s in postcard.
 
 use hyper::HeaderMap;
-use hyper::header::{self, HeaderName, HeaderValue};
+use hyper::header::{
+    HeaderName, HeaderValue, {self},
+};
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Attributes, MAX_STORED_HEADERS};
 
-use crate::checksum::{Algorithm, Checksum, Verified};
-use crate::head;
+use crate::body::checksum::{Algorithm, Checksum, Verified};
+use crate::request::head;
 
 const VERSION: u8 = 1;
 pub const METADATA_PREFIX: &str = "x-amz-meta-";

@@ -1,6 +1,8 @@
 //! The pieces that answers are made of.
 
+pub(crate) mod document;
 pub mod error;
+pub(crate) mod failure;
 
 use std::fmt::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
@@ -15,7 +17,7 @@ use s3s::{Body, S3ErrorCode, S3Result};
 use serde::Serialize;
 use shardwright_api::{Etag, Position};
 
-use crate::date;
+use crate::request::date;
 
 pub type Reply = hyper::Response<Body>;
 

@@ -1,0 +1,126 @@
+//! The id that a client, a front or a load balancer gives to a write, so that it can send the write to
+//! a second server and still have it take effect only once (`core/src/state/machine/repeats.rs`).
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use hyper::HeaderMap;
+use hyper::header::{HeaderName, HeaderValue};
+use s3s::{S3Result, s3_error};
+use sha2::{Digest, Sha256};
+pub use shardwright_api::is_playlist;
+use shardwright_api::{FIRST_KEY_SERIAL, ONCE_HEADER, SETTLED_HEADER, Sent, Service, WriteId};
+
+use crate::auth::caller::Caller;
+use crate::reply::Reply;
+use crate::request::Request;
+use crate::request::head::header;
+
+/// Its value is `TIME BALANCER UNIQUE [PROCESS COUNT]`. The time is in milliseconds since 1970, or in
+/// seconds with three decimals, since each balancer can write only one of those.
+pub const HEADER: &str = "shardwright-write-id";
+/// How far the id of a signed write may be dated ahead. So whoever holds a presigned URL cannot make
+/// its key's later playlists look older for long.
+const MAX_LEAD_MS: u64 = 5 * 60_000;
+
+/// A request's id.
+#[derive(Clone)]
+pub struct Once {
+    pub id: WriteId,
+    /// Whether it is the client's own, from [`ONCE_HEADER`].
+    pub is_own: bool,
+    /// Whether the request has the answer that the log gives to all its copies.
+    pub is_settled: Arc<AtomicBool>,
+}
+
+impl Once {
+    /// The id of one of several writes of the request.
+    pub fn nth(&self, number: usize) -> Once {
+        let hash =
+            Sha256::new_with_prefix(self.id.digest).chain_update((number as u64).to_be_bytes());
+        let digest = *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes");
+        Once { id: WriteId { digest, ..self.id }, ..self.clone() }
+    }
+
+    /// Says so in the answer, if that is the log's.
+    pub fn announce(&self, outcome: &mut S3Result<Reply>) {
+        let settled = [(HeaderName::from_static(SETTLED_HEADER), HeaderValue::from_static("true"))];
+        match outcome {
+            _ if !self.is_settled.load(Ordering::Relaxed) => {}
+            Ok(reply) => reply.headers_mut().extend(settled),
+            Err(error) => error.set_headers(HeaderMap::from_iter(settled)),
+        }
+    }
+}
+
+/// The id of a write, if it has one. The client's own goes before a proxy's, since more copies share it.
+pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result<Option<Once>> {
+    let Request { head, query, .. } = request;
+    let is_own = head.headers.contains_key(ONCE_HEADER);
+    let name = if is_own { ONCE_HEADER } else { HEADER };
+    let Some(text) = header(&head.headers, name)?.filter(|_| !request.reads()) else {
+        return Ok(None);
+    };
+    let serial = match caller {
+        Caller::Anonymous => return Ok(None),
+        Caller::Restore(admin, _) => return of(request, admin, service),
+        Caller::Token(token) => token.serial,
+        Caller::FoundingKey(key) | Caller::Key(key) => FIRST_KEY_SERIAL | short_hash(&key.id),
+    };
+    let (sent, balancer) = parse(text, is_own).ok_or_else(|| {
+        s3_error!(InvalidArgument, "{name} must be TIME BALANCER UNIQUE [PROCESS COUNT]")
+    })?;
+    if serial >= FIRST_KEY_SERIAL
+        && !is_own
+        && sent.ms > service.time().latest_ms.saturating_add(MAX_LEAD_MS)
+    {
+        return Err(s3_error!(InvalidArgument, "the clock of whoever set {HEADER} is ahead"));
+    }
+    let hash = |parts: &[&str]| {
+        let mut hash = Sha256::new_with_prefix(serial.to_be_bytes());
+        for part in [request.bucket, request.key].iter().chain(parts) {
+            hash.update((part.len() as u64).to_be_bytes());
+            hash.update(part);
+        }
+        *hash.finalize().first_chunk().expect("SHA-256 has 32 bytes")
+    };
+    let is_playlist = !is_own && is_playlist(request.key) && query.beyond(&[]).is_none();
+    let id = WriteId {
+        token: serial,
+        sent,
+        digest: hash(&[head.method.as_str(), &query.canonical(), text]),
+        series: is_playlist.then(|| hash(&[balancer])),
+    };
+    Ok(Some(Once { id, is_own, is_settled: Arc::default() }))
+}
+
+fn short_hash(text: &str) -> u64 {
+    u64::from_be_bytes(*Sha256::digest(text).first_chunk().expect("SHA-256 has 32 bytes"))
+}
+
+fn parse(text: &str, is_own: bool) -> Option<(Sent, &str)> {
+    let (time, balancer, process, count) = match Vec::from_iter(text.split_whitespace())[..] {
+        [time, balancer, _] => (time, balancer, "", 0),
+        [time, balancer, _, process, count] => (time, balancer, process, count.parse().ok()?),
+        _ => return None,
+    };
+    // A client's date is not limited, so it must not count for a proxy of the same name.
+    let sender = short_hash(&[balancer, process].join(if is_own { " itself " } else { " " }));
+    let ms = match time.split_once('.') {
+        Some((seconds, ms)) if ms.len() == 3 => [seconds, ms].concat().parse(),
+        _ => time.parse(),
+    };
+    Some((Sent { ms: ms.ok()?, sender, count }, balancer))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::parse;
+
+    #[test]
+    fn a_clients_own_id_cannot_name_a_proxy_as_its_sender() {
+        let sender = |text, is_own| parse(text, is_own).unwrap().0.sender;
+        assert_eq!(sender("1 proxy a 7 1", false), sender("2 proxy b 7 2", false));
+        assert_ne!(sender("1 proxy a 7 1", false), sender("2 proxy b 7 2", true));
+    }
+}
