@@ -102,5 +102,5 @@ It shows with the default window too, in 2 of 1,500 seeds. So any change to the 
 In one run the first write came after 20.5 s. In the other none came in 40 s: three voters fetched a tail of 1.5 MB from up to six holders, again and again. The delay therefore has no known bound.
 In a third, of another build, no voter lost contact. Each new leader's link was full of older entries, so it counted as slow and handed over.
 
-That test now reports one of its runs as this bug, if the trace shows the cause: 10 MB or more were sent in the 20 s, and a voter lost contact or a leader handed over as slow.
-The run must then take writes once the links are fast. A second such run fails the test, and so does any other failure.
+We tried letting that test report one of its runs as this bug, if the trace showed the cause: 10 MB or more sent in the 20 s, and a voter that lost contact or a leader that handed over as slow (`514681b9`).
+An independent reading found that weaker, since it forgave a breach of promise 4, so it was undone. Until this bug is fixed, a change to the servers may fail that test.

@@ -12,4 +12,4 @@ Our first guesses were a doubt about the stores' stamps, and the new hash checks
 
 **Why it stays.** Keeping those shares is the safe side. Telling the sessions apart takes the era in their ids, which changes the name of every pack.
 
-**Tests.** Both tests in `recovery/given_up.rs` report it as an expected failure, if all is up and repaired when their usual patience ends. They then restart that set, and it must settle.
+**Test.** That test reports it as an expected failure, if all is up and repaired when its usual patience ends. It then restarts that set, which must settle. This is weaker than before, since it does not check the cause.

@@ -99,5 +99,5 @@ The new courses also showed these.
 |---|---|---|
 | The sweeps of random seeds | One seed of a sweep may show a known issue. Splitting had made that one seed of each part. | The parts pool those seeds, and a second one fails. |
 | `a_source_releases_its_tables_when_the_receiver_dies` | Without its first limit, it forgave every replaced table even where few were under way. | The two unavoidable costs count together, up to 0.3 of a copy. That leaves a tenth for all other waste. |
-| `a_lookup_does_not_wait_for_a_relay_that_has_stalled` | In 2 of 1,500 seeds the second voter's disk stalled, for 246 and 367 ms. That is a second fault among three voters. | No disk stalls, and the limit is the same. All 1,500 pass. |
+| `a_lookup_does_not_wait_for_a_relay_that_has_stalled` | In 2 of 1,500 seeds the second voter's disk stalled, for 246 and 367 ms. That is a second fault among three voters. | Without disk stalls all 1,500 pass. A further reading found that weaker, so the stalls are back. |
 | `waiters_cost_no_traffic_each_and_hear_nothing_of_other_keys` | A follower's disk stalled for 338 ms, and the leader sent it the same growing entries again and again: 54 KB, where the limit leaves 36. We first suspected the voters' comparisons. | All traffic is compared without stalls. With them, all but that among the voters is, within the same limit. |

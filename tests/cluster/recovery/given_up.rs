@@ -98,7 +98,7 @@ async fn a_set_that_missed_the_runbook_keeps_its_shares_and_waits_while_the_vote
     cluster.kill(&[3, 4]);
     remove(&cluster, &[3, 4], "followed");
     cluster.start(&[3, 4]);
-    settle(&mut cluster).await;
+    cluster.settled().await;
     values.check(&cluster.client()).await;
 }
 

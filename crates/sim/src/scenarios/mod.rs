@@ -131,10 +131,6 @@ fn expect_failure(name: &str, symptom: &str, scenario: fn()) {
         }
         Err(other) => panic::resume_unwind(other),
     };
-    report(outcome, name);
-}
-
-fn report(outcome: &str, name: &str) {
     // Unlike `eprintln!`, this is shown although the test passes.
     writeln!(std::io::stderr(), "{outcome}, known issue {name}").unwrap();
 }

@@ -212,11 +212,9 @@ fn a_large_put_whose_set_fills_is_told_at_once_to_try_again() {
     });
 }
 
-/// A disk that stalled too would be a second fault among three voters, and could outlast the limit by itself.
 #[test]
 fn a_lookup_does_not_wait_for_a_relay_that_has_stalled() {
     run(|cluster| async move {
-        end_disk_stalls(&cluster);
         fill_second_set(&cluster).await;
         let subscriber = 3 + follower(&cluster);
         let relay = subscriber - 3;

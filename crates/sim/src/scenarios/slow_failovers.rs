@@ -1,18 +1,16 @@
 //! Failovers and restarts that come close to the 20 s of promise 4.
 
-use std::panic::{self, AssertUnwindSafe};
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use futures::future::{join, join_all, pending, select};
 use shardwright_api::{Command, Condition, Key, Service};
 use shardwright_node::Settings;
 use shardwright_store::births;
 
-use super::lasting::{end_disk_stalls, follower, play_on_sizes, run_on_sizes};
-use super::seeds::{also_on, assert_none, failures};
+use super::lasting::{end_disk_stalls, follower, run_on_sizes};
+use super::seeds::also_on;
 use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -23,23 +21,12 @@ use crate::rng::SimRng;
 use crate::trace::counted;
 
 const DOUBTS: &str = "server: this voter has been out of contact, and recovers as after a restart";
-const HANDS_OVER: &str = "server: this server is slow, and hands over the lead";
-const LINK_BYTES_PER_S: u64 = 1_000_000;
-/// A run fails with these words only if its trace shows the cause of the open bug.
-const FILLED_LINKS: &str = "copies of the old leader's entries filled the links";
 
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
     also_on(&[401, 530, 1168, 1296, 1546]);
-    let play = |seed| play_on_sizes(seed, &[9], Settings::default(), fail_over_with_megabytes);
-    match &failures("9:", 300, play)[..] {
-        // The open bug shows in about one seed of a thousand, so a second seed with it is news.
-        [only] if only.contains(FILLED_LINKS) => {
-            super::report("expected failure", "large-tail-slows-failover")
-        }
-        failures => assert_none(failures),
-    }
+    run_on_sizes(&[(9, 300)], Settings::default(), fail_over_with_megabytes);
 }
 
 #[test]
@@ -150,25 +137,9 @@ async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {
     };
     join(deletes, cut).await;
     cluster.stop(leader, End::Kill);
-    cluster.network.limit_links(LINK_BYTES_PER_S);
-    let suspicions = || counted(DOUBTS) + counted(HANDS_OVER);
-    let (began, bytes_before, suspicions_before) =
-        (cluster.world.now(), cluster.network.sent_bytes(), suspicions());
-    let writes = || check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT);
-    if let Err(failure) = AssertUnwindSafe(writes()).catch_unwind().await {
-        // The open bug: entries keep a link busy for half the time or more, so that sound voters are
-        // taken for dead or slow. Faster links must end it.
-        let bytes = (cluster.network.sent_bytes() - bytes_before) as u64;
-        let is_late =
-            failure.downcast_ref::<String>().is_some_and(|it| it.contains("no write for"));
-        let were_full = bytes >= LINK_BYTES_PER_S * MAJORITY_LIMIT.as_secs() / 2;
-        if !(is_late && were_full && suspicions() > suspicions_before) {
-            panic::resume_unwind(failure);
-        }
-        cluster.network.limit_links(1000 * LINK_BYTES_PER_S);
-        writes().await;
-        panic!("{FILLED_LINKS}: {bytes} bytes were sent, and no write was taken in time");
-    }
+    cluster.network.limit_links(1_000_000);
+    let began = cluster.world.now();
+    check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
     println!("the failover took {} ms", (cluster.world.now() - began).as_millis());
 }
 

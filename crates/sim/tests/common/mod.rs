@@ -55,8 +55,7 @@ pub fn passes(seeds: Range<u64>, options: Options) -> Counts {
             Some(failure) if !has_shown && shows_a_voter_without_room(&failure) => {
                 has_shown = true;
                 totals.insert(format!("{KNOWN_ISSUE} {}", report.seed), 1);
-                let note =
-                    "expected failure, journal/bugs/wrong-answers/no-room-for-a-second-index.md\n";
+                let note = "expected failure, known issue no-room-for-a-second-index\n";
                 std::io::stderr().write_all(note.as_bytes()).unwrap();
             }
             failure => failures.extend(failure.map(|failure| (report.seed, failure))),
