@@ -131,6 +131,9 @@ pub struct Mix {
     /// Writes offered each second.
     #[arg(long, value_name = "WRITES/S", default_value = "3000", value_parser = positive)]
     pub rate: f64,
+    /// Make this fraction of the reads for any value of the run that is over 5 s old, and delete none.
+    #[arg(long, value_name = "FRACTION", default_value = "0", value_parser = proportion)]
+    pub old_reads: f64,
     #[command(flatten)]
     pub common: Common,
 }

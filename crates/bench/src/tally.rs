@@ -30,10 +30,13 @@ pub enum Class {
     /// A GET of one of the largest segments. It counts as a `Get` too.
     #[serde(rename = "get_4m")]
     LargestGet,
+    /// A GET of a value that is no longer new. It counts as a `Get` too.
+    #[serde(rename = "get_old")]
+    OldGet,
 }
 
 impl Class {
-    pub(crate) const ALL: [Class; 7] = [
+    pub(crate) const ALL: [Class; 8] = [
         Class::Put,
         Class::Get,
         Class::Delete,
@@ -41,13 +44,14 @@ impl Class {
         Class::Poll,
         Class::LargestPut,
         Class::LargestGet,
+        Class::OldGet,
     ];
 
     /// The classes in which a request of this one is counted.
     pub(crate) fn counted_in(self) -> impl Iterator<Item = Class> {
         let wider = match self {
             Class::LargestPut => Some(Class::Put),
-            Class::LargestGet => Some(Class::Get),
+            Class::LargestGet | Class::OldGet => Some(Class::Get),
             _ => None,
         };
         wider.into_iter().chain([self])
@@ -66,6 +70,7 @@ impl Class {
             Class::Poll => "poll",
             Class::LargestPut => "put_4m",
             Class::LargestGet => "get_4m",
+            Class::OldGet => "get_old",
         }
     }
 }

@@ -159,6 +159,17 @@ fn the_mix_reads_each_value_3_3_times_through_other_servers_and_deletes_it() {
     assert!((3.2..3.4).contains(&mean), "{mean}");
 }
 
+#[test]
+fn the_mix_can_keep_its_values_and_make_a_part_of_its_reads_for_old_ones() {
+    let store = Store::start(&[Honest]);
+    let arguments = "mix --rate 100 --old-reads 0.5 --warmup 0 --duration 8 --attempt-timeout 30";
+    let report = run(&store, &format!("{arguments} --keep"));
+    assert!(report.is_correct() && report.tally.failed == 0, "{report}");
+    assert_eq!(store.live_bytes(), 800 << 16);
+    // Values are old for the last 3 s only, in which 300 writes bring 495 such reads.
+    assert!((1..600).contains(&report.tally.requests(Class::OldGet)), "{report}");
+}
+
 /// At this rate one rendition has 4 MiB segments, and a period holds one segment of each.
 #[test]
 fn the_largest_segments_are_timed_apart_and_still_count_among_all() {
