@@ -20,8 +20,8 @@ PROBES, PROBING_S = 3, 8
 class LinkedCluster(Cluster):
     """Each server has a network namespace of its own, which a rate-limited link joins to a bridge. A rate of 0 is no limit."""
 
-    def __init__(self, options: argparse.Namespace, mbit: int, tuning: list[str]) -> None:
-        super().__init__(options, SERVERS, init=[f"--tune={setting}" for setting in tuning])
+    def __init__(self, options: argparse.Namespace, mbit: int, tuning: list[str], servers: int = SERVERS) -> None:
+        super().__init__(options, servers, init=[f"--tune={setting}" for setting in tuning])
         self.mbit, self.hosts = mbit, [f"192.0.2.{id + 1}" for id in self.ids]
         # These servers stand for machines, so they keep their default number of threads.
         self.environment = dict(os.environ)
@@ -47,10 +47,14 @@ class LinkedCluster(Cluster):
 
     def limit(self, id: int) -> None:
         rate = self.mbit // 2 if id < int(variable("WEAK", 0)) else self.mbit
-        limit = f"root tbf rate {rate}mbit burst 256k latency 20ms"
         if rate:
-            run(*f"tc qdisc add dev link{id} {limit}".split())
-            run(*f"nsenter --net --target {self.pid(id)} tc qdisc add dev eth0 {limit}".split())
+            self.hold(id, rate)
+
+    def hold(self, id: int, mbit: int) -> None:
+        """Sets the rate of a server's link, both ways."""
+        limit = f"root tbf rate {mbit}mbit burst 256k latency 20ms"
+        run(*f"tc qdisc replace dev link{id} {limit}".split())
+        run(*f"nsenter --net --target {self.pid(id)} tc qdisc replace dev eth0 {limit}".split())
 
     def wait_up(self, settled: bool = True, timeout_s: float = 600) -> float:
         return super().wait_up(settled, timeout_s)
@@ -58,7 +62,7 @@ class LinkedCluster(Cluster):
     def wait_for_probes(self) -> None:
         """A version that does not probe gets the same time to rest."""
         deadline = time.monotonic() + PROBING_S
-        while sum(self.log(id).count("probed the link") for id in self.ids) < PROBES * SERVERS:
+        while sum(self.log(id).count("probed the link") for id in self.ids) < PROBES * len(self.ids):
             if time.monotonic() > deadline:
                 return
             time.sleep(0.2)

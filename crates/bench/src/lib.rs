@@ -12,6 +12,7 @@ mod options;
 mod pace;
 mod progress;
 mod report;
+mod requests;
 mod stage;
 mod tally;
 mod untimed;

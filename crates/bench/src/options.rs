@@ -228,6 +228,9 @@ pub struct Common {
     /// Write each second's figures to this file, as CSV.
     #[arg(long, value_name = "FILE")]
     pub timeline: Option<PathBuf>,
+    /// Write each answered request's time, kind, latency and server to this file, as CSV.
+    #[arg(long, value_name = "FILE")]
+    pub requests: Option<PathBuf>,
     /// Print no progress.
     #[arg(long)]
     pub quiet: bool,

@@ -22,6 +22,7 @@ use crate::content::mix;
 use crate::history::Object;
 use crate::options::{Common, Part};
 use crate::progress::Progress;
+use crate::requests::Requests;
 use crate::tally::Tally;
 use crate::worker::{Tallies, Worker};
 use crate::{Target, untimed};
@@ -44,6 +45,7 @@ pub struct Bench {
     id: u64,
     /// The highest position in the log that any write has been told.
     pub last_position: AtomicU64,
+    pub requests: Option<Requests>,
 }
 
 /// When a stage runs, and how hard its requests try.
@@ -150,6 +152,7 @@ impl Bench {
             shard,
             id: rand::random(),
             last_position: AtomicU64::new(0),
+            requests: common.requests.as_deref().map(Requests::new),
         };
         untimed::ensure_bucket(&bench)?;
         Ok(Arc::new(bench))
@@ -201,6 +204,7 @@ impl Bench {
                 .collect::<Result<_>>()
         })?;
         progress.finish()?;
+        self.requests.iter().filter(|_| plan.timeline).try_for_each(Requests::save)?;
 
         let window = plan.window.clone().unwrap_or(plan.start..Instant::now());
         Ok(Outcome {
