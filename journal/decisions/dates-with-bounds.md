@@ -29,7 +29,7 @@ At level 12 voters send dates as they are stored, so a server of another set can
 
 ## What remains
 
-- With a slow clock, the earlier bound stands still. A tool that copies from the cluster by size and date can [miss an overwrite](../bugs/wrong-answers/slow-clock-holds-dates-back.md) of that period. Any later date might lie in the future.
+- With a slow clock, the earlier bound stood still. [That has been fixed](../bugs/wrong-answers/slow-clock-holds-dates-back.md).
 - A date of level 12 is shown again once it has passed, if nothing shows that it was in doubt: the doubt was under a minute, or its line is trimmed and no ceiling is earlier, or a server of another set answers at level 12.
 - Each lookup reads one more row, which is usually absent. We did not time that.
 

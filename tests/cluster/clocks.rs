@@ -9,9 +9,7 @@ use shardwright_client::{
 };
 use tokio::time::sleep;
 
-use crate::harness::{
-    BUCKET, Clocks, Cluster, Request, eventually, expect_failure, run, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Clocks, Cluster, Request, eventually, run, shardwright, succeeds};
 
 const DAY_S: i64 = 86_400;
 
@@ -438,10 +436,8 @@ async fn an_overwrite_shows_a_later_date_beside_a_slow_clock() {
     let first = date_of_new_value(&cluster).await;
     tokio::join!(clocks.put_in_doubt(&mut cluster, -DAY_S), sleep(Duration::from_secs(5)));
     let later = date_of_new_value(&cluster).await.duration_since(first).unwrap();
-    let verdict = if later < Duration::from_secs(3) {
-        Err(anyhow::anyhow!("the date has stood still: it is {later:?} later"))
-    } else {
-        Ok(())
-    };
-    expect_failure("slow-clock-holds-dates-back", "has stood still", verdict);
+    assert!(later >= Duration::from_secs(3), "the date has stood still: it is {later:?} later");
+    let sent = SystemTime::now();
+    let early = sent.duration_since(date_of_new_value(&cluster).await).unwrap_or_default();
+    assert!(early < Duration::from_secs(3), "it is dated {early:?} early");
 }

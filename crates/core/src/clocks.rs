@@ -16,13 +16,14 @@ use shardwright_erasure::Shape;
 
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
+use crate::slow_clocks::Runs;
 
 /// Readings are rounded to milliseconds, and so are the moments at which they are taken.
 const ROUNDING_MS: i64 = 2;
 /// A reading is outvoted if it is further than this outside the bounds on the time.
 const TOLERANCE_MS: i64 = 1000;
 /// A reading counts for this long towards [`Clocks::passed_ms`], or if no majority agreed with it.
-const FRESH_MS: u64 = 3000;
+pub(crate) const FRESH_MS: u64 = 3000;
 /// A step forward counts there only once it has lasted for one or two of these periods. Otherwise
 /// the last reading of a clock that has been put right could join that of one that has gone wrong.
 const STEADY_MS: u64 = 1000;
@@ -107,6 +108,7 @@ pub struct Clocks {
     heard_ms: u64,
     /// The current period's number, and the least offset of a passed time in it and in the last.
     lowest: (u64, [i64; 2]),
+    runs: Runs,
 }
 
 impl Clocks {
@@ -121,6 +123,7 @@ impl Clocks {
             agreed_until_ms: 0,
             heard_ms: 0,
             lowest,
+            runs: Runs::default(),
         }
     }
 
@@ -132,6 +135,8 @@ impl Clocks {
         self.heard_ms = now.steady_ms;
 
         let last = Now { wall_ms, ..now };
+        self.runs.hear(Some(peer), last, trip_ms);
+        self.runs.hear(None, now, 0);
         let least = Offset::exactly(last).least;
         let new = Offset { least, most: least + signed(trip_ms) };
         let old = self.peers.get(&peer).map(|peer| peer.offset);
@@ -186,6 +191,7 @@ impl Clocks {
     pub fn doubt(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.may_be_slow = true);
         self.agreed_until_ms = 0;
+        self.runs = Runs::default();
     }
 
     /// The time. It is this server's own wherever the others agree with that, which is more precise.
@@ -203,14 +209,17 @@ impl Clocks {
     }
 
     /// The time that a leader writes into the log. Its lower bound lasts, so that is kept within a
-    /// second of what has surely passed.
-    pub fn time_for_log(&mut self, now: Now) -> Time {
+    /// second of what has surely passed. Clocks that are behind `logged_ms`, the lower bound that the
+    /// log has already, do not hold it back.
+    pub fn time_for_log(&mut self, logged_ms: u64, now: Now) -> Time {
         let most_ms = self.passed_ms(now).map_or(0, |passed_ms| passed_ms.saturating_add(1000));
         let time = self.time(now);
         if Flaw::DateByOwnClock.is_planted() {
             return Time::exactly(now.wall_ms);
         }
-        Time { earliest_ms: time.earliest_ms.min(most_ms), ..time }
+        let beside_slow_ms = self.runs.earliest_ms(self.faults, logged_ms, now).unwrap_or(0);
+        let earliest_ms = time.earliest_ms.min(most_ms).max(beside_slow_ms.min(time.latest_ms));
+        Time { earliest_ms, ..time }
     }
 
     /// A time that F+1 clocks have really shown, lately. It lags by up to an interval between pings,
@@ -382,7 +391,7 @@ mod tests {
                 clocks.hear(ServerId(id), TRUE_MS + sent_ms, pause_ms - sent_ms, own);
             }
             hear(&mut clocks, now(pause_ms + 250, 0), &[0; 4]);
-            let time = clocks.time_for_log(now(pause_ms + 250, 0));
+            let time = clocks.time_for_log(0, now(pause_ms + 250, 0));
             assert_eq!(time.latest_ms, TRUE_MS + pause_ms + 250);
             assert!(time.latest_ms - time.earliest_ms <= 1000, "{time:?} after {pause_ms} ms");
         }

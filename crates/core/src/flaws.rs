@@ -174,6 +174,8 @@ pub enum Flaw {
     DateByOwnClock,
     /// A write that is made while the time is in doubt is stored with only the latest time that it could be.
     StoreLatestDate,
+    /// A clock is believed because another was slow, although that may have been put right since.
+    JoinClocksOfTwoMoments,
     /// A date that was stored so is shown as it is.
     ShowStoredDates,
     /// An idempotency key is forgotten once there are too many, however new it is.
@@ -271,7 +273,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 86] = [
+    pub const ALL: [Flaw; 87] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -351,6 +353,7 @@ impl Flaw {
         Flaw::TakeRivalsOutcome,
         Flaw::DateByOwnClock,
         Flaw::StoreLatestDate,
+        Flaw::JoinClocksOfTwoMoments,
         Flaw::ShowStoredDates,
         Flaw::ForgetKeysByCount,
         Flaw::ExpireByOwnClock,

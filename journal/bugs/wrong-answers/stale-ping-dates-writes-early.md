@@ -11,6 +11,6 @@ Our first guess was a leader that had heard no majority, and so gave no lower bo
 The first fix skipped such a reading only as it arrived, which sufficed for three servers. Among five, the next ping of another peer still had it remembered.
 [The black-box checker](../../runs/checking-level-13.md) had met the bug there: after a pause of 3.2 s, 963 writes were dated in doubt, and a value failed a condition on its own date.
 
-**What it does not cover.** A leader that orders a write when it has heard no majority's clocks for 3 s knows no later time than that of the last write. The write shows that, as [beside a slow clock](slow-clock-holds-dates-back.md). We could not bring this about with pauses or restarts.
+**What it does not cover.** A leader that orders a write when it has heard no majority's clocks for 3 s knows no later time than that of the last write. The write shows that, as it once did [beside a slow clock](slow-clock-holds-dates-back.md). We could not bring this about with pauses or restarts.
 
 **Test.** `a_leader_that_was_paused_just_before_dates_no_write_early`, and `pings_that_have_waited_through_a_pause_leave_the_time_in_no_doubt`.

@@ -44,7 +44,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::MutexGuard;
-use shardwright_api::{Error, Name, SnapshotProgress};
+use shardwright_api::{Error, Name, SnapshotProgress, Time};
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::catalog::Catalog;
 use shardwright_core::model::effect::Effect;
@@ -441,6 +441,11 @@ impl Voter {
         self.watches.serve(request, responder);
     }
 
+    /// The time with which this server would date a batch.
+    pub fn time_for_log(&self) -> Time {
+        self.shared.context.peers.time_for_log(self.shared.passed_ms())
+    }
+
     /// Puts a record in the log, if this server leads.
     pub fn take_proposal(&self, proposer: ServerId, record: Record) {
         if self.shared.estate.has_handed_over()
@@ -455,7 +460,7 @@ impl Voter {
         let mut data = record.encode();
         let undated_bytes = data.len();
         if matches!(record, Record::Batch(_) | Record::Expire(_)) {
-            data = Record::date(data, self.shared.context.peers.time_for_log());
+            data = Record::date(data, self.time_for_log());
         }
         // Its proposer sends it again, from its own copy.
         if record.has_changed_in(&data[..undated_bytes]) {

@@ -157,6 +157,10 @@ impl Shared {
         self.state.get()
     }
 
+    pub(super) fn passed_ms(&self) -> u64 {
+        self.state.peek(|state| state.meta.passed_ms)
+    }
+
     pub(super) fn peek_catalog<T>(&self, look: impl FnOnce(&Catalog) -> T) -> T {
         self.state.peek(|state| look(&state.meta.catalog))
     }

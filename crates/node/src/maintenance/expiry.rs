@@ -47,7 +47,7 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
         let is_ceiling_due = doubts.next_ceiling(&state.meta, now).is_some();
         drop(state);
         if has_cleared || is_ceiling_due {
-            doubts = order_ceiling(context, voter).await?;
+            doubts = order_ceiling(voter).await?;
         }
         let mut is_current = false;
         while context.peers.passed_ms().is_some_and(|ms| {
@@ -66,8 +66,8 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
 }
 
 /// Proposes a ceiling if one is due. Returns the doubts that it has gone by.
-async fn order_ceiling(context: &Context, voter: &Voter) -> Result<Doubts> {
-    let (state, now) = (voter.state(), context.peers.time_for_log());
+async fn order_ceiling(voter: &Voter) -> Result<Doubts> {
+    let (state, now) = (voter.state(), voter.time_for_log());
     let read = move || Doubts::read(state.view()).map(|it| (it.next_ceiling(&state.meta, now), it));
     let (ceiling, doubts) = voter.read(read).await?;
     if let Some(ceiling) = ceiling {

@@ -160,6 +160,58 @@ async fn write_in_doubt(cluster: Arc<Cluster>) {
     assert!(witness.held.len() > 50, "only {} dates were read", witness.held.len());
 }
 
+/// The log shows that server 0's clock is slow. Then it is put right, just as server 1's goes fast, and back.
+async fn write_beside_a_slow_clock(cluster: Arc<Cluster>) {
+    const DAY_MS: u64 = 86_400_000;
+    let set_clock = |id, origin_ms| cluster.server(id).timing.lock().wall_origin_ms = origin_ms;
+    cluster.ids().for_each(|id| set_clock(id, ORIGIN_MS));
+    cluster.sleep(Duration::from_secs(5)).await;
+    check::recovers(&cluster).await;
+    let (rng, all) = (cluster.world.with_rng(SimRng::fork), Vec::from_iter(cluster.ids()));
+    let mut witness =
+        Witness { cluster: cluster.clone(), rng, writes: [].into(), held: Vec::new() };
+    witness.work(&all).await;
+
+    all.iter().for_each(|&id| cluster.stop(id, End::Kill));
+    set_clock(0, ORIGIN_MS - DAY_MS);
+    let present = &all[..cluster.shape.threshold()];
+    present.iter().for_each(|&id| cluster.start(id));
+    check::serves(&cluster, present).await;
+    let (first, since_ms) = (witness.held.len(), witness.now_ms());
+    witness.work(present).await;
+    let mut judged = 0;
+    for (_, position, shown_ms) in &witness.held[first..] {
+        let Some(&[sent_ms, _]) = witness.writes.get(position) else { continue };
+        let early_ms = sent_ms.saturating_sub(*shown_ms);
+        assert!(early_ms <= Time::TOLERANCE_MS, "position {position} shows {early_ms} ms early");
+        judged += usize::from(sent_ms >= since_ms);
+    }
+    assert!(judged > 0, "no new date was read");
+
+    for origins_ms in [[ORIGIN_MS, ORIGIN_MS + DAY_MS], [ORIGIN_MS - DAY_MS, ORIGIN_MS]] {
+        origins_ms.into_iter().enumerate().for_each(|(id, origin_ms)| set_clock(id, origin_ms));
+        witness.work(present).await;
+    }
+}
+
+fn play_beside_a_slow_clock() {
+    each_seed(12, |seed| {
+        let size = [3, 3, 5][seed as usize % 3];
+        play_from_level(Format::V13, seed, &[size], Settings::default(), write_beside_a_slow_clock);
+    });
+}
+
+#[test]
+fn a_clock_that_is_behind_the_log_holds_no_date_back() {
+    play_beside_a_slow_clock();
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn believing_a_clock_because_another_was_slow_before_is_caught() {
+    super::fails_with(crate::Flaw::JoinClocksOfTwoMoments, "ms ahead", play_beside_a_slow_clock);
+}
+
 fn play_at(level: Format) {
     each_seed(12, |seed| {
         let sizes: &[u8] = [&[3][..], &[5], &[3, 3]][seed as usize % 3];

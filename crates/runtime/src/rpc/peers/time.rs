@@ -14,9 +14,9 @@ impl Peers {
         self.clocks.lock().time(self.read_clocks())
     }
 
-    /// The time with which a leader dates a batch.
-    pub fn time_for_log(&self) -> Time {
-        self.clocks.lock().time_for_log(self.read_clocks())
+    /// The time with which a leader dates a batch, if its log knows that `logged_ms` has passed.
+    pub fn time_for_log(&self, logged_ms: u64) -> Time {
+        self.clocks.lock().time_for_log(logged_ms, self.read_clocks())
     }
 
     /// A time that has surely passed, if a majority has been heard lately. Delete only by this.
