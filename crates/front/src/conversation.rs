@@ -12,7 +12,7 @@ use std::time::Duration;
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
-    Arrivals, CROSSED, Challenge, CloseSignal, HOP_HEADER_COPIES, Host, LATE_CHALLENGE, Latest,
+    Arrivals, Challenge, CloseSignal, Crossed, HOP_HEADER_COPIES, Host, LATE_CHALLENGE, Latest,
     Link, RefusedEncoder,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
@@ -234,11 +234,12 @@ impl Conversation<'_> {
             if !credentials::is_checkable(&parts) {
                 predecessors.settled().await;
             }
-            let admitted = link.admit(&write, turn, follows_unanswered);
+            let placed = link.place(&write, &parts.headers, turn, follows_unanswered).await;
+            let turn = placed.turn;
             let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
             let refusal = async move {
-                if !admitted.await {
-                    return Some(Reply::error(StatusCode::CONFLICT, "OperationAborted", CROSSED));
+                if let Some(Crossed(why)) = placed.refusal().await {
+                    return Some(Reply::error(StatusCode::CONFLICT, "OperationAborted", why));
                 }
                 (!was_in_time.await).then(|| invalid(LATE_CHALLENGE))
             };

@@ -3,9 +3,9 @@
 
 use std::net::IpAddr;
 
-use hyper::Method;
 use hyper::header::AUTHORIZATION;
 use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method};
 use sha2::{Digest, Sha256};
 
 pub use crate::auth::challenges::{Challenge, Challenges, LATE_CHALLENGE};
@@ -15,8 +15,8 @@ pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented
 pub use crate::encoder::ORDERED_HEADER;
 pub use crate::encoder::agent::RefusedEncoder;
 pub use crate::encoder::arrivals::{Arrivals, Turn};
-pub use crate::encoder::backlog::CROSSED;
 pub use crate::encoder::named::whole_files;
+pub use crate::encoder::placing::{Crossed, Placed};
 use crate::request::head::RESERVED;
 pub use crate::request::head::says;
 pub use crate::request::redact::without_secrets;
@@ -93,15 +93,16 @@ impl Link<'_> {
         self.arrival.take_turn()
     }
 
-    /// Whether a write can be given its place among those of its key. It is refused as [`CROSSED`] if not.
-    pub fn admit(
+    /// Gives a write its place among those of its key.
+    pub async fn place(
         &self,
         write: &ObjectWrite,
+        headers: &HeaderMap,
         turn: Turn,
         follows_unanswered: bool,
-    ) -> impl Future<Output = bool> + use<> {
+    ) -> Placed {
         let sent_after = self.connection.backlog.note_write(turn.number, follows_unanswered);
-        self.arrival.admit((&write.sender, &write.path), turn, sent_after)
+        self.arrival.place((&write.sender, &write.path), headers, turn, sent_after).await
     }
 
     /// Tells the socket what kind of answer it is about to be given.

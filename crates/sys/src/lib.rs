@@ -1,7 +1,9 @@
-//! All of the product's `unsafe` code: the allocator.
+//! All of the product's `unsafe` code: the allocator, and calls of the kernel that no library wraps.
 
-#![allow(unsafe_code, reason = "an allocator cannot be written without it")]
+#![allow(unsafe_code, reason = "neither can be written without it")]
 
 mod alloc;
+mod receipt;
 
 pub use self::alloc::Allocator;
+pub use self::receipt::{has_hung_up, next_receipt, note_receipts};

@@ -1,6 +1,6 @@
 # A write on a kept connection passes an earlier one on a new connection
 
-**Open.** `a_put_on_a_new_connection_does_not_undo_a_later_one_on_a_kept_connection` is an expected failure.
+**Fixed.** A key's writes are merged by the kernel's times of receipt: see [the decision](../../decisions/two-queues.md). `a_frozen_server_keeps_the_last_put_whatever_connections_carry_the_puts` and its twin for a front run every row of the table.
 
 **How it shows.** A server or a front is frozen. A client puts a key on a new connection, waits for no answer, and puts it again on a connection that it has used before. Both puts get 200, and the first value stays.
 Each case was run six times at a server, and six times at a front, and then again behind 200 other new connections:
@@ -18,4 +18,4 @@ ffmpeg does not meet it, since it opens a connection for each write, and `-http_
 
 **Cause.** A kept connection gets its number when the runtime reports its bytes, and a new one when it is accepted. The kernel keeps each of those two queues in order, but does not say how they interleave. The 409 for a crossed pipelined write compares the same numbers, and knows nothing of a connection that has not been accepted.
 
-**Why it is open.** The requests are those of two threads that write one key at once, which S3 clients do, so they cannot be refused. The kernel's times of receipt (`SO_TIMESTAMPING`) might order them. That has not been tried, and those times come from a clock that can be set back.
+**Why it stayed open.** The requests are those of two threads that write one key at once, which S3 clients do, so they cannot be refused. The kernel's times of receipt (`SO_TIMESTAMPING`) might order them. That had not been tried, and those times come from a clock that can be set back.

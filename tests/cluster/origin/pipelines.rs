@@ -1,14 +1,15 @@
 //! An encoder's writes that lie behind one another on a connection never undo a later one on another connection.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
+use rustix::process::Signal;
 use shardwright_client::LogQuery;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
 use super::run;
-use crate::harness::front::{ffmpegs_put, send_to};
-use crate::harness::{BUCKET, Cluster, PATIENCE, eventually, expect_failure};
+use crate::harness::front::{Front, ffmpegs_put, send_to};
+use crate::harness::{BUCKET, Cluster, PATIENCE, eventually};
 
 const SEGMENTS: usize = 60;
 
@@ -142,20 +143,82 @@ async fn an_earlier_put_that_stays_open_for_long_does_not_empty_a_recording() {
     is_whole().await.unwrap();
 }
 
-/// The client waits for no answer to its first put, and sends the last on a connection that it has kept.
-#[tokio::test]
-async fn a_put_on_a_new_connection_does_not_undo_a_later_one_on_a_kept_connection() {
-    let mut cluster = Cluster::new(1).await;
-    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
-    let mut kept = send_to(cluster.endpoint(0), &ffmpegs_put(&token, "0.ts", b"x")).await;
-    kept.peek(&mut [0]).await.unwrap();
-    cluster.pause(&[0]);
-    let _new = send_to(cluster.endpoint(0), &ffmpegs_put(&token, "1.ts", b"first")).await;
-    kept.write_all(&ffmpegs_put(&token, "1.ts", b"last")).await.unwrap();
-    cluster.resume(&[0]);
+/// How a client sends a write for which it awaits no answer.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Way {
+    New,
+    Kept,
+    /// Behind another write, on a kept connection.
+    Pipelined,
+}
 
-    until_written(&cluster, "live/1.ts", 2).await;
-    let stored = cluster.client().get(BUCKET, "live/1.ts").await.unwrap().unwrap();
-    let verdict = (stored.bytes == "last").then_some(()).context("the first put has stayed");
-    expect_failure("kept-connection-passes-new-one", "the first put has stayed", verdict);
+async fn next_status(stream: &mut TcpStream) -> u16 {
+    let mut head = Vec::new();
+    while !head.ends_with(b"\r\n\r\n") {
+        head.push(timeout(PATIENCE, stream.read_u8()).await.unwrap().unwrap());
+    }
+    str::from_utf8(&head[9..12]).unwrap().parse().unwrap()
+}
+
+/// Puts a key twice in each pair of ways while the receiver is frozen, alone and behind other new connections.
+async fn assert_last_puts_stay(mut cluster: Cluster, mut front: Option<Front>) {
+    use Way::{Kept, New, Pipelined};
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    let address = front.as_ref().map_or(cluster.endpoint(0), |it| &it.address).to_owned();
+    let rows =
+        [[New, New], [Kept, Kept], [Kept, New], [Pipelined, New], [New, Pipelined], [New, Kept]];
+    for (ways, others) in rows.into_iter().flat_map(|ways| [(ways, 0), (ways, 200)]) {
+        let name = format!("{:?}-{:?}-{others}.ts", ways[0], ways[1]);
+        let (mut kept, mut crowd, mut sent) = (Vec::new(), Vec::new(), Vec::new());
+        for _ in ways {
+            kept.push(send_to(&address, &ffmpegs_put(&token, "used.ts", b"x")).await);
+            assert_eq!(next_status(kept.last_mut().unwrap()).await, 200);
+        }
+        match &mut front {
+            Some(front) => front.process.pause(),
+            None => cluster.pause(&[0]),
+        }
+        for _ in 0..others {
+            crowd.push(
+                send_to(&address, b"GET /shardwright/health HTTP/1.1\r\nHost: h\r\n\r\n").await,
+            );
+        }
+        for (way, value) in ways.into_iter().zip(["first", "last"]) {
+            let mut stream =
+                if way == New { send_to(&address, b"").await } else { kept.pop().unwrap() };
+            let ahead = (way == Pipelined).then(|| ffmpegs_put(&token, "ahead.ts", b"x"));
+            let put = ffmpegs_put(&token, &name, value.as_bytes());
+            stream.write_all(&[ahead.unwrap_or_default(), put].concat()).await.unwrap();
+            sent.push((way, value, stream));
+        }
+        match &mut front {
+            Some(front) => front.process.signal(Signal::CONT),
+            None => cluster.resume(&[0]),
+        }
+
+        let mut last_stored = None;
+        for (way, value, mut stream) in sent {
+            if way == Pipelined {
+                assert_eq!(next_status(&mut stream).await, 200, "{name}");
+            }
+            match next_status(&mut stream).await {
+                200 => last_stored = Some(value),
+                status => assert_eq!((way, status), (Pipelined, 409), "{name}"),
+            }
+        }
+        let stored = cluster.client().get(BUCKET, &format!("live/{name}")).await.unwrap();
+        assert_eq!(stored.unwrap().bytes, last_stored.unwrap(), "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_frozen_server_keeps_the_last_put_whatever_connections_carry_the_puts() {
+    assert_last_puts_stay(Cluster::new(1).await, None).await;
+}
+
+#[tokio::test]
+async fn a_frozen_front_keeps_the_last_put_whatever_connections_carry_the_puts() {
+    let cluster = Cluster::new(1).await;
+    let front = Front::start(&cluster.site, "").await;
+    assert_last_puts_stay(cluster, Some(front)).await;
 }

@@ -18,19 +18,23 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 
 use super::backlog::Crossings;
+use super::door::{Round, Rounds};
+use super::merge::{Claim, Claims, Receipt};
 
 /// The numbers of all connections.
 #[derive(Default)]
 pub struct Arrivals {
     numbers: Mutex<Numbers>,
     first_read: Notify,
-    crossings: Crossings,
+    pub(super) crossings: Crossings,
+    pub(super) rounds: Rounds,
 }
 
 #[derive(Default)]
 struct Numbers {
     last: u64,
     unread: BTreeSet<u64>,
+    claims: Claims,
 }
 
 /// One connection's place among the [`Arrivals`].
@@ -47,6 +51,11 @@ struct State {
     read_number: u64,
     /// The number with which it was accepted.
     first_number: u64,
+    round: Round,
+    /// Of the request that is being read.
+    receipt: Receipt,
+    /// Whether its latest write that was not pipelined came with the connection.
+    is_series_new: bool,
     /// The number with which it is unread, if it is.
     unread: Option<u64>,
     /// An earlier request has had `read_number`.
@@ -81,8 +90,8 @@ impl Turn {
 
 impl Arrivals {
     /// Numbers a connection that has just been accepted.
-    pub(crate) fn accept(self: &Arc<Self>) -> Arc<Arrival> {
-        let state = Mutex::new(State { is_unnoticed: true, ..State::default() });
+    pub(crate) fn accept(self: &Arc<Self>, round: Round) -> Arc<Arrival> {
+        let state = Mutex::new(State { is_unnoticed: true, round, ..State::default() });
         let arrival = Arc::new(Arrival { all: self.clone(), state, task: AtomicWaker::new() });
         let mut state = arrival.state.lock();
         arrival.renumber(&mut state);
@@ -91,20 +100,57 @@ impl Arrivals {
         arrival
     }
 
-    /// Whether no connection with a lower number is unread.
+    /// Whether no connection with a lower number is unread, or has a write that is not yet placed.
     pub fn is_read_before(&self, number: u64) -> bool {
-        self.numbers.lock().unread.first().is_none_or(|&first| first >= number)
+        let numbers = self.numbers.lock();
+        numbers
+            .unread
+            .first()
+            .copied()
+            .into_iter()
+            .chain(numbers.claims.lowest())
+            .all(|it| it >= number)
     }
 
     /// Waits for [`Arrivals::is_read_before`].
     pub async fn read_before(&self, number: u64) {
+        self.until(|| self.is_read_before(number).then_some(())).await
+    }
+
+    /// Waits until no connection with a lower number is unread.
+    pub(super) async fn polled_before(&self, number: u64) {
+        let is_polled = || self.numbers.lock().unread.first().is_none_or(|&first| first >= number);
+        self.until(|| is_polled().then_some(())).await
+    }
+
+    /// Looks for something whenever the first unread connection has been read, or a claim has ended.
+    pub(super) async fn until<T>(&self, look: impl Fn() -> Option<T>) -> T {
         loop {
             let read = self.first_read.notified();
-            if self.is_read_before(number) {
-                return;
+            if let Some(found) = look() {
+                return found;
             }
             read.await;
         }
+    }
+
+    pub(super) fn announce(&self) {
+        self.first_read.notify_waiters();
+    }
+
+    pub(super) fn with_claims<T>(&self, act: impl FnOnce(&mut Claims) -> T) -> T {
+        act(&mut self.numbers.lock().claims)
+    }
+
+    /// The last number that has been given out.
+    pub(super) fn last(&self) -> u64 {
+        self.numbers.lock().last
+    }
+
+    pub(super) fn next(&self) -> u64 {
+        let mut numbers = self.numbers.lock();
+        numbers.last += 1;
+        numbers.last
     }
 }
 
@@ -172,24 +218,33 @@ impl Arrival {
         Turn { number: state.read_number, before }
     }
 
-    /// Whether a credential's write of a key can be given [its place](crate::encoder::backlog) among the others. One that
-    /// is not pipelined can, and is noted at once.
-    pub fn admit(
-        &self,
-        (sender, path): (&[u8; 32], &str),
-        turn: Turn,
-        sent_after: Option<u64>,
-    ) -> impl Future<Output = bool> + use<> {
-        let (all, name) = (self.all.clone(), self.all.crossings.name(sender, path));
-        let connection = self.first_number();
-        let is_admitted =
-            sent_after.is_none() && all.crossings.admit(name, connection, None, turn.before);
-        async move {
-            is_admitted || {
-                all.read_before(turn.before).await;
-                all.crossings.admit(name, connection, sent_after, turn.before)
-            }
+    pub(super) fn all(&self) -> &Arc<Arrivals> {
+        &self.all
+    }
+
+    /// Notes when the bytes came that are about to be read, with which a request may begin.
+    pub fn note_receipt(&self, receipt: Receipt) {
+        self.state.lock().receipt = receipt;
+    }
+
+    /// What is known of the arrival of a write whose head has just been read.
+    pub(super) fn claim(&self, turn: Turn, is_pipelined: bool) -> Claim {
+        let mut state = self.state.lock();
+        if !is_pipelined {
+            state.is_series_new = turn.before == state.first_number;
         }
+        Claim {
+            connection: state.first_number,
+            number: turn.number,
+            round: state.is_series_new.then_some(state.round),
+            receipt: state.receipt,
+            settled: None,
+        }
+    }
+
+    /// Notes that a claim stands for the connection, until it [looks again](Arrival::look_again).
+    pub(super) fn note_claimed(&self) {
+        self.set_unread(&mut self.state.lock(), None);
     }
 
     /// Notes that a request can now be found by those that come after it, which need not wait for

@@ -11,11 +11,13 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::SystemTime;
 
 use hyper::HeaderMap;
 use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
 use parking_lot::Mutex;
 
+use super::merge::Claim;
 use crate::request::head;
 
 /// The bytes behind the start of a longer body are taken for its rest, unless its client is known to pipeline.
@@ -128,11 +130,40 @@ pub struct Crossings {
 
 #[derive(Default)]
 struct Generations {
-    /// For the hash of a credential and a key, a connection and a number before which its write came.
-    newer: HashMap<u64, (u64, u64)>,
-    older: HashMap<u64, (u64, u64)>,
+    /// By the hash of a credential and a key.
+    newer: HashMap<u64, Written>,
+    older: HashMap<u64, Written>,
     /// The highest number that has been forgotten.
     forgotten: u64,
+}
+
+/// A key's latest write.
+#[derive(Clone, Copy)]
+pub struct Written {
+    pub connection: u64,
+    /// Whether it came with its connection, or behind one that did. That tells its [queue](super::merge).
+    pub is_new: bool,
+    /// It came before what has this number in its own queue, and before what has `settled` in the other.
+    pub before: u64,
+    pub settled: u64,
+    /// When it came, if it has gone ahead of connections that could not be accepted.
+    pub jumped_at: Option<SystemTime>,
+}
+
+impl Generations {
+    fn get(&self, name: u64) -> Option<&Written> {
+        self.newer.get(&name).or_else(|| self.older.get(&name))
+    }
+
+    fn insert(&mut self, name: u64, mut written: Written) {
+        written.jumped_at = written.jumped_at.max(self.get(name).and_then(|it| it.jumped_at));
+        if self.newer.len() >= REMEMBERED_KEYS {
+            let dropped = std::mem::replace(&mut self.older, std::mem::take(&mut self.newer));
+            self.forgotten =
+                dropped.into_values().map(|it| it.settled).fold(self.forgotten, u64::max);
+        }
+        self.newer.insert(name, written);
+    }
 }
 
 impl Crossings {
@@ -141,29 +172,34 @@ impl Crossings {
         self.hasher.hash_one((sender, path))
     }
 
-    /// Notes a write that came before a number, unless it is pipelined and another connection may have written
-    /// its key since the number after which it was sent.
-    pub fn admit(
-        &self,
-        name: u64,
-        connection: u64,
-        sent_after: Option<u64>,
-        came_before: u64,
-    ) -> bool {
-        let Generations { newer, older, forgotten } = &mut *self.generations.lock();
-        let latest = match newer.get(&name).or_else(|| older.get(&name)) {
-            Some(&(by, number)) => (by != connection).then_some(number),
-            None => Some(*forgotten),
+    /// Notes a write that is not pipelined.
+    pub fn note(&self, name: u64, mut written: Written) {
+        written.jumped_at = written.jumped_at.filter(|_| !written.is_new);
+        self.generations.lock().insert(name, written);
+    }
+
+    /// Whether a write that may be later has gone ahead while this one's connection waited to be accepted.
+    pub fn has_jumped(&self, name: u64, claim: &Claim) -> bool {
+        let Some(round) = claim.round else { return false };
+        let latest = self.generations.lock().get(name).copied();
+        let jumped_at = latest.filter(|it| it.settled > round.after).and_then(|it| it.jumped_at);
+        jumped_at.is_some() && (claim.receipt.at <= jumped_at || !round.clock.still_holds())
+    }
+
+    /// Notes a pipelined write, unless another connection may have written its key since the number after
+    /// which it was sent.
+    pub fn admit(&self, name: u64, written: Written, sent_after: u64) -> bool {
+        let mut generations = self.generations.lock();
+        let latest = match generations.get(name) {
+            Some(other) if other.connection == written.connection => 0,
+            Some(other) if other.is_new == written.is_new => other.before,
+            Some(other) => other.settled,
+            None => generations.forgotten,
         };
-        if latest.zip(sent_after).is_some_and(|(latest, sent_after)| latest > sent_after) {
-            return false;
+        if latest <= sent_after {
+            generations.insert(name, written);
         }
-        if newer.len() >= REMEMBERED_KEYS {
-            let dropped = std::mem::replace(older, std::mem::take(newer));
-            *forgotten = dropped.into_values().map(|it| it.1).fold(*forgotten, u64::max);
-        }
-        newer.insert(name, (connection, came_before));
-        true
+        latest <= sent_after
     }
 }
 
@@ -175,7 +211,10 @@ mod tests {
     fn a_pipelined_write_is_refused_if_a_write_that_may_have_crossed_it_is_forgotten() {
         let crossings = Crossings::default();
         let admit = |key: &str, connection, after, before| {
-            crossings.admit(crossings.name(&[0; 32], key), connection, after, before)
+            let name = crossings.name(&[0; 32], key);
+            let written =
+                Written { connection, is_new: true, before, settled: before, jumped_at: None };
+            crossings.admit(name, written, Option::unwrap_or(after, u64::MAX))
         };
         assert!(admit("key", 2, None, 5));
         assert!(!admit("key", 1, Some(4), 6) && admit("other", 1, Some(4), 6));

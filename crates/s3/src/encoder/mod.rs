@@ -19,9 +19,12 @@ pub(crate) mod agent;
 pub(crate) mod arrivals;
 pub(crate) mod backlog;
 pub(crate) mod detached;
+pub(crate) mod door;
+pub(crate) mod merge;
 pub(crate) mod named;
 pub(crate) mod newcomers;
 pub(crate) mod overtaking;
+pub(crate) mod placing;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
@@ -113,10 +116,6 @@ fn posts_value(uri: &Uri) -> bool {
     query::decode(uri.path()).is_ok_and(|path| head::split(&path).0 != RESERVED)
         && !parameters.any(|(name, _)| matches!(&*name, "uploads" | "uploadId" | "delete"))
 }
-
-/// Marks a request that is to be refused as [`CROSSED`](crate::encoder::backlog::CROSSED).
-#[derive(Clone)]
-pub struct Crossed;
 
 /// A token's hash, and the number that one of its writes [arrived](crate::encoder::arrivals) with.
 type Ticket = ([u8; 32], u64);
@@ -274,13 +273,16 @@ impl Encoders {
         // This comes before routing, which will refuse a path that does not decode.
         let path = query::decode(request.uri().path()).unwrap_or_default().into_owned();
         let is_ordered = request.headers().contains_key(ORDERED_HEADER);
-        let turn = arrival.take_turn();
+        let mut turn = arrival.take_turn();
         let Connection { backlog, arriving, .. } = &**connection;
         backlog.note_request(request.headers(), turn.is_pipelined());
         let sent_after = backlog.note_write(turn.number, false);
         let is_part = request.uri().query().is_some_and(|query| query.contains("uploadId"));
-        let admitted =
-            (!is_ordered && !is_part).then(|| arrival.admit((&token, &path), turn, sent_after));
+        let mut placed = None;
+        if !is_ordered && !is_part {
+            let placing = arrival.place((&token, &path), request.headers(), turn, sent_after);
+            turn = placed.insert(placing.await).turn;
+        }
         let ffmpegs_since = is_ffmpeg(request.headers()).then(|| arrival.first_number());
         let is_delete = request.method() == Method::DELETE;
         let runner = (!is_ordered).then(|| {
@@ -304,10 +306,10 @@ impl Encoders {
         self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, &write);
         arrival.note_entered();
-        if let Some(admitted) = admitted
-            && !admitted.await
+        if let Some(placed) = placed
+            && let Some(crossed) = placed.refusal().await
         {
-            request.extensions_mut().insert(Crossed);
+            request.extensions_mut().insert(crossed);
             return Box::pin(answer(request)).await;
         }
         let mut overtaker = None;

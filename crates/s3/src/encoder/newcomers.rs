@@ -13,6 +13,7 @@ use tokio::io::ReadBuf;
 use tokio::net::TcpStream;
 
 use super::arrivals::{Arrival, Arrivals};
+use super::door::Round;
 use crate::transport::socket::peek;
 
 /// Each of these costs a system call at every accept.
@@ -28,13 +29,18 @@ pub struct Newcomer {
 
 impl Newcomers {
     /// Numbers a connection that has just been accepted.
-    pub fn admit(&mut self, stream: TcpStream, arrivals: &Arc<Arrivals>) -> Arc<Newcomer> {
+    pub fn admit(
+        &mut self,
+        stream: TcpStream,
+        arrivals: &Arc<Arrivals>,
+        round: Round,
+    ) -> Arc<Newcomer> {
         self.0.retain(|earlier| earlier.upgrade().is_some_and(|earlier| earlier.is_still_silent()));
         if self.0.len() == MAX_WATCHED {
             self.0.pop_front();
         }
         let newcomer =
-            Arc::new(Newcomer { stream: Some(stream).into(), arrival: arrivals.accept() });
+            Arc::new(Newcomer { stream: Some(stream).into(), arrival: arrivals.accept(round) });
         self.0.push_back(Arc::downgrade(&newcomer));
         newcomer
     }

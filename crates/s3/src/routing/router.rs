@@ -37,10 +37,10 @@ use crate::budget::Budgets;
 use crate::budget::documents::{
     STATUS_BYTES, {self},
 };
+use crate::encoder::Encoders;
 use crate::encoder::agent::RefusedEncoder;
 use crate::encoder::arrivals::Arrival;
-use crate::encoder::backlog::CROSSED;
-use crate::encoder::{Crossed, Encoders};
+use crate::encoder::placing::Crossed;
 use crate::limits::Limits;
 use crate::monitor::{
     Counted, Entry, Kind, Monitor, RequestLog, Requests, View, {self},
@@ -417,8 +417,8 @@ impl Router {
         let head = request.head;
         let (Authenticated { caller, claim, .. }, basis) =
             self.admit(request, raw_body, entry).await?;
-        if head.extensions.get::<Crossed>().is_some() {
-            return Err(s3_error!(OperationAborted, "{CROSSED}"));
+        if let Some(Crossed(why)) = head.extensions.get() {
+            return Err(s3_error!(OperationAborted, "{why}"));
         }
         head::check_singles(&head.headers)?;
         let operation = Operation::of(request)?;

@@ -73,8 +73,9 @@ pub struct Connection {
 
 #[derive(Clone, Copy)]
 enum Phase {
-    /// A request is under way. A new connection counts as busy, since its first request is about to
-    /// arrive.
+    /// Its first request is about to arrive.
+    New,
+    /// A request is under way.
     Busy,
     /// The last of the answer is in the connection's buffers.
     Answered,
@@ -168,7 +169,7 @@ impl Connections {
             opened_at,
             active_us: AtomicU64::new(0),
             latest: Mutex::new((Client::anonymous(peer), None)),
-            phase: AtomicU8::new(Phase::Busy as u8),
+            phase: AtomicU8::new(Phase::New as u8),
             task: OnceLock::new(),
             is_evicted: AtomicBool::new(false),
         });
@@ -238,6 +239,11 @@ impl Connection {
     /// Whether its last answer has gone, and the head of no further request has been read.
     pub fn is_idle(&self) -> bool {
         self.is_in(Phase::Idle)
+    }
+
+    /// Whether the next bytes may begin a request.
+    pub(crate) fn is_between_requests(&self) -> bool {
+        !self.is_in(Phase::Busy)
     }
 
     pub(crate) fn is_answered(&self) -> bool {

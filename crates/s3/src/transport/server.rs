@@ -22,6 +22,8 @@ use super::proxies::{
     Opening, {self},
 };
 use super::socket::{Latest, Socket, hang_up};
+use crate::encoder::door::Door;
+use crate::encoder::merge::Receipt;
 use crate::encoder::newcomers::{Newcomer, Newcomers};
 use crate::limits::Limits;
 
@@ -46,9 +48,10 @@ pub async fn accept(
     let mut connections = Connections::new(limits);
     let mut stop = pin!(stop);
     let mut newcomers = Newcomers::default();
-    let mut open = |connections: &mut Connections, stream, peer| {
+    let mut door = Door::new(&listener, host.arrivals().clone())?;
+    let mut open = |connections: &mut Connections, stream, peer, round| {
         let (host, https, counted) = (host.clone(), https.clone(), host.count_connection());
-        let newcomer = newcomers.admit(stream, host.arrivals());
+        let newcomer = newcomers.admit(stream, host.arrivals(), round);
         connections.open(peer, |connection, close_signal| {
             newcomer.arrival.clone().run(async move {
                 serve_connection(&newcomer, &connection, host, https, limits, close_signal).await;
@@ -58,11 +61,14 @@ pub async fn accept(
     };
     loop {
         let next = async {
+            if connections.are_too_many() {
+                door.shut();
+            }
             while connections.are_too_many() && host.is_holding_back() {
                 sleep(ACCEPT_PAUSE).await;
             }
             connections.enforce_limit().await;
-            listener.accept().await
+            door.accept(&listener).await
         };
         let accepted = tokio::select! {
             biased;
@@ -70,14 +76,16 @@ pub async fn accept(
             accepted = next => accepted,
         };
         match accepted {
-            Ok((stream, peer)) => open(&mut connections, stream, peer.ip()),
+            Ok((stream, peer)) => open(&mut connections, stream, peer.ip(), door.round()),
             Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
+                door.shut();
                 sleep(ACCEPT_PAUSE).await;
             }
         }
     }
+    door.shut();
     host.begin_closing();
     // Closing the port resets the connections that are in their handshakes or in the backlog, whose
     // clients may have sent requests. So those are waited for, and served too.
@@ -87,7 +95,7 @@ pub async fn accept(
     let listener = listener.into_std()?;
     for (stream, peer) in iter::from_fn(|| listener.accept().ok()).take(connections.room()) {
         stream.set_nonblocking(true)?;
-        open(&mut connections, TcpStream::from_std(stream)?, peer.ip());
+        open(&mut connections, TcpStream::from_std(stream)?, peer.ip(), door.round());
     }
     drop(listener);
     connections.close().await;
@@ -126,6 +134,8 @@ async fn serve_connection(
     let arrival = &newcomer.arrival;
     let mut opening = Opening::default();
     if host.trusts(connection.peer) {
+        let Ok(receipt) = Receipt::of_next(&stream) else { return };
+        arrival.note_receipt(receipt);
         let reading = Box::pin(timeout(limits.header_timeout, proxies::read_opening(&mut stream)));
         opening = tokio::select! {
             biased;

@@ -23,6 +23,7 @@ use tokio::time::{Sleep, sleep};
 use super::connections::Connection;
 use super::stream::{Unread, total_bytes, write_only_vectors};
 use crate::encoder::arrivals::Arrival;
+use crate::encoder::merge::Receipt;
 
 /// Answers that are held back are sent once nothing has arrived for this long.
 pub const QUIET: Duration = Duration::from_millis(250);
@@ -100,6 +101,14 @@ impl<'a> Socket<'a> {
         Socket { stream, unread, connection, arrival, latest, held, quiet, stall_timeout, stalled }
     }
 
+    fn poll_receive(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        if self.connection.is_between_requests() {
+            ready!(self.stream.poll_read_ready(cx))?;
+            self.arrival.note_receipt(Receipt::of_next(self.stream)?);
+        }
+        Pin::new(&mut self.stream).poll_read(cx, buffer)
+    }
+
     fn poll_send(&mut self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
         let latest = *self.latest.lock();
         if latest == Latest::Unframed {
@@ -161,9 +170,7 @@ impl AsyncRead for Socket<'_> {
     ) -> Poll<io::Result<()>> {
         let (arrival, filled) = (self.arrival, buffer.filled().len());
         if !self.unread.fill(buffer)
-            && arrival
-                .watch(cx, |cx| Pin::new(&mut self.stream).poll_read(cx, buffer))?
-                .is_pending()
+            && arrival.watch(cx, |cx| self.poll_receive(cx, buffer))?.is_pending()
         {
             // A task that has used up its time has not looked.
             // Nor has the runtime, after a short read. But that may have let the client's kernel send more.

@@ -1,0 +1,169 @@
+//! The order of one key's writes, when some came with their connections and others on open ones.
+//!
+//! The kernel keeps new connections in one queue, and the open ones that have bytes in another. The
+//! [numbers](super::arrivals) follow each queue, but after a pause they do not say how the two interleave.
+//! So a write first makes a *claim*, and waits until all that had reached the kernel has made its own. A key's
+//! claims are then merged by the kernel's times of receipt. Where those prove nothing, one write is refused.
+
+use std::collections::{BTreeSet, HashMap};
+use std::io;
+use std::os::fd::AsFd;
+use std::sync::LazyLock;
+use std::time::{Duration, Instant, SystemTime};
+
+use tokio::net::TcpStream;
+
+use super::door::Round;
+
+/// Why a write is refused.
+pub const UNORDERED: &str = "its key was written on another connection at the same time, and nothing shows \
+     which write was sent last: wait for each answer, or keep a key's writes to one connection";
+/// Two readings of the clocks differ by less, unless one has been set.
+const CLOCK_NOISE: Duration = Duration::from_micros(100);
+
+/// When a request's first bytes reached the kernel, or any that came before they were read.
+#[derive(Clone, Copy, Default)]
+pub struct Receipt {
+    pub at: Option<SystemTime>,
+    /// That may be the time of something that followed the request.
+    pub may_be_late: bool,
+}
+
+impl Receipt {
+    pub fn of_next(stream: &TcpStream) -> io::Result<Receipt> {
+        let at = shardwright_sys::next_receipt(stream.as_fd())?;
+        Ok(Receipt { at, may_be_late: shardwright_sys::has_hung_up(stream.as_fd()) })
+    }
+}
+
+/// The date of a fixed instant, which changes only when the clock is set.
+#[derive(Clone, Copy, Default)]
+pub struct ClockSetting(Duration);
+
+impl ClockSetting {
+    pub fn now() -> ClockSetting {
+        static FIXED: LazyLock<Instant> = LazyLock::new(Instant::now);
+        loop {
+            let (before, date) = (FIXED.elapsed(), SystemTime::UNIX_EPOCH.elapsed());
+            if FIXED.elapsed() - before < CLOCK_NOISE / 2 {
+                return ClockSetting(date.unwrap_or_default().saturating_sub(before));
+            }
+        }
+    }
+
+    pub fn still_holds(self) -> bool {
+        self.0.abs_diff(ClockSetting::now().0) < CLOCK_NOISE
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub connection: u64,
+    pub number: u64,
+    /// It is `None` unless the request came with its connection.
+    pub round: Option<Round>,
+    pub receipt: Receipt,
+    /// Whatever has this number or a higher one came later.
+    pub settled: Option<u64>,
+}
+
+/// The claims that are open.
+#[derive(Default)]
+pub struct Claims {
+    keys: HashMap<u64, Key>,
+    /// The number of each, and its connection.
+    numbers: BTreeSet<(u64, u64)>,
+}
+
+#[derive(Default)]
+struct Key {
+    claims: Vec<Claim>,
+    /// The highest number that has gone ahead of them.
+    passed: u64,
+}
+
+#[derive(Debug, PartialEq)]
+pub enum Verdict {
+    Wait,
+    /// It needs a number above this one.
+    GoAfter(u64),
+    Refuse,
+}
+
+impl Claims {
+    pub fn lowest(&self) -> Option<u64> {
+        self.numbers.first().map(|it| it.0)
+    }
+
+    pub fn open(&mut self, name: u64, claim: Claim) {
+        self.numbers.insert((claim.number, claim.connection));
+        self.keys.entry(name).or_default().claims.push(claim);
+    }
+
+    /// Ends a claim, whose write has gone ahead with a number, or has not.
+    pub fn close(&mut self, name: u64, claim: &Claim, number: Option<u64>) {
+        self.numbers.remove(&(claim.number, claim.connection));
+        let key = self.keys.get_mut(&name).expect("the claim is open");
+        key.claims.retain(|it| it.connection != claim.connection);
+        key.passed = key.passed.max(number.unwrap_or_default());
+        if key.claims.is_empty() {
+            self.keys.remove(&name);
+        }
+    }
+
+    /// Judges a claim that has waited for all that came before the number `settled`.
+    pub fn judge(&mut self, name: u64, connection: u64, settled: u64) -> Verdict {
+        let Key { claims, passed } = self.keys.get_mut(&name).expect("the claim is open");
+        let own = claims.iter_mut().filter(|it| it.connection == connection);
+        own.for_each(|it| it.settled = Some(settled));
+        let first = |is_new| {
+            claims.iter().filter(|it| it.round.is_some() == is_new).min_by_key(|it| it.number)
+        };
+        let (next, is_known) = match (first(true), first(false)) {
+            (Some(new), Some(kept)) => earlier(new, kept),
+            (new, kept) => (new.or(kept).expect("the claim is open"), true),
+        };
+        match next.connection == connection {
+            false => Verdict::Wait,
+            true if is_known => Verdict::GoAfter(*passed),
+            true => Verdict::Refuse,
+        }
+    }
+}
+
+/// The write that seems to have come first, and whether that is certain.
+fn earlier<'a>(new: &'a Claim, kept: &'a Claim) -> (&'a Claim, bool) {
+    let round = new.round.expect("it came with its connection");
+    if kept.number <= round.after {
+        return (kept, true);
+    } else if new.settled.is_some_and(|settled| settled <= kept.number) {
+        return (new, true);
+    }
+    let (first, last) = if new.receipt.at < kept.receipt.at { (new, kept) } else { (kept, new) };
+    let are_apart = first.receipt.at.is_some() && first.receipt.at != last.receipt.at;
+    (first, are_apart && !last.receipt.may_be_late && round.clock.still_holds())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn times_order_two_writes_unless_the_clock_was_set_or_the_later_time_may_be_anothers() {
+        let is_set = ClockSetting(ClockSetting::now().0 + Duration::from_secs(1));
+        for (clock, may_be_late, verdict) in [
+            (ClockSetting::now(), false, Verdict::GoAfter(0)),
+            (ClockSetting::now(), true, Verdict::Refuse),
+            (is_set, false, Verdict::Refuse),
+        ] {
+            let mut claims = Claims::default();
+            for (number, second, round) in [(1, 20, None), (2, 10, Some(Round { after: 0, clock }))]
+            {
+                let at = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(second));
+                let receipt = Receipt { at, may_be_late };
+                claims.open(7, Claim { connection: number, number, round, receipt, settled: None });
+            }
+            assert_eq!([1, 2].map(|it| claims.judge(7, it, 3)), [Verdict::Wait, verdict]);
+        }
+    }
+}

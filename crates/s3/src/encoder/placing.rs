@@ -1,0 +1,102 @@
+//! Giving a write its place among those of its credential and key, at a server or at a front.
+
+use std::sync::Arc;
+
+use hyper::HeaderMap;
+use hyper::header::CONNECTION;
+
+use super::agent::is_ffmpeg;
+use super::arrivals::{Arrival, Arrivals, Turn};
+use super::backlog::{CROSSED, Written};
+use super::merge::{Claim, UNORDERED, Verdict};
+use crate::request::head::says;
+
+/// Why a write cannot be given a place.
+#[derive(Clone)]
+pub struct Crossed(pub &'static str);
+
+/// A write that has its turn. It must be entered where later ones find it before its task next waits.
+pub struct Placed {
+    /// When it counts as having arrived.
+    pub turn: Turn,
+    all: Arc<Arrivals>,
+    name: u64,
+    written: Written,
+    sent_after: Option<u64>,
+    refusal: Option<Crossed>,
+}
+
+struct OpenClaim<'a> {
+    all: &'a Arrivals,
+    name: u64,
+    claim: Claim,
+    number: Option<u64>,
+}
+
+impl Drop for OpenClaim<'_> {
+    fn drop(&mut self) {
+        self.all.with_claims(|claims| claims.close(self.name, &self.claim, self.number));
+        self.all.announce();
+    }
+}
+
+impl Arrival {
+    /// Places a write whose head has just been read. If it is pipelined, it was sent after a number.
+    pub async fn place(
+        &self,
+        (sender, path): (&[u8; 32], &str),
+        headers: &HeaderMap,
+        mut turn: Turn,
+        sent_after: Option<u64>,
+    ) -> Placed {
+        let (all, claim) = (self.all().clone(), self.claim(turn, sent_after.is_some()));
+        let name = all.crossings.name(sender, path);
+        let mut written = Written {
+            connection: claim.connection,
+            is_new: claim.round.is_some(),
+            before: turn.before,
+            settled: turn.before,
+            jumped_at: None,
+        };
+        let mut refusal = None;
+        // ffmpeg opens a connection for each write, so their numbers say all.
+        if sent_after.is_none() && is_ffmpeg(headers) && says(headers, CONNECTION, "close") {
+            all.crossings.note(name, written);
+        } else if sent_after.is_none() {
+            all.with_claims(|claims| claims.open(name, claim));
+            let mut open = OpenClaim { all: &all, name, claim, number: None };
+            let is_queue_empty = all.rounds.ended().await;
+            written.settled = all.last() + 1;
+            self.note_claimed();
+            all.polled_before(written.settled).await;
+            let judge = || all.with_claims(|it| it.judge(name, claim.connection, written.settled));
+            let verdict = all.until(|| Some(judge()).filter(|it| *it != Verdict::Wait)).await;
+            self.look_again();
+            match verdict {
+                Verdict::GoAfter(passed) if !all.crossings.has_jumped(name, &claim) => {
+                    if passed > turn.number {
+                        let number = all.next();
+                        turn = Turn { number, before: number };
+                    }
+                    open.number = Some(turn.number);
+                    written.jumped_at = claim.receipt.at.filter(|_| !is_queue_empty);
+                    all.crossings.note(name, written);
+                }
+                _ => refusal = Some(Crossed(UNORDERED)),
+            }
+        }
+        Placed { turn, all, name, written, sent_after, refusal }
+    }
+}
+
+impl Placed {
+    /// Says why the write is refused, if it is.
+    pub async fn refusal(self) -> Option<Crossed> {
+        let Placed { all, name, mut written, sent_after, refusal, .. } = self;
+        let Some(sent_after) = sent_after else { return refusal };
+        all.rounds.ended().await;
+        written.settled = all.last() + 1;
+        all.read_before(written.settled).await;
+        (!all.crossings.admit(name, written, sent_after)).then_some(Crossed(CROSSED))
+    }
+}

@@ -1,0 +1,56 @@
+//! When the kernel received the bytes that wait in a TCP socket.
+
+use std::io;
+use std::os::fd::{AsRawFd, BorrowedFd};
+use std::time::{Duration, SystemTime};
+
+/// Has the kernel note when it receives bytes for this socket, and for those that it accepts.
+pub fn note_receipts(socket: BorrowedFd) -> io::Result<()> {
+    let on: libc::c_int = 1;
+    let (value, bytes) = ((&raw const on).cast(), size_of_val(&on) as libc::socklen_t);
+    // SAFETY: `value` points to `bytes` bytes, which the call only reads.
+    let result = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMP, value, bytes)
+    };
+    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
+}
+
+/// When the next byte was received, if there is one. The kernel joins a packet to the one before, if that
+/// is still unread, and then has only the later time. That holds for the packet that closes a stream too.
+/// A reset is reported only once, so the caller must pass an error on.
+pub fn next_receipt(socket: BorrowedFd) -> io::Result<Option<SystemTime>> {
+    let (mut byte, mut control) = (0_u8, [0_u64; 8]);
+    let mut slice = libc::iovec { iov_base: (&raw mut byte).cast(), iov_len: 1 };
+    // SAFETY: zeros are a valid `msghdr`. Its buffers outlive the call, and have the stated lengths. The
+    // kernel's first control message lies within `control`, and holds a `timeval` if it is of that type.
+    let time = unsafe {
+        let mut message: libc::msghdr = std::mem::zeroed();
+        (message.msg_iov, message.msg_iovlen) = (&raw mut slice, 1);
+        message.msg_control = control.as_mut_ptr().cast();
+        message.msg_controllen = size_of_val(&control) as _;
+        let flags = libc::MSG_PEEK | libc::MSG_DONTWAIT;
+        if libc::recvmsg(socket.as_raw_fd(), &mut message, flags) < 0 {
+            let error = io::Error::last_os_error();
+            return if error.kind() == io::ErrorKind::WouldBlock { Ok(None) } else { Err(error) };
+        }
+        let first = libc::CMSG_FIRSTHDR(&message);
+        let kind = first.as_ref().map(|it| (it.cmsg_level, it.cmsg_type));
+        if kind != Some((libc::SOL_SOCKET, libc::SCM_TIMESTAMP)) {
+            return Ok(None);
+        }
+        libc::CMSG_DATA(first).cast::<libc::timeval>().read_unaligned()
+    };
+    let since = Duration::new(time.tv_sec as u64, time.tv_usec as u32 * 1000);
+    Ok(SystemTime::UNIX_EPOCH.checked_add(since))
+}
+
+/// Whether the other end has closed the stream, though bytes may lie unread.
+pub fn has_hung_up(socket: BorrowedFd) -> bool {
+    #[cfg(target_os = "linux")]
+    const HANG_UP: libc::c_short = libc::POLLRDHUP;
+    #[cfg(not(target_os = "linux"))]
+    const HANG_UP: libc::c_short = libc::POLLHUP;
+    let mut watched = libc::pollfd { fd: socket.as_raw_fd(), events: HANG_UP, revents: 0 };
+    // SAFETY: the pointer is to one `pollfd`.
+    unsafe { libc::poll(&mut watched, 1, 0) != 0 }
+}
