@@ -8,6 +8,8 @@
 // There is no page cache and no read-ahead, so every read goes to the drive. Opening, listing and
 // removing files are free, and so is the drive's label. Each drive's counts are kept in a file beside
 // its directory, which is laid out as `struct drive`.
+//
+// For `overload`, BENCH_DEVICE_MB_S makes a server's own shares/ such a drive, of that speed.
 
 #define _GNU_SOURCE
 #include <errno.h>
@@ -29,7 +31,7 @@
 #include <ucontext.h>
 #include <unistd.h>
 
-enum { SECOND_NS = 1000000000, OPERATION_NS = SECOND_NS / 150, BYTE_NS = SECOND_NS / 200000000, MAX_DRIVES = 256 };
+enum { SECOND_NS = 1000000000, OPERATION_NS = SECOND_NS / 150, MAX_DRIVES = 256 };
 enum kind { READ, WRITE, SYNC };
 
 struct drive {
@@ -37,7 +39,8 @@ struct drive {
     long idle_at_ns, last_read_fd, last_read_end;
 };
 
-static struct drive *drives[MAX_DRIVES];
+static struct drive *drives[MAX_DRIVES], *device;
+static long mb_per_s = 200;
 static pthread_mutex_t lock = PTHREAD_MUTEX_INITIALIZER;
 
 // Returns the drive of a file under node-I.drives/N/shares, and NULL for any other file.
@@ -45,7 +48,7 @@ static struct drive *drive_of(int fd) {
     char name[32], path[PATH_MAX] = "";
     snprintf(name, sizeof name, "/proc/self/fd/%d", fd);
     char *rest = readlink(name, path, sizeof path - 1) > 0 ? strstr(path, ".drives/") : NULL;
-    if (!rest) return NULL;
+    if (!rest) return strstr(path, "/shares/") ? device : NULL;
     long number = strtol(rest + strlen(".drives/"), &rest, 10);
     if (strncmp(rest, "/shares", strlen("/shares")) != 0) return NULL;
     pthread_mutex_lock(&lock);
@@ -69,7 +72,7 @@ static void wait_for_drive(int fd, enum kind kind, long offset, long bytes) {
 
     pthread_mutex_lock(&lock);
     int is_seek = kind == READ && (fd != drive->last_read_fd || offset != drive->last_read_end);
-    long cost_ns = (is_seek || kind == SYNC) * OPERATION_NS + bytes * BYTE_NS;
+    long cost_ns = (is_seek || kind == SYNC) * OPERATION_NS + bytes * 1000 / mb_per_s;
     drive->last_read_fd = kind == READ ? fd : -1;
     drive->last_read_end = offset + bytes;
     drive->seeks += is_seek;
@@ -113,6 +116,10 @@ static void on_call(int signal, siginfo_t *info, void *context) {
 __attribute__((constructor)) static void install(int argc, char **argv) {
     // `cluster up` is left alone, since its children would inherit the filter before they had the handler.
     if (argc < 2 || strcmp(argv[1], "node") != 0) return;
+    if (getenv("BENCH_DEVICE_MB_S")) {
+        mb_per_s = atol(getenv("BENCH_DEVICE_MB_S"));
+        device = calloc(1, sizeof *device);
+    }
     struct sigaction action = {.sa_sigaction = on_call, .sa_flags = SA_SIGINFO};
     struct sock_filter rules[] = {
         BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(struct seccomp_data, nr)),
