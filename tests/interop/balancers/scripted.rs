@@ -63,6 +63,7 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
             }
         }
         let path = head.split(' ').nth(1)?;
+        let is_busy = path.trim_end_matches(".ts").ends_with("/busy");
         let (status, is_fatal) = {
             let mut record = record.lock().unwrap();
             if path != "/shardwright/health" {
@@ -71,14 +72,7 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
             let is_fatal = path.starts_with("/b/fatal/") && record.servers_of(path).len() == 1;
             let is_full = path.ends_with("/full") && record.servers_of(path).len() <= 2;
             let status = if is_full { 507 } else { 200 };
-            (
-                if record.unhealthy.contains(&id) || path.ends_with("/busy") {
-                    503
-                } else {
-                    status
-                },
-                is_fatal,
-            )
+            (if record.unhealthy.contains(&id) || is_busy { 503 } else { status }, is_fatal)
         };
         if is_fatal {
             while record.lock().unwrap().are_failures_held_back {
@@ -89,8 +83,7 @@ async fn converse(id: usize, stream: TcpStream, record: Arc<Mutex<Record>>) -> O
         if head.starts_with("get /b/popular ") {
             std::future::pending::<()>().await;
         }
-        let body =
-            if path.ends_with("/busy") { "<Code>SlowDown</Code>".into() } else { id.to_string() };
+        let body = if is_busy { "<Code>SlowDown</Code>".into() } else { id.to_string() };
         let answer = format!("HTTP/1.1 {status} -\r\ncontent-length: {}\r\n\r\n{body}", body.len());
         stream.write_all(answer.as_bytes()).await.ok()?;
     }
@@ -274,6 +267,20 @@ async fn a_front_repeats_a_write_whose_encoder_has_gone() {
     // Like ffmpeg, this one goes at once.
     drop(send("/b/fatal/hasty").await);
     attempts("/b/fatal/hasty", 2).await;
+}
+
+#[tokio::test]
+async fn balancers_stop_repeating_reads_while_all_servers_say_slow_down() {
+    for (program, suffix) in
+        [Program::Haproxy, Program::Nginx].map(|it| [(it, ""), (it, ".ts")]).concat()
+    {
+        let (stage, path) = (Stage::new(program, &[]).await, format!("/b/busy{suffix}"));
+        for _ in 0..200 {
+            assert_eq!(stage.request("GET", &path).send().await.0, 503);
+        }
+        let attempts = stage.servers_of(&path).len();
+        assert!((201..300).contains(&attempts), "{attempts} attempts were made at {path}");
+    }
 }
 
 #[tokio::test]
