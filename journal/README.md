@@ -56,6 +56,7 @@ In this order, they explain why the system is as it is.
 
 ### Overload
 
+- [A budget for repeats, and asking before a body is sent](decisions/repeat-budget.md)
 - [Admission control, and imports beside live video](decisions/admission.md)
 - [Keeping refused bodies off the link](decisions/swamped-links.md)
 - [Slow clients](decisions/slow-clients.md), and [clients that try to exhaust a server](decisions/exhaustion.md)

@@ -15,7 +15,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use shardwright_client::{Config, KeyRouter, Result, Routed, SingleClient};
+use shardwright_client::{Config, Endpoint, KeyRouter, RepeatBudget, Result, Routed, SingleClient};
 
 use crate::options::Part;
 
@@ -31,9 +31,15 @@ pub struct Balancer {
 }
 
 impl Balancer {
-    pub fn new(endpoints: &[String], config: &Config, bucket: &str) -> Result<Balancer> {
-        let server =
-            |address: &String| Ok((SingleClient::single(address, config)?, Arc::default()));
+    pub fn new(
+        endpoints: &[String],
+        config: &Config,
+        budget: &RepeatBudget,
+        bucket: &str,
+    ) -> Result<Balancer> {
+        let server = |address: &String| {
+            Ok((Endpoint::sharing(address, config, budget)?.into(), Arc::default()))
+        };
         Ok(Balancer {
             servers: endpoints.iter().map(server).collect::<Result<_>>()?,
             bucket: bucket.to_owned(),

@@ -15,6 +15,7 @@ use std::{mem, panic, thread};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use shardwright_client::RepeatBudget;
 use tokio::task::LocalSet;
 use tokio::time::Instant;
 
@@ -58,6 +59,8 @@ pub struct Plan {
     pub attempt_timeout: Duration,
     pub give_up_after: Duration,
     pub retry_slow_downs: bool,
+    /// All threads share it.
+    pub budget: RepeatBudget,
     pub max_in_flight: usize,
     /// Given each second's tally, says whether to stop the stage early.
     pub should_abort: fn(&Tally) -> bool,
@@ -86,6 +89,7 @@ impl Plan {
             attempt_timeout: CLOSED_LOOP_TIMEOUT,
             give_up_after: Duration::from_secs(60),
             retry_slow_downs: true,
+            budget: RepeatBudget::default(),
             max_in_flight: usize::MAX,
             should_abort: |tally| tally.failed > 0,
             timeline: false,

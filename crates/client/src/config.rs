@@ -14,7 +14,8 @@ pub struct Config {
     /// The region to sign for.
     pub region: String,
     /// An attempt is abandoned when it has made no progress for this long. The upload of a part, or of over
-    /// 16 MiB, gets three times as long while its server is healthy.
+    /// 16 MiB, gets three times as long while its server is healthy. So that an overload can end, any
+    /// attempt gets four times as long at such a server just after a `SlowDown` or a timeout.
     pub timeout: Duration,
     /// Whether the signature covers the body. Without that, damage on the wire goes unnoticed.
     pub sign_payloads: bool,

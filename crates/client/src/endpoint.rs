@@ -4,12 +4,14 @@
 //! [`Error::Unknown`]. A request must not be sent again once a byte of it could have left, and an
 //! abandoned attempt must close its connection.
 
+use std::convert::Infallible;
 use std::error::Error as _;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::{Either, select};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
 use hyper_util::rt::TokioIo;
@@ -22,11 +24,12 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::answer::Answer;
+use crate::invitation::Invitation;
 use crate::payload::Body;
-use crate::request::{Request, Route};
+use crate::request::{HEALTH_PATH, Request, Route};
 use crate::short_lived::StoreClock;
 use crate::sign::Signer;
-use crate::{ClusterIdentity, Config, Error, Result, Trust};
+use crate::{ClusterIdentity, Config, Error, RepeatBudget, Result, Trust};
 
 const MAX_IDLE_CONNECTIONS: usize = 1024;
 /// Room for all that a value may keep, and for what a store and its proxies add.
@@ -36,6 +39,10 @@ const MAX_HEADERS: usize = MAX_STORED_HEADERS + 100;
 const MAX_IDLE_TIME: Duration = Duration::from_secs(15);
 /// A healthy server may keep a bulk write waiting for 25 s. So that gets up to this many more timeouts.
 const BULK_EXTENSIONS: usize = 2;
+/// Any attempt gets up to this many while its client is strained. To leave a server that is only busy
+/// would waste its work, and bring the same work to another.
+const STRAINED_EXTENSIONS: usize = 3;
+/// The last part of a timeout, up to this much, is used to find out whether the server is serving.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The route to one server.
@@ -49,6 +56,9 @@ struct Shared {
     clock: StoreClock,
     cluster: Option<ClusterIdentity>,
     level: Mutex<Option<u8>>,
+    budget: Option<RepeatBudget>,
+    /// When it last served a request, or passed a health check.
+    served_at: Mutex<Option<Instant>>,
     /// For HTTPS: the CAs, and the name that the server's certificate must have.
     tls: Option<(Trust, ServerName<'static>)>,
     idle: Mutex<Vec<(Instant, Connection)>>,
@@ -57,6 +67,8 @@ struct Shared {
 pub(crate) struct Connection {
     sender: http1::SendRequest<Body>,
     driver: AbortHandle,
+    /// It was answered before its request's body had begun to leave.
+    is_spent: bool,
 }
 
 impl Drop for Connection {
@@ -77,6 +89,9 @@ impl Route for Endpoint {
             let mut error = Error::from_answer(self.address(), answer.status, body);
             if let Error::Refused(refusal) = &mut error {
                 refusal.is_marker = answer.header("x-amz-delete-marker") == Some(true);
+            }
+            if let (Error::Overloaded(_), Some(budget)) = (&error, &self.0.budget) {
+                budget.note_strain();
             }
             let reads_object = request.is_for_object && request.method == hyper::Method::GET;
             return Err(match answer.cluster() {
@@ -112,6 +127,17 @@ impl Endpoint {
 
     /// The server at `host:port`, perhaps after `http://` or `https://`. It connects when it is used.
     pub fn new(address: &str, config: &Config) -> Result<Endpoint> {
+        Endpoint::with(address, config, None)
+    }
+
+    /// The same, for a caller that repeats requests. It tells the budget what happens to them, but for a
+    /// [forwarded](Endpoint::forward) one's `SlowDown`, which only its body shows. While the budget is
+    /// strained, it asks before it sends a body, and gives a server that is serving up to four timeouts.
+    pub fn sharing(address: &str, config: &Config, budget: &RepeatBudget) -> Result<Endpoint> {
+        Endpoint::with(address, config, Some(budget.clone()))
+    }
+
+    fn with(address: &str, config: &Config, budget: Option<RepeatBudget>) -> Result<Endpoint> {
         let invalid = || Error::Invalid(format!("{address:?} is not [http[s]://]host:port"));
         let (is_secure, bare) = match address.split_once("://") {
             None => (config.https, address),
@@ -136,6 +162,8 @@ impl Endpoint {
             cluster: config.cluster,
             idle: Mutex::default(),
             level: Mutex::default(),
+            budget,
+            served_at: Mutex::default(),
         })))
     }
 
@@ -199,6 +227,9 @@ impl Endpoint {
         sent_bytes: &AtomicU64,
         extensions: usize,
     ) -> Result<(hyper::Response<Incoming>, Connection)> {
+        let asks = self.is_strained() && self.level() != Some(0);
+        let invitation = asks.then(|| Invitation::ask_for(&mut message)).flatten();
+        let is_check = message.uri().path() == HEALTH_PATH;
         loop {
             let pooled = self.reuse().await;
             let reused = pooled.is_some();
@@ -208,7 +239,15 @@ impl Endpoint {
             };
             let response = connection.sender.try_send_request(message);
             match self.while_progressing(response, sent_bytes, extensions).await? {
-                Ok(response) => return Ok((response, connection)),
+                Ok(response) => {
+                    connection.is_spent = invitation.is_some_and(|it| !it.has_released_body());
+                    if response.status().is_success() {
+                        *self.0.served_at.lock() = Some(Instant::now());
+                        let earner = self.0.budget.as_ref().filter(|_| !is_check);
+                        earner.inspect(|budget| budget.note_success());
+                    }
+                    return Ok((response, connection));
+                }
                 Err(mut failure) => match failure.take_message() {
                     Some(unsent) if reused => message = unsent,
                     Some(_) => return Err(self.unreachable(failure.error())),
@@ -236,27 +275,56 @@ impl Endpoint {
         &self,
         work: F,
         progress: &AtomicU64,
-        mut extensions: usize,
+        extensions: usize,
     ) -> Result<F::Output> {
-        let mut work = pin!(work);
+        let (mut work, mut extended) = (pin!(work), 0);
+        let last_part = HEALTH_TIMEOUT.min(self.timeout() / 2);
         loop {
             let before = progress.load(Ordering::Relaxed);
-            match timeout(self.timeout(), &mut work).await {
-                Ok(output) => return Ok(output),
-                Err(_) if progress.load(Ordering::Relaxed) != before => {}
-                Err(_) if extensions > 0 && Box::pin(self.is_healthy()).await => extensions -= 1,
-                Err(_) => return Err(self.stalled()),
+            let has_moved = || progress.load(Ordering::Relaxed) != before;
+            if let Ok(output) = timeout(self.timeout() - last_part, &mut work).await {
+                return Ok(output);
+            }
+            let allowed = if self.is_strained() { STRAINED_EXTENSIONS } else { extensions };
+            let mut is_serving = false;
+            let check = Box::pin(async {
+                is_serving = extended < allowed && !has_moved() && self.is_serving(last_part).await;
+                std::future::pending::<Infallible>().await
+            });
+            if let Ok(Either::Left((output, _))) =
+                timeout(last_part, select(&mut work, check)).await
+            {
+                return Ok(output);
+            }
+            if !has_moved() {
+                if !is_serving {
+                    self.0.budget.as_ref().inspect(|budget| budget.note_strain());
+                    return Err(self.stalled());
+                }
+                extended += 1;
             }
         }
     }
 
-    async fn is_healthy(&self) -> bool {
+    fn is_strained(&self) -> bool {
+        self.0.budget.as_ref().is_some_and(RepeatBudget::is_strained)
+    }
+
+    /// Whether it has served a request within this time, or passes a health check now.
+    async fn is_serving(&self, lately: Duration) -> bool {
+        if self.0.served_at.lock().is_some_and(|at| at.elapsed() < lately) {
+            return true;
+        }
         let status = async {
             let message = self.sign(&Request::health(), &Arc::default()).ok()?;
             let mut connection = self.connect().await.ok()?;
             Some(connection.sender.send_request(message).await.ok()?.status())
         };
-        timeout(HEALTH_TIMEOUT, status).await == Ok(Some(hyper::StatusCode::OK))
+        let is_healthy = status.await == Some(hyper::StatusCode::OK);
+        if is_healthy {
+            *self.0.served_at.lock() = Some(Instant::now());
+        }
+        is_healthy
     }
 
     async fn reuse(&self) -> Option<Connection> {
@@ -293,12 +361,12 @@ impl Endpoint {
             .handshake(TokioIo::new(stream))
             .await
             .map_err(|error| self.unreachable(&error))?;
-        Ok(Connection { sender, driver: tokio::spawn(driver).abort_handle() })
+        Ok(Connection { sender, driver: tokio::spawn(driver).abort_handle(), is_spent: false })
     }
 
     pub(crate) fn release(&self, connection: Connection) {
         let mut idle = self.0.idle.lock();
-        if idle.len() < MAX_IDLE_CONNECTIONS {
+        if idle.len() < MAX_IDLE_CONNECTIONS && !connection.is_spent {
             idle.push((Instant::now(), connection));
         }
     }

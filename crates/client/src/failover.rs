@@ -16,7 +16,7 @@ use crate::answer::Answer;
 use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
 use crate::write_ids::WriteId;
-use crate::{Config, Endpoint, Error, KeyRouter, Result, Routed};
+use crate::{Config, Endpoint, Error, KeyRouter, RepeatBudget, Result, Routed, Ticket};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -30,7 +30,7 @@ const HEALTHY_FOR: Duration = Duration::from_secs(1);
 /// [routes by key](crate::Client::routing_by_key).
 ///
 /// A request that no server received, or that was turned away with `503 SlowDown`, is always
-/// tried again, with backoff.
+/// tried again, with backoff. After `SlowDown` it also waits for its turn at a [`RepeatBudget`].
 ///
 /// A cluster lets a write to an object or a bucket be *settled*. Its attempts share an
 /// id, and it is repeated until one gets the log's answer. If a repeat is refused, or time runs out, the
@@ -55,6 +55,7 @@ pub struct Failover {
     config: Arc<Config>,
     /// The highest level that an answer has told, or 0 for another kind of store.
     level: Arc<Mutex<Option<u8>>>,
+    budget: RepeatBudget,
     routes_by_key: bool,
     /// The attempt at a restore that its writes belong to.
     pub(crate) restore: Option<shardwright_api::Fence>,
@@ -116,7 +117,12 @@ impl Route for Failover {
                 self.send(chosen, identified.as_ref().map_or(plain, |(_, request)| request)).await
             };
             let error = match attempt.await {
-                Ok(answer) => return Ok(answer),
+                Ok(answer) => {
+                    if let Some(ticket) = pace.ticket {
+                        ticket.give_back(began.elapsed() < self.config.timeout / 4);
+                    }
+                    return Ok(answer);
+                }
                 Err(error) => error,
             };
             if error.may_have_happened() && plain.effect != Effect::Read {
@@ -127,6 +133,7 @@ impl Route for Failover {
                 pace.began += began.elapsed().saturating_sub(self.config.timeout);
             }
             let allowed = unknown_outcome.is_none() || may_repeat || identified.is_some();
+            let took = began.elapsed();
             if !allowed || !error.is_transient() || !pace.go_on(&error).await {
                 // A later refusal says nothing about an earlier attempt.
                 return Err(match (unknown_outcome, &identified) {
@@ -138,10 +145,10 @@ impl Route for Failover {
                     (unknown, _) => unknown.unwrap_or(error),
                 });
             }
-            if began.elapsed() >= self.config.timeout {
+            if took >= self.config.timeout {
                 impatient = plain.without_waiting().or(impatient);
             }
-            if began.elapsed() >= HEALTHY_FOR {
+            if took >= HEALTHY_FOR {
                 Box::pin(self.turn_to_healthy()).await;
             }
         }
@@ -155,6 +162,8 @@ struct Pace {
     backoff: Duration,
     failures: usize,
     round: usize,
+    budget: RepeatBudget,
+    ticket: Option<Ticket>,
 }
 
 impl Pace {
@@ -166,6 +175,8 @@ impl Pace {
             backoff: FIRST_BACKOFF,
             failures: 0,
             round,
+            budget: route.budget.clone(),
+            ticket: None,
         }
     }
 
@@ -178,6 +189,11 @@ impl Pace {
         if matches!(error, Error::Overloaded(_)) || self.failures.is_multiple_of(self.round) {
             sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
             self.backoff = MAX_BACKOFF.min(self.backoff * 2);
+        }
+        if matches!(error, Error::Overloaded(_)) {
+            let time_left = self.give_up_after.saturating_sub(self.began.elapsed());
+            self.ticket = timeout(time_left, Box::pin(self.budget.ticket())).await.ok();
+            return self.ticket.is_some();
         }
         true
     }
@@ -196,13 +212,15 @@ impl Failover {
         config: &Config,
         retries: Retries,
     ) -> Result<Failover> {
-        let servers =
-            Servers::new(addresses.iter().map(|it| it.as_ref().into()).collect(), config)?;
+        let budget = RepeatBudget::default();
+        let addresses = addresses.iter().map(|it| it.as_ref().into()).collect();
+        let servers = Servers::new(addresses, config, &budget)?;
         let (servers, config) = (Arc::new(servers.into()), Arc::new(config.clone()));
         Ok(Failover {
             servers,
             config,
             level: Arc::default(),
+            budget,
             routes_by_key: false,
             restore: None,
             lifetime: None,
@@ -230,7 +248,7 @@ impl Failover {
         let Some(roster) = &self.config.roster else { return Ok(self.servers.read().clone()) };
         let (mut servers, addresses) = (self.servers.write(), roster.addresses());
         if !Arc::ptr_eq(&servers.addresses, &addresses) {
-            *servers = Servers::new(addresses, &self.config)?;
+            *servers = Servers::new(addresses, &self.config, &self.budget)?;
         }
         Ok(servers.clone())
     }
@@ -343,12 +361,16 @@ impl Failover {
 }
 
 impl Servers {
-    fn new(addresses: Arc<[String]>, config: &Config) -> Result<Arc<Servers>> {
+    fn new(
+        addresses: Arc<[String]>,
+        config: &Config,
+        budget: &RepeatBudget,
+    ) -> Result<Arc<Servers>> {
         if addresses.is_empty() {
             return Err(Error::Invalid("no endpoints were given".into()));
         }
         let server = |address: &String| {
-            let endpoint = Endpoint::new(address, config)?;
+            let endpoint = Endpoint::sharing(address, config, budget)?;
             Ok(Server { endpoint, answered: None.into(), is_suspected: false.into() })
         };
         let mut all = addresses.iter().map(server).collect::<Result<Vec<_>>>()?;

@@ -13,6 +13,8 @@ use crate::{Error, Payload, Result};
 const IN_QUERY: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
 const IN_PATH: &AsciiSet = &IN_QUERY.remove(b'/');
 
+pub(crate) const HEALTH_PATH: &str = "/shardwright/health";
+
 /// How requests reach a server: [`Endpoint`](crate::Endpoint) or [`Failover`](crate::Failover).
 pub trait Route: Send + Sync {
     /// Returns a successful answer, or an error.
@@ -119,7 +121,7 @@ impl Request {
     }
 
     pub(crate) fn health() -> Request {
-        Request::new(Method::GET, "/shardwright/health")
+        Request::new(Method::GET, HEALTH_PATH)
     }
 
     /// Whether it uploads a value that gives way to live writes: a part, or one of over 16 MiB.

@@ -344,3 +344,68 @@ async fn a_part_waits_for_its_turn_at_a_healthy_server_but_not_for_ever() {
     assert_eq!(client.put_part(&upload, 1, "part").await.unwrap().etag, "abc");
     assert_eq!(servers.requests(), 3);
 }
+
+#[tokio::test]
+async fn a_crowd_of_refused_requests_is_repeated_within_the_budget_and_a_failover_needs_none() {
+    let servers = Servers::start((0..10_000).map(|_| slow_down())).await;
+    let client = servers.client().giving_up_after(Duration::from_secs(1));
+    let began = std::time::Instant::now();
+    let refusals = futures::future::join_all((0..200).map(|_| client.get("b", "k"))).await;
+    assert!(refusals.iter().all(|it| matches!(it, Err(Error::Overloaded(_)))));
+    let allowed = 200 + 100 + began.elapsed().as_millis() as usize / 100;
+    assert!(servers.requests() <= allowed, "{} attempts were made", servers.requests());
+
+    // Time would earn only 20 tickets.
+    let client = client.giving_up_after(Duration::from_secs(2));
+    let failures = (0..50).map(|_| answer(503, "")).chain((0..50).map(|_| answer(200, "")));
+    *servers.script.lock() = failures.collect();
+    futures::future::try_join_all((0..50).map(|_| client.get("b", "k"))).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_strained_client_waits_longer_for_a_healthy_server() {
+    let late = || Step::Late(config().timeout * 3 / 2, response(200, "", "value"));
+    let servers = Servers::start([late(), late()]).await;
+    let client = servers.client().giving_up_after(config().timeout * 3 / 2);
+    assert_eq!(client.get("b", "k").await.unwrap().unwrap().bytes, "value");
+    assert_eq!(servers.requests(), 2, "only the first attempt is given up");
+}
+
+#[tokio::test]
+async fn after_a_slow_down_a_body_is_sent_only_once_it_is_asked_for() {
+    const BYTES: usize = 100_000;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let retries = Retries { repeat_overwrites: true, ..Retries::default() };
+    let address = listener.local_addr().unwrap().to_string();
+    let client = Client::with_retries(&[address], &config(), retries).unwrap();
+    let level = "x-shardwright-level: 13\r\n";
+    let refusal = response(503, level, "<Error><Code>SlowDown</Code></Error>");
+    let next_head = async |stream: &mut BufReader<TcpStream>| {
+        let mut head = String::new();
+        while !head.ends_with("\r\n\r\n") {
+            assert!(stream.read_line(&mut head).await.unwrap() > 0);
+        }
+        head
+    };
+    let serve = async {
+        let mut stream = BufReader::new(listener.accept().await.unwrap().0);
+        assert!(next_head(&mut stream).await.contains("/shardwright/health"));
+        stream.write_all(response(200, level, "").as_bytes()).await.unwrap();
+        assert_eq!(header(&next_head(&mut stream).await, "expect"), None);
+        stream.read_exact(&mut [0; BYTES]).await.unwrap();
+        stream.write_all(refusal.as_bytes()).await.unwrap();
+
+        assert_eq!(header(&next_head(&mut stream).await, "expect"), Some("100-continue"));
+        stream.write_all(refusal.as_bytes()).await.unwrap();
+        assert_eq!(stream.read_to_end(&mut Vec::new()).await.unwrap(), 0, "no body was sent");
+
+        let (mut stream, mut body) =
+            (BufReader::new(listener.accept().await.unwrap().0), [0; BYTES]);
+        next_head(&mut stream).await;
+        stream.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await.unwrap();
+        stream.read_exact(&mut body).await.unwrap();
+        assert!(body == [7; BYTES]);
+        stream.write_all(response(200, level, "").as_bytes()).await.unwrap();
+    };
+    tokio::join!(client.put("b", "k", vec![7; BYTES]), serve).0.unwrap();
+}

@@ -17,7 +17,7 @@ use http::header::EXPECT;
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use shardwright_api::Refusal;
-use shardwright_client::{Error, Forwarded, Routed};
+use shardwright_client::{Error, Forwarded, Routed, Ticket};
 use shardwright_s3::proxying::is_playlist;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
@@ -86,6 +86,8 @@ pub struct Delivery<'a> {
     failed: Vec<Arc<Server>>,
     /// Whether an attempt that has ended may have taken effect.
     has_lost_track: bool,
+    /// Its leave to be sent again after a `SlowDown`.
+    ticket: Option<Ticket>,
 }
 
 struct Attempt {
@@ -99,7 +101,16 @@ struct Attempt {
 impl<'a> Delivery<'a> {
     pub fn new(servers: &'a Servers, head: &'a Parts, tape: &'a Tape, repeat: Repeat) -> Self {
         let (attempts, failed) = (Vec::new(), Vec::new());
-        Delivery { servers, head, tape, repeat, attempts, failed, has_lost_track: false }
+        Delivery {
+            servers,
+            head,
+            tape,
+            repeat,
+            attempts,
+            failed,
+            has_lost_track: false,
+            ticket: None,
+        }
     }
 
     /// Whether the request may have taken effect by another attempt than the one that was answered.
@@ -140,12 +151,15 @@ impl<'a> Delivery<'a> {
             let (failure, may_have_happened) = match self.next_outcome().await {
                 Ok(Reply { status, headers, body: Body::Whole(body) }) => {
                     let reply = Reply { status, headers, body };
+                    if is_slow_down(&reply) {
+                        self.servers.budget.note_strain();
+                    }
                     let is_final = !is_transient(&reply) && !self.may_be_overruled(&reply);
                     if is_final || self.repeat == Repeat::IfUnsent {
                         return reply.map(Body::Whole);
                     }
                     refusals += 1;
-                    let is_doubtful = status.is_server_error() && reply.field("Code") != "SlowDown";
+                    let is_doubtful = status.is_server_error() && !is_slow_down(&reply);
                     (reply, is_doubtful)
                 }
                 Ok(reply) => return reply,
@@ -169,8 +183,22 @@ impl<'a> Delivery<'a> {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
             }
+            if is_slow_down(&failure) && self.attempts.is_empty() && !self.await_ticket(began).await
+            {
+                return failure.map(Body::Whole);
+            }
         }
         unreachable!("the attempts are too slow to be counted to the end")
+    }
+
+    /// Returns whether a refused request may be sent again. A write waits for that as long as it takes.
+    async fn await_ticket(&mut self, began: Instant) -> bool {
+        let time_left = match self.repeat {
+            Repeat::UntilJudged => Duration::MAX,
+            _ => PASSING_TIMEOUT.saturating_sub(began.elapsed()),
+        };
+        self.ticket = timeout(time_left, Box::pin(self.servers.budget.ticket())).await.ok();
+        self.ticket.is_some()
     }
 
     /// Waits until an attempt ends, and begins others as they are needed.
@@ -195,6 +223,8 @@ impl<'a> Delivery<'a> {
             if let Some((at, outcome)) = ended {
                 if outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
                     self.learn_from(at);
+                    // A front's backlog must all be stored, so it drains as fast as the servers take it.
+                    self.ticket.take().into_iter().for_each(|ticket| ticket.give_back(true));
                 }
                 self.failed.push(self.attempts.remove(at).server);
                 return outcome;
@@ -330,6 +360,9 @@ impl<'a> Delivery<'a> {
                     tape.prove();
                 }
             });
+        } else if self.servers.budget.is_strained() {
+            // The endpoint then asks by itself, and holds the body back.
+            request.headers_mut().remove(EXPECT);
         }
         let invited = async move {
             if asks {
@@ -344,6 +377,10 @@ impl<'a> Delivery<'a> {
 /// Whether a 503 stands for this refusal.
 pub fn is_refusal(reply: &Reply, refusal: Refusal) -> bool {
     reply.field("Message") == refusal.to_string()
+}
+
+fn is_slow_down(reply: &Reply) -> bool {
+    reply.status.is_server_error() && reply.field("Code") == "SlowDown"
 }
 
 /// Whether the same request could get another answer later, or from another server.

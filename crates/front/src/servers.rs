@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use shardwright_client::membership::{self, Reported};
-use shardwright_client::{Config, Endpoint, Error, KeyRouter, Routed};
+use shardwright_client::{Config, Endpoint, Error, KeyRouter, RepeatBudget, Routed};
 use tokio::time::{Instant, sleep, timeout};
 
 /// A server that has not answered a health check for this long is silent.
@@ -49,6 +49,7 @@ pub struct Server {
 
 pub struct Servers {
     pub config: Config,
+    pub budget: RepeatBudget,
     /// How many slow writes have lately been answered before their copies.
     pub vain_copies: Mutex<u32>,
     members: RwLock<Members>,
@@ -67,7 +68,8 @@ impl Servers {
         let members = Members { servers: Vec::new(), preferred: 0, router };
         // Health checks find a server that has failed. A request itself may take any time.
         let config = config.with_timeout(Duration::MAX);
-        Servers { config, vain_copies: Mutex::default(), members: RwLock::new(members) }
+        let (budget, members) = (RepeatBudget::default(), RwLock::new(members));
+        Servers { config, budget, vain_copies: Mutex::default(), members }
     }
 
     /// Sets the addresses. A spare is used only while none of the preferred is healthy.
@@ -80,7 +82,7 @@ impl Servers {
         for address in preferred.iter().chain(spares) {
             let server = match known.get(address) {
                 Some(server) => server.clone(),
-                None => Server::new(Endpoint::new(address, &self.config)?),
+                None => Server::new(Endpoint::sharing(address, &self.config, &self.budget)?),
             };
             servers.push((address.to_owned(), server));
         }
