@@ -154,16 +154,34 @@ impl Uplink {
 
     /// Waits until a request is late, and then sends it to a second voter. A relay whose machine is
     /// starved for a moment is not worth replacing, but all its subscribers' reads would wait for
-    /// it.
-    pub(super) async fn hedge(&self, request: impl FnOnce() -> RelayRequest) -> Option<RelayReply> {
+    /// it. The second may be held up too, so others follow at intervals that double, and the leader last.
+    pub(super) async fn hedge(&self, request: impl Fn() -> RelayRequest) -> Option<RelayReply> {
         let late = MIN_HEDGE.max(self.usual_wait.get() * 4);
         self.context.env.sleep(late).await;
-        self.ask_second(Lane::Order, request()).await
+        let relay = self.relay.get();
+        let last = self.leader().filter(|&leader| leader != relay);
+        let voters = self.others(relay, None, 0).into_iter().chain(last);
+        let request = &request;
+        let ask = |(turn, voter): (usize, ServerId)| async move {
+            if turn > 0 {
+                self.context.env.sleep(late * ((2 << turn) - 2)).await;
+            }
+            self.ask(voter, Lane::Order, request()).await
+        };
+        let mut replies = FuturesUnordered::from_iter(voters.enumerate().map(ask));
+        loop {
+            if let Some(reply) = replies.next().await? {
+                return Some(reply);
+            }
+        }
     }
 
     /// Sends a request once, to a voter other than the relay.
     pub(super) async fn ask_second(&self, lane: Lane, request: RelayRequest) -> Option<RelayReply> {
-        let voter = *self.others(self.relay.get(), None, 0).first()?;
+        self.ask(*self.others(self.relay.get(), None, 0).first()?, lane, request).await
+    }
+
+    async fn ask(&self, voter: ServerId, lane: Lane, request: RelayRequest) -> Option<RelayReply> {
         tracing::debug!("a relay is late, so a second voter is asked too");
         match self.context.peers.call(voter, lane, Request::Relay(request)).await {
             Reply::Relay(reply) => Some(reply),

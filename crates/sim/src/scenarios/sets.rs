@@ -214,17 +214,28 @@ fn a_large_put_whose_set_fills_is_told_at_once_to_try_again() {
 
 #[test]
 fn a_lookup_does_not_wait_for_a_relay_that_has_stalled() {
-    run(|cluster| async move {
-        fill_second_set(&cluster).await;
-        let subscriber = 3 + follower(&cluster);
-        let relay = subscriber - 3;
-        cluster.network.stall(&[Link { from: subscriber, to: relay, lane: Lane::Order }]);
-        let node = cluster.process(subscriber).expect("it runs").1;
-        let started = cluster.world.now();
-        node.head(&Name::Key(key())).await.expect("the value is found");
-        let waited = cluster.world.now() - started;
-        assert!(waited < Duration::from_millis(250), "the lookup took {waited:?}");
-    });
+    run(|cluster| look_up_past(cluster, false));
+}
+
+#[test]
+fn a_lookup_does_not_wait_for_a_second_voter_that_has_stalled_too() {
+    run(|cluster| look_up_past(cluster, true));
+}
+
+async fn look_up_past(cluster: Arc<Cluster>, both_followers: bool) {
+    if both_followers {
+        super::lasting::end_disk_stalls(&cluster);
+    }
+    fill_second_set(&cluster).await;
+    let subscriber = 3 + follower(&cluster);
+    let is_stalled = |&to: &usize| to == subscriber - 3 || both_followers && !cluster.leads(to);
+    let link = |to| Link { from: subscriber, to, lane: Lane::Order };
+    cluster.network.stall(&Vec::from_iter((0..3).filter(is_stalled).map(link)));
+    let node = cluster.process(subscriber).expect("it runs").1;
+    let started = cluster.world.now();
+    node.head(&Name::Key(key())).await.expect("the value is found");
+    let waited = cluster.world.now() - started;
+    assert!(waited < Duration::from_millis(250), "the lookup took {waited:?}");
 }
 
 #[test]
