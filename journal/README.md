@@ -26,6 +26,7 @@ In this order, they explain why the system is as it is.
 ### Consensus and durability
 
 - [Watermarks go through Raft](decisions/marks-in-the-log.md)
+- [Tails in pieces](decisions/tails-in-pieces.md)
 - [Quorums that share two voters](decisions/quorums.md), and [how long a frozen server holds writes](decisions/frozen-servers.md)
 - [The Raft library](decisions/raft-library.md), [the rules that a voter adds to it](decisions/voting-rules.md), and [the Raft log on disk](decisions/raft-log.md)
 - [Shares that are lost before their pack commits](decisions/retractions.md)
@@ -720,6 +721,7 @@ the [known issues](../docs/known-issues.md).
 - [A sound majority never served, because a large tail took no detour](bugs/availability/large-tail-without-detour.md)
 - [HAProxy drops a read whose server freezes and then dies](bugs/availability/haproxy-drops-a-read.md)
 - [Returning voters stalled every write](bugs/availability/returning-voters-stall-writes.md)
+- [A lookup waited for a stalled disk, since it asked only one other voter](bugs/availability/lookup-hedged-once.md)
 - [With megabytes uncommitted on slow links, a failover could take over a minute](bugs/availability/large-tail-slows-failover.md)
 - [After a recovery, `status --wait-up` waits for a set that was removed](bugs/availability/status-waits-for-a-removed-set.md)
 - [A restart beside a hung disk, and then eleven paused leaders, took over 20 s](bugs/availability/paused-leaders-after-a-restart.md)

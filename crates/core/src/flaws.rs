@@ -119,6 +119,8 @@ pub enum Flaw {
     SkipCanvass,
     /// Any majority counts as a wide quorum.
     TrustBareMajority,
+    /// A canvass gives a holder no more time for the pieces of its tail than for its answer.
+    RushPieces,
     /// A leader whose quorum is named goes on with any majority.
     IgnoreNames,
     /// A voter that has been left out of a quorum waits no longer for its members than for others.
@@ -273,7 +275,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 87] = [
+    pub const ALL: [Flaw; 88] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -325,6 +327,7 @@ impl Flaw {
         Flaw::CountForgottenVote,
         Flaw::SkipCanvass,
         Flaw::TrustBareMajority,
+        Flaw::RushPieces,
         Flaw::IgnoreNames,
         Flaw::IgnoreWarning,
         Flaw::OverlookLapse,

@@ -1,7 +1,7 @@
 # With megabytes uncommitted on slow links, a failover could take over a minute
 
-**What holds now.** A leader has at most 512 KiB uncommitted, plus what it has committed in about the last half second, plus one record (`core/src/voting/window.rs`).
-A new leader sends older entries no faster than its link carries them, and a voter sends no tail behind another copy: see [the second fix](#the-second-fix). The bug breaks the 20 s of promise 4, and loses nothing. [It is still open,](#still-open) though rare.
+**What holds now.** It is fixed. From level 13 a large tail [travels in pieces](../../decisions/tails-in-pieces.md), which fill no link and reach each voter once. That entry has the bound and the figures.
+A leader still limits what it has uncommitted, and rations its older entries. The other patches below have been removed. The bug broke the 20 s of promise 4, and lost nothing.
 
 **How it shows.** In the simulator, the leader of nine dies during a burst of deletes with keys of 1,000 bytes, which reach only one follower. Each server's link then carries 1 MB/s.
 The table has the seconds until the next write, for six seeds. A run was ended after a minute.
@@ -88,7 +88,7 @@ Seeds 3000 to 4999 passed too. The slowest of all took 19.2 s. There the client'
 
 **Tests.** The first plays 100 seeds, and six that once failed. Of those, 206, 401 and 530 failed before both changes, and 1546 before the second.
 
-## Still open
+## What the three fixes left open
 
 If three of nine hold the tail, the others are too few for a wide quorum. Each then fetches it from every holder, a tick apart, since it cannot tell a slow holder from a faulty one. Those copies fill the links for 7 s, and all voters recover as after a restart.
 Asking fewer holders would spend the deadline on which safety rests. Sending a tail in pieces would let pings pass, but each piece would end a candidacy. Neither was built.
@@ -96,11 +96,11 @@ Asking fewer holders would spend the deadline on which safety rests. Sending a t
 By reading, a voter that cannot join a `Rest` may lose a second. It asks again at once, but the holder ignores that until the echo behind the `Rest` is back.
 Letting a whole tail pass a `Rest` was written, but its scenario failed in three seeds of four, for a cause that was not found. It was not kept.
 
-`a_large_tail_that_several_followers_hold_does_not_fill_the_links` is expected to fail. It plays the one seed of 200 that did, with the leader's window opened to 4 MiB.
+`a_large_tail_that_several_followers_hold_does_not_fill_the_links` was expected to fail. It plays the one seed of 200 that did, with the leader's window opened to 4 MiB.
 
 It shows with the default window too, in 2 of 1,500 seeds. So any change to the servers had about one chance in three of failing the test of 305 seeds.
 In one run the first write came after 20.5 s. In the other none came in 40 s: three voters fetched a tail of 1.5 MB from up to six holders, again and again. The delay therefore has no known bound.
 In a third, of another build, no voter lost contact. Each new leader's link was full of older entries, so it counted as slow and handed over.
 
 We tried letting that test report one of its runs as this bug, if the trace showed the cause: 10 MB or more sent in the 20 s, and a voter that lost contact or a leader that handed over as slow (`514681b9`).
-An independent reading found that weaker, since it forgave a breach of promise 4, so it was undone. Until this bug is fixed, a change to the servers may fail that test.
+An independent reading found that weaker, since it forgave a breach of promise 4, so it was undone.

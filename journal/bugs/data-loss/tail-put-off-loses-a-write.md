@@ -1,5 +1,7 @@
 # A voter that put off its tail let an acknowledged write be lost
 
+**What holds now.** No holder puts off an answer. A large tail [comes in pieces](../../decisions/tails-in-pieces.md), and the asker allows more time for those.
+
 **How it showed.** Only in the simulator, and in no release. Three of five voters are named, and acknowledge a delete among 100 kB of other writes. One is resumed unnoticed, and the leader dies.
 The third is late by 3.2 s, and then by up to 120 ms each way. That is within [the silence limit](../../../docs/guarantees.md#a-voter-that-goes-back-with-its-memory), but in 12 of 12 seeds the deleted key came back.
 

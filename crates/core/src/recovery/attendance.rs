@@ -37,6 +37,9 @@ pub enum Silence {
     Harmless,
     /// It may have been in one. It is waited for until the silence limit.
     Suspect,
+    /// It is a suspect that has answered, and whose tail is coming in [pieces](super::pieces). Those
+    /// take more round trips, so it gets half as long again.
+    Sending,
 }
 
 /// What a ping says of the quorums that have left its receiver out.

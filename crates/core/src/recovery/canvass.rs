@@ -144,6 +144,7 @@ impl Canvass {
             _ if quorum == Quorum::Wide => self.waited >= GRACE,
             Silence::Deaf if self.waited >= NOTICE => true,
             Silence::Harmless if self.notice >= NOTICE => true,
+            Silence::Sending if !Flaw::RushPieces.is_planted() => self.waited >= deadline * 3 / 2,
             _ => self.waited >= deadline,
         };
         // Only voters that are absent at one and the same moment add up to F faults.

@@ -71,7 +71,10 @@ impl Choice {
             Message::Holds(end) | Message::Committed(end) => *end,
             Message::Tail(tail) => tail.end(),
             Message::Rest(rest) => rest.end(),
+            Message::Outline(outline) => outline.end,
             Message::Recover(..)
+            | Message::FetchPieces(..)
+            | Message::Pieces(..)
             | Message::Inquire { .. }
             | Message::Fetch(_)
             | Message::CheckVote(_)

@@ -14,6 +14,7 @@
 //!   one.
 //! - [`inquiry`] is how the other voters help it when there is none.
 //! - [`tail`] is the uncommitted end of a log, which voters fetch from each other for both.
+//! - [`pieces`] is how a large one travels.
 //! - [`election`] keeps a candidate from counting a vote that its voter has forgotten.
 //! - [`continuity`] makes a server recover in the same way if it may have been resumed from a
 //!   snapshot, which is no restart.
@@ -43,6 +44,7 @@ pub mod election;
 pub mod inquiry;
 pub mod loss;
 pub mod parting;
+pub mod pieces;
 pub mod restart;
 pub mod retention;
 pub mod snapshot;

@@ -37,12 +37,14 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::attendance::Silence;
 use super::canvass::{Bid, Canvass};
 use super::election::VoteCheck;
 use super::inquiry::Inquiry;
+use super::pieces::{Name, Outline};
 use super::tail::{LogEnd, Rest, Tail};
 use super::{Run, Stage};
 use crate::flaws::Flaw;
@@ -98,8 +100,15 @@ pub enum Message {
     Agrees(Bid, Option<RaftId>),
     /// The sender does not agree, since it had heard of this other bid, in that term or a later one.
     Rival(Bid),
-    /// From level 12, a short form of [`Message::Tail`]. The caller turns it back into that.
+    /// A short form of [`Message::Tail`], which the last release sends. The caller turns it back.
     Rest(Rest),
+    /// From level 13, this stands for a large [`Message::Tail`]. The caller [collects](super::pieces)
+    /// that with the next two.
+    Outline(Outline),
+    /// The sender wants these pieces. It numbers its requests.
+    FetchPieces(u64, Vec<Name>),
+    /// The answer to the request with this number.
+    Pieces(u64, Vec<Bytes>),
 }
 
 /// Why a voter must recover.
@@ -480,6 +489,9 @@ impl Recovery {
             }
             Message::Fetch(_)
             | Message::Rest(_)
+            | Message::Outline(_)
+            | Message::FetchPieces(..)
+            | Message::Pieces(..)
             | Message::Committed(_)
             | Message::CheckVote(_)
             | Message::VoteStands(_) => {}

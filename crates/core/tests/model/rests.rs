@@ -1,4 +1,4 @@
-//! Voters that hand over only the rest of a tail wherever they can, and not just to save much.
+//! Voters that hand over only the rest of a tail wherever they can. The last release does that to save much.
 
 use crate::scenario::{Bounds, Scenario};
 use crate::scenarios::{THREE, holds, sample};

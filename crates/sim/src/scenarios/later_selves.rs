@@ -454,12 +454,14 @@ fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_the_other_holders
     run_on_sizes(&[(5, 8)], Settings::default(), move |it| forget_an_acknowledgement(it, delay));
 }
 
-/// The three have been named, so the delete is acknowledged. The holder is late by 3.2 s of the 5 that it
-/// may take, and then by up to 120 ms each way, as on a busy link.
-#[test]
-fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_a_late_holder_has_a_large_tail() {
-    static ACKNOWLEDGED: AtomicUsize = AtomicUsize::new(0);
-    run_on_sizes(&[(5, 8)], Settings::default(), async |cluster: Arc<Cluster>| {
+/// The three have been named, so the delete is acknowledged. The holder is `late` by less than the 5 s that
+/// it may take, and then by up to 120 ms each way, as on a busy link. Its tail has one of these `sizes`, in kB.
+fn forget_beside_a_large_tail(
+    acknowledged: &'static AtomicUsize,
+    late: Duration,
+    sizes: &'static [usize],
+) {
+    run_on_sizes(&[(5, 8)], Settings::default(), move |cluster: Arc<Cluster>| async move {
         let roles @ [leader, holder, ..] = cast_five(&cluster).await;
         let leave_out = async {
             cluster.network.stall(&one_way(&roles[..3], &roles[3..]));
@@ -472,15 +474,14 @@ fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_a_late_holder_has
             let links = [one_way(&roles[..3], &roles[3..]), one_way(&[leader], &[holder])];
             cluster.network.stall(&links.concat());
         };
-        // The larger of these tails takes the reading lane.
-        let keys = cluster.world.with_rng(|rng| rng.pick(&[100, 400]));
+        let keys = cluster.world.with_rng(|rng| rng.pick(sizes));
         let meanwhile = join(hide_commits, delete_long_keys(&cluster, leader, keys));
         let is_acknowledged = forget_a_delete(&cluster, roles, leave_out, meanwhile).await;
-        ACKNOWLEDGED.fetch_add(is_acknowledged.into(), Relaxed);
+        acknowledged.fetch_add(is_acknowledged.into(), Relaxed);
         let from_holder = one_way(&[leader, holder], &roles[1..]);
         let to_holder = [one_way(&[leader], &roles[2..]), one_way(&roles, &[holder])].concat();
         cluster.network.stall(&from_holder);
-        cluster.sleep(Duration::from_millis(3200)).await;
+        cluster.sleep(late).await;
         for links in [&to_holder, &from_holder].repeat(16) {
             cluster.network.stall(links);
             cluster.sleep(Duration::from_millis(120)).await;
@@ -488,7 +489,27 @@ fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_a_late_holder_has
         cluster.network.stall(&one_way(&[leader], &roles[1..]));
         assert!(is_deleted(&cluster, holder).await || !is_acknowledged, "the deleted key is back");
     });
-    assert!(ACKNOWLEDGED.load(Relaxed) > 0, "no run had anything to lose");
+    assert!(acknowledged.load(Relaxed) > 0, "no run had anything to lose");
+}
+
+#[test]
+fn a_follower_that_goes_back_for_a_moment_loses_nothing_though_a_late_holder_has_a_large_tail() {
+    static ACKNOWLEDGED: AtomicUsize = AtomicUsize::new(0);
+    forget_beside_a_large_tail(&ACKNOWLEDGED, Duration::from_millis(3200), &[100, 400]);
+}
+
+/// A whole tail would just be in time.
+#[test]
+fn the_round_trips_for_pieces_do_not_count_against_a_late_holder() {
+    static ACKNOWLEDGED: AtomicUsize = AtomicUsize::new(0);
+    forget_beside_a_large_tail(&ACKNOWLEDGED, Duration::from_millis(4400), &[400]);
+}
+
+#[cfg(feature = "flaws")]
+#[test]
+fn rushing_pieces_is_caught() {
+    let scenario = the_round_trips_for_pieces_do_not_count_against_a_late_holder;
+    super::fails_with(crate::Flaw::RushPieces, "is back", scenario);
 }
 
 #[cfg(feature = "flaws")]

@@ -34,25 +34,35 @@ fn megabytes_that_are_uncommitted_hold_up_no_failover_of_a_large_set() {
     run_on_sizes(&[(25, 8)], Settings::default(), fail_over_with_megabytes);
 }
 
-/// In about one seed of 200, such as this one, three followers end up with the tail, and
-/// each of the other five fetches it from all three.
+/// In seed 131, three followers once ended up with the tail, and each of the other five fetched it from
+/// all three.
 #[test]
 fn a_large_tail_that_several_followers_hold_does_not_fill_the_links() {
     also_on(&[131]);
-    super::expect_failure("large-tail-slows-failover", "took no write for 20s", || {
-        let settings = Settings { uncommitted_bytes: 4 << 20, ..Settings::default() };
-        run_on_sizes(&[(9, 0)], settings, async |cluster: Arc<Cluster>| {
-            end_disk_stalls(&cluster);
-            check::recovers(&cluster).await;
-            let leader = cluster.leader().expect("a leader");
-            let behind = Vec::from_iter((2..9).map(|step| (leader + step) % 9));
-            cluster.network.cut(&one_way(&[leader], &behind));
-            delete_long_keys(&cluster, leader, 3000).await;
-            cluster.stop(leader, End::Kill);
-            cluster.network.limit_links(1_000_000);
-            check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
-        })
+    run_on_sizes(&[(9, 10)], wide_open(), |cluster| fail_over_from_holders(cluster, 1, 3000));
+}
+
+/// Those who lack the tail are too few for a wide quorum.
+#[test]
+fn voters_that_need_a_large_tail_fetch_it_once_and_keep_their_contact() {
+    run_on_sizes(&[(9, 10)], wide_open(), async |cluster: Arc<Cluster>| {
+        fail_over_from_holders(cluster, 3, 3000).await;
+        assert_eq!(counted(DOUBTS), 0, "voters have lost contact");
     });
+}
+
+fn wide_open() -> Settings {
+    Settings { uncommitted_bytes: 4 << 20, ..Settings::default() }
+}
+
+async fn fail_over_from_holders(cluster: Arc<Cluster>, holders: usize, keys: usize) {
+    end_disk_stalls(&cluster);
+    check::recovers(&cluster).await;
+    let (leader, size) = (cluster.leader().expect("a leader"), cluster.size());
+    let behind = Vec::from_iter((1 + holders..size).map(|step| (leader + step) % size));
+    cluster.network.cut(&one_way(&[leader], &behind));
+    delete_long_keys(&cluster, leader, keys).await;
+    fail_over_on_slow_links(&cluster, leader, behind[0]).await;
 }
 
 /// Three followers lack 1 MB each, all of it committed.
@@ -136,11 +146,20 @@ async fn fail_over_with_megabytes(cluster: Arc<Cluster>) {
         cluster.network.cut(&one_way(&[leader], &behind));
     };
     join(deletes, cut).await;
+    fail_over_on_slow_links(&cluster, leader, behind[0]).await;
+}
+
+async fn fail_over_on_slow_links(cluster: &Arc<Cluster>, leader: usize, gateway: usize) {
     cluster.stop(leader, End::Kill);
     cluster.network.limit_links(1_000_000);
-    let began = cluster.world.now();
-    check::writes_within(&cluster, &behind[..1], MAJORITY_LIMIT).await;
-    println!("the failover took {} ms", (cluster.world.now() - began).as_millis());
+    let (began, sent_bytes) = (cluster.world.now(), cluster.network.sent_bytes());
+    check::writes_within(cluster, &[gateway], MAJORITY_LIMIT).await;
+    println!(
+        "the failover took {} ms, {} kB and {} doubts",
+        (cluster.world.now() - began).as_millis(),
+        (cluster.network.sent_bytes() - sent_bytes) / 1000,
+        counted(DOUBTS)
+    );
 }
 
 /// One voter's disk hangs, and the others restart. Then each leader is paused as it wins, until F

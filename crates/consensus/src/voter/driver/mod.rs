@@ -37,7 +37,6 @@ use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Room;
 use shardwright_core::recovery::Stage;
-use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::restart::{self, Action, Recovery};
 use shardwright_core::recovery::startup::should_retire;
 use shardwright_core::recovery::tail::LogEnd;
@@ -95,6 +94,7 @@ pub(super) struct Driver {
     /// Answers to restarted voters' inquiries, which must wait until Raft's pending writes are
     /// durable.
     answers: BTreeMap<ServerId, restart::Message>,
+    tails: tails::Tails,
     votes: Votes,
     pledge: quorum::Pledge,
     history: History,
@@ -157,6 +157,7 @@ impl Driver {
             doubts,
             caught_up_at: None,
             answers: BTreeMap::new(),
+            tails: Default::default(),
             votes: Votes::new(run),
             pledge: Default::default(),
             history: History::new(context.clone(), meta.lineage.clone()),
@@ -228,20 +229,16 @@ impl Driver {
             Event::Tick => self.tick()?,
             Event::Message(received) => self.receive(*received)?,
             Event::Recovery { from, message, history } => {
-                self.history.follow(&self.raft);
-                let held = self.recovery.held(self.raft.recovery_state());
-                let allows = |choice: Choice| choice.allows(&message, held);
-                if self.history.admits(from, &history)
-                    && self.history.choice_without(from, &history).is_none_or(allows)
-                {
-                    self.receive_recovery(from, *message);
-                }
+                self.admit_recovery(from, *message, history)
             }
             Event::History { from, history, is_own } => {
                 self.history.follow(&self.raft);
                 self.history.shown(from, &history, is_own);
             }
-            Event::Propose(proposal) => self.leading.propose(&self.raft, proposal),
+            Event::Propose(proposal) => {
+                proposal.waiter.inspect(|&server| self.rationing.note_client(&self.shared, server));
+                self.leading.propose(&self.raft, proposal)
+            }
             Event::Committed(commit) => self.learn_commit(commit),
             // Any voter may be the one with the wrong state, so no read is confirmed.
             Event::BeginPoll(_) if self.shared.context.peers.is_undecided() => {}
@@ -255,6 +252,7 @@ impl Driver {
                 self.leading.send_commits_to(follower, self.shared.context.env.now())
             }
             Event::ReadIndex(responder) => {
+                self.rationing.note_client(&self.shared, responder.asker);
                 if let Err(responder) = self.confirmation.request(responder) {
                     responder.reply(Reply::Refused);
                 }
@@ -339,6 +337,7 @@ impl Driver {
         if self.ticks % RECOVERY_TICKS == 1 {
             self.follow_choice();
         }
+        self.collect_pieces();
         self.tick_recovery();
         self.tick_canvass();
         if self.raft.is_leader() {
@@ -475,7 +474,6 @@ impl Driver {
     fn receive_recovery(&mut self, from: ServerId, message: restart::Message) {
         match message {
             restart::Message::Canvass(bid) if self.is_naming_overdue(bid) => return,
-            restart::Message::Rest(rest) => return self.receive_rest(from, &rest),
             restart::Message::VoteStands(check) => {
                 return self.votes.confirm(&mut self.raft, check);
             }
@@ -490,9 +488,7 @@ impl Driver {
         self.recovery.set_needs_spare(self.shared.needs_spare());
         self.recovery.set_origin(self.shared.origin());
         let is_by_leader = matches!(message, restart::Message::FromLeader(..));
-        let held = if let restart::Message::Fetch(held) = message { Some(held) } else { None };
-        let mut actions = self.recovery.receive(self.raft.recovery_state(), from, message);
-        held.into_iter().for_each(|held| self.shorten_tails(&mut actions, held));
+        let actions = self.recovery.receive(self.raft.recovery_state(), from, message);
         self.carry_out(actions);
         if self.recovery.is_recovered() && !was_recovered {
             tracing::info!(term = self.raft.term(), "this voter takes part in Raft again");
@@ -513,6 +509,7 @@ impl Driver {
     fn carry_out(&mut self, actions: Vec<Action>) {
         for action in actions {
             match action {
+                Action::Send(to, restart::Message::Fetch(held)) => self.fetch_tail(to, held),
                 Action::Send(to, message) => self.send_recovery(to, message),
                 Action::SendWhenDurable(to, answer) => _ = self.answers.insert(to, answer),
                 Action::SendOwnTail(to) => {

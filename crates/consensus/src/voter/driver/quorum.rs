@@ -54,7 +54,10 @@ impl Driver {
             self.pledge.lasted += TICK;
         }
         let peers = &self.shared.context.peers;
-        let silence_of = |voter| peers.silence_of(voter, state.committed.term);
+        let silence_of = |voter| match peers.silence_of(voter, state.committed.term) {
+            Silence::Suspect if self.tails.collector.collects_from(voter) => Silence::Sending,
+            silence => silence,
+        };
         let mut actions = self.recovery.tick_canvass(state, TICK, silence_of);
         if self.ticks % RECOVERY_TICKS == 1 {
             actions.extend(self.recovery.repeat_canvass());

@@ -19,6 +19,7 @@ use shardwright_core::model::membership::server_of;
 use shardwright_core::recovery::timers::ELECTION_TIMEOUT;
 use shardwright_core::voting::raft::{RaftView, Replica};
 use shardwright_env::{Lane, Moment};
+use shardwright_runtime::context::Context;
 
 use crate::voter::event::{Event, Flight};
 use crate::voter::library::RaftNode;
@@ -49,6 +50,8 @@ pub(super) struct Rationing {
     took: BTreeMap<ServerId, Duration>,
     /// When each follower last answered.
     answered_at: BTreeMap<ServerId, Moment>,
+    /// When each last passed on a client's read or write.
+    asked_at: BTreeMap<ServerId, Moment>,
 }
 
 impl Rationing {
@@ -57,6 +60,16 @@ impl Rationing {
         if matches!(message.msg_type, MsgAppendResponse | MsgHeartbeatResponse) {
             self.answered_at.insert(server_of(message.from), shared.context.env.now());
         }
+    }
+
+    /// Notes that a server has a client, which will wait until it has caught up.
+    pub(super) fn note_client(&mut self, shared: &Shared, server: ServerId) {
+        self.asked_at.insert(server, shared.context.env.now());
+    }
+
+    fn has_client(&self, shared: &Shared, server: ServerId) -> bool {
+        let Context { env, settings, .. } = &*shared.context;
+        self.asked_at.get(&server).is_some_and(|&at| env.since(at) < settings.request_timeout())
     }
 
     /// A voter that has just returned may answer Raft, and so be sent entries, before its first ping.
@@ -90,7 +103,13 @@ impl Rationing {
         // A quorum is had soonest by finishing one follower after another, unless its own link is slow.
         let took = |it: &Replica| self.took.get(&server_of(it.id)).copied().unwrap_or_default();
         let quickest = waiting.iter().map(took).min().unwrap_or_default();
-        waiting.sort_by_key(|it| (took(it) > 2 * quickest, Reverse(it.next)));
+        // Once there is one, a client should not wait for followers that have none.
+        let is_awaited = |it: &Replica| {
+            raft.has_committed_in_term()
+                && took(it) < ELECTION_TIMEOUT
+                && self.has_client(shared, server_of(it.id))
+        };
+        waiting.sort_by_key(|it| (!is_awaited(it), took(it) > 2 * quickest, Reverse(it.next)));
         waiting.into_iter().for_each(|follower| raft.send_append(follower.id));
     }
 

@@ -51,6 +51,7 @@ use shardwright_core::model::seat::Seat;
 use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::attendance::Attendance;
 use shardwright_core::recovery::choice::Choice;
+use shardwright_core::recovery::restart::Message;
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::{Run, Stage};
 use shardwright_core::voting::comparison::{Copied, Slice};
@@ -69,6 +70,7 @@ pub use self::link::SMALL_BYTES;
 use self::majority::MajorityContact;
 use self::pings::LastPing;
 pub use self::pings::Presence;
+use self::restarts::Outlined;
 use self::seat::Seating;
 use crate::identity::Identity;
 use crate::rpc::message::{
@@ -127,12 +129,9 @@ pub struct Peers {
     handler: OnceLock<Weak<dyn Handler>>,
     /// While a voter is loading, the end of its Raft log and its committed history.
     loaded_tail: Mutex<Option<(Tail, Lineage)>>,
-    /// The links on which a large tail is on its way.
+    outlined: Mutex<BTreeMap<ServerId, Outlined>>,
+    /// The links on which a large tail is on its way whole.
     flying_tails: Mutex<BTreeSet<(ServerId, Lane)>>,
-    /// Held by one of the largest of those.
-    tail_turn: tokio::sync::Mutex<()>,
-    /// The voters whose last question was for a wide quorum, and when that came.
-    wide_askers: Watch<BTreeMap<ServerId, Moment>>,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
     /// What this voter says in its pings of an operator's choice between two histories.
@@ -211,8 +210,7 @@ impl Peers {
             handler: OnceLock::new(),
             loaded_tail: Mutex::new(None),
             flying_tails: Mutex::default(),
-            tail_turn: Default::default(),
-            wide_askers: Watch::new(BTreeMap::new()),
+            outlined: Mutex::default(),
             divergence: Watch::new(None),
             choice: Mutex::new(None),
             halted_peer: Mutex::new(None),
@@ -323,11 +321,11 @@ impl Peers {
     }
 
     fn dispatch(self: &Arc<Self>, from: ServerId, lane: Lane, body: Body) {
-        if let Body::Notice(Notice::Recovery(message, _)) = &body {
-            self.note_question(from, message);
-        }
         match body {
             Body::Request(id, request) => self.request(from, lane, id, request),
+            Body::Notice(Notice::Recovery(Message::FetchPieces(number, names), _)) => {
+                self.send_pieces(from, number, &names)
+            }
             Body::Notice(Notice::Recovery(asked, _)) if self.handler().is_none() => {
                 self.hand_over(from, &asked)
             }

@@ -104,6 +104,7 @@ impl Peers {
     pub fn ping_in_turn(&self, report: Report, interval: usize) {
         let has_changed = self.store_report(report);
         self.report_errands();
+        self.forget_old_outlines();
         self.favour_recovery();
         let round_trip = self.round_trip();
         if !round_trip.is_zero() {

@@ -1,96 +1,78 @@
 //! Carrying the messages by which voters [recover](restart), also for one that is still loading.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
-use shardwright_core::model::quorum::Quorum;
-use shardwright_core::recovery::restart::{self, FETCH_INTERVAL, Message};
+use shardwright_core::model::stored::Format;
+use shardwright_core::recovery::pieces::{Cut, Name, WHOLE_BYTES};
+use shardwright_core::recovery::restart::{self, Message};
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::timers::PROMISE;
-use shardwright_env::Lane;
+use shardwright_env::{Lane, Moment};
 use tokio::sync::oneshot;
 
 use super::Peers;
 use crate::rpc::message::{Body, Notice, Reply, Request};
 
-/// A log tail larger than this is kept off the ordering lane. There it would delay the pings and
+/// A whole tail larger than this is kept off the ordering lane. There it would delay the pings and
 /// answers by which the other voters judge its sender to be healthy.
 const LARGE_TAIL_BYTES: usize = 256 << 10;
 
-/// A tail smaller than this is simply sent.
-const SMALL_TAIL_BYTES: usize = 32 << 10;
-/// A large tail waits for clear links for at most this time and two round trips.
-const PROMPT: Duration = Duration::from_millis(100);
-/// A voter that has asked nothing for this long is no longer taken to be electing a wide quorum.
-const WIDE_ELECTION: Duration = Duration::from_secs(2);
+/// The last tail that has been outlined to a voter. It is kept, since a leader's own moves on.
+pub(super) struct Outlined {
+    cut: Arc<Cut>,
+    history: Lineage,
+    asked_at: Moment,
+}
 
 impl Peers {
     /// Sends a message about a restart, with as much of this voter's history as the receiver needs.
     pub fn send_recovery(self: &Arc<Self>, to: ServerId, message: Message, history: Lineage) {
-        let bytes = match &message {
-            Message::Tail(tail) => tail.bytes(),
-            Message::Rest(rest) => rest.bytes(),
-            _ => 0,
+        let message = match &message {
+            Message::Tail(tail) if tail.bytes() <= WHOLE_BYTES => message,
+            Message::Tail(tail) if self.level() >= Format::V13 => self.outline(to, tail, &history),
+            Message::Tail(tail) => {
+                // Only the ordering lane has detours.
+                let is_large = tail.bytes() > LARGE_TAIL_BYTES && self.detour(to).is_none();
+                let lane = if is_large { Lane::Read } else { Lane::Order };
+                let body = Body::Notice(Notice::Recovery(message, history));
+                return self.env.spawn_urgent(Box::pin(self.clone().send_whole(to, lane, body)));
+            }
+            _ => message,
         };
-        // Only the ordering lane has detours.
-        let is_large = bytes > LARGE_TAIL_BYTES && self.detour(to).is_none();
-        let lane = if is_large { Lane::Read } else { Lane::Order };
-        let body = Body::Notice(Notice::Recovery(message, history));
-        if bytes < SMALL_TAIL_BYTES {
-            self.send(to, lane, body);
-        } else {
-            self.env.spawn_urgent(Box::pin(self.clone().send_tail(to, lane, body)));
-        }
+        self.notify(to, Notice::Recovery(message, history));
     }
 
-    /// Notes whether a voter needs this one's tail by a deadline. If so, it asks again in every tick.
-    pub(super) fn note_question(&self, from: ServerId, message: &Message) {
-        match message {
-            Message::Canvass(bid) if bid.quorum == Quorum::Wide => {
-                self.wide_askers.update(|askers| _ = askers.insert(from, self.env.now()))
-            }
-            Message::Canvass(_) | Message::Inquire { .. } | Message::Recover(..) => {
-                self.wide_askers.update(|askers| _ = askers.remove(&from))
-            }
-            _ => {}
-        }
+    fn outline(&self, to: ServerId, tail: &Tail, history: &Lineage) -> Message {
+        let mut outlined = self.outlined.lock();
+        let same = outlined.values().find(|it| it.cut.is_of(tail));
+        let cut = same.map_or_else(|| Arc::new(Cut::new(tail)), |it| it.cut.clone());
+        let outline = Message::Outline(cut.outline());
+        outlined.insert(to, Outlined { cut, history: history.clone(), asked_at: self.env.now() });
+        outline
     }
 
-    /// Whether a voter does without a large tail until its next request. A wide quorum is safe without
-    /// this voter, and copies for all its members would fill their links and keep them from electing.
-    /// Any other question ends the wait at once.
-    async fn can_be_spared(&self, asker: ServerId) -> bool {
-        let asked_at = self.wide_askers.peek(|askers| askers.get(&asker).copied());
-        let asks_otherwise = self.wide_askers.wait(|it| (!it.contains_key(&asker)).then_some(()));
-        asked_at.is_some_and(|at| self.env.since(at) < WIDE_ELECTION)
-            && self.env.timeout(FETCH_INTERVAL * 3 / 2, asks_otherwise).await.is_none()
+    pub(super) fn send_pieces(&self, to: ServerId, number: u64, names: &[Name]) {
+        let found = self.outlined.lock().get_mut(&to).map(|outlined| {
+            outlined.asked_at = self.env.now();
+            (outlined.cut.pieces(names), outlined.history.clone())
+        });
+        let (pieces, history) = found.unwrap_or_default();
+        self.notify(to, Notice::Recovery(Message::Pieces(number, pieces), history));
     }
 
-    /// A voter asks every holder for a tail every second, since it cannot tell a lost one from a slow
-    /// one. All those copies would fill a slow link for good. So a request is ignored while the last
-    /// copy is on its way. No other may be, if its asker would go on without the tail at a deadline.
-    async fn send_tail(self: Arc<Self>, to: ServerId, lane: Lane, tail: Body) {
+    pub(super) fn forget_old_outlines(&self) {
+        self.outlined.lock().retain(|_, outlined| self.env.since(outlined.asked_at) < PROMISE);
+    }
+
+    /// At level 12 there are no pieces. A voter asks for a tail every second, since it cannot tell a
+    /// lost one from a slow one, so its request is ignored while the last copy is on its way.
+    async fn send_whole(self: Arc<Self>, to: ServerId, lane: Lane, tail: Body) {
         if !self.flying_tails.lock().insert((to, lane)) {
             return;
-        }
-        let turn = async {
-            let turn = self.tail_turn.lock().await;
-            self.flush(to, lane).await;
-            turn
-        };
-        let turn = match lane {
-            Lane::Order => None,
-            _ => self.env.timeout(PROMPT + 2 * self.least_round_trip(), turn).await,
-        };
-        if lane != Lane::Order && turn.is_none() {
-            self.flying_tails.lock().remove(&(to, lane));
-            if self.can_be_spared(to).await || !self.flying_tails.lock().insert((to, lane)) {
-                return;
-            }
         }
         // The link queue drops this when it is done with the tail.
         let (queued, dequeued) = oneshot::channel::<()>();
