@@ -18,6 +18,8 @@ A client that closes with bytes unread sends a reset, and would be refused. So t
 - A nonce, by Digest authentication: the server would need the token's text to check it, and only the password has that.
 - Requiring a confirmed challenge for every such put: libcurl programs that send their password unasked look the same, and would be refused.
 
-**What it rests on.** Both connections come from one address and reach one process, and no second sink at that address is challenged for the same URL between them.
+**A third fix took the last option after all.** A put that followed no known challenge was still stored, so a restart between the two requests, or a second address, could store a cut stream. Such a put now gets 400. The libcurl programs that look the same must name themselves, or use `Bearer`, which the sink cannot. `a_curl_sinks_put_is_refused_where_its_challenge_is_unknown` tests that.
+
+**What it rests on.** No second sink at the same address is challenged for the same URL between the two requests.
 
 **Tests.** `a_curl_sink_whose_challenge_is_held_up_stores_all_of_its_stream_or_nothing`, its twin at a front, `a_curl_sink_that_begins_at_a_frozen_server_fails_and_leaves_its_key_as_it_was`, and `gstreamers_curl_sink_is_taken_only_if_it_sent_nothing_before_its_challenge`.

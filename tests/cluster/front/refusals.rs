@@ -4,6 +4,7 @@ use std::io::ErrorKind::{BrokenPipe, ConnectionReset};
 use std::time::Duration;
 
 use anyhow::ensure;
+use base64::prelude::*;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -126,6 +127,30 @@ async fn gstreamers_curl_sink_is_taken_only_if_it_sent_nothing_before_its_challe
             assert_eq!(&answer[9..12], status, "{answer}");
             let wanted = if status == "200" { "rest" } else { "earlier" };
             assert_eq!(origin.stored("key").await.unwrap(), wanted);
+        }
+    }
+}
+
+/// So it is for a process that has started between the sink's two requests.
+#[tokio::test]
+async fn a_curl_sinks_put_is_refused_where_its_challenge_is_unknown() {
+    let origin = Origin::new("").await;
+    let basic = format!("Basic {}", BASE64_STANDARD.encode(format!("user:{}", origin.token)));
+    let bearer = format!("Bearer {}", origin.token);
+    for address in addresses(&origin) {
+        for (credentials, agent, status, stored) in [
+            (&basic, "", "400", "earlier"),
+            (&basic, "User-Agent: uploader\r\n", "200", "rest"),
+            (&bearer, "", "200", "rest"),
+        ] {
+            origin.cluster.client().put(BUCKET, "live/key", "earlier").await.unwrap();
+            let put = format!(
+                "POST /{BUCKET}/live/key HTTP/1.1\r\nHost: h\r\nAccept: */*\r\n{agent}\
+                 Transfer-Encoding: chunked\r\nAuthorization: {credentials}\r\n\r\n4\r\nrest\r\n0\r\n\r\n"
+            );
+            let answer = answer(&mut send_to(address, put.as_bytes()).await).await;
+            assert_eq!(&answer[9..12], status, "{answer}");
+            assert_eq!(origin.stored("key").await.unwrap(), stored);
         }
     }
 }

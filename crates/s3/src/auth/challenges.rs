@@ -4,7 +4,8 @@
 //! puts the rest alone, on a new connection, in a request that looks like any other.
 //!
 //! Only the first connection tells. So that is read to its end, and the put is taken only if the sink closed
-//! it without having sent a byte of its body.
+//! it without having sent a byte of its body. A process that has not seen the first connection, as after a
+//! restart, cannot know that, and refuses the put.
 
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
@@ -15,11 +16,13 @@ use hyper::http::request::Parts;
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use super::token::awaits_challenge;
+use super::token::{awaits_challenge, password};
+use crate::write::id;
 
 /// Why a put is refused by [`Challenges::was_in_time`].
 pub const LATE_CHALLENGE: &str = "this stream may have begun before it was challenged for its token, and \
-     its start would then be missing: run it again, through a front on its own machine";
+     its start would then be missing: run it again, through a front on its own machine. A program that is not \
+     GStreamer's curlhttpsink must send a User-Agent";
 /// A put follows its challenge at once. Beyond so many that none has followed, the older half is forgotten.
 const MAX_CHALLENGES: usize = 1 << 16;
 
@@ -59,13 +62,18 @@ impl Challenges {
         Some(Challenge(confirm))
     }
 
-    /// Whether a write follows no challenge, or one that is confirmed.
+    /// Whether a write needed no challenge, or follows one that is confirmed.
     pub fn was_in_time(&self, head: &Parts, address: IpAddr) -> impl Future<Output = bool> + use<> {
-        let challenge = self.name(head, address).and_then(|name| self.latest.lock().remove(&name));
+        let name = self.name(head, address);
+        let challenge = name.and_then(|name| self.latest.lock().remove(&name));
+        // The sink knows only Basic authentication. A write with an id has been checked by a front.
+        let needs_one = name.is_some()
+            && password(&head.headers).is_some()
+            && !head.headers.contains_key(id::HEADER);
         async move {
             match challenge {
                 Some((_, confirmed)) => confirmed.await.is_ok(),
-                None => true,
+                None => !needs_one,
             }
         }
     }
