@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
-"""One of two encoders, each with its own directory: encoder.py HOST:PORT/BUCKET/DIRECTORY TOKEN START BITRATE
+"""One of two encoders, each with its own directory: encoder.py HOST:PORT/BUCKET/DIRECTORY TOKEN START COLOUR
 
 ffmpeg encodes, and publishes low-latency DASH itself. It cannot write the parts of low-latency
 HLS, so it also hands its fragments to this script, which puts them and their playlist.
 
 The encoders are *epoch-locked*. Both take frame N at the time START + N / 25, as they would from
-one camera, so both give the same numbers to the same segments.
+one camera, so both give the same numbers to the same segments. Each marks a corner with its colour.
 """
 
 import http.client
@@ -25,17 +25,18 @@ SEGMENT_S = round(SEGMENT_PARTS * PART_S)
 WINDOW_SEGMENTS = 30
 
 
-def start_ffmpeg(place: str, token: str, bitrate: str) -> "subprocess.Popen[bytes]":
+def start_ffmpeg(place: str, token: str, colour: str) -> "subprocess.Popen[bytes]":
     dash = (
         f"f=dash:ldash=1:streaming=1:use_timeline=0:seg_duration={SEGMENT_S}:frag_type=every_frame"
         ":init_seg_name=init.mp4:media_seg_name=$Number$.m4s:method=PUT:http_opts=auth_type=basic"
     )
     fragments = "f=mp4:movflags=empty_moov+default_base_moof+frag_keyframe:flush_packets=1"
+    mark = f"drawbox=0:0:16:16:{colour}:fill"
     # Each part begins with a key frame, so that a player can come over from the other encoder at any part.
     arguments = f"""
         -loglevel error -probesize 32 -f rawvideo -pix_fmt gray -s 8x8 -r {FPS} -i pipe:0
-        -filter_complex scale=320:180[camera];testsrc2=s=320x180:r={FPS},[camera]overlay=shortest=1
-        -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g {PART_FRAMES} -b:v {bitrate}
+        -filter_complex scale=320:180[camera];testsrc2=s=320x180:r={FPS},[camera]overlay=shortest=1,{mark}
+        -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g {PART_FRAMES} -b:v 400k
         -pix_fmt yuv420p -flags +global_header
         -f tee [{dash}]http://encoder:{token}@{place}/dash/stream.mpd|[{fragments}]pipe:1
     """
@@ -86,7 +87,7 @@ def playlist(parts: int, start: float) -> str:
     return "\n".join([*lines, f'#EXT-X-PRELOAD-HINT:TYPE=PART,URI="part-{parts}.m4s"', ""])
 
 
-def main(place: str, token: str, start: str, bitrate: str) -> None:
+def main(place: str, token: str, start: str, colour: str) -> None:
     front, directory = place.split("/", 1)
     connection = http.client.HTTPConnection(front)
 
@@ -98,7 +99,7 @@ def main(place: str, token: str, start: str, bitrate: str) -> None:
             sys.exit(f"{name} got {answer.status}: {answer.read().decode()}")
         connection.close()
 
-    ffmpeg = start_ffmpeg(place, token, bitrate)
+    ffmpeg = start_ffmpeg(place, token, colour)
     pieces: queue.Queue[bytes] = queue.Queue()
     threading.Thread(target=run_camera, args=(ffmpeg.stdin, int(start)), daemon=True).start()
     threading.Thread(target=split_fragments, args=(ffmpeg.stdout, pieces), daemon=True).start()

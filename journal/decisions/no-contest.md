@@ -20,7 +20,7 @@ The requests do not say whether a silent encoder is dead, or whether a name is a
 | One pure function over both inputs. | A dead encoder and a delayed one still look alike, so any automatic end comes too early or never. |
 | **A directory for each encoder, and players that choose.** | Chosen. HLS and DASH both provide for it. The window is stored twice, and a client that reads one playlist does not fail over. |
 
-A single stream can be made outside the store, by a client that follows the log and writes a third directory. A wrong guess there destroys nothing. That is not built.
+A single stream can be made outside the store, by a client that follows the log and writes a third directory. A wrong guess there destroys nothing. [`join`](join.md) is that client.
 
 ## What stays, and until when
 

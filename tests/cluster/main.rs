@@ -36,6 +36,7 @@ mod full_voters;
 #[cfg(target_os = "linux")]
 mod idle_servers;
 mod ingest;
+mod join;
 mod large_sets;
 mod layouts;
 mod log;

@@ -15,6 +15,7 @@ mod checksums;
 mod encoders;
 mod examples;
 mod front;
+mod join;
 mod last_release_redundant_prefixes;
 mod minio;
 mod mirror;

@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 /// What takes the place of a redundant prefix, in the words of each message that meets one.
-pub const OWN_DIRECTORIES: &str = "give each encoder a directory of its own, and list both in a \
-    multivariant playlist or as DASH base URLs, as docs/low-latency.md shows";
+pub const OWN_DIRECTORIES: &str = "give each encoder a directory of its own, and publish one \
+    stream from those with `shardwright join`, as docs/join.md shows";
 
 /// The prefixes that have each mode.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,8 +61,13 @@ impl Metadata {
     }
 
     /// The same headers, with this media type.
-    pub fn with_type(mut self, media_type: &str) -> Metadata {
-        self.0.insert("content-type".into(), vec![media_type.into()]);
+    pub fn with_type(self, media_type: &str) -> Metadata {
+        self.with("content-type", media_type)
+    }
+
+    /// The same headers, with this one. Its name must be in lower case.
+    pub fn with(mut self, name: &str, value: &str) -> Metadata {
+        self.0.insert(name.into(), vec![value.into()]);
         self
     }
 

@@ -149,6 +149,15 @@ impl Tail {
     /// [`Retries::give_up_after`](crate::Retries::give_up_after); it may then be called again.
     pub async fn next(&mut self) -> Result<LogLine> {
         loop {
+            if let Some(line) = self.next_or_heartbeat().await? {
+                return Ok(line);
+            }
+        }
+    }
+
+    /// The same, but a heartbeat gives `None`, and may have advanced [`Tail::resume_from`].
+    pub async fn next_or_heartbeat(&mut self) -> Result<Option<LogLine>> {
+        loop {
             let lines = match &mut self.lines {
                 Some(lines) => lines,
                 None => {
@@ -158,11 +167,11 @@ impl Tail {
             match lines.next_sent().await {
                 Ok(Some(Sent::Line(line))) => {
                     self.query.from = line.position + 1;
-                    return Ok(*line);
+                    return Ok(Some(*line));
                 }
                 Ok(Some(Sent::Heartbeat(position))) => {
                     self.query.from = position + 1;
-                    continue;
+                    return Ok(None);
                 }
                 Ok(None) | Err(_) => {}
             }

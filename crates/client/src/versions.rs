@@ -133,6 +133,22 @@ impl<R: Route> Client<R> {
     ) -> Result<Option<Position>> {
         let source = version(Method::GET, bucket, key, id)?.uri();
         let request = conditional(Request::object(Method::PUT, bucket, key)?, condition);
+        self.copy_from(source, request).await
+    }
+
+    /// Has the store copy an object, if that still has this ETag, to a key that holds nothing.
+    pub async fn copy_to_new_key(
+        &self,
+        (from_bucket, from_key, etag): (&str, &str, &str),
+        (bucket, key): (&str, &str),
+    ) -> Result<Option<Position>> {
+        let source = Request::object(Method::GET, from_bucket, from_key)?.uri();
+        let request = conditional(Request::object(Method::PUT, bucket, key)?, Condition::Absent)
+            .header_if("x-amz-copy-source-if-match", Some(format!("\"{etag}\"")));
+        self.copy_from(source, request).await
+    }
+
+    async fn copy_from(&self, source: String, request: Request) -> Result<Option<Position>> {
         let answer =
             self.route.exchange(&request.header_if("x-amz-copy-source", Some(source))).await?;
         match String::from_utf8_lossy(&answer.bytes) {

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Error, LogLine, LogOp, LogQuery, LogScope, Position, Refusal};
+use shardwright_client::{Error, LogLine, LogOp, LogScope, Position};
+use shardwright_follower::LogPage;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
@@ -20,7 +21,6 @@ use crate::state::{Bucket, Cursor, Progress, now_ms};
 use crate::stores::Stores;
 use crate::{Mirror, RETRY_DELAY, names, witness};
 
-const PAGE_LINES: usize = 1000;
 /// The log is polled and not followed as a stream, because a page that is short proves that it has
 /// every write acknowledged before it was asked for. That is what makes the lag exact.
 pub const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -152,23 +152,18 @@ impl<'a> Feed<'a> {
         let asked_at_ms = now_ms();
         // The last line is read again, if it is still there, to see that this is the same history.
         let mut from = followed.max(1);
-        let mut lines = loop {
-            let query = LogQuery { from, limit: Some(PAGE_LINES), appends_only: false };
-            match self.copier.source.read_log_within(query, &LogScope::STORED).await {
-                Err(Error::Refused(Refusal { oldest: Some(oldest), .. })) if oldest > from => {
-                    if oldest > followed + 1 {
-                        info!(
-                            "the log has no lines from {from} until {oldest}, so a listing follows"
-                        );
-                        return self.begin_listing().await.map(|()| false);
-                    }
-                    from = oldest;
+        let (mut lines, is_at_end) = loop {
+            let page = LogPage::read(&self.copier.source, from, &LogScope::STORED).await;
+            match page.context("reading the source's log")? {
+                LogPage::Trimmed { oldest } if oldest > followed + 1 => {
+                    info!("the log has no lines from {from} until {oldest}, so a listing follows");
+                    return self.begin_listing().await.map(|()| false);
                 }
-                lines => break lines.context("reading the source's log")?,
+                LogPage::Trimmed { oldest } => from = oldest,
+                LogPage::Lines { lines, is_at_end } => break (lines, is_at_end),
             }
         };
         self.confirm().await?;
-        let is_at_end = lines.len() < PAGE_LINES;
         if from == followed {
             let known = self.progress.last_line.as_ref();
             if !lines.first().is_some_and(|first| known.is_none_or(|known| known == first)) {

@@ -39,15 +39,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::join;
 use parking_lot::Mutex;
 use shardwright_client::{Config, Error, Position};
+use shardwright_follower::{Warnings, is_denied};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tracing::warn;
 
 use crate::copier::{Copied, Copier, Shared};
 use crate::feed::Feed;
@@ -71,7 +71,6 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 const STOP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long it waits to learn how far the destination's history has got.
 const MARK_TIMEOUT: Duration = Duration::from_secs(2);
-const WARNING_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Where a store is, and how to sign for it.
 #[derive(Clone)]
@@ -164,7 +163,7 @@ pub struct Mirror {
     asking_history: tokio::sync::Mutex<()>,
     /// The progress that the destination's mark covers. No more than this is saved.
     covered: Mutex<Progress>,
-    warned_at: Mutex<Option<Instant>>,
+    warnings: Warnings,
 }
 
 impl Options {
@@ -216,7 +215,7 @@ impl Mirror {
             totals: Mutex::default(),
             asking_history: Default::default(),
             covered: Mutex::default(),
-            warned_at: Mutex::default(),
+            warnings: Warnings::default(),
             options,
         })
     }
@@ -411,24 +410,11 @@ impl Mirror {
 
     /// Passes on an error that ends the run, and logs one after which to try again.
     fn tolerate(&self, error: anyhow::Error) -> Result<()> {
-        let is_denied = |error: &Error| {
-            matches!(error, Error::Invalid(_) | Error::OtherCluster(_))
-                || error.status() == Some(403)
-        };
-        if self.options.once || error.is::<Doubt>() || error.downcast_ref().is_some_and(is_denied) {
+        if self.options.once || error.is::<Doubt>() || is_denied(&error) {
             return Err(error);
         }
-        self.warn(&error);
+        self.warnings.retrying(&error);
         Ok(())
-    }
-
-    /// Logs a failure that will be tried again, unless another has just been logged.
-    fn warn(&self, error: &anyhow::Error) {
-        let mut warned_at = self.warned_at.lock();
-        if warned_at.is_none_or(|warned_at| warned_at.elapsed() >= WARNING_INTERVAL) {
-            *warned_at = Some(Instant::now());
-            warn!("{error:#}; trying again");
-        }
     }
 
     /// It returns only with an error.
@@ -438,7 +424,7 @@ impl Mirror {
             let rechecked = unanswered::recheck(self, sampler, RECHECKED_KEYS).await;
             match sample::check_next_page(self, sampler).await.and(rechecked) {
                 Err(error) if error.is::<Doubt>() || is_other_cluster(&error) => return Err(error),
-                Err(error) => self.warn(&error),
+                Err(error) => self.warnings.retrying(&error),
                 Ok(()) => {}
             }
         }
@@ -447,7 +433,7 @@ impl Mirror {
     async fn keep_renewing(&self, copier: &Copier) -> ! {
         loop {
             sleep(RENEWAL_INTERVAL).await;
-            copier.renew_marks().await.unwrap_or_else(|error| self.warn(&error));
+            copier.renew_marks().await.unwrap_or_else(|error| self.warnings.retrying(&error));
         }
     }
 
@@ -457,7 +443,7 @@ impl Mirror {
             sleep(SAVE_INTERVAL).await;
             match self.cover_progress(copier).await {
                 Err(error) if error.is::<Doubt>() || is_other_cluster(&error) => return Err(error),
-                Err(error) => self.warn(&error),
+                Err(error) => self.warnings.retrying(&error),
                 Ok(()) => {}
             }
         }

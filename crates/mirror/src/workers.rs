@@ -142,7 +142,7 @@ impl<'a> Workers<'a> {
         let error = error.context(format!("cannot copy {key:?} of bucket {bucket}"));
         match is_given_up {
             true => warn!("{error:#}"),
-            false => mirror.warn(&error),
+            false => mirror.warnings.retrying(&error),
         }
         Ok(())
     }

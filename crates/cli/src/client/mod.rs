@@ -8,6 +8,7 @@ mod destination;
 mod expiry;
 pub mod fetch_status;
 mod interruption;
+mod join;
 mod keys;
 mod log;
 mod lost;
@@ -57,6 +58,8 @@ pub enum Command {
     Backup(Box<backup::Backup>),
     /// Keep buckets copied in another S3 store, by following the log.
     Mirror(mirror::Mirror),
+    /// Publish one stream from the directories of several encoders, and go on when one stops.
+    Join(join::Join),
     /// Put load on any S3 endpoints, verifying every answer.
     Bench(Box<bench::Bench>),
 }
@@ -79,6 +82,7 @@ impl Command {
             Command::Token(token) => block_on(token.run()),
             Command::Backup(backup) => return backup.run(),
             Command::Mirror(mirror) => return mirror.run(),
+            Command::Join(join) => return join.run(),
             Command::Bench(bench) => return bench.run(),
         };
         // A closed pipe is not an error: in `shardwright ls video | head`, the reader has all that

@@ -29,7 +29,7 @@ pub struct Switch {
 #[derive(Args)]
 #[command(group(ArgGroup::new("how").args(["redundant", "off"]).required(true)))]
 pub struct Ingest {
-    /// This is refused: each encoder needs a directory of its own.
+    /// This is refused: each encoder needs a directory of its own, and `shardwright join` joins those.
     #[arg(long, hide = true)]
     redundant: bool,
     #[command(flatten)]

@@ -1,0 +1,24 @@
+//! What the clients that follow the log share.
+//!
+//! Such a client hears from the log which keys have changed, and writes ordinary keys in turn.
+//!
+//! - A [`Follower`] gives it each line once, says how far it lags, and reports a [`Gap`].
+//! - A [`Document`] holds its output or its state, and is only ever replaced on condition. So the client can
+//!   be killed at any moment, and two copies of it can run at once without harm.
+//! - A [`Turn`] keeps all copies but one idle. That saves work, and nothing rests on it for safety.
+//! - [`Warnings`] and [`serve_metrics`] tell the operator.
+//!
+//! The mirror writes to other stores, and must keep its state outside the cluster that it guards against. It
+//! shares only [`LogPage`] and the handling of errors.
+
+mod document;
+mod log;
+mod metrics;
+mod trouble;
+mod turn;
+
+pub use document::{Document, Version, is_conflict};
+pub use log::{Follower, Gap, LogPage};
+pub use metrics::serve_metrics;
+pub use trouble::{Warnings, is_denied};
+pub use turn::Turn;

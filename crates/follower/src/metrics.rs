@@ -1,0 +1,49 @@
+//! Serving a client's metrics to Prometheus.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::Response;
+use hyper::header::CONTENT_TYPE;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::TokioIo;
+use prometheus::proto::MetricFamily;
+use prometheus::{TEXT_FORMAT, TextEncoder};
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+
+const MAX_CONNECTIONS: usize = 64;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Answers every request, whatever its path, with what `gather` gives.
+pub async fn serve_metrics(
+    listener: TcpListener,
+    gather: impl Fn() -> Vec<MetricFamily> + Send + Sync + 'static,
+) -> ! {
+    let (gather, mut connections) = (Arc::new(gather), JoinSet::new());
+    loop {
+        if connections.len() == MAX_CONNECTIONS {
+            connections.join_next().await;
+        }
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_DELAY).await;
+            continue;
+        };
+        let gather = gather.clone();
+        let answer = service_fn(move |_| {
+            let text = TextEncoder::new().encode_to_string(&gather()).expect("metrics are named");
+            let answer = Response::builder().header(CONTENT_TYPE, TEXT_FORMAT);
+            let answer = answer.body(Full::new(Bytes::from(text))).expect("the header is valid");
+            async { Ok::<_, Infallible>(answer) }
+        });
+        let connection =
+            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(stream), answer);
+        connections.spawn(timeout(CONNECTION_TIMEOUT, connection));
+    }
+}

@@ -1,0 +1,144 @@
+//! The three kinds of file that are joined, and the one gate that each new version passes.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use serde::{Deserialize, Serialize};
+use shardwright_follower::Document;
+
+use crate::dash::Manifest;
+use crate::hls::{Cursor, Media, Multivariant};
+use crate::place::Directory;
+use crate::{dash, hls};
+
+pub enum Content {
+    Media(Media),
+    Multivariant(Multivariant),
+    Manifest(Manifest),
+}
+
+/// What is stored with a published file, so that any process can go on from it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Note {
+    /// The directory that its end came from.
+    pub input: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cursor: Option<Cursor>,
+    /// For a manifest, the run of that encoder.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub run: String,
+}
+
+/// A version that is ready to be checked and written.
+pub struct Draft {
+    pub text: String,
+    pub note: Note,
+}
+
+impl Content {
+    pub fn of(
+        document: &Document,
+        directory: &Directory,
+        name: &str,
+        is_output: bool,
+    ) -> Result<Content> {
+        ensure!(name.split('/').all(|it| it != "." && it != ".."), "no URL can lead to its key");
+        let bytes = document.bytes.as_ref().context("it is over 8 MiB")?;
+        Content::parse(
+            str::from_utf8(bytes).context("it is not UTF-8")?,
+            directory,
+            name,
+            is_output,
+        )
+    }
+
+    fn parse(text: &str, directory: &Directory, name: &str, is_output: bool) -> Result<Content> {
+        match name.ends_with(".mpd") {
+            true => Manifest::parse(text, directory, name, is_output).map(Content::Manifest),
+            false => hls::parse(text, &|uri| directory.resolve(name, uri)),
+        }
+    }
+
+    /// Reads a draft as a viewer would, and fails unless it may follow the last version.
+    pub fn successor(
+        last: Option<&Content>,
+        text: &str,
+        output: &Directory,
+        name: &str,
+    ) -> Result<Content> {
+        let next = Content::parse(text, output, name, true)?;
+        match (last, &next) {
+            (None, _) => {}
+            (Some(Content::Media(last)), Content::Media(next)) => hls::check(last, next)?,
+            (Some(Content::Manifest(last)), Content::Manifest(next)) => dash::check(last, next)?,
+            (Some(Content::Multivariant(last)), Content::Multivariant(next)) => {
+                ensure!(next.playlists.is_superset(&last.playlists), "it loses a rendition");
+            }
+            _ => bail!("it is another kind of playlist"),
+        }
+        Ok(next)
+    }
+
+    pub fn has_ended(&self) -> bool {
+        match self {
+            Content::Media(media) => media.has_ended,
+            Content::Multivariant(_) => true,
+            Content::Manifest(manifest) => manifest.has_ended(),
+        }
+    }
+
+    /// Something that changes whenever its encoder gets further, unless only the file's writes show that.
+    pub fn edge(&self) -> Option<String> {
+        match self {
+            Content::Media(media) => Some(hls::edge(media)),
+            Content::Multivariant(_) => None,
+            Content::Manifest(manifest) => manifest.edge(),
+        }
+    }
+
+    /// How long its encoder may be silent.
+    pub fn patience(&self) -> Duration {
+        match self {
+            Content::Media(media) => hls::patience(media),
+            Content::Multivariant(_) => Duration::ZERO,
+            Content::Manifest(manifest) => manifest.patience(),
+        }
+    }
+
+    /// How long a viewer of this version may still ask for a copy that the next has dropped.
+    pub fn retention(&self, copy: Option<&str>) -> Duration {
+        match self {
+            Content::Media(media) => hls::retention(media, copy),
+            Content::Multivariant(_) => Duration::from_secs(60),
+            Content::Manifest(manifest) => manifest.retention(),
+        }
+    }
+
+    /// The copies that a published file lists.
+    pub fn copies(&self, output: &Directory, name: &str) -> Copies {
+        match self {
+            Content::Media(media) => hls::copies(media, &|uri| output.resolve(name, uri)),
+            Content::Multivariant(it) => Copies { lasting: it.files.clone(), ..Copies::default() },
+            Content::Manifest(manifest) => manifest.copies(name),
+        }
+    }
+
+    /// Whether a copy that it does not list may be one that a later version will.
+    pub fn may_come(&self, name: &str, copy: &str) -> bool {
+        matches!(self, Content::Manifest(manifest) if manifest.may_come(name, copy))
+    }
+}
+
+#[derive(Default)]
+pub struct Copies {
+    pub segments: BTreeSet<String>,
+    /// Init segments and keys, which may be listed for as long as the stream runs.
+    pub lasting: BTreeSet<String>,
+}
+
+impl Copies {
+    pub fn contains(&self, name: &str) -> bool {
+        self.segments.contains(name) || self.lasting.contains(name)
+    }
+}

@@ -1,0 +1,12 @@
+//! Joining DASH. Each run of an encoder becomes a period, which gives every input as a base URL.
+//!
+//! A period with timelines is copied, and its first base URL leads to the copies. One whose segments are
+//! found by the clock lists nothing that could be copied first, so its players read the inputs themselves.
+
+mod manifest;
+mod splice;
+mod track;
+mod xml;
+
+pub use self::manifest::{Manifest, check};
+pub use self::splice::draft;

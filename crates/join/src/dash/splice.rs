@@ -1,0 +1,458 @@
+//! Choosing what a manifest lists next: more of the same period, or a new one.
+
+use std::iter;
+
+use anyhow::Result;
+use shardwright_client::Error;
+
+use super::manifest::{Manifest, Period, duration_text};
+use super::track::{Slot, Track};
+use super::xml::Element;
+use crate::content::{Content, Draft, Note};
+use crate::dates;
+use crate::place::{directory_of, escaped, relative_uri};
+use crate::step::{GRACE, Source, Step, Wait};
+
+/// A longer backlog is published in several versions.
+const MOST_SEGMENTS: usize = 50;
+
+struct Splice<'s, 'a> {
+    step: &'s mut Step<'a>,
+    manifest: Manifest,
+    input: Option<usize>,
+    /// The [`run_of`] the input's period that the last one continues.
+    run: String,
+    has_grown: bool,
+    /// An input lists more than has been taken.
+    has_more: bool,
+}
+
+fn manifest_of<'a>(step: &Step<'a>, input: usize) -> Option<&'a Manifest> {
+    if let Content::Manifest(manifest) = &step.input(input)?.content {
+        Some(manifest)
+    } else {
+        None
+    }
+}
+
+/// A restarted encoder states another start. ffmpeg's last manifest states none.
+fn run_of(manifest: &Manifest, period: &Period) -> String {
+    format!("{} {}", manifest.start_ms.map(dates::format).unwrap_or_default(), period.id)
+}
+
+pub async fn draft(step: &mut Step<'_>, last: Option<(&Content, &Note)>) -> Result<Option<Draft>> {
+    let choice = step.choice();
+    let mut splice = match last {
+        Some((Content::Manifest(last), note)) if !last.has_ended() => {
+            let (input, run) = (step.index_of(&note.input), note.run.clone());
+            let wanted = step.wanted(&choice);
+            let mut splice = Splice {
+                step,
+                manifest: last.clone(),
+                input,
+                run,
+                has_grown: false,
+                has_more: false,
+            };
+            splice.go_on(wanted).await?;
+            splice
+        }
+        Some(_) => return Ok(None),
+        None => {
+            let first = step
+                .first_inputs(&choice)
+                .into_iter()
+                .find_map(|it| Some((it, manifest_of(step, it)?)));
+            let Some((input, from)) = first else { return Ok(None) };
+            let manifest = empty_like(from, step);
+            let mut splice = Splice {
+                step,
+                manifest,
+                input: None,
+                run: String::new(),
+                has_grown: false,
+                has_more: false,
+            };
+            if !splice.begin_period(input, 1).await? {
+                return Ok(None);
+            }
+            splice
+        }
+    };
+    let is_over = splice.step.is_over() && !splice.has_more;
+    if !splice.has_grown && !is_over {
+        return Ok(None);
+    }
+    splice.finish(is_over);
+    let input =
+        splice.input.map(|it| splice.step.options.inputs[it].to_string()).unwrap_or_default();
+    Ok(Some(Draft {
+        text: splice.manifest.text(),
+        note: Note { input, run: splice.run, cursor: None },
+    }))
+}
+
+fn empty_like(from: &Manifest, step: &Step) -> Manifest {
+    let length_ms = from.periods.last().map_or(0, Period::end_ms);
+    let start_ms = from.start_ms.unwrap_or(dates::now_ms() - length_ms);
+    let depth_ms = step.options.window.map(|it| it.as_millis() as i64).or(from.depth_ms);
+    let depth_ms = depth_ms.map(|it| it.max(3 * from.target_ms()));
+    let mut root = from.root.clone();
+    root.unset(&["mediaPresentationDuration", "maxSegmentDuration"]);
+    root.set("type", "dynamic");
+    root.set("availabilityStartTime", dates::format(start_ms));
+    // Any update may bring a new period.
+    root.set("minimumUpdatePeriod", duration_text(from.target_ms()));
+    depth_ms.iter().for_each(|&it| root.set("timeShiftBufferDepth", duration_text(it)));
+    Manifest { root, start_ms: Some(start_ms), depth_ms, periods: Vec::new() }
+}
+
+impl<'a> Splice<'_, 'a> {
+    fn last(&self) -> &Period {
+        self.manifest.periods.last().expect("a manifest is published with a period")
+    }
+
+    /// The present, from the manifest's start.
+    fn now_ms(&self) -> i64 {
+        dates::now_ms() - self.manifest.start_ms.unwrap_or_default()
+    }
+
+    async fn go_on(&mut self, wanted: usize) -> Result<()> {
+        let mut is_whole = false;
+        if let Some(own) = self.input
+            && let Some((period, is_final)) = self.same_period(own)
+        {
+            self.extend(own, period).await?;
+            is_whole = is_final || self.has_more;
+        }
+        let is_live = is_whole && self.input.is_some_and(|it| self.step.is_live(it));
+        if self.step.options.is_epoch_locked && !is_live {
+            for input in 0..self.step.inputs.len() {
+                if Some(input) != self.input
+                    && let Some((period, _)) = self.same_period(input)
+                    && self.step.is_live(input)
+                {
+                    (self.input, self.has_more) = (Some(input), false);
+                    self.has_grown |= !period.is_listed();
+                    self.run = manifest_of(self.step, input)
+                        .map(|it| run_of(it, period))
+                        .unwrap_or_default();
+                    return self.extend(input, period).await;
+                }
+            }
+        }
+        let is_stuck =
+            self.step.memory.stuck.is_some() && self.step.has_waited(Wait::Handover, GRACE);
+        if (self.input != Some(wanted) || !is_whole || is_stuck)
+            && self.begin_period(wanted, 1).await?
+        {
+            return Ok(());
+        }
+        // One segment more may be just the same end, stored a moment later.
+        if let Some(other) = self.step.last_to_stop(self.input)
+            && self.last().is_listed()
+            && !self.has_more
+        {
+            self.begin_period(other, 2).await?;
+        }
+        Ok(())
+    }
+
+    /// The period of an input that the last one can go on from, and whether it is that input's last.
+    fn same_period(&self, input: usize) -> Option<(&'a Period, bool)> {
+        let (from, last) = (manifest_of(self.step, input)?, self.last());
+        let (start, id) = self.run.split_once(' ').unwrap_or_default();
+        let is_same_run = |period: &Period| match from.start_ms {
+            _ if self.step.options.is_epoch_locked && last.is_listed() => true,
+            // Encoders that are locked to each other still each read their own clock.
+            Some(start_ms) if self.step.options.is_epoch_locked => dates::parse(start)
+                .is_ok_and(|it| it.abs_diff(start_ms) < from.target_ms() as u64 / 2),
+            Some(_) => run_of(from, period) == self.run,
+            None => period.id == id,
+        };
+        let reaches = |(ours, theirs): (&Track, &Track)| {
+            let Some(&own) = ours.slots().last() else { return true };
+            let next = theirs.slots().iter().find(|it| it.time > own.time);
+            match next {
+                Some(next) if ours.is_numbered() => next.number == own.number + 1,
+                Some(next) => next.time < own.end() + own.duration / 2,
+                None => {
+                    theirs.slots().last().is_some_and(|it| it.end() + 2 * own.duration > own.time)
+                }
+            }
+        };
+        let fits = |it: &Period| {
+            is_same_run(it) && it.is_like(last) && last.tracks.iter().zip(&it.tracks).all(reaches)
+        };
+        let index = from.periods.iter().rposition(fits)?;
+        Some((&from.periods[index], index + 1 == from.periods.len()))
+    }
+
+    /// Copies the segments that follow those of the last period, as far as they are stored.
+    async fn extend(&mut self, input: usize, from: &Period) -> Result<()> {
+        let has_ended = manifest_of(self.step, input).is_some_and(Manifest::has_ended);
+        let others = Vec::from_iter((0..self.step.inputs.len()).filter(|&it| it != input));
+        // A stop cuts the last segment short, and another locked encoder has the whole of it.
+        let spares_last = has_ended
+            && self.step.options.is_epoch_locked
+            && others.into_iter().any(|it| self.step.is_live(it) && self.same_period(it).is_some());
+        let mut is_missing = false;
+        for (index, track) in from.tracks.iter().enumerate() {
+            let taken = self.last().tracks[index].slots().last().map(|it| it.time);
+            let usable = &track.slots()[..track.slots().len().saturating_sub(spares_last.into())];
+            for (count, &slot) in usable.iter().filter(|it| Some(it.time) > taken).enumerate() {
+                if count == MOST_SEGMENTS {
+                    self.step.retry(Wait::Other);
+                    self.has_more = true;
+                    break;
+                }
+                let is_newest = !has_ended && track.slots().last() == Some(&slot);
+                if !self.take(input, index, slot, is_newest).await? {
+                    is_missing = true;
+                    break;
+                }
+            }
+        }
+        if is_missing {
+            self.has_more |= !self.step.note_missing(input);
+        }
+        Ok(())
+    }
+
+    async fn take(
+        &mut self,
+        input: usize,
+        track: usize,
+        slot: Slot,
+        is_newest: bool,
+    ) -> Result<bool> {
+        let own = &self.last().tracks[track];
+        let (file, before) =
+            (own.name(slot), own.slots().last().filter(|_| is_newest).map(|&it| own.name(it)));
+        let Some(source) = self.step.locate(input, &self.beside(&file), None).await? else {
+            return Ok(false);
+        };
+        // A manifest can overtake its last segment, whose name may still hold that of an earlier run.
+        if let Some(before) = before.filter(|_| source.position < self.step.memory.floor)
+            && let Some(before) = self.step.locate(input, &self.beside(&before), None).await?
+            && source.position < before.position
+        {
+            return Ok(false);
+        }
+        if !self.step.is_as_listed(&source).await? {
+            return Ok(false);
+        }
+        self.copy(&source, &self.last().copy(self.step.name, &file)).await?;
+        let floor = self.step.memory.floor.max(source.position);
+        self.step.note_progress(&source);
+        self.step.memory.floor = floor;
+        let last = self.manifest.periods.last_mut().expect("it has been read");
+        last.tracks[track].change_slots(|slots| slots.push(slot));
+        self.has_grown = true;
+        Ok(true)
+    }
+
+    /// An earlier attempt, or another process, may have made the copy. It stays, whatever its source holds now.
+    async fn copy(&mut self, source: &Source, to: &str) -> Result<()> {
+        match self.step.copy(source, to).await {
+            Err(error) if error.downcast_ref().and_then(Error::status) == Some(412) => {
+                let context = &self.step.shared.context;
+                let output = &context.options.output;
+                let found =
+                    context.quick.head_with_metadata(&output.bucket, &output.key(to)).await?;
+                found.map(drop).ok_or(error)
+            }
+            outcome => outcome,
+        }
+    }
+
+    fn beside(&self, file: &str) -> String {
+        format!("{}{file}", directory_of(self.step.name))
+    }
+
+    /// Begins a period with what an input has stored since the last segment, if that is enough.
+    async fn begin_period(&mut self, input: usize, least_segments: usize) -> Result<bool> {
+        let Some(from) = manifest_of(self.step, input) else { return Ok(false) };
+        for source in &from.periods {
+            let mut period = source.clone();
+            period.id = format!("{:016x}", rand::random::<u64>());
+            let is_ready = match source.is_listed() {
+                true => self.keep_new(input, from, &mut period, least_segments).await?,
+                false => std::ptr::eq(source, &from.periods[from.periods.len() - 1]),
+            };
+            if !is_ready
+                || !self.place(from, &mut period)
+                || !self.copy_inits(input, &period).await?
+            {
+                continue;
+            }
+            period.bases = self.bases(input, &period);
+            let wanted = period.clone();
+            period.tracks.iter_mut().for_each(|it| it.change_slots(Vec::clear));
+            let before = (self.has_grown, self.step.memory.floor);
+            self.manifest.periods.push(period);
+            self.has_more = false;
+            self.extend(input, &wanted).await?;
+            if wanted.is_listed() && self.last().tracks.iter().any(|it| it.slots().is_empty()) {
+                self.manifest.periods.pop();
+                (self.has_grown, self.step.memory.floor) = before;
+                break;
+            }
+            if self.manifest.periods.len() > 1 {
+                self.step.shared.context.metrics.discontinuities.inc();
+            }
+            self.has_more |= !std::ptr::eq(source, &from.periods[from.periods.len() - 1]);
+            if self.has_more {
+                self.step.retry(Wait::Other);
+            }
+            (self.input, self.run, self.has_grown) = (Some(input), run_of(from, source), true);
+            return Ok(true);
+        }
+        if least_segments == 1 {
+            self.step.retry(Wait::Other);
+        }
+        Ok(false)
+    }
+
+    /// Leaves a period only the segments that have not been shown, from one moment on in all its tracks.
+    async fn keep_new(
+        &self,
+        input: usize,
+        from: &Manifest,
+        period: &mut Period,
+        least: usize,
+    ) -> Result<bool> {
+        let mut begin_ms = i64::MIN;
+        for track in &period.tracks {
+            let names =
+                Vec::from_iter(track.slots().iter().map(|&it| self.beside(&track.name(it))));
+            let files = Vec::from_iter(names.iter().map(|it| (&**it, None)));
+            let Some(first) = self.step.first_new(input, &files).await? else { return Ok(false) };
+            begin_ms = begin_ms.max(track.ms(track.slots()[first].time));
+        }
+        // The clocks tell what has been shown already, unless this encoder's is far behind.
+        if let (Some(shift_ms), Some(last)) = (self.shift_ms(from), self.manifest.periods.last())
+            && shift_ms + period.end_ms() > last.end_ms() - 2 * from.target_ms()
+        {
+            begin_ms = begin_ms.max(last.end_ms() - shift_ms - period.start_ms);
+        }
+        for track in &mut period.tracks {
+            let old = track
+                .slots()
+                .iter()
+                .take_while(|it| track.ms(it.time + it.duration / 2) < begin_ms)
+                .count();
+            track.change_slots(|slots| drop(slots.drain(..old)));
+        }
+        Ok(period.tracks.iter().all(|it| it.slots().len() >= least))
+    }
+
+    /// How much later an input's manifest starts than the output.
+    fn shift_ms(&self, from: &Manifest) -> Option<i64> {
+        Some(from.start_ms? - self.manifest.start_ms?)
+    }
+
+    /// Moves a period to its time in the output, which is by the clock, but never before the last one's end.
+    fn place(&self, from: &Manifest, period: &mut Period) -> bool {
+        let Some(last) = self.manifest.periods.last() else { return true };
+        let (now_ms, target_ms) = (self.now_ms(), from.target_ms());
+        let start_ms = self.shift_ms(from).map(|it| it + period.start_ms);
+        let end_ms = last.end_ms().max(last.start_ms + 1);
+        let skipped_ms = if period.is_listed() {
+            // A period can begin in the middle of a segment of audio, but not of video.
+            let first =
+                |track: &Track| Some((!track.is_video, track.ms(track.slots().first()?.time)));
+            let skipped_ms =
+                period.tracks.iter().filter_map(first).min().map_or(0, |it| it.1.max(0));
+            let length_ms = period.end_ms() - period.start_ms - skipped_ms;
+            let by_clock = start_ms.map(|it| (it + skipped_ms).min(now_ms - length_ms));
+            period.start_ms = by_clock.filter(|&it| it > end_ms + target_ms).unwrap_or(end_ms);
+            skipped_ms
+        } else {
+            // Players may have fetched the last period's segments up to the present.
+            let Some(start_ms) = start_ms.filter(|_| !from.has_ended()) else { return false };
+            let behind_ms = (now_ms.max(end_ms) - start_ms).max(0);
+            let skipped_ms = (behind_ms + target_ms - 1) / target_ms * target_ms;
+            period.start_ms = start_ms + skipped_ms;
+            skipped_ms
+        };
+        period.tracks.iter_mut().for_each(|it| it.skip(skipped_ms));
+        true
+    }
+
+    async fn copy_inits(&mut self, input: usize, period: &Period) -> Result<bool> {
+        let mut sources = Vec::new();
+        for file in
+            period.tracks.iter().filter_map(|it| it.init.as_ref()).filter(|_| period.is_listed())
+        {
+            let Some(source) = self.step.locate_lasting(input, &self.beside(file), None).await?
+            else {
+                return Ok(false);
+            };
+            sources.push((source, period.copy(self.step.name, file)));
+        }
+        for (source, copy) in sources {
+            self.copy(&source, &copy).await?;
+        }
+        Ok(true)
+    }
+
+    /// Any copies, then the period's own input, and then the others.
+    fn bases(&self, input: usize, period: &Period) -> Vec<Element> {
+        let Step { options, name, .. } = *self.step;
+        let own = format!("{}{name}", options.output);
+        let url = |index: usize| {
+            let directory = format!("{}{}", options.inputs[index], directory_of(name));
+            let url = match (
+                &options.public_url,
+                directory.strip_prefix(&format!("{}/", options.output.bucket)),
+            ) {
+                (Some(public), Some(path)) => format!("{public}{}", escaped(path)),
+                (Some(public), None) => format!("{public}../{}", escaped(&directory)),
+                (None, _) => relative_uri(&own, &directory),
+            };
+            (options.inputs[index].to_string(), url)
+        };
+        let copies = period
+            .is_listed()
+            .then(|| ("copies".into(), relative_uri(name, &period.copy(name, ""))));
+        let inputs = iter::once(input).chain((0..options.inputs.len()).filter(|&it| it != input));
+        let element = |(location, text): (String, String)| {
+            let mut base = Element { text, ..Element::new("BaseURL") };
+            base.set("serviceLocation", location);
+            base
+        };
+        copies.into_iter().chain(inputs.map(url)).map(element).collect()
+    }
+
+    /// Drops what has left the window, and dates the manifest.
+    fn finish(&mut self, is_over: bool) {
+        let last = self.last();
+        let edge_ms =
+            if last.is_listed() { last.end_ms() } else { self.now_ms().max(last.start_ms) };
+        let oldest_ms =
+            self.manifest.depth_ms.map_or(i64::MIN, |it| edge_ms - it - self.manifest.target_ms());
+        let Manifest { root, periods, .. } = &mut self.manifest;
+        periods.drain(..periods.iter().skip(1).take_while(|it| it.start_ms <= oldest_ms).count());
+        let Period { tracks, start_ms, .. } = &mut periods[0];
+        for track in tracks {
+            let old = track
+                .slots()
+                .iter()
+                .take_while(|it| *start_ms + track.ms(it.end()) < oldest_ms)
+                .count();
+            track.change_slots(|slots| drop(slots.drain(..old.min(slots.len() - 1))));
+        }
+        // Players ignore a manifest that is dated no later than the one that they have.
+        let published_ms = root.get("publishTime").and_then(|it| dates::parse(it).ok());
+        root.set("publishTime", dates::format(dates::now_ms().max(published_ms.unwrap_or(0) + 1)));
+        if is_over {
+            root.unset(&["minimumUpdatePeriod"]);
+            root.set("mediaPresentationDuration", duration_text(edge_ms));
+            if oldest_ms <= 0 && periods[0].start_ms == 0 {
+                root.set("type", "static");
+                root.unset(&["timeShiftBufferDepth"]);
+            }
+        }
+    }
+}

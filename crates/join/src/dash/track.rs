@@ -1,0 +1,257 @@
+//! One representation's segments: their names and times, from its `SegmentTemplate`.
+
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+
+use super::xml::Element;
+use crate::place::escaped;
+
+const MAX_SLOTS: usize = 200_000;
+/// These bounds keep all sums far from overflowing.
+const MAX_NUMBER: u64 = 1 << 62;
+const MAX_DURATION_S: u64 = 86_400;
+const MAX_WIDTH: usize = 32;
+
+/// What two representations must share for one to continue the other.
+const SIGNATURE: [&str; 6] = ["id", "codecs", "mimeType", "width", "height", "audioSamplingRate"];
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Track {
+    pub signature: Vec<Option<String>>,
+    pub is_video: bool,
+    /// The template's other attributes.
+    rest: Element,
+    /// Names within the manifest's directory. `media` still has `$Number$` or `$Time$`.
+    pub init: Option<String>,
+    pub media: String,
+    pub timescale: u64,
+    /// The media time at which the period begins.
+    pub offset: u64,
+    pub segments: Segments,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Segments {
+    Listed(Vec<Slot>),
+    /// Players work them out from the time of day.
+    ByClock {
+        first: u64,
+        duration: u64,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Slot {
+    pub number: u64,
+    pub time: u64,
+    pub duration: u64,
+}
+
+impl Slot {
+    pub fn end(self) -> u64 {
+        self.time + self.duration
+    }
+}
+
+fn number(element: &Element, name: &str) -> Result<Option<u64>> {
+    let parse = |text: &str| {
+        let number = text.parse().ok().filter(|&it| it < MAX_NUMBER);
+        number.with_context(|| format!("{name}={text:?} is not a whole number"))
+    };
+    element.get(name).map(parse).transpose()
+}
+
+/// Gives each identifier of a template, with its width, to `value`. Those that get `None` stay.
+fn expand(template: &str, value: impl Fn(&str) -> Option<String>) -> String {
+    let piece = |(index, text): (usize, &str)| {
+        let (name, format) = text.split_once("%0").unwrap_or((text, ""));
+        let width = format.trim_end_matches('d').parse().unwrap_or(0).min(MAX_WIDTH);
+        match index % 2 {
+            0 => text.into(),
+            _ => value(name).map_or(format!("${text}$"), |it| format!("{it:0>width$}")),
+        }
+    };
+    template.split('$').enumerate().map(piece).join("")
+}
+
+impl Track {
+    /// `resolve` gives the name that a URI leads to.
+    pub fn parse(
+        representation: &Element,
+        mut template: Element,
+        resolve: impl Fn(&str) -> Result<String>,
+    ) -> Result<Track> {
+        let name = |attribute| {
+            let known = |name: &str| match name {
+                "RepresentationID" => representation.get("id").map(String::from),
+                "Bandwidth" => representation.get("bandwidth").map(String::from),
+                _ => None,
+            };
+            // The `%` of a width is no escape.
+            let uri = |text| {
+                expand(text, known)
+                    .split('$')
+                    .enumerate()
+                    .map(
+                        |(index, text)| {
+                            if index % 2 == 0 { text.into() } else { text.replace('%', "%25") }
+                        },
+                    )
+                    .join("$")
+            };
+            template.get(attribute).map(|it| resolve(&uri(it))).transpose()
+        };
+        let (init, media) = (name("initialization")?, name("media")?.context("it has no media")?);
+        let variables = Vec::from_iter(media.split('$').skip(1).step_by(2));
+        let is_known =
+            |it: &str| ["Number", "Time"].contains(&it.split('%').next().unwrap_or_default());
+        ensure!(
+            matches!(variables[..], [it] if is_known(it)) && media.matches('$').count() == 2,
+            "{media:?} must have either $Number$ or $Time$"
+        );
+        let timescale = number(&template, "timescale")?.unwrap_or(1);
+        ensure!((1..=u32::MAX.into()).contains(&timescale), "its timescale is {timescale}");
+        let durations = 1..=MAX_DURATION_S * timescale;
+        let first = number(&template, "startNumber")?.unwrap_or(1);
+        let segments =
+            match (template.take("SegmentTimeline").pop(), number(&template, "duration")?) {
+                (Some(mut timeline), _) => {
+                    let mut slots: Vec<Slot> = Vec::new();
+                    for run in timeline.all("S") {
+                        let end = slots.last().map_or(0, |it| it.end());
+                        let duration = number(run, "d")?.filter(|it| durations.contains(it));
+                        let duration = duration.context("a segment has no usable duration")?;
+                        let mut time = number(run, "t")?.unwrap_or(end);
+                        ensure!(
+                            slots.last().is_none_or(|it| it.time < time),
+                            "its timeline goes back"
+                        );
+                        for _ in 0..=number(run, "r")?.unwrap_or(0) {
+                            ensure!(
+                                slots.len() < MAX_SLOTS && time < MAX_NUMBER,
+                                "its timeline is too long"
+                            );
+                            slots.push(Slot { number: first + slots.len() as u64, time, duration });
+                            time += duration;
+                        }
+                    }
+                    Segments::Listed(slots)
+                }
+                (None, Some(duration)) if durations.contains(&duration) => {
+                    Segments::ByClock { first, duration }
+                }
+                (None, Some(duration)) => bail!("its duration is {duration}"),
+                // Shaka Packager writes no timeline until it has a segment.
+                (None, None) => Segments::Listed(Vec::new()),
+            };
+        let offset = number(&template, "presentationTimeOffset")?.unwrap_or(0);
+        template.unset(&[
+            "initialization",
+            "media",
+            "timescale",
+            "startNumber",
+            "duration",
+            "presentationTimeOffset",
+        ]);
+        if matches!(segments, Segments::Listed(_)) {
+            // A copy is listed only once it is whole.
+            template.unset(&["availabilityTimeOffset", "availabilityTimeComplete"]);
+        }
+        let signature =
+            SIGNATURE.iter().map(|it| representation.get(it).map(String::from)).collect();
+        let is_video = representation.get("height").is_some();
+        Ok(Track { signature, is_video, rest: template, init, media, timescale, offset, segments })
+    }
+
+    /// Its `SegmentTemplate`, with this after each URI.
+    pub fn template(&self, query: &str) -> Element {
+        let uri = |name: &str| {
+            let piece = |(index, text): (usize, &str)| {
+                if index % 2 == 0 { escaped(text) } else { text.into() }
+            };
+            name.split('$').enumerate().map(piece).join("$") + query
+        };
+        let mut template = self.rest.clone();
+        template.set("timescale", self.timescale);
+        template.set("presentationTimeOffset", self.offset);
+        self.init.iter().for_each(|it| template.set("initialization", uri(it)));
+        template.set("media", uri(&self.media));
+        match &self.segments {
+            Segments::ByClock { first, duration } => {
+                template.set("startNumber", first);
+                template.set("duration", duration);
+            }
+            Segments::Listed(slots) => {
+                template.set("startNumber", slots.first().map_or(1, |it| it.number));
+                let run = |slots: &[Slot]| {
+                    let mut run = Element::new("S");
+                    run.set("t", slots[0].time);
+                    run.set("d", slots[0].duration);
+                    run.set("r", slots.len() - 1);
+                    run
+                };
+                let runs = slots
+                    .chunk_by(|one, next| (one.end(), one.duration) == (next.time, next.duration));
+                let children = runs.map(run).collect();
+                template
+                    .children
+                    .insert(0, Element { children, ..Element::new("SegmentTimeline") });
+            }
+        }
+        template
+    }
+
+    pub fn slots(&self) -> &[Slot] {
+        if let Segments::Listed(slots) = &self.segments { slots } else { &[] }
+    }
+
+    pub fn change_slots(&mut self, change: impl FnOnce(&mut Vec<Slot>)) {
+        if let Segments::Listed(slots) = &mut self.segments {
+            change(slots);
+        }
+    }
+
+    pub fn is_numbered(&self) -> bool {
+        self.media.contains("$Number")
+    }
+
+    fn value(&self, slot: Slot) -> u64 {
+        if self.is_numbered() { slot.number } else { slot.time }
+    }
+
+    pub fn name(&self, slot: Slot) -> String {
+        expand(&self.media, |_| Some(self.value(slot).to_string()))
+    }
+
+    /// Whether this is the name of a segment after those that it lists.
+    pub fn is_later(&self, name: &str) -> bool {
+        let Some((before, _, after)) = self.media.split('$').collect_tuple() else { return false };
+        let value = name.strip_prefix(before).and_then(|it| it.strip_suffix(after)?.parse().ok());
+        value > self.slots().last().map(|&it| self.value(it))
+    }
+
+    /// A media time, in milliseconds from the period's start.
+    pub fn ms(&self, time: u64) -> i64 {
+        let ms = (i128::from(time) - i128::from(self.offset)) * 1000 / i128::from(self.timescale);
+        ms.clamp(-1 << 50, 1 << 50) as i64
+    }
+
+    pub fn longest_ms(&self) -> i64 {
+        let longest = match &self.segments {
+            Segments::Listed(slots) => slots.iter().map(|it| it.duration).max().unwrap_or(0),
+            Segments::ByClock { duration, .. } => *duration,
+        };
+        (longest * 1000 / self.timescale) as i64
+    }
+
+    /// Makes the period begin so much later. Segments that players find by the clock keep their times.
+    pub fn skip(&mut self, ms: i64) {
+        let mut ticks = (i128::from(ms.max(0)) * i128::from(self.timescale) / 1000)
+            .min(MAX_NUMBER.into()) as u64;
+        if let Segments::ByClock { first, duration } = &mut self.segments {
+            let count = (ticks + *duration / 2) / *duration;
+            (*first, ticks) = (*first + count, count * *duration);
+        }
+        self.offset += ticks;
+    }
+}

@@ -1,0 +1,314 @@
+//! Copying one segment or part of an input, and adding it to the output.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use tracing::warn;
+
+use super::media::{File, Map, Media, Piece, Segment, key_format, milliseconds};
+use super::tag::Tag;
+use super::{local_uri, window};
+use crate::place::relative_uri;
+use crate::step::{Source, Step, copies_of};
+
+const PART: &str = "part";
+/// How far a date may lie before the end of the last segment: RFC 8216's second edition, 6.2.1.
+const MOST_OVERLAP_MS: i64 = 999;
+
+/// A part of an input's segment, or else the whole of it.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct At {
+    pub sequence: u64,
+    pub part: Option<usize>,
+}
+
+/// The last piece that was taken from an input.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Cursor {
+    pub at: At,
+    /// Its source's ETag, by which a restart is known. A range has none, since its file may grow.
+    pub etag: Option<String>,
+    /// The open segment's parts are not those of one segment of one input.
+    pub is_spliced: bool,
+    /// The copies of the map and the keys that are in force.
+    lasting: Vec<Lasting>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Lasting {
+    name: String,
+    range: Option<(u64, u64)>,
+    etag: String,
+    copy: String,
+}
+
+/// How a piece relates to the last.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Joint {
+    /// It follows that in the same run of one encoder.
+    Same,
+    /// It follows that in time, and is from an epoch-locked encoder.
+    Handover,
+    /// It begins this discontinuity number.
+    Break(u64),
+}
+
+/// The output, while it is being extended.
+pub struct Splice<'s, 'a> {
+    pub step: &'s mut Step<'a>,
+    pub media: Media,
+    pub input: Option<usize>,
+    pub cursor: Cursor,
+    /// The next segment gets at least this discontinuity number.
+    pub least_period: u64,
+    pub appended: usize,
+}
+
+impl At {
+    pub fn piece(self, media: &Media) -> Option<&Piece> {
+        let segment = media.segment(self.sequence)?;
+        self.part.map_or(segment.whole.as_ref(), |part| segment.parts.get(part))
+    }
+
+    /// The segment that comes next, and how many of its parts have been taken.
+    pub fn next(self) -> (u64, usize) {
+        self.part.map_or((self.sequence + 1, 0), |part| (self.sequence, part + 1))
+    }
+}
+
+/// A name that nobody has used or will use. Players judge a file by the extension, which is that of `like`.
+pub fn new_name(playlist: &str, label: &str, like: &str) -> String {
+    format!("{}{label}-{:016x}{}", copies_of(playlist), rand::random::<u64>(), extension(like))
+}
+
+pub fn new_part_name(playlist: &str, like: &str) -> String {
+    new_name(playlist, PART, like)
+}
+
+pub fn is_part(copy: &str) -> bool {
+    copy.rsplit('/').next().is_some_and(|it| it.starts_with(PART))
+}
+
+fn extension(name: &str) -> &str {
+    let extension = name.rfind('.').map_or("", |at| &name[at..]);
+    let is_plain =
+        extension.len() <= 8 && extension.bytes().skip(1).all(|it| it.is_ascii_alphanumeric());
+    if is_plain { extension } else { "" }
+}
+
+impl Splice<'_, '_> {
+    /// Returns false, and leaves the output as it is, if the piece or something that it needs is not stored.
+    pub async fn append(
+        &mut self,
+        (input, from): (usize, &Media),
+        at: At,
+        joint: Joint,
+    ) -> Result<bool> {
+        let (Some(segment), Some(piece)) = (from.segment(at.sequence), at.piece(from)) else {
+            return Ok(false);
+        };
+        let is_open = self.media.open_segment().is_some() && !matches!(joint, Joint::Break(_));
+        let is_spliced = is_open && (self.cursor.is_spliced || joint == Joint::Handover);
+        let closes_splice = is_spliced && at.part.is_none();
+        let mut source = None;
+        if !piece.is_gap && !closes_splice {
+            source = self.locate(input, from, at, joint).await?;
+            if source.is_none() {
+                return Ok(false);
+            }
+        }
+        let mut is_new = !is_open;
+        let mut context = None;
+        if !is_open || joint == Joint::Handover && !closes_splice {
+            let is_break = segment.breaks > 0 && at.part.unwrap_or(0) == 0;
+            let joint = if is_break && joint == Joint::Same { Joint::Handover } else { joint };
+            let Some((map, keys)) = self.copy_context(input, segment, at, joint).await? else {
+                return Ok(false);
+            };
+            is_new |=
+                self.media.segments.last().is_some_and(|it| (&it.map, &it.keys) != (&map, &keys));
+            context = Some((map, keys));
+        }
+        if let Some((map, keys)) = context.filter(|_| is_new) {
+            self.close_with_parts().await?;
+            self.open(from, at, joint, map, keys);
+        }
+        if closes_splice {
+            self.close_with_parts().await?;
+        } else {
+            self.add(piece, at, source.as_ref()).await?;
+        }
+        let last = self.media.segments.last_mut().expect("one has been opened");
+        if last.whole.is_some() && !is_spliced && segment.tags.starts_with(&last.tags) {
+            last.tags.clone_from(&segment.tags);
+        }
+        source.iter().for_each(|it| self.step.note_progress(it));
+        self.input = Some(input);
+        self.cursor.at = at;
+        self.cursor.etag = source.filter(|it| it.range.is_none()).map(|it| it.info.etag);
+        self.cursor.is_spliced =
+            at.part.is_some_and(|part| if is_new { part > 0 } else { is_spliced });
+        self.appended += 1;
+        Ok(true)
+    }
+
+    async fn locate(
+        &self,
+        input: usize,
+        from: &Media,
+        at: At,
+        joint: Joint,
+    ) -> Result<Option<Source>> {
+        let Some(piece) = at.piece(from) else { return Ok(None) };
+        let Some(source) = self.step.locate(input, &piece.file.name, piece.file.range).await?
+        else {
+            return Ok(None);
+        };
+        // A playlist can overtake its last segment, whose name may still hold that of an earlier run.
+        let newest = from.segments.last().and_then(|it| it.whole.as_ref().or(it.parts.last()));
+        let is_newest = newest == Some(piece) && !from.has_ended && joint == Joint::Same;
+        let is_stale = is_newest && source.position < self.step.memory.floor;
+        Ok((!is_stale && self.step.is_as_listed(&source).await?).then_some(source))
+    }
+
+    /// Returns the map and the keys for a copy of this segment, unless one of their files is missing.
+    async fn copy_context(
+        &mut self,
+        input: usize,
+        segment: &Segment,
+        at: At,
+        joint: Joint,
+    ) -> Result<Option<(Option<Map>, Vec<Tag>)>> {
+        let (name, directory) = (self.step.name, &self.step.options.inputs[input]);
+        if segment.map.is_none() && self.media.segments.last().is_some_and(|it| it.map.is_some()) {
+            let why = "has no #EXT-X-MAP, so it cannot follow segments that have one";
+            self.step.shared.context.warnings.retrying(&anyhow::anyhow!("{directory}{name} {why}"));
+            return Ok(None);
+        }
+        let key_file =
+            |key: &Tag| Some(File::whole(directory.resolve(name, &local_uri(key)?).ok()?));
+        let all_keys = segment.keys.iter().chain(segment.map.iter().flat_map(|it| &it.keys));
+        let maps = segment.map.iter().map(|it| (it.file.clone(), "init"));
+        let files = Vec::from_iter(maps.chain(all_keys.filter_map(key_file).map(|it| (it, "key"))));
+        let mut lasting: Vec<Lasting> = Vec::new();
+        for (file, label) in files {
+            let is_it = |it: &&Lasting| (&it.name, it.range) == (&file.name, file.range);
+            if lasting.iter().any(|it| is_it(&it)) {
+                continue;
+            }
+            if let Some(known) =
+                self.cursor.lasting.iter().find(is_it).filter(|_| joint == Joint::Same)
+            {
+                lasting.push(known.clone());
+                continue;
+            }
+            let Some(source) = self.step.locate_lasting(input, &file.name, file.range).await?
+            else {
+                return Ok(None);
+            };
+            let is_equal = |it: &&Lasting| (&it.etag, it.range) == (&source.info.etag, file.range);
+            let copy = match self.cursor.lasting.iter().find(is_equal) {
+                Some(known) if joint == Joint::Handover => known.copy.clone(),
+                // A rule for `.m4s` is meant for segments.
+                _ => {
+                    let copy = new_name(name, label, &file.name.replace(".m4s", ".mp4"));
+                    self.step.copy(&source, &copy).await?;
+                    copy
+                }
+            };
+            lasting.push(Lasting {
+                name: file.name,
+                range: file.range,
+                etag: source.info.etag,
+                copy,
+            });
+        }
+        let copy_of = |file: &File| {
+            let found = lasting.iter().find(|it| (&it.name, it.range) == (&file.name, file.range));
+            found.expect("each has been copied").copy.clone()
+        };
+        let moved = |key: &Tag| match key_file(key) {
+            Some(file) => key.with_uri(&relative_uri(name, &copy_of(&file))),
+            None => key.clone(),
+        };
+        // The sequence number serves as the IV by default, and the copy has another.
+        let with_iv = |key: Tag| match key.get("IV").is_none() && key_format(&key) == "identity" {
+            true => key.with("IV", format!("0x{:032X}", at.sequence)),
+            false => key,
+        };
+        let map = (segment.map.as_ref()).map(|it| Map {
+            file: File::whole(copy_of(&it.file)),
+            keys: it.keys.iter().map(moved).collect(),
+        });
+        let keys = segment.keys.iter().map(moved).map(with_iv).collect();
+        self.cursor.lasting = lasting;
+        Ok(Some((map, keys)))
+    }
+
+    fn open(&mut self, from: &Media, at: At, joint: Joint, map: Option<Map>, keys: Vec<Tag>) {
+        let segment = from.segment(at.sequence).expect("it has a piece");
+        let (last, skipped) = (self.media.segments.last(), at.part.unwrap_or(0));
+        let last_period = last.map(|it| it.period);
+        let period = match joint {
+            Joint::Break(period) => period,
+            _ => last_period.unwrap_or(0) + if skipped == 0 { segment.breaks } else { 0 },
+        };
+        let period = period.max(self.least_period);
+        let date_ms = segment.date_ms.map(|it| it + milliseconds(segment.seconds_before(skipped)));
+        let end_ms = last.and_then(Segment::end_ms);
+        let date_ms = date_ms.filter(|&it| Some(it + MOST_OVERLAP_MS) >= end_ms).or(end_ms);
+        self.media.segments.push(Segment {
+            period,
+            breaks: last_period.map_or(0, |last| period - last),
+            date_ms,
+            map,
+            keys,
+            date_ranges: window::new_date_ranges(&self.media, from, at.sequence),
+            tags: if skipped == 0 { segment.tags.clone() } else { Vec::new() },
+            ..Segment::default()
+        });
+    }
+
+    /// A gap gets an empty file, so that every URI that is listed exists.
+    async fn add(&mut self, piece: &Piece, at: At, source: Option<&Source>) -> Result<()> {
+        let (playlist, like) = (self.step.name, &piece.file.name);
+        let name = match at.part {
+            Some(_) => (self.step.memory.hint.take())
+                .filter(|hint| extension(hint) == extension(like))
+                .unwrap_or_else(|| new_part_name(playlist, like)),
+            None => new_name(playlist, &(self.media.end() - 1).to_string(), like),
+        };
+        match source {
+            Some(source) => self.step.copy(source, &name).await?,
+            None => self.step.concatenate(&[], &name).await?,
+        }
+        let target_s = self.media.target_s;
+        if piece.seconds.round() > target_s as f64 {
+            warn!(
+                "a segment of {playlist} lasts {} s, but its target duration of {target_s} s cannot change; \
+                 --target-duration sets that of new playlists",
+                piece.seconds
+            );
+        }
+        let open = self.media.open_segment().expect("one has been opened");
+        let piece = Piece { file: File::whole(name), ..piece.clone() };
+        match at.part {
+            Some(_) => open.parts.push(piece),
+            None => open.whole = Some(piece),
+        }
+        Ok(())
+    }
+
+    /// Makes any open segment whole, from the parts that it has.
+    pub async fn close_with_parts(&mut self) -> Result<()> {
+        let sequence = self.media.end().saturating_sub(1);
+        let Some(open) = self.media.open_segment() else { return Ok(()) };
+        let parts = Vec::from_iter(open.parts.iter().map(|it| it.file.name.clone()));
+        let name = new_name(self.step.name, &sequence.to_string(), &parts[0]);
+        self.step.concatenate(&parts, &name).await?;
+        let seconds = open.seconds();
+        let tag = Tag::new("INF", format!("{seconds:.5},"));
+        let is_gap = open.parts.iter().all(|it| it.is_gap);
+        open.whole = Some(Piece { tag, seconds, file: File::whole(name), is_gap });
+        Ok(())
+    }
+}

@@ -1,0 +1,143 @@
+//! Directories of a bucket, and the URIs that lead from one of their files to another.
+//!
+//! A *name* is a key without its directory's prefix, so it is the same in every input and in the output.
+
+use std::fmt;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_percent_encode};
+
+const IN_PATH: &AsciiSet =
+    &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
+
+/// The keys of a bucket that have one prefix, which is empty or ends with a slash.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Directory {
+    /// The bucket.
+    pub bucket: String,
+    /// The prefix.
+    pub prefix: String,
+}
+
+impl FromStr for Directory {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Directory> {
+        let path = text.strip_prefix("s3://").unwrap_or(text);
+        let words = Vec::from_iter(path.strip_suffix('/').unwrap_or(path).split('/'));
+        let is_plain = |word: &&str| !["", ".", ".."].contains(word);
+        ensure!(words.iter().all(is_plain), "a directory is like video/live/a/");
+        ensure!(!is_playlist(path), "name the playlist's directory, and not the playlist");
+        let prefix = words[1..].iter().map(|word| format!("{word}/")).join("");
+        Ok(Directory { bucket: words[0].into(), prefix })
+    }
+}
+
+impl fmt::Display for Directory {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{}", self.bucket, self.prefix)
+    }
+}
+
+impl Directory {
+    pub(crate) fn key(&self, name: &str) -> String {
+        format!("{}{name}", self.prefix)
+    }
+
+    pub(crate) fn contains(&self, other: &Directory) -> bool {
+        self.bucket == other.bucket && other.prefix.starts_with(&self.prefix)
+    }
+
+    /// The name that a URI in the file `base` leads to. It must stay in this directory, or an encoder could
+    /// have any key published. Of a URL only the path counts: no host is ever asked for anything.
+    pub(crate) fn resolve(&self, base: &str, uri: &str) -> Result<String> {
+        ensure!(!uri.contains("{$"), "variables in URIs are not supported");
+        let path = uri.split(['?', '#']).next().unwrap_or_default();
+        let after_scheme = path.split_once("://").map(|it| it.1).or(path.strip_prefix("//"));
+        let path = after_scheme.map_or(path, |rest| rest.find('/').map_or("/", |at| &rest[at..]));
+        let path = percent_decode_str(path).decode_utf8().context("a URI is not UTF-8")?;
+        let whole = match path.strip_prefix('/') {
+            // A CDN's paths need not name the bucket.
+            Some(path) if !path.starts_with(&self.to_string()) => format!("{}/{path}", self.bucket),
+            Some(path) => path.into(),
+            None => format!("{self}{}{path}", directory_of(base)),
+        };
+        let mut words = Vec::new();
+        for word in whole.split('/') {
+            match word {
+                "." => {}
+                ".." => drop(words.pop()),
+                word => words.push(word),
+            }
+        }
+        match words.join("/").strip_prefix(&self.to_string()) {
+            Some(name) if !name.is_empty() && !name.ends_with('/') => Ok(name.into()),
+            _ => bail!("{path:?} is not a file under {self}"),
+        }
+    }
+}
+
+pub fn is_playlist(name: &str) -> bool {
+    name.ends_with(".m3u8") || name.ends_with(".mpd")
+}
+
+/// All of a name up to its last slash, with that.
+pub fn directory_of(name: &str) -> &str {
+    &name[..name.rfind('/').map_or(0, |at| at + 1)]
+}
+
+/// Whether a URI names its scheme, as those of key servers do.
+pub fn has_scheme(uri: &str) -> bool {
+    uri.split_once(':').is_some_and(|(scheme, _)| {
+        scheme.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it))
+    })
+}
+
+pub fn escaped(path: &str) -> String {
+    utf8_percent_encode(path, IN_PATH).to_string()
+}
+
+/// The relative URI that leads from the file `base` to `target`.
+pub fn relative_uri(base: &str, target: &str) -> String {
+    let (mut base, mut up) = (directory_of(base), String::new());
+    loop {
+        if let Some(rest) = target.strip_prefix(base) {
+            return up + &escaped(rest);
+        }
+        base = directory_of(&base[..base.len() - 1]);
+        up += "../";
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_uri_leads_to_a_name_in_its_own_directory_or_to_an_error() {
+        let input: Directory = "video/live/a".parse().unwrap();
+        let resolve = |uri| input.resolve("low/index.m3u8", uri).ok();
+        for (uri, name) in [
+            ("1.ts", "low/1.ts"),
+            ("./1.ts?token=x/y#z", "low/1.ts"),
+            ("../b%20c+d%3F.ts", "b c+d?.ts"),
+            ("../../a/1.ts", "1.ts"),
+            ("/video/live/a/1.ts", "1.ts"),
+            ("https://encoder:secret@cdn.example/live/a/1.ts", "1.ts"),
+            ("//cdn.example/video/live/a/1.ts", "1.ts"),
+        ] {
+            assert_eq!(resolve(uri).as_deref(), Some(name), "{uri}");
+            assert_eq!(resolve_own(&input, name), name);
+        }
+        for uri in ["../../b/1.ts", "%2e%2e/%2E%2E%2fab/1.ts", "/1.ts", "http://x", "?a", "{$v}.ts"]
+        {
+            assert_eq!(resolve(uri), None, "{uri}");
+        }
+    }
+
+    fn resolve_own(directory: &Directory, name: &str) -> String {
+        directory.resolve("x/y/index.m3u8", &relative_uri("x/y/index.m3u8", name)).unwrap()
+    }
+}

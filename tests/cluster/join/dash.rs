@@ -1,0 +1,121 @@
+//! What viewers of DASH are given. `tests/interop/join.rs` plays it.
+
+use super::viewer::Viewer;
+use super::{Encoder, TIMELESS, says, start, text, until_has};
+use crate::harness::{BUCKET, Cluster};
+
+fn manifest(head: &str, template: &str) -> String {
+    format!(
+        "\u{feff}<?xml version='1.0'?>\r\n<MPD xmlns='urn:mpeg:dash:schema:mpd:2011' xmlns:x='urn:x' {head}>\
+         <Location>stream.mpd</Location><Period id='0'><AdaptationSet x:own='a&amp;b'>\
+         <SegmentTemplate timescale='10' initialization='$RepresentationID$.mp4' \
+         media='$RepresentationID$-$Number%02d$.m4s?key=secret' {template}</SegmentTemplate>\
+         <Representation id='v'/></AdaptationSet></Period></MPD>"
+    )
+}
+
+fn running_since(minute: u64) -> String {
+    format!("type='dynamic' availabilityStartTime='2020-01-01T00:{minute:02}:00Z'")
+}
+
+/// Writes a run's files, up to a count of segments of ten minutes.
+async fn publish(
+    cluster: &Cluster,
+    (name, run): (&str, &str),
+    head: &str,
+    numbers: std::ops::RangeInclusive<u64>,
+) {
+    let client = cluster.client();
+    let put = async |file: String, text: String| {
+        drop(client.put(BUCKET, &format!("{name}/{file}"), text).await.unwrap())
+    };
+    if numbers.contains(&1) {
+        put("v.mp4".into(), run.into()).await;
+    }
+    for number in numbers.clone() {
+        put(format!("v-{number:02}.m4s"), format!("{run}:{number};")).await;
+    }
+    let timeline =
+        format!("><SegmentTimeline><S d='6000' r='{}'/></SegmentTimeline>", numbers.end() - 1);
+    put("stream.mpd".into(), manifest(head, &timeline)).await;
+}
+
+fn between<'a>(text: &'a str, before: &str, after: &str) -> Vec<&'a str> {
+    text.split(before).skip(1).map(|it| it.split(after).next().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn each_run_of_an_encoder_is_a_period_of_copies_with_every_input_as_a_base_url() {
+    let cluster = Cluster::new(1).await;
+    publish(&cluster, ("a", "a1"), &running_since(0), 1..=2).await;
+    let _join = start(&cluster, "");
+    let first = until_has(&cluster, "out/stream.mpd", "r=\"1\"").await;
+    assert!(
+        first.contains("x:own=\"a&amp;b\"")
+            && !first.contains("secret")
+            && !first.contains("<Location"),
+        "{first}"
+    );
+
+    publish(&cluster, ("a", "a2"), &running_since(20), 1..=1).await;
+    until_has(&cluster, "out/stream.mpd", "start=\"PT1200.000S\"").await;
+    publish(&cluster, ("a", "a2"), "type='static'", 2..=2).await;
+    publish(&cluster, ("b", "b1"), &running_since(40), 1..=1).await;
+    until_has(&cluster, "out/stream.mpd", "start=\"PT2400.000S\"").await;
+    publish(&cluster, ("b", "b1"), "type='static'", 2..=2).await;
+    let last =
+        until_has(&cluster, "out/stream.mpd", "mediaPresentationDuration=\"PT3600.000S\"").await;
+
+    let periods = between(&last, "<Period", "</Period>");
+    assert_eq!(periods.len(), 3, "{last}");
+    for (period, (run, inputs)) in periods.iter().zip([
+        ("a1", ["../a/", "../b/"]),
+        ("a2", ["../a/", "../b/"]),
+        ("b1", ["../b/", "../a/"]),
+    ]) {
+        let bases = Vec::from_iter(
+            between(period, "<BaseURL", "<").iter().map(|it| it.split_once('>').unwrap().1),
+        );
+        assert_eq!(bases[1..], inputs, "{last}");
+        for (file, bytes) in [
+            ("v.mp4", run.into()),
+            ("v-01.m4s", format!("{run}:1;")),
+            ("v-02.m4s", format!("{run}:2;")),
+        ] {
+            assert_eq!(
+                text(&cluster.client(), &format!("out/{}{file}", bases[0])).await.unwrap(),
+                bytes
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_manifest_that_finds_segments_by_the_clock_leads_to_the_inputs_and_bad_ones_change_nothing()
+ {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let by_clock = manifest(&running_since(0), "duration='6000' availabilityTimeOffset='1.5'>");
+    client.put(BUCKET, "a/stream.mpd", by_clock.clone()).await.unwrap();
+    let _join = start(&cluster, "--public-url https://cdn.example/video");
+    let joined = until_has(&cluster, "out/stream.mpd", "availabilityTimeOffset=\"1.5\"").await;
+    assert_eq!(between(&joined, ">https://cdn.example/video/", "<"), ["a/", "b/"], "{joined}");
+
+    for (bad, why) in [
+        (by_clock[..200].to_owned(), "stream.mpd cannot be used"),
+        (by_clock.replace("media='", "media='../b/"), "is not a file under"),
+        (by_clock.replace("SegmentTemplate", "SegmentList"), "only SegmentTemplate"),
+        (by_clock.replace("timescale='10'", "timescale='0'"), "its timescale is 0"),
+        (by_clock.replace("2020-01", "2020-13"), "is not a date"),
+        (
+            manifest("", "><SegmentTimeline><S d='1' r='999999999999'/></SegmentTimeline>"),
+            "too long",
+        ),
+    ] {
+        client.put(BUCKET, "a/stream.mpd", bad).await.unwrap();
+        says(&cluster, why).await;
+    }
+    let last = Encoder::new(&cluster, "a", TIMELESS).add(1).await;
+    Viewer::new(&cluster, "index").until_shown(&cluster, &last).await;
+    assert_eq!(text(&client, "out/stream.mpd").await.unwrap(), joined);
+}
