@@ -104,6 +104,7 @@ In this order, they explain why the system is as it is.
 - [Removing the contest between redundant encoders](decisions/no-contest.md)
 - [Joining redundant encoders in a client of the log](decisions/join.md)
 - [One path for encoders](decisions/one-path-for-encoders.md)
+- [One implementation of HTTP](decisions/one-http.md)
 - [Merging the kernel's two queues](decisions/two-queues.md)
 - [The checksums that S3 added after CRC64NVME](decisions/newer-checksums.md)
 - [Dates have two bounds, and clients see the earlier](decisions/dates-with-bounds.md)

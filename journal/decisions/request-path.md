@@ -1,7 +1,7 @@
 # A request's own path
 
 **What holds now.** A new value of up to 4 MiB is read from its gateway where links are fast, and with no message or copy on that gateway itself. A connection has one timer and a body one more.
-`hyper` is still built for each request, and there is no separate path for plain requests. Quicker refusals were built, taken out, and [put back](overload.md#quick-refusals-and-the-brake-again). One setting sizes a server's memory.
+Servers and fronts now share [one implementation of HTTP](one-http.md), without `hyper`. Quicker refusals were built, taken out, and [put back](overload.md#quick-refusals-and-the-brake-again). One setting sizes a server's memory.
 
 ## The problem
 

@@ -32,6 +32,10 @@ We took the fourth. `encoder/placing.rs` serves both a server and a front.
 - Looking for the time took a socket's reset away, so the read after it saw a clean end, and a cut stream of `curlhttpsink` was stored.
 - A front at its limit of connections evicted writes that were waiting for the queue. It now tells them that it accepts nothing.
 
+## A time that is another request's
+
+A write's time may also be that of a request which was pipelined behind it. That shows only at the end of its body. So a write that goes second for its time alone gets 409 if anything lies behind it.
+
 ## What is left
 
-A time may also be that of a request which was pipelined behind the write. That is not yet noticed.
+Each queue's own order is trusted. So a client that opens two connections to a frozen server, and then writes to the second before the first, has them stored in the order of opening.

@@ -9,11 +9,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::{FutureExt, TryStreamExt};
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
-    Arrivals, Challenge, CloseSignal, Crossed, HOP_HEADER_COPIES, Host, LATE_CHALLENGE, Latest,
-    Link, RefusedEncoder,
+    Arrivals, Challenge, CloseSignal, Crossed, Framing, HOP_HEADER_COPIES, Head, Heading, Host,
+    Input, LATE_CHALLENGE, Latest, Link, MustBeLast, RefusedEncoder, send,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
@@ -21,7 +22,7 @@ use tokio::task::unconstrained;
 
 use crate::credentials;
 use crate::gateway::{self, Awaited, Gateway, invalid, ready};
-use crate::http1::{self, Framing, Head, Input};
+use crate::http1;
 use crate::order::Predecessors;
 use crate::reply::Reply;
 use crate::tape::{Recorder, Tape};
@@ -112,10 +113,10 @@ impl Conversation<'_> {
     ) -> io::Result<Option<Challenge>> {
         let mut predecessors = Predecessors::default();
         while self.await_request(input, close).await {
-            let head = match self.gateway.patiently(input.head()).await {
+            let head = match self.gateway.patiently(input.head()).await.and_then(fit_to_pass) {
                 Ok(head) => head,
                 Err(error) => {
-                    if error.kind() == ErrorKind::InvalidData {
+                    if matches!(error.kind(), ErrorKind::InvalidData | ErrorKind::FileTooLarge) {
                         self.unanswered.fetch_add(1, Ordering::Relaxed);
                         let _ = owe.send(last_answer(invalid(&error.to_string()), None)).await;
                     }
@@ -133,7 +134,9 @@ impl Conversation<'_> {
                 return Ok(Some(challenge));
             }
             let head_bytes = head.bytes;
-            let (mut recorder, owed, mut sent) = self.begin(head, &mut predecessors).await;
+            let mut crossing = None;
+            let (mut recorder, owed, mut sent) =
+                self.begin(head, &mut predecessors, &mut crossing).await;
             let (is_spooled, is_last, is_read) =
                 (owed.is_spooled, owed.is_last, owed.method.is_safe());
             // Yielding here would let a later connection's write be taken before this one's next.
@@ -142,7 +145,7 @@ impl Conversation<'_> {
             }
             let tape = recorder.tape().clone();
             recorder.charge(2 * head_bytes + WRITE_BYTES);
-            if record(input, recorder, self.gateway).await.is_err() {
+            if record(input, recorder, self.gateway, crossing).await.is_err() {
                 break;
             }
             if is_spooled
@@ -178,10 +181,16 @@ impl Conversation<'_> {
         output: &mut (impl AsyncWrite + Unpin),
         close: &mut CloseSignal,
     ) -> io::Result<()> {
-        let (reply, mut whole) = (ready(gateway::challenge()).await, Vec::new());
-        http1::send(&mut whole, reply, Framing::Length, true, None).await?;
-        output.write_all(&whole).await?;
-        output.flush().await?;
+        let Reply { status, headers, mut body } = ready(gateway::challenge()).await;
+        let version = Version::HTTP_11;
+        let framing = Framing::of(status, &headers, &Method::PUT, version);
+        send(
+            output,
+            Heading { status, reason: None, headers, framing, version, is_last: true },
+            &mut body,
+            drop,
+        )
+        .await?;
         tokio::select! {
             biased;
             piece = self.gateway.patiently(input.piece()) => {
@@ -216,11 +225,12 @@ impl Conversation<'_> {
         }
     }
 
-    /// Sets a request going, before its body has come.
+    /// Sets a request going, before its body has come. A write that [`MustBeLast`] leaves a `crossing`.
     async fn begin(
         &self,
-        Head { mut parts, version, mut is_last, mut awaits_continue, .. }: Head,
+        Head { mut parts, mut is_last, mut awaits_continue, .. }: Head,
         predecessors: &mut Predecessors,
+        crossing: &mut Option<oneshot::Sender<()>>,
     ) -> (Recorder, Owed, oneshot::Receiver<()>) {
         let Conversation { gateway, link, unanswered } = self;
         let write = gateway.write_in(&parts);
@@ -228,6 +238,7 @@ impl Conversation<'_> {
         let turn = link.note_request(write.as_ref());
         let follows_unanswered = unanswered.fetch_add(1, Ordering::Relaxed) > 0;
         let method = parts.method.clone();
+        let version = std::mem::replace(&mut parts.version, Version::HTTP_11);
         self.prepare(&mut parts);
         let (recorder, reply) = if let Some(write) = write {
             // It may be a stranger's, so it must not hold its key's place while it waits.
@@ -235,15 +246,25 @@ impl Conversation<'_> {
                 predecessors.settled().await;
             }
             let placed = link.place(&write, &parts.headers, turn, follows_unanswered).await;
-            let turn = placed.turn;
+            let (turn, must_be_last) = (placed.turn, placed.must_be_last.is_some());
             let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
             let refusal = async move {
                 if let Some(Crossed(why)) = placed.refusal().await {
-                    return Some(Reply::error(StatusCode::CONFLICT, "OperationAborted", why));
+                    return Some(conflict(why));
                 }
                 (!was_in_time.await).then(|| invalid(LATE_CHALLENGE))
             };
-            gateway.spool(parts, write, turn, refusal, predecessors)
+            let (recorder, mut reply) = gateway.spool(parts, write, turn, refusal, predecessors);
+            if must_be_last {
+                let (cross, mut crossed) = oneshot::channel();
+                *crossing = Some(cross);
+                let explain = move |reply| match crossed.try_recv() {
+                    Ok(()) => conflict(MustBeLast::REFUSAL).map(crate::download::whole),
+                    Err(_) => reply,
+                };
+                reply = reply.map(explain).boxed();
+            }
+            (recorder, reply)
         } else if let Some(reply) = gateway.own_answer(&parts) {
             // Whether the client sends its body all the same cannot be known.
             is_last |= std::mem::take(&mut awaits_continue);
@@ -293,9 +314,9 @@ impl Conversation<'_> {
                 output.write_all(b"HTTP/1.1 100 Continue\r\n\r\n").await?;
                 output.flush().await?;
             }
-            let reply = owed.reply.await;
+            let Reply { status, mut headers, mut body } = owed.reply.await;
             let is_followed = unanswered.fetch_sub(1, Ordering::Relaxed) > 1;
-            let framing = Framing::of(&reply, &owed.method, owed.version);
+            let framing = Framing::of(status, &headers, &owed.method, owed.version);
             let latest = match (owed.is_spooled, framing) {
                 (true, _) if is_followed => Latest::Followed,
                 (true, _) => Latest::Answered,
@@ -304,9 +325,20 @@ impl Conversation<'_> {
             };
             link.set_latest(owed.refused.map_or(latest, RefusedEncoder::latest));
             // An encoder would not see that it should close, and may have sent its next write.
-            let is_last = owed.is_last || !owed.is_spooled && gateway.stopped_at.get().is_some();
-            http1::send(output, reply, framing, is_last, owed.refused.map(RefusedEncoder::reason))
-                .await?;
+            let is_last = owed.is_last
+                || framing == Framing::Unframed
+                || !owed.is_spooled && gateway.stopped_at.get().is_some();
+            http1::remove_hop_headers(&mut headers);
+            let (reason, version) = (owed.refused.map(RefusedEncoder::reason), owed.version);
+            send(
+                output,
+                Heading { status, reason, headers, framing, version, is_last },
+                &mut body,
+                drop,
+            )
+            .await?;
+            // Only at its end does the server's connection become free for another request.
+            while body.try_next().await?.is_some() {}
             owed.tape.settle();
             if is_last {
                 break;
@@ -325,11 +357,18 @@ async fn record(
     input: &mut Input<impl AsyncRead + Unpin>,
     mut recorder: Recorder,
     gateway: &Gateway,
+    mut crossing: Option<oneshot::Sender<()>>,
 ) -> io::Result<()> {
     let mut discarded_bytes = 0;
     while discarded_bytes <= MAX_DISCARDED_BYTES {
         let (piece, is_last) = gateway.patiently(input.piece()).await?;
         discarded_bytes += if recorder.tape().is_settled() { piece.len() } else { 0 };
+        if let Some(cross) = crossing.take_if(|_| is_last)
+            && input.is_followed().await
+        {
+            _ = cross.send(());
+            return Ok(());
+        }
         recorder.push(piece, is_last);
         recorder.await_room().await;
         if is_last {
@@ -337,6 +376,22 @@ async fn record(
         }
     }
     Err(ErrorKind::FileTooLarge.into())
+}
+
+/// Refuses a head that a server might understand otherwise.
+fn fit_to_pass(head: Head) -> io::Result<Head> {
+    let why = match head.parts.method {
+        Method::CONNECT => "this is not a forward proxy",
+        _ if head.is_doubtful => {
+            "a body needs either one Content-Length or Transfer-Encoding: chunked"
+        }
+        _ => return Ok(head),
+    };
+    Err(io::Error::new(ErrorKind::InvalidData, why))
+}
+
+fn conflict(why: &str) -> Reply {
+    Reply::error(StatusCode::CONFLICT, "OperationAborted", why)
 }
 
 /// An answer after which the connection ends, with the request's body unread.

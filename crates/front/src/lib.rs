@@ -3,7 +3,7 @@
 //! An encoder knows one address, reads no answers and never retries, so a write is lost if the server
 //! that took it dies. The front runs beside the encoder, and does what a careful client would:
 //!
-//! 1. `conversation` reads requests as fast as they come, with `http1`, and answers them in order.
+//! 1. `conversation` reads requests as fast as they come, and answers them in order.
 //! 2. A body is recorded on a `tape`, whose memory comes from the `spool`.
 //! 3. `order` holds a write's end back until those that must precede it are stored.
 //! 4. `delivery` plays the tape to one of the `servers` while it is still being recorded, and to

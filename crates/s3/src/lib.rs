@@ -11,8 +11,7 @@
 //! 4. `object`, `multipart`, `bucket`, `log` or `monitor` carries it out, and makes a `reply`. `bucket`
 //!    holds the operations that the `s3s` library parses and answers, and `media` the reads that depend
 //!    on what a playlist says. Every change reaches the service through `write`.
-//! 5. `transport` sends the answer. It holds the connection of a download, or of a read that waits for
-//!    a put, outside `hyper`.
+//! 5. `transport` sends the answer. `http1` frames both directions, here and in a front.
 //!
 //! The service is asked to write only after every check has passed, so a 4xx answer means that
 //! nothing was written. `docs/http.md` describes the routes.
@@ -22,6 +21,7 @@ mod body;
 mod bucket;
 mod budget;
 mod encoder;
+mod http1;
 mod limits;
 mod log;
 mod media;

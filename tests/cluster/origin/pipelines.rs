@@ -150,6 +150,8 @@ enum Way {
     Kept,
     /// Behind another write, on a kept connection.
     Pipelined,
+    /// On a new connection, on which another write follows after the last put.
+    Followed,
 }
 
 async fn next_status(stream: &mut TcpStream) -> u16 {
@@ -162,11 +164,18 @@ async fn next_status(stream: &mut TcpStream) -> u16 {
 
 /// Puts a key twice in each pair of ways while the receiver is frozen, alone and behind other new connections.
 async fn assert_last_puts_stay(mut cluster: Cluster, mut front: Option<Front>) {
-    use Way::{Kept, New, Pipelined};
+    use Way::{Followed, Kept, New, Pipelined};
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
     let address = front.as_ref().map_or(cluster.endpoint(0), |it| &it.address).to_owned();
-    let rows =
-        [[New, New], [Kept, Kept], [Kept, New], [Pipelined, New], [New, Pipelined], [New, Kept]];
+    let rows = [
+        [New, New],
+        [Kept, Kept],
+        [Kept, New],
+        [Pipelined, New],
+        [New, Pipelined],
+        [New, Kept],
+        [Followed, Kept],
+    ];
     for (ways, others) in rows.into_iter().flat_map(|ways| [(ways, 0), (ways, 200)]) {
         let name = format!("{:?}-{:?}-{others}.ts", ways[0], ways[1]);
         let (mut kept, mut crowd, mut sent) = (Vec::new(), Vec::new(), Vec::new());
@@ -184,12 +193,18 @@ async fn assert_last_puts_stay(mut cluster: Cluster, mut front: Option<Front>) {
             );
         }
         for (way, value) in ways.into_iter().zip(["first", "last"]) {
-            let mut stream =
-                if way == New { send_to(&address, b"").await } else { kept.pop().unwrap() };
+            let mut stream = if matches!(way, New | Followed) {
+                send_to(&address, b"").await
+            } else {
+                kept.pop().unwrap()
+            };
             let ahead = (way == Pipelined).then(|| ffmpegs_put(&token, "ahead.ts", b"x"));
             let put = ffmpegs_put(&token, &name, value.as_bytes());
             stream.write_all(&[ahead.unwrap_or_default(), put].concat()).await.unwrap();
             sent.push((way, value, stream));
+        }
+        if let (Followed, _, stream) = &mut sent[0] {
+            stream.write_all(&ffmpegs_put(&token, "behind.ts", b"x")).await.unwrap();
         }
         match &mut front {
             Some(front) => front.process.signal(Signal::CONT),
@@ -203,7 +218,10 @@ async fn assert_last_puts_stay(mut cluster: Cluster, mut front: Option<Front>) {
             }
             match next_status(&mut stream).await {
                 200 => last_stored = Some(value),
-                status => assert_eq!((way, status), (Pipelined, 409), "{name}"),
+                status => assert!(
+                    matches!((way, status), (Pipelined | Followed, 409)),
+                    "{name}: {status}"
+                ),
             }
         }
         let stored = cluster.client().get(BUCKET, &format!("live/{name}")).await.unwrap();

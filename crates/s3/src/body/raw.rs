@@ -2,15 +2,15 @@
 
 use std::collections::VecDeque;
 use std::future::poll_fn;
+use std::io::ErrorKind;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use hyper::HeaderMap;
-use hyper::body::{Body, Incoming};
 use hyper::header::EXPECT;
+use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::fair::Permit;
@@ -19,8 +19,10 @@ use tokio::time::{Instant, Sleep, sleep_until, timeout};
 use crate::budget::Budgets;
 use crate::budget::pool::Reservation;
 use crate::encoder::named::Arriving;
+use crate::encoder::placing::MustBeLast;
 use crate::limits::Limits;
 use crate::transport::connections::Connection;
+use crate::transport::wire::Incoming;
 
 /// Up to this much of a refused body is read and discarded, which is cheaper than a new connection.
 const DRAIN_BYTES: u64 = 8 << 20;
@@ -49,6 +51,7 @@ pub struct RawBody {
     stall_timer: Option<Pin<Box<Sleep>>>,
     recheck: Option<Recheck>,
     arriving: Option<Box<Arriving>>,
+    must_be_last: bool,
 }
 
 /// A check that is repeated while the body arrives.
@@ -60,17 +63,18 @@ struct Recheck {
 
 impl RawBody {
     pub fn new(
-        headers: &HeaderMap,
+        head: &Parts,
         body: Incoming,
         connection: Arc<Connection>,
         budgets: Arc<Budgets>,
         limits: Limits,
     ) -> RawBody {
-        let length = body.size_hint().exact();
+        let length = body.left_bytes();
         let arriving = connection.arriving.lock().take();
-        let awaits_continue = headers.contains_key(EXPECT);
+        let awaits_continue = head.headers.contains_key(EXPECT);
         RawBody {
             arriving,
+            must_be_last: head.extensions.get::<MustBeLast>().is_some(),
             connection,
             budgets,
             body,
@@ -115,7 +119,7 @@ impl RawBody {
 
     /// Whether any of the body has yet to arrive.
     pub fn is_arriving(&self) -> bool {
-        !self.body.is_end_stream()
+        !self.body.has_ended()
     }
 
     /// Takes a place among the arriving uploads, or fails before any of the body has been asked for.
@@ -146,6 +150,12 @@ impl RawBody {
             (Some(arriving), None) => Box::pin(arriving.await_named()).await,
             (None, _) => {}
         }
+        if bytes.is_none()
+            && std::mem::take(&mut self.must_be_last)
+            && self.body.is_followed().await
+        {
+            return Err(s3_error!(OperationAborted, "{}", MustBeLast::REFUSAL));
+        }
         let runner = bytes.is_none().then(|| self.connection.runner.lock().upgrade());
         if let Some(runner) = runner.flatten() {
             runner.finish().await?;
@@ -154,13 +164,13 @@ impl RawBody {
     }
 
     async fn receive(&mut self) -> S3Result<Option<Bytes>> {
-        if self.body.is_end_stream() {
+        if self.body.has_ended() {
             return Ok(None);
         }
         self.awaits_continue = false;
         self.connection.backlog.note_body_wanted();
-        let frame = poll_fn(|cx| {
-            let polled = Pin::new(&mut self.body).poll_frame(cx);
+        let piece = poll_fn(|cx| {
+            let polled = self.body.poll_piece(cx);
             if polled.is_pending() && self.place.is_none() {
                 self.stall.get_or_insert_with(|| match self.was_awaited {
                     true => self.budgets.stalls.count_unverified(&self.connection),
@@ -172,26 +182,25 @@ impl RawBody {
         let deadline = Instant::now() + self.limits.stall_timeout;
         let timer = self.stall_timer.get_or_insert_with(|| Box::pin(sleep_until(deadline)));
         timer.as_mut().reset(deadline);
-        let frame = tokio::select! {
+        let piece = tokio::select! {
             biased;
-            frame = frame => Ok(frame),
+            piece = piece => Ok(piece),
             () = timer => Err(()),
         };
-        let has_ended = self.body.is_end_stream() || !matches!(frame, Ok(Some(Ok(_))));
+        let has_ended = self.body.has_ended() || !matches!(piece, Ok(Ok(Some(_))));
         self.connection.backlog.note_body(self.received_bytes, has_ended);
         if has_ended {
             (self.place, self.stall) = (None, None);
         }
-        let error = match frame {
-            Ok(None) => return Ok(None),
-            Ok(Some(Ok(frame))) => match frame.into_data() {
-                Ok(bytes) => {
-                    self.received_bytes += bytes.len() as u64;
-                    return Ok(Some(bytes));
-                }
-                Err(_) => s3_error!(NotImplemented, "trailers must use aws-chunked encoding"),
-            },
-            Ok(Some(Err(_))) => s3_error!(IncompleteBody, "the body was cut short"),
+        let error = match piece {
+            Ok(Ok(bytes)) => {
+                self.received_bytes += bytes.as_ref().map_or(0, Bytes::len) as u64;
+                return Ok(bytes);
+            }
+            Ok(Err(error)) if error.kind() == ErrorKind::Unsupported => {
+                s3_error!(NotImplemented, "trailers must use aws-chunked encoding")
+            }
+            Ok(Err(_)) => s3_error!(IncompleteBody, "the body was cut short"),
             Err(_) => s3_error!(RequestTimeout, "the body stopped arriving"),
         };
         self.is_given_up = true;
@@ -202,7 +211,7 @@ impl RawBody {
     /// SHA-256. The sender is not authenticated yet. So the memory comes from a separate pool, and
     /// the whole body must arrive within the timeout for headers.
     pub async fn hold(&mut self) -> S3Result<[u8; 32]> {
-        if self.body.is_end_stream() {
+        if self.body.has_ended() {
             return Ok(Sha256::digest([]).into());
         }
         self.was_awaited = true;
@@ -255,7 +264,7 @@ impl RawBody {
         if self.awaits_continue || self.is_given_up {
             return false;
         }
-        if self.body.is_end_stream() {
+        if self.body.has_ended() {
             return true;
         }
         timeout(self.limits.drain_timeout, self.discard()).await.unwrap_or(false)
@@ -263,7 +272,7 @@ impl RawBody {
 
     async fn discard(&mut self) -> bool {
         let mut discarded = 0;
-        while discarded + self.body.size_hint().lower().min(DRAIN_BYTES + 1) <= DRAIN_BYTES {
+        while discarded + self.body.left_bytes().unwrap_or(0).min(DRAIN_BYTES + 1) <= DRAIN_BYTES {
             match self.receive().await {
                 Ok(Some(bytes)) => discarded += bytes.len() as u64,
                 end => return end.is_ok(),

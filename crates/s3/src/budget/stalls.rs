@@ -1,6 +1,6 @@
-//! Limits the connections that keep `hyper`'s buffers while they wait for their clients.
+//! Limits the connections that keep a part of a request or of an answer while they wait for their clients.
 //!
-//! An idle connection, a waiting read and a download do without those buffers. An upload needs them
+//! An idle connection, a waiting read and a download keep none. An upload keeps its state
 //! until its body has arrived, and its sender may have no other copy. So it gets a place at its start,
 //! or is refused then, and nobody can take that place from it.
 //!

@@ -239,6 +239,7 @@ impl Arrival {
             round: state.is_series_new.then_some(state.round),
             receipt: state.receipt,
             settled: None,
+            rests_on_time: false,
         }
     }
 

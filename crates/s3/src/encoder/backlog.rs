@@ -1,6 +1,6 @@
 //! Whether further requests may lie unread behind the one that a connection is serving.
 //!
-//! `hyper` reads its socket only when it has parsed all that it holds. So nothing lies behind a request once
+//! A connection reads its socket only when it has parsed all that it holds. So nothing lies behind a request once
 //! a read has found no bytes.
 //!
 //! Nobody can tell when such a *pipelined* write was sent: it may have lain in its sender's kernel. If its

@@ -65,6 +65,8 @@ pub struct Claim {
     pub receipt: Receipt,
     /// Whatever has this number or a higher one came later.
     pub settled: Option<u64>,
+    /// Another write has gone ahead of it for its time alone.
+    pub rests_on_time: bool,
 }
 
 /// The claims that are open.
@@ -85,8 +87,11 @@ struct Key {
 #[derive(Debug, PartialEq)]
 pub enum Verdict {
     Wait,
-    /// It needs a number above this one.
-    GoAfter(u64),
+    /// It needs a number above `passed`.
+    Go {
+        passed: u64,
+        rests_on_time: bool,
+    },
     Refuse,
 }
 
@@ -119,29 +124,42 @@ impl Claims {
         let first = |is_new| {
             claims.iter().filter(|it| it.round.is_some() == is_new).min_by_key(|it| it.number)
         };
-        let (next, is_known) = match (first(true), first(false)) {
+        let (next, proof) = match (first(true), first(false)) {
             (Some(new), Some(kept)) => earlier(new, kept),
-            (new, kept) => (new.or(kept).expect("the claim is open"), true),
+            (new, kept) => (new.or(kept).expect("the claim is open"), Some(Proof::Numbers)),
         };
-        match next.connection == connection {
-            false => Verdict::Wait,
-            true if is_known => Verdict::GoAfter(*passed),
-            true => Verdict::Refuse,
+        let rests_on_time = next.rests_on_time;
+        match proof {
+            _ if next.connection != connection => return Verdict::Wait,
+            None => return Verdict::Refuse,
+            Some(Proof::Numbers) => {}
+            Some(Proof::TimeOf(later)) => {
+                let later = claims.iter_mut().filter(|it| it.connection == later);
+                later.for_each(|it| it.rests_on_time = true);
+            }
         }
+        Verdict::Go { passed: *passed, rests_on_time }
     }
 }
 
-/// The write that seems to have come first, and whether that is certain.
-fn earlier<'a>(new: &'a Claim, kept: &'a Claim) -> (&'a Claim, bool) {
+enum Proof {
+    Numbers,
+    /// The time of the later write, which is on this connection.
+    TimeOf(u64),
+}
+
+/// The write that seems to have come first, and what proves that.
+fn earlier<'a>(new: &'a Claim, kept: &'a Claim) -> (&'a Claim, Option<Proof>) {
     let round = new.round.expect("it came with its connection");
     if kept.number <= round.after {
-        return (kept, true);
+        return (kept, Some(Proof::Numbers));
     } else if new.settled.is_some_and(|settled| settled <= kept.number) {
-        return (new, true);
+        return (new, Some(Proof::Numbers));
     }
     let (first, last) = if new.receipt.at < kept.receipt.at { (new, kept) } else { (kept, new) };
     let are_apart = first.receipt.at.is_some() && first.receipt.at != last.receipt.at;
-    (first, are_apart && !last.receipt.may_be_late && round.clock.still_holds())
+    let is_proven = are_apart && !last.receipt.may_be_late && round.clock.still_holds();
+    (first, is_proven.then_some(Proof::TimeOf(last.connection)))
 }
 
 #[cfg(test)]
@@ -152,7 +170,7 @@ mod tests {
     fn times_order_two_writes_unless_the_clock_was_set_or_the_later_time_may_be_anothers() {
         let is_set = ClockSetting(ClockSetting::now().0 + Duration::from_secs(1));
         for (clock, may_be_late, verdict) in [
-            (ClockSetting::now(), false, Verdict::GoAfter(0)),
+            (ClockSetting::now(), false, Verdict::Go { passed: 0, rests_on_time: false }),
             (ClockSetting::now(), true, Verdict::Refuse),
             (is_set, false, Verdict::Refuse),
         ] {
@@ -161,7 +179,17 @@ mod tests {
             {
                 let at = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(second));
                 let receipt = Receipt { at, may_be_late };
-                claims.open(7, Claim { connection: number, number, round, receipt, settled: None });
+                claims.open(
+                    7,
+                    Claim {
+                        connection: number,
+                        number,
+                        round,
+                        receipt,
+                        settled: None,
+                        rests_on_time: false,
+                    },
+                );
             }
             assert_eq!([1, 2].map(|it| claims.judge(7, it, 3)), [Verdict::Wait, verdict]);
         }

@@ -18,7 +18,6 @@
 pub(crate) mod agent;
 pub(crate) mod arrivals;
 pub(crate) mod backlog;
-pub(crate) mod detached;
 pub(crate) mod door;
 pub(crate) mod merge;
 pub(crate) mod named;
@@ -33,6 +32,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Uri};
 use parking_lot::Mutex;
@@ -45,6 +45,7 @@ use self::agent::is_ffmpeg;
 use self::arrivals::{Arrival, Arrivals, Turn};
 use self::named::Arriving;
 use self::overtaking::Races;
+use self::placing::{Crossed, MustBeLast, Placed};
 use crate::auth::token;
 use crate::reply::Reply;
 use crate::request::head::{
@@ -52,6 +53,7 @@ use crate::request::head::{
 };
 use crate::request::query;
 use crate::transport::connections::Connection;
+use crate::transport::wire::Incoming;
 
 /// By this a front says that it keeps a write's end back until those before it are stored. Any other that is
 /// under way here may be waiting for this one, and is not waited for.
@@ -260,14 +262,14 @@ impl Drop for QueueEntry<'_> {
 impl Encoders {
     /// Waits for the earlier writes that must precede this one, and then
     /// runs `answer`. While it waits, it keeps what `count_wait` returns.
-    pub async fn write<B, C, F: Future<Output = Reply>>(
+    pub async fn write<C, F: Future<Output = Reply>>(
         &self,
         connection: &Arc<Connection>,
         arrival: &Arrival,
-        mut request: Request<B>,
+        mut request: Request<Incoming>,
         is_growing: IsGrowing<'_>,
         count_wait: impl FnOnce(&HeaderMap) -> C,
-        answer: impl FnOnce(Request<B>) -> F,
+        answer: impl FnOnce(Request<Incoming>) -> F,
     ) -> Reply {
         let token = Sha256::digest(&request.headers()[AUTHORIZATION]).into();
         // This comes before routing, which will refuse a path that does not decode.
@@ -306,9 +308,15 @@ impl Encoders {
         self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, &write);
         arrival.note_entered();
-        if let Some(placed) = placed
-            && let Some(crossed) = placed.refusal().await
-        {
+        let must_be_last = placed.as_ref().and_then(|it| it.must_be_last);
+        let mut crossed = OptionFuture::from(placed.map(Placed::refusal)).await.flatten();
+        if let Some(must_be_last) = must_be_last {
+            request.extensions_mut().insert(must_be_last);
+            if request.body().has_ended() && request.body().is_followed().await {
+                crossed = Some(Crossed(MustBeLast::REFUSAL));
+            }
+        }
+        if let Some(crossed) = crossed {
             request.extensions_mut().insert(crossed);
             return Box::pin(answer(request)).await;
         }

@@ -15,10 +15,22 @@ use crate::request::head::says;
 #[derive(Clone)]
 pub struct Crossed(pub &'static str);
 
+/// Marks a write that counts as the later of two only by its time of receipt. If a request turns out to be
+/// pipelined behind it, the time may be that one's, and the write must not take effect.
+#[derive(Clone, Copy)]
+pub struct MustBeLast;
+
+impl MustBeLast {
+    /// Why it is then refused.
+    pub const REFUSAL: &str = UNORDERED;
+}
+
 /// A write that has its turn. It must be entered where later ones find it before its task next waits.
 pub struct Placed {
     /// When it counts as having arrived.
     pub turn: Turn,
+    /// The condition of that turn, if it has one.
+    pub must_be_last: Option<MustBeLast>,
     all: Arc<Arrivals>,
     name: u64,
     written: Written,
@@ -58,7 +70,7 @@ impl Arrival {
             settled: turn.before,
             jumped_at: None,
         };
-        let mut refusal = None;
+        let (mut refusal, mut must_be_last) = (None, None);
         // ffmpeg opens a connection for each write, so their numbers say all.
         if sent_after.is_none() && is_ffmpeg(headers) && says(headers, CONNECTION, "close") {
             all.crossings.note(name, written);
@@ -73,7 +85,10 @@ impl Arrival {
             let verdict = all.until(|| Some(judge()).filter(|it| *it != Verdict::Wait)).await;
             self.look_again();
             match verdict {
-                Verdict::GoAfter(passed) if !all.crossings.has_jumped(name, &claim) => {
+                Verdict::Go { passed, rests_on_time }
+                    if !all.crossings.has_jumped(name, &claim) =>
+                {
+                    must_be_last = rests_on_time.then_some(MustBeLast);
                     if passed > turn.number {
                         let number = all.next();
                         turn = Turn { number, before: number };
@@ -85,7 +100,7 @@ impl Arrival {
                 _ => refusal = Some(Crossed(UNORDERED)),
             }
         }
-        Placed { turn, all, name, written, sent_after, refusal }
+        Placed { turn, must_be_last, all, name, written, sent_after, refusal }
     }
 }
 

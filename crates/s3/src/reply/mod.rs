@@ -11,12 +11,14 @@ use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use http_body_util::StreamBody;
 use hyper::body::Frame;
-use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::header::{CONTENT_LENGTH, CONTENT_TYPE, HeaderName, HeaderValue};
+use hyper::http::response::Parts;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{Body, S3ErrorCode, S3Result};
 use serde::Serialize;
 use shardwright_api::{Etag, Position};
 
+use crate::http1::{Framing, Heading};
 use crate::request::date;
 
 pub type Reply = hyper::Response<Body>;
@@ -129,13 +131,11 @@ pub fn time(since_1970_ms: u64) -> SystemTime {
 }
 
 /// A reply whose body is in memory, as the last bytes of a connection.
-pub fn as_last_bytes(reply: &Reply) -> Vec<u8> {
-    let (status, body) = (reply.status(), reply.body().bytes().unwrap_or_default());
-    let start = format!("HTTP/1.1 {status}\r\nconnection: close\r\ncontent-length: {}", body.len());
-    let mut parts = vec![start.as_bytes()];
-    for (name, value) in reply.headers() {
-        parts.extend([b"\r\n", name.as_str().as_bytes(), b": ", value.as_bytes()]);
-    }
-    parts.extend([b"\r\n\r\n", &body[..]]);
-    parts.concat()
+pub fn as_last_bytes(reply: Reply) -> Vec<u8> {
+    let (Parts { status, mut headers, version, .. }, body) = reply.into_parts();
+    let body = body.bytes().unwrap_or_default();
+    headers.insert(CONTENT_LENGTH, body.len().into());
+    let framing = Framing::Length(body.len() as u64);
+    let heading = Heading { status, reason: None, headers, framing, version, is_last: true };
+    [&heading.into_bytes(), &body[..]].concat()
 }

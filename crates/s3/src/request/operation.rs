@@ -180,7 +180,7 @@ impl Operation {
             "x-amz-object-attributes" => matches!(self, Attributes(_)),
             "if-unmodified-since" => matches!(self, Read(_) | ReadPart(_)),
             "content-range" => false,
-            // `hyper` decodes `chunked`. Any other encoding would end up in the stored value.
+            // `http1` decodes `chunked`. Any other encoding would end up in the stored value.
             "transfer-encoding" => value.eq_ignore_ascii_case(b"chunked"),
             // For an object, `object_acl` also checks that its bucket makes it public.
             "x-amz-acl" if value == b"public-read" => !matches!(self, Append),

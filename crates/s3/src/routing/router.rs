@@ -11,8 +11,6 @@ use futures::FutureExt;
 use futures::future::{
     BoxFuture, {self},
 };
-use hyper::body::{Body, Incoming};
-use hyper::ext::ReasonPhrase;
 use hyper::header::{AUTHORIZATION, CONNECTION, DATE, HeaderValue, X_CONTENT_TYPE_OPTIONS};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
@@ -60,9 +58,7 @@ use crate::request::operation::{
 use crate::request::{Request, head, hoisted, query, virtual_hosts};
 use crate::transport::connections::Connection;
 use crate::transport::proxies::TrustedProxies;
-use crate::transport::suspension::{
-    WaitingRead, {self},
-};
+use crate::transport::wire::Incoming;
 use crate::write::recheck::Target;
 use crate::write::{id, settling};
 
@@ -87,14 +83,15 @@ pub struct Router {
 
 pub enum Answered<'a> {
     Now(Reply),
-    Later(WaitingRead<'a>),
+    /// A read that waits. Nothing else of its request need be kept meanwhile.
+    Later(BoxFuture<'a, Reply>),
 }
 
 impl<'a> Answered<'a> {
     fn reply(self) -> BoxFuture<'a, Reply> {
         match self {
             Answered::Now(reply) => Box::pin(future::ready(reply)),
-            Answered::Later(read) => read.reply,
+            Answered::Later(reply) => reply,
         }
     }
 }
@@ -190,20 +187,16 @@ impl Router {
         connection: &Arc<Connection>,
         request: hyper::Request<Incoming>,
     ) -> Answered<'_> {
-        let (mut head, body) = request.into_parts();
+        let (head, body) = request.into_parts();
         let may_wait = waiting::is_asked_for(&head)
             || provisional::may_await_range(&*self.service, &head, &self.domains);
-        if !may_wait || !body.is_end_stream() {
+        if !may_wait || !body.has_ended() {
             return self.try_answer(connection, head, body).await;
         }
-        // Such a read will probably wait, so suspend it before its first lookup. Otherwise
-        // thousands that arrive together would all hold their connections' buffers at once.
-        suspension::detach(&mut head);
-        let stand_in = suspension::stand_in(&head);
+        // Such a read will probably wait. Thousands that arrive together keep less if this future ends now.
         let connection = connection.clone();
         let attempt = Box::pin(async move { self.try_answer(&connection, head, body).await });
-        let reply = attempt.then(Answered::reply);
-        Answered::Later(WaitingRead { stand_in, reply: Box::pin(reply) })
+        Answered::Later(Box::pin(attempt.then(Answered::reply)))
     }
 
     async fn try_answer(
@@ -212,13 +205,8 @@ impl Router {
         mut head: Parts,
         body: Incoming,
     ) -> Answered<'_> {
-        let mut raw_body = RawBody::new(
-            &head.headers,
-            body,
-            connection.clone(),
-            self.budgets.clone(),
-            self.limits,
-        );
+        let mut raw_body =
+            RawBody::new(&head, body, connection.clone(), self.budgets.clone(), self.limits);
         let began = Instant::now();
         let mut counted = self.requests.begin(self.service.meter(), began);
         let mut entry =
@@ -236,11 +224,9 @@ impl Router {
             match Wait::begin(&*self.service, &exchange.head, &exchange.path, &outcome) {
                 Ok(None) => {}
                 Ok(Some(wait)) => {
-                    suspension::detach(&mut exchange.head);
                     exchange.entry.routed(exchange.counted.kind, &exchange.head.uri);
-                    let stand_in = suspension::stand_in(&exchange.head);
                     let reply = Box::pin(self.answer_after(wait, Box::new(exchange)));
-                    return Answered::Later(WaitingRead { stand_in, reply });
+                    return Answered::Later(reply);
                 }
                 Err(failure) => outcome = Err(failure),
             }
@@ -319,7 +305,7 @@ impl Router {
         let mut reply = failure::answer(&head, path, failure);
         self.add_common_headers(&mut reply);
         counted.answered(&reply, 0);
-        reply::as_last_bytes(&reply)
+        reply::as_last_bytes(reply)
     }
 
     /// The last answer on the connection of an encoder that is not served.
@@ -330,10 +316,8 @@ impl Router {
         head: Parts,
     ) -> Reply {
         let failure = s3_error!(InvalidRequest, "{}", encoder.message());
-        let mut reply = self.refuse_head(connection, head, failure);
-        reply.extensions_mut().insert(ReasonPhrase::from_static(encoder.reason().as_bytes()));
         self.requests.refused_encoders.inc();
-        reply
+        self.refuse_head(connection, head, failure)
     }
 
     /// The 401 of a [challenge](crate::auth::challenges).

@@ -246,10 +246,6 @@ impl Connection {
         !self.is_in(Phase::Busy)
     }
 
-    pub(crate) fn is_answered(&self) -> bool {
-        self.is_in(Phase::Answered)
-    }
-
     fn active_at(&self) -> Instant {
         self.opened_at + Duration::from_micros(self.active_us.load(Ordering::Relaxed))
     }

@@ -1,52 +1,41 @@
-//! The requests on one connection, one after another.
+//! The requests on one of a server's connections, one after another.
 //!
-//! `hyper` has the connection only from a request's first byte until its answer has been made. While
-//! the connection is idle, a read waits or a download is sent, it is [suspended](crate::transport::suspension).
+//! A connection keeps nothing of a request but what its answer still needs, so one that is idle, waits for a
+//! put or sends a download has no buffers.
 
-use std::convert::Infallible;
-use std::error::Error;
 use std::future::poll_fn;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::IpAddr;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
-use std::task::{Context, Poll};
+use std::task::Poll;
 
-use bytes::Bytes;
-use futures::FutureExt;
-use futures::future::{Either, ok};
-use hyper::Version;
-use hyper::body::{Body, Frame, Incoming, SizeHint};
-use hyper::header::CONTENT_LENGTH;
-use hyper::server::conn::http1;
-use hyper::service::service_fn;
-use hyper_util::rt::TokioIo;
-use parking_lot::Mutex;
+use futures::{FutureExt, StreamExt, stream};
+use hyper::body::Body;
+use hyper::header::{CONNECTION, CONTENT_LENGTH};
+use hyper::http::request::Parts;
+use hyper::{Method, Request, StatusCode, Version};
+use shardwright_api::UNCOUNTED_PIECE_BYTES;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::task::yield_now;
+use tokio::time::{Instant, Sleep, sleep, sleep_until, timeout};
 
-use super::connections::{CloseSignal, Connection};
+use super::connections::CloseSignal;
 use super::host::{Host, Link, Reception};
 use super::socket::Latest;
-use super::suspension::{Pause, Suspension, WaitingRead, stand_in_of};
-use crate::auth::challenges::Challenge;
+use super::wire::{Incoming, Wire};
 use crate::budget::porch::{APPEND_PATH, Verdict};
 use crate::encoder;
 use crate::encoder::agent::RefusedEncoder;
 use crate::encoder::arrivals::Arrivals;
-use crate::encoder::detached::DetachedWrite;
-use crate::reply::Reply;
+use crate::http1::{self, Framing, Head, Heading};
+use crate::monitor::PendingLine;
+use crate::reply::{self, Reply};
 use crate::routing::router::{Answered, Router};
 
-/// The largest single read, which also bounds a request's headers. A connection keeps about twice
-/// this while a request arrives.
-pub const BUFFER_BYTES: usize = 32 << 10;
-/// `hyper` yields after each piece of a body, and a segment would then queue behind all other tasks
-/// dozens of times. This many pieces take about 0.3 ms.
-const PIECES_IN_TURN: usize = 5;
-/// Room for all that a value may keep, and for the headers that write it and sign for that.
-pub const MAX_HEADERS: usize = shardwright_api::MAX_STORED_HEADERS + 28;
+/// A connection lets other tasks run after so many requests, which may all have been ready.
+const REQUESTS_IN_TURN: usize = 16;
 
 impl Host for Router {
     fn arrivals(&self) -> &Arc<Arrivals> {
@@ -82,231 +71,235 @@ impl Host for Router {
         close_signal: &mut CloseSignal,
     ) -> io::Result<()>
     where
-        S: AsyncRead + AsyncWrite + Send + Unpin,
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
     {
-        let router = self;
-        let header_timeout = router.limits.header_timeout;
-        let Link { connection, arrival, latest } = link;
-        let detached = &DetachedWrite::default();
-        let suspension = &Suspension::default();
-        let challenged = &Mutex::new(None);
-        let send = |mut reply: Reply| {
-            let is_download = suspension.note_reply(&mut reply);
-            reply.map(|body| Answer((!is_download).then(|| (body, connection.clone()))))
-        };
-        let sender = connection.client_address();
-        let is_from_proxy = router.trusted_proxies.contains(sender);
-        let answer = |request: hyper::Request<Incoming>| {
-            connection.note_request();
-            if is_from_proxy {
-                let address = router.trusted_proxies.client_address(sender, request.headers());
-                if address != connection.client_address() {
-                    connection.attribute_to_address(address);
-                }
-            }
-            let (head, body) = request.into_parts();
-            // This cannot wait for the first poll, which never comes if the encoder has hung up.
-            if let Some(encoder) = RefusedEncoder::of(&head) {
-                *latest.lock() = encoder.latest();
-                return Either::Left(ok(send(router.refuse_encoder(connection, encoder, head))));
-            }
-            let (address, number) = (connection.client_address(), arrival.first_number());
-            if let Some(challenge) = router.challenges.begin(&head, address, number) {
-                *challenged.lock() = Some(Box::new((challenge, body)));
-                return Either::Left(ok(send(router.challenge(connection, head))));
-            }
-            let request = hyper::Request::from_parts(head, body);
-            let lacks_chunks = request.version() == Version::HTTP_10;
-            let is_encoder = encoder::is_writing(&request);
-            *latest.lock() = if is_encoder { Latest::Unanswered } else { Latest::Ordinary };
-            let ordinary = if is_encoder {
-                detached.hold(Box::pin(router.answer_encoder(connection, arrival, request)));
-                None
-            } else {
-                Some(request)
-            };
-            Either::Right(async move {
-                let reply = match ordinary {
-                    Some(request) => {
-                        let brake = brake(router, &request);
-                        match brake(router.answer(connection, request).await) {
-                            Answered::Now(reply) => reply,
-                            Answered::Later(read) => suspension.hand_over(read).await,
-                        }
-                    }
-                    None => {
-                        let reply = detached.drive().await;
-                        *latest.lock() = Latest::Answered;
-                        reply
-                    }
-                };
-                if lacks_chunks && !has_length(&reply) {
-                    *latest.lock() = Latest::Unframed;
-                }
-                Ok::<_, Infallible>(send(reply))
-            })
-        };
-        let answer_or_resume = |request| match suspension.note_request() {
-            Some(reply) => Either::Left(ok(send(reply))),
-            None => answer(request),
-        };
-        let mut socket = suspension.wrap(socket);
+        let sender = link.connection.client_address();
+        let proxy = self.trusted_proxies.contains(sender).then_some(sender);
+        let mut conversation =
+            Conversation { router: self, wire: Wire::new(socket), link, proxy, close_signal };
         // Postponing a timer costs far less than setting a new one.
-        let mut timer = pin!(sleep(header_timeout));
-        let outcome = loop {
-            timer.as_mut().reset(Instant::now() + header_timeout);
-            let has_request = tokio::select! {
-                biased;
-                read = socket.await_bytes() => match read {
-                    Ok(has_bytes) => has_bytes,
-                    Err(error) => break Err(error),
-                },
-                () = &mut timer => break Err(io::ErrorKind::TimedOut.into()),
-                () = close_signal.wait_until_due(connection) => false,
-            };
-            if !has_request {
-                break socket.shutdown().await;
+        let mut timer = pin!(sleep(self.limits.header_timeout));
+        for count in 1.. {
+            if !conversation.exchange(timer.as_mut()).await? {
+                break;
             }
-            // Boxed, so that the future of a suspended connection does not include `hyper`'s state.
-            let mut serving = Box::new(
-                http1::Builder::new()
-                    .header_read_timeout(None)
-                    .max_buf_size(BUFFER_BYTES)
-                    .max_headers(MAX_HEADERS)
-                    .serve_connection(TokioIo::new(&mut socket), service_fn(answer_or_resume)),
-            );
-            let pause = {
-                let mut due = pin!(close_signal.wait_until_due(connection).fuse());
-                let (mut stall, mut awaited_head) = (None, false);
-                let mut poll_pause = |cx: &mut Context| {
-                    let awaits_head = suspension.awaits_head(connection);
-                    if !std::mem::replace(&mut awaited_head, awaits_head) && awaits_head {
-                        timer.as_mut().reset(Instant::now() + header_timeout);
-                    }
-                    if awaits_head && timer.as_mut().poll(cx).is_ready() {
-                        return Poll::Ready(Pause::LateHead);
-                    }
-                    let count = || router.budgets.stalls.count(connection);
-                    stall = suspension.is_stalled().then(|| stall.take().unwrap_or_else(count));
-                    suspension.poll_pause(connection)
-                };
-                loop {
-                    let serve = poll_fn(|cx| {
-                        let mut polled = serving.poll_unpin(cx);
-                        for _ in 1..PIECES_IN_TURN {
-                            if polled.is_ready() || !suspension.take_more_input() {
-                                break;
-                            }
-                            polled = serving.poll_unpin(cx);
-                        }
-                        poll_challenged(&mut challenged.lock(), cx);
-                        polled
-                    });
-                    tokio::select! {
-                        biased;
-                        outcome = serve => break Err(outcome),
-                        pause = poll_fn(&mut poll_pause) => break Ok(pause),
-                        () = &mut due => Pin::new(&mut *serving).graceful_shutdown(),
-                    }
-                }
-            };
-            let buffered = { serving }.into_parts().read_buf;
-            socket.put_back(buffered);
-            match pause {
-                Ok(Pause::Idle) => {}
-                Ok(Pause::LateHead) => break Err(io::ErrorKind::TimedOut.into()),
-                Ok(Pause::Read(read)) => {
-                    if !suspension.wait(read, &mut socket).await {
-                        break Ok(());
-                    }
-                }
-                Ok(Pause::Download(head, download)) => {
-                    match download
-                        .send(head, &mut socket, connection, &router.requests.sent_bytes)
-                        .await
-                    {
-                        Ok(true) => {}
-                        Ok(false) => break socket.shutdown().await,
-                        Err(error) => break Err(error),
-                    }
-                }
-                // `hyper` has answered a request that it could not parse.
-                Err(Err(error)) if error.is_parse() => break Ok(()),
-                Err(outcome) => break outcome.map_err(io::Error::other),
+            if count % REQUESTS_IN_TURN == 0 {
+                yield_now().await;
             }
-        };
-        challenged.lock().take();
-        detached.finish().await;
-        outcome
+        }
+        conversation.wire.shutdown().await
     }
 }
 
-/// Looks for the body of a request that has been challenged. `hyper` keeps the connection open while that
-/// exists. This must follow `hyper`'s poll, which has sent the 401, or it would send `100 Continue`.
-fn poll_challenged(challenged: &mut Option<Box<(Challenge, Incoming)>>, cx: &mut Context) {
-    let polled = challenged.as_mut().map(|it| Pin::new(&mut it.1).poll_frame(cx));
-    if let Some(Poll::Ready(frame)) = polled
-        && let Some(challenged) = challenged.take()
-        && let Some(Err(error)) = frame
-        && let Some(cause) = error.source().and_then(|it| it.downcast_ref::<io::Error>())
-        && cause.kind() == io::ErrorKind::UnexpectedEof
-    {
-        challenged.0.confirm();
-    }
-}
-
-/// What the [brake](crate::budget::brake) makes of a request's answer. A refusal that is held waits as
-/// a read does, without the connection's buffers.
-fn brake<'a>(
+struct Conversation<'a, 'b> {
     router: &'a Router,
-    request: &hyper::Request<Incoming>,
-) -> impl FnOnce(Answered<'a>) -> Answered<'a> + use<'a> {
-    let brake = &router.budgets.brake;
-    let attempt = brake.begin(request.uri(), request.body().size_hint().lower()).map(|attempt| {
-        Box::new((attempt, stand_in_of(request.method(), request.version(), request.headers())))
-    });
-    move |answered| match (answered, attempt.map(|attempt| *attempt)) {
-        (Answered::Now(reply), Some((attempt, stand_in))) => match brake.end(attempt, &reply) {
-            Some(due) => {
-                let reply = Box::pin(sleep_until(due).map(|()| reply));
-                Answered::Later(WaitingRead { stand_in, reply })
+    wire: Wire,
+    link: Link<'b>,
+    /// The other end, if it is trusted to name each request's client.
+    proxy: Option<IpAddr>,
+    close_signal: &'a mut CloseSignal,
+}
+
+/// What an answer's form depends on.
+struct Manner {
+    method: Method,
+    version: Version,
+    is_last: bool,
+    reason: Option<&'static str>,
+}
+
+impl<'a> Conversation<'a, '_> {
+    /// Reads and answers one request. Says whether another may follow.
+    async fn exchange(&mut self, timer: Pin<&mut Sleep>) -> io::Result<bool> {
+        let head = match self.head(timer).await {
+            Ok(Some(head)) => head,
+            Ok(None) => return Ok(false),
+            Err(error) => return Box::pin(self.refuse_head(error)).await,
+        };
+        let (router, Link { connection, arrival, latest }) = (self.router, self.link);
+        connection.note_request();
+        self.attribute(&head.parts);
+        let (body, Head { parts, is_last, .. }) = (self.wire.body(&head), head);
+        let manner =
+            Manner { method: parts.method.clone(), version: parts.version, is_last, reason: None };
+        if let Some(encoder) = RefusedEncoder::of(&parts) {
+            *latest.lock() = encoder.latest();
+            let manner = Manner { reason: Some(encoder.reason()), ..manner };
+            return self.send(router.refuse_encoder(connection, encoder, parts), manner).await;
+        }
+        let address = connection.client_address();
+        if let Some(challenge) = router.challenges.begin(&parts, address, arrival.first_number()) {
+            self.send(router.challenge(connection, parts), manner).await?;
+            let _stall = router.budgets.stalls.count(connection);
+            let is_clean = Box::pin(timeout(router.limits.header_timeout, body.ends_unbegun()));
+            tokio::select! {
+                biased;
+                is_clean = is_clean => if is_clean == Ok(true) { challenge.confirm() },
+                () = self.close_signal.wait_until_due(connection) => {}
             }
-            None => Answered::Now(reply),
-        },
-        (answered, _) => answered,
-    }
-}
-
-fn has_length(reply: &Reply) -> bool {
-    reply.body().size_hint().exact().is_some() || reply.headers().contains_key(CONTENT_LENGTH)
-}
-
-/// The body of a reply, which tells its connection when it has ended. In place of a download's,
-/// `hyper` gets one that never yields.
-struct Answer(Option<(s3s::Body, Arc<Connection>)>);
-
-impl Body for Answer {
-    type Data = Bytes;
-    type Error = <s3s::Body as Body>::Error;
-
-    fn poll_frame(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-    ) -> Poll<Option<Result<Frame<Bytes>, Self::Error>>> {
-        self.0.as_mut().map_or(Poll::Pending, |(body, _)| Pin::new(body).poll_frame(cx))
+            return Ok(false);
+        }
+        let request = Request::from_parts(parts, body);
+        let reply = match encoder::is_writing(&request) {
+            true => self.answer_encoder(request).await?,
+            false => self.answer(request).await?,
+        };
+        self.send(reply, manner).await
     }
 
-    fn is_end_stream(&self) -> bool {
-        self.0.as_ref().is_some_and(|(body, _)| body.is_end_stream())
+    /// The next head, unless the connection should be closed in good order.
+    async fn head(&mut self, mut timer: Pin<&mut Sleep>) -> io::Result<Option<Head>> {
+        let (Conversation { router, wire, link, close_signal, .. }, mut stall) = (self, None);
+        timer.as_mut().reset(Instant::now() + router.limits.header_timeout);
+        let mut due = pin!(close_signal.wait_until_due(link.connection));
+        poll_fn(|cx| {
+            match wire.poll_bytes(cx) {
+                Poll::Ready(Err(error)) if error.kind() == ErrorKind::UnexpectedEof => {
+                    return Poll::Ready(Ok(None));
+                }
+                Poll::Ready(begun) => {
+                    begun?;
+                    if let Poll::Ready(head) = wire.poll_head(cx) {
+                        return Poll::Ready(head.map(Some));
+                    }
+                    if stall.is_none() {
+                        stall = Some(router.budgets.stalls.count(link.connection));
+                        timer.as_mut().reset(Instant::now() + router.limits.header_timeout);
+                    }
+                }
+                Poll::Pending => {}
+            }
+            match timer.as_mut().poll(cx) {
+                Poll::Ready(()) => Poll::Ready(Err(ErrorKind::TimedOut.into())),
+                Poll::Pending => due.as_mut().poll(cx).map(|()| Ok(None)),
+            }
+        })
+        .await
     }
 
-    fn size_hint(&self) -> SizeHint {
-        self.0.as_ref().map(|(body, _)| body.size_hint()).unwrap_or_default()
+    async fn refuse_head(&mut self, error: io::Error) -> io::Result<bool> {
+        let status = match error.kind() {
+            ErrorKind::InvalidData => StatusCode::BAD_REQUEST,
+            ErrorKind::FileTooLarge => StatusCode::REQUEST_HEADER_FIELDS_TOO_LARGE,
+            _ => return Err(error),
+        };
+        let manner =
+            Manner { method: Method::GET, version: Version::HTTP_11, is_last: true, reason: None };
+        self.send(reply::empty(status), manner).await
     }
-}
 
-impl Drop for Answer {
-    fn drop(&mut self) {
-        self.0.iter().for_each(|(_, connection)| connection.note_answered());
+    fn attribute(&self, head: &Parts) {
+        let Some(proxy) = self.proxy else { return };
+        let address = self.router.trusted_proxies.client_address(proxy, &head.headers);
+        if address != self.link.connection.client_address() {
+            self.link.connection.attribute_to_address(address);
+        }
+    }
+
+    /// An [encoder's](crate::encoder) write is completed though its client has gone.
+    async fn answer_encoder(&self, request: Request<Incoming>) -> io::Result<Reply> {
+        let Link { connection, arrival, latest } = self.link;
+        *latest.lock() = Latest::Unanswered;
+        let mut write = Box::pin(self.router.answer_encoder(connection, arrival, request));
+        match self.unless_hung_up(&mut write).await {
+            Ok(reply) => {
+                *latest.lock() = Latest::Answered;
+                Ok(reply)
+            }
+            Err(error) => write.map(|_| Err(error)).await,
+        }
+    }
+
+    /// Any other request ends with its client. The [brake](crate::budget::brake) may hold a refusal back.
+    async fn answer(&self, request: Request<Incoming>) -> io::Result<Reply> {
+        let (router, Link { connection, latest, .. }) = (self.router, self.link);
+        *latest.lock() = Latest::Ordinary;
+        let brake = &router.budgets.brake;
+        let attempt = brake.begin(request.uri(), request.body().left_bytes().unwrap_or(0));
+        let answered = self.unless_hung_up(Box::pin(router.answer(connection, request))).await?;
+        let waiting = match answered {
+            Answered::Now(reply) => match attempt.and_then(|attempt| brake.end(attempt, &reply)) {
+                Some(due) => sleep_until(due).map(|()| reply).boxed(),
+                None => return Ok(reply),
+            },
+            Answered::Later(reply) => reply,
+        };
+        let _stall = self.count_backlog();
+        self.unless_hung_up(waiting).await
+    }
+
+    /// Counts a connection that may wait for long with much of its further requests in memory.
+    fn count_backlog(&self) -> Option<impl Send + use<>> {
+        let is_long = self.wire.buffered_bytes() > UNCOUNTED_PIECE_BYTES;
+        is_long.then(|| self.router.budgets.stalls.count(self.link.connection))
+    }
+
+    async fn unless_hung_up<T>(&self, mut work: impl Future<Output = T> + Unpin) -> io::Result<T> {
+        poll_fn(|cx| match work.poll_unpin(cx) {
+            Poll::Ready(done) => Poll::Ready(Ok(done)),
+            Poll::Pending => self.wire.poll_hang_up(cx).map(Err),
+        })
+        .await
+    }
+
+    /// Says whether another request may follow.
+    async fn send(&mut self, reply: Reply, manner: Manner) -> io::Result<bool> {
+        let (router, Link { connection, latest, .. }) = (self.router, self.link);
+        let Manner { method, version, mut is_last, reason } = manner;
+        let (mut head, mut body) = reply.into_parts();
+        let whole_bytes = Body::size_hint(&body).exact();
+        match (whole_bytes, head.status) {
+            (None, _) => {}
+            (Some(0), _) if method == Method::HEAD => {}
+            (_, StatusCode::NO_CONTENT | StatusCode::NOT_MODIFIED) => {
+                _ = head.headers.remove(CONTENT_LENGTH)
+            }
+            (Some(bytes), _) => _ = head.headers.insert(CONTENT_LENGTH, bytes.into()),
+        }
+        let framing = Framing::of(head.status, &head.headers, &method, version);
+        if framing == Framing::Unframed {
+            *latest.lock() = Latest::Unframed;
+        }
+        is_last |= framing == Framing::Unframed
+            || head.headers.contains_key(CONNECTION)
+            || !self.wire.has_body_ended()
+            || self.close_signal.wait_until_due(connection).now_or_never().is_some();
+        let log_line =
+            head.extensions.remove::<Arc<PendingLine>>().filter(|_| whole_bytes.is_none());
+        let is_value = whole_bytes.is_none() && matches!(framing, Framing::Length(_));
+        let count = |bytes| {
+            is_value.then(|| router.requests.sent_bytes.inc_by(bytes));
+            log_line.iter().for_each(|line| line.count_sent(bytes));
+        };
+        let heading = Heading {
+            status: head.status,
+            reason,
+            headers: head.headers,
+            framing,
+            version,
+            is_last,
+        };
+        let (wire, mut output) = (&self.wire, self.wire.clone());
+        let mut pieces = stream::poll_fn(|cx| match body.poll_next_unpin(cx) {
+            Poll::Pending => wire.poll_hang_up(cx).map(|error| Some(Err(error))),
+            piece => piece.map_err(io::Error::other),
+        });
+        let mut stall = None;
+        let _backlog = whole_bytes.is_none().then(|| self.count_backlog());
+        {
+            let mut sending = pin!(http1::send(&mut output, heading, &mut pieces, count));
+            poll_fn(|cx| {
+                let polled = sending.as_mut().poll(cx);
+                // The pieces of a download have budgets of their own.
+                if polled.is_pending() && whole_bytes.is_some() {
+                    stall.get_or_insert_with(|| router.budgets.stalls.count(connection));
+                }
+                polled
+            })
+            .await?;
+        }
+        connection.note_answered();
+        output.flush().await?;
+        Ok(!is_last)
     }
 }

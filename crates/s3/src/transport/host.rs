@@ -48,7 +48,7 @@ pub trait Host: Send + Sync + 'static {
         close_signal: &mut CloseSignal,
     ) -> impl Future<Output = io::Result<()>> + Send
     where
-        S: AsyncRead + AsyncWrite + Send + Unpin;
+        S: AsyncRead + AsyncWrite + Send + Unpin + 'static;
 }
 
 /// What becomes of a new connection.
@@ -60,6 +60,7 @@ pub enum Reception {
 }
 
 /// What a connection's requests share with the socket beneath them.
+#[derive(Clone, Copy)]
 pub struct Link<'a> {
     pub(crate) connection: &'a Arc<Connection>,
     pub(crate) arrival: &'a Arrival,

@@ -2,14 +2,11 @@
 
 pub(crate) mod connections;
 pub(crate) mod conversation;
-pub(crate) mod download;
 pub(crate) mod eviction;
 pub(crate) mod host;
 pub(crate) mod https;
 pub(crate) mod panics;
 pub(crate) mod proxies;
-pub(crate) mod resumable;
 pub(crate) mod server;
 pub(crate) mod socket;
-pub(crate) mod stream;
-pub(crate) mod suspension;
+pub(crate) mod wire;

@@ -9,7 +9,7 @@ use std::panic::{AssertUnwindSafe, Location};
 use futures::FutureExt;
 
 /// The directories of that code. Only this crate uses those libraries in a server.
-const HTTP_CODE: [&str; 5] = ["crates/s3/src/", "/hyper-", "/http-", "/s3s-", "/quick-xml-"];
+const HTTP_CODE: [&str; 5] = ["crates/s3/src/", "/httparse-", "/http-", "/s3s-", "/quick-xml-"];
 
 tokio::task_local! {
     static IN_CONNECTION: ();

@@ -21,7 +21,7 @@ use super::https::Https;
 use super::proxies::{
     Opening, {self},
 };
-use super::socket::{Latest, Socket, hang_up};
+use super::socket::{Latest, Lent, Socket, hang_up};
 use crate::encoder::door::Door;
 use crate::encoder::merge::Receipt;
 use crate::encoder::newcomers::{Newcomer, Newcomers};
@@ -177,10 +177,16 @@ async fn serve_connection(
     let probes = TcpKeepalive::new().with_time(Duration::from_secs(60));
     let _ = SockRef::from(&stream).set_tcp_keepalive(&probes);
 
-    let latest = &Mutex::default();
-    let link = Link { connection, arrival, latest };
-    let socket =
-        Socket::new(&mut stream, opening.unread, connection, arrival, latest, limits.stall_timeout);
+    let latest = &Arc::<Mutex<_>>::default();
+    let (link, (lent, given_back)) = (Link { connection, arrival, latest }, Lent::new(stream));
+    let socket = Socket::new(
+        lent,
+        opening.unread,
+        connection.clone(),
+        arrival.clone(),
+        latest.clone(),
+        limits.stall_timeout,
+    );
     let outcome = match https {
         None => host.converse(socket, link, &mut close_signal).await,
         Some(https) => {
@@ -194,6 +200,7 @@ async fn serve_connection(
             Box::pin(host.converse(secured, link, &mut close_signal)).await
         }
     };
+    let Ok(stream) = given_back.await else { return };
     if *latest.lock() == Latest::Reset {
         let _ = SockRef::from(&stream).set_linger(Some(Duration::ZERO));
         return;

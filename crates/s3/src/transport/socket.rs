@@ -8,6 +8,7 @@ use std::io::{
     IoSlice, {self},
 };
 use std::mem::MaybeUninit;
+use std::ops::{Deref, DerefMut};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
@@ -18,10 +19,10 @@ use parking_lot::Mutex;
 use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
+use tokio::sync::oneshot;
 use tokio::time::{Sleep, sleep};
 
 use super::connections::Connection;
-use super::stream::{Unread, total_bytes, write_only_vectors};
 use crate::encoder::arrivals::Arrival;
 use crate::encoder::merge::Receipt;
 
@@ -57,18 +58,52 @@ impl Latest {
 }
 
 /// A socket whose writes fail once the client has stopped reading.
-pub struct Socket<'a> {
-    stream: &'a mut TcpStream,
+pub struct Socket {
+    stream: Lent,
     /// What was read from the stream in looking for a PROXY header, and was not part of one.
-    unread: Unread,
-    connection: &'a Connection,
-    arrival: &'a Arc<Arrival>,
-    latest: &'a Mutex<Latest>,
+    unread: Bytes,
+    connection: Arc<Connection>,
+    arrival: Arc<Arrival>,
+    latest: Arc<Mutex<Latest>>,
     held: Vec<u8>,
     quiet: Option<Pin<Box<Sleep>>>,
     stall_timeout: Duration,
     /// How often a send has been tried in vain, and the wait for the next try.
     stalled: Option<(u32, Pin<Box<Sleep>>)>,
+}
+
+/// A stream that goes back to its owner when this is dropped.
+pub struct Lent(Option<(TcpStream, oneshot::Sender<TcpStream>)>);
+
+impl Lent {
+    pub fn new(stream: TcpStream) -> (Lent, oneshot::Receiver<TcpStream>) {
+        let (give_back, given_back) = oneshot::channel();
+        (Lent(Some((stream, give_back))), given_back)
+    }
+}
+
+impl Deref for Lent {
+    type Target = TcpStream;
+
+    fn deref(&self) -> &TcpStream {
+        &self.0.as_ref().expect("only a drop takes it").0
+    }
+}
+
+impl DerefMut for Lent {
+    fn deref_mut(&mut self) -> &mut TcpStream {
+        &mut self.0.as_mut().expect("only a drop takes it").0
+    }
+}
+
+impl Drop for Lent {
+    fn drop(&mut self) {
+        self.0.take().map(|(stream, give_back)| give_back.send(stream));
+    }
+}
+
+fn total_bytes(slices: &[IoSlice]) -> usize {
+    slices.iter().map(|slice| slice.len()).sum()
 }
 
 /// Whether a read would return at once, and with how many bytes, up to one.
@@ -88,25 +123,32 @@ pub async fn hang_up(_: &TcpStream) {
     std::future::pending().await
 }
 
-impl<'a> Socket<'a> {
+impl Socket {
     pub fn new(
-        stream: &'a mut TcpStream,
+        stream: Lent,
         unread: Bytes,
-        connection: &'a Connection,
-        arrival: &'a Arc<Arrival>,
-        latest: &'a Mutex<Latest>,
+        connection: Arc<Connection>,
+        arrival: Arc<Arrival>,
+        latest: Arc<Mutex<Latest>>,
         stall_timeout: Duration,
-    ) -> Socket<'a> {
-        let (unread, held, quiet, stalled) = (Unread(unread), Vec::new(), None, None);
+    ) -> Socket {
+        let (held, quiet, stalled) = (Vec::new(), None, None);
         Socket { stream, unread, connection, arrival, latest, held, quiet, stall_timeout, stalled }
     }
 
     fn poll_receive(&mut self, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        if self.connection.is_between_requests() {
-            ready!(self.stream.poll_read_ready(cx))?;
-            self.arrival.note_receipt(Receipt::of_next(self.stream)?);
+        let Socket { stream, unread, connection, arrival, .. } = self;
+        if !unread.is_empty() {
+            buffer.put_slice(&unread.split_to(unread.len().min(buffer.remaining())));
+            return Poll::Ready(Ok(()));
         }
-        Pin::new(&mut self.stream).poll_read(cx, buffer)
+        arrival.watch(cx, |cx| {
+            if connection.is_between_requests() {
+                ready!(stream.poll_read_ready(cx))?;
+                arrival.note_receipt(Receipt::of_next(stream)?);
+            }
+            Pin::new(&mut **stream).poll_read(cx, buffer)
+        })
     }
 
     fn poll_send(&mut self, cx: &mut Context, slices: &[IoSlice]) -> Poll<io::Result<usize>> {
@@ -114,7 +156,7 @@ impl<'a> Socket<'a> {
         if latest == Latest::Unframed {
             SockRef::from(&*self.stream).set_linger(Some(Duration::ZERO))?;
         }
-        let written = match Pin::new(&mut self.stream).poll_write_vectored(cx, slices) {
+        let written = match Pin::new(&mut *self.stream).poll_write_vectored(cx, slices) {
             Poll::Ready(written) => written,
             Poll::Pending => {
                 ready!(self.poll_trickle(cx, slices)).ok_or(io::ErrorKind::TimedOut)?
@@ -162,20 +204,18 @@ impl<'a> Socket<'a> {
     }
 }
 
-impl AsyncRead for Socket<'_> {
+impl AsyncRead for Socket {
     fn poll_read(
         mut self: Pin<&mut Self>,
         cx: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let (arrival, filled) = (self.arrival, buffer.filled().len());
-        if !self.unread.fill(buffer)
-            && arrival.watch(cx, |cx| self.poll_receive(cx, buffer))?.is_pending()
-        {
+        let filled = buffer.filled().len();
+        if self.poll_receive(cx, buffer)?.is_pending() {
             // A task that has used up its time has not looked.
             // Nor has the runtime, after a short read. But that may have let the client's kernel send more.
             let has_more = || {
-                self.connection.backlog.is_unbroken() && peek(self.stream).is_ok_and(|it| it > 0)
+                self.connection.backlog.is_unbroken() && peek(&self.stream).is_ok_and(|it| it > 0)
             };
             if tokio::task::coop::has_budget_remaining() && !has_more() {
                 self.connection.backlog.note_read(0);
@@ -191,18 +231,28 @@ impl AsyncRead for Socket<'_> {
         let continues_backlog = self.connection.backlog.is_unbroken();
         self.connection.backlog.note_read(buffer.filled().len() - filled);
         if buffer.filled().len() > filled && !continues_backlog {
-            arrival.note_bytes();
+            self.arrival.note_bytes();
         }
         // The next bytes get their number when they come, even if nobody is reading then.
-        let _ = arrival.watch(cx, |cx| self.stream.poll_read_ready(cx));
+        let _ = self.arrival.watch(cx, |cx| self.stream.poll_read_ready(cx));
         self.quiet = None;
         self.connection.note_activity();
         Poll::Ready(Ok(()))
     }
 }
 
-impl AsyncWrite for Socket<'_> {
-    write_only_vectors!();
+impl AsyncWrite for Socket {
+    fn poll_write(
+        self: Pin<&mut Self>,
+        cx: &mut Context<'_>,
+        bytes: &[u8],
+    ) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn is_write_vectored(&self) -> bool {
+        true
+    }
 
     fn poll_write_vectored(
         mut self: Pin<&mut Self>,
@@ -211,7 +261,7 @@ impl AsyncWrite for Socket<'_> {
     ) -> Poll<io::Result<usize>> {
         let latest = *self.latest.lock();
         let is_more_coming = match latest {
-            Latest::Answered => !self.held.is_empty() || peek(self.stream).is_ok_and(|it| it > 0),
+            Latest::Answered => !self.held.is_empty() || peek(&self.stream).is_ok_and(|it| it > 0),
             latest => latest == Latest::Followed,
         };
         if latest != Latest::Unanswered {
@@ -231,17 +281,17 @@ impl AsyncWrite for Socket<'_> {
         if self.held.is_empty() {
             self.connection.note_flushed();
         }
-        Pin::new(&mut self.stream).poll_flush(cx)
+        Pin::new(&mut *self.stream).poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         ready!(self.poll_send_held(cx))?;
-        Pin::new(&mut self.stream).poll_shutdown(cx)
+        Pin::new(&mut *self.stream).poll_shutdown(cx)
     }
 }
 
-impl Drop for Socket<'_> {
-    /// `hyper` does not shut a connection down after every kind of error.
+impl Drop for Socket {
+    /// A connection is not shut down after an error.
     fn drop(&mut self) {
         if !self.held.is_empty() {
             let _ = self.stream.try_write(&self.held);

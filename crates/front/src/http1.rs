@@ -1,19 +1,10 @@
-//! HTTP/1.1 towards clients. `hyper` reads a request only when it has answered the last, so an
-//! encoder's next writes would wait in its kernel, and be lost when it exits. Here the two directions
-//! are independent.
-//!
-//! Requests are framed anew for the servers, so the two cannot disagree about where one ends.
-
-mod input;
-mod output;
+//! The headers that are about one connection. Requests are framed anew for the servers, so the two cannot
+//! disagree about where one ends.
 
 use http::HeaderMap;
 use http::header::{CONNECTION, CONTENT_LENGTH, TE, TRANSFER_ENCODING, UPGRADE};
 
-pub use self::input::{Head, Input};
-pub use self::output::{Framing, send};
-
-/// Whether a request that [`Input`] has read declares a body.
+/// Whether a request declares a body.
 pub fn has_body(headers: &HeaderMap) -> bool {
     headers.contains_key(TRANSFER_ENCODING)
         || headers.get(CONTENT_LENGTH).is_some_and(|length| length != "0")
