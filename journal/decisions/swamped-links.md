@@ -1,6 +1,6 @@
 # Keeping refused bodies off the link
 
-**What holds now.** This design [was withdrawn](#why-it-was-withdrawn), and is kept as [a patch](../patches/swamped-links-tried.patch).
+**What holds now.** This design [was withdrawn](#why-it-was-withdrawn), and is kept as [a patch](../patches/swamped-links-tried.patch). [Asking first](repeat-budget.md), which it passed over, now keeps those bodies off the link.
 
 In it, a server that is refusing a crowd of uploads is *swamped*. It then leaves refused bodies unread, ends each upload's connection, and begins new connections with a TCP window of 4 KiB
 (`s3/src/budget/brake.rs`, `s3/src/windows.rs`). Clients on loopback and small bodies never cause that, and an encoder's connection is never ended for it.

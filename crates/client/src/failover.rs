@@ -119,7 +119,7 @@ impl Route for Failover {
             let error = match attempt.await {
                 Ok(answer) => {
                     if let Some(ticket) = pace.ticket {
-                        ticket.give_back(began.elapsed() < self.config.timeout / 4);
+                        ticket.give_back(began.elapsed() < self.config.timeout / 8);
                     }
                     return Ok(answer);
                 }

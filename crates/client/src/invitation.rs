@@ -12,6 +12,7 @@ use http_body_util::combinators::UnsyncBoxBody;
 use http_body_util::{BodyStream, Either, Full, StreamBody};
 use hyper::header::{CONTENT_LENGTH, EXPECT, HeaderValue};
 use hyper::{Request, StatusCode};
+use shardwright_api::REPEATS_HEADER;
 use tokio::sync::Notify;
 use tokio::time::timeout;
 
@@ -40,6 +41,7 @@ impl Invitation {
             return None;
         }
         request.headers_mut().insert(EXPECT, HeaderValue::from_static("100-continue"));
+        request.headers_mut().insert(REPEATS_HEADER, HeaderValue::from_static("true"));
         let invitation = Arc::<Invitation>::default();
         let (heard, awaited) = (invitation.clone(), invitation.clone());
         hyper::ext::on_informational(request, move |interim| {

@@ -10,7 +10,8 @@
 //! a line that is still long, is refused. That wait also keeps its body from coming again at once.
 //!
 //! While there is a line, an upload may join it with its body unread. Otherwise the digests of values
-//! that are never stored could take all the processors' time.
+//! that are never stored could take all the processors' time. If its client has not even sent the body, and
+//! will ask again, it is refused after a short wait in a line that moves.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,7 +19,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_api::fair::Tier;
-use shardwright_api::{Client, Error, Result};
+use shardwright_api::{Asking, Client, Error, Result};
 use shardwright_env::{Env, Moment};
 use shardwright_runtime::settings::Settings;
 use tokio::sync::oneshot;
@@ -28,6 +29,10 @@ use super::pace::Pace;
 
 /// A line is long if it has more of the links' windows than this, or more than the limiter takes for load.
 const LONG_WINDOWS: u64 = 8;
+/// A client that asks first waits for so many times `queue_delay_ms`.
+const ASKING_PERIODS: u32 = 2;
+/// Early refusals keep the line short, so an overload is remembered for this long after each.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
 
 /// The path to a principal in the tree of clients.
 type Principal = Vec<u64>;
@@ -54,6 +59,7 @@ struct State {
     patience: Duration,
     lines: BTreeMap<Principal, Line>,
     newest_first_since: Option<Moment>,
+    overloaded_until: Moment,
     /// Numbers the arrivals and the admissions.
     events: u64,
 }
@@ -73,8 +79,9 @@ struct Waiter {
     number: u64,
     bytes: u64,
     since: Moment,
-    /// A refusal of a later pack would waste the value's earlier ones, so it goes before all others.
-    is_first_pack: bool,
+    /// If not, it goes before all others. A refusal would waste a value's earlier packs, a body that was
+    /// asked for, or a client's last attempt.
+    may_be_passed: bool,
     admit: oneshot::Sender<()>,
 }
 
@@ -102,15 +109,36 @@ impl Turnstile {
         self.state.lock().lines.values().any(|line| !line.waiting.is_empty())
     }
 
+    /// Ends when a waiting client is to be refused, if it is one that asks first. It would send its body
+    /// unasked after a second. Time in which nothing is stored, as in an election, does not count. A client
+    /// with few attempts is refused only in an overload, since a burst or a few busy writers need only wait.
+    pub(super) async fn early_refusal(&self, asking: Asking) {
+        if asking == Asking::Never {
+            return std::future::pending().await;
+        }
+        let (period, mut moving) = (self.state.lock().late_after, 0);
+        loop {
+            let before = self.state.lock().pace.delivered_bytes();
+            self.env.sleep(period).await;
+            let mut state = self.state.lock();
+            moving += u32::from(state.pace.delivered_bytes() > before);
+            let may_refuse =
+                asking == Asking::UntilServed || self.env.now() < state.overloaded_until;
+            if moving >= ASKING_PERIODS && may_refuse {
+                return state.overloaded_until = self.env.now() + OVERLOAD_MEMORY;
+            }
+        }
+    }
+
     /// Joins the line with a pack.
     pub(super) fn join(
         self: &Arc<Self>,
         client: Client,
         bytes: u64,
-        is_first_pack: bool,
+        may_be_passed: bool,
     ) -> impl Future<Output = Result<Turn>> + use<> {
         let (number, admitted) =
-            self.state.lock().join(client, bytes, is_first_pack, self.env.now());
+            self.state.lock().join(client, bytes, may_be_passed, self.env.now());
         let turn = Turn { turnstile: self.clone(), client, number, start: None };
         async { admitted.await.map(|()| turn).map_err(|_| Error::Overloaded) }
     }
@@ -152,6 +180,7 @@ impl State {
             patience: settings.request_timeout() * 3 / 8,
             lines: BTreeMap::new(),
             newest_first_since: None,
+            overloaded_until: Moment::ZERO,
             events: 0,
         }
     }
@@ -161,12 +190,12 @@ impl State {
         &mut self,
         client: Client,
         bytes: u64,
-        is_first_pack: bool,
+        may_be_passed: bool,
         now: Moment,
     ) -> (u64, oneshot::Receiver<()>) {
         self.events += 1;
         let (number, (admit, admitted)) = (self.events, oneshot::channel());
-        let waiter = Waiter { number, bytes, since: now, is_first_pack, admit };
+        let waiter = Waiter { number, bytes, since: now, may_be_passed, admit };
         let line = self.lines.entry(client.group(Tier::Principal).into()).or_default();
         line.waiting.push_back(waiter);
         line.waiting_bytes += bytes;
@@ -213,10 +242,13 @@ impl State {
         let is_long = waiting_bytes > long_bytes.min(2 * MIN_BYTES);
         let reversed_at = self.newest_first_since.or(is_long.then_some(now)).filter(|_| is_late);
         self.newest_first_since = reversed_at;
+        if reversed_at.is_some() {
+            self.overloaded_until = now + OVERLOAD_MEMORY;
+        }
         let lines = self.lines.values_mut().filter(|line| !line.waiting.is_empty());
         let line = lines.min_by_key(|line| (line.admitted_bytes, line.last_admission))?;
         let is_overdue = |at: Moment| now > at.max(line.waiting[0].since) + self.patience;
-        let next = match (line.waiting.iter().position(|it| !it.is_first_pack), reversed_at) {
+        let next = match (line.waiting.iter().position(|it| !it.may_be_passed), reversed_at) {
             (Some(begun), _) => begun,
             (None, Some(at)) if !is_overdue(at) => line.waiting.len() - 1,
             (None, Some(_)) if is_long => return line.take(0).map(drop),
@@ -255,10 +287,10 @@ mod tests {
             Links { state, now: Moment::ZERO, waiting: Vec::new(), served: Vec::new(), refused: 0 }
         }
 
-        fn offer(&mut self, client: Client, count: usize, is_first_pack: bool) {
+        fn offer(&mut self, client: Client, count: usize, may_be_passed: bool) {
             for _ in 0..count {
                 let (number, admitted) =
-                    self.state.join(client, 1_000_000, is_first_pack, self.now);
+                    self.state.join(client, 1_000_000, may_be_passed, self.now);
                 self.waiting.push((client, self.now, number, admitted));
             }
         }

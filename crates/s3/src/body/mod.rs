@@ -3,6 +3,7 @@
 //! `chunked` removes the aws-chunked framing from a [`RawBody`](crate::body::raw::RawBody). `payload` checks
 //! the length, the signature and each checksum, and ends without an error only if all are right.
 
+mod asking;
 pub(crate) mod checksum;
 mod chunked;
 pub mod payload;

@@ -3,6 +3,7 @@
 //! same situation.
 
 mod admission;
+mod asking;
 mod bare_majorities;
 mod boots;
 mod brief_leaders;
