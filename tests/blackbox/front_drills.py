@@ -1,7 +1,8 @@
-"""A drill of encoders that publish through `shardwright front`. Each sends a write once, and half of them never read an answer."""
+"""Drills of `shardwright front`: with encoders, which send each write once and may read no answer, and with clients whose requests it hedges."""
 
 import contextlib
 import itertools
+import random
 import socket
 import threading
 import time
@@ -19,6 +20,9 @@ FRONT = "127.0.0.1:8080"
 ENCODERS = 6
 PATIENCE_S = 90
 WINDOW_SEGMENTS = 5
+HEDGED = "hedged"
+CHURNERS = 8
+STALLS = 50
 
 
 class HangingUp(Client):
@@ -79,3 +83,47 @@ def encode_through_a_front(drill: Drill) -> None:
     front.terminate()
     drill.do("restart", drill.everyone)
     drill.saw("fronts told to stop", "with writes in the spool", exit_status(front, time.monotonic() + PATIENCE_S), 0)
+
+
+def _churn(drill: Drill, fronts: list[str], number: int, stop: threading.Event) -> None:
+    """Each request goes through either front, and follows the last one of its key at once."""
+    choices = random.Random(number)
+    with drill.reader(HEDGED).open() as recorder:
+        while not stop.wait(0.02):
+            key, front = f"hedged/{number // 2}-{choices.randrange(3)}.ts", partial(choices.choice, fronts)
+            recorder.put(front(), key, choices.choice([500, 100_000]), if_absent=choices.random() < 0.2)
+            recorder.get(front(), key)
+            if choices.random() < 0.5:
+                recorder.delete(front(), key)
+            else:
+                recorder.put(front(), key, 100_000)
+            recorder.get(front(), key)
+
+
+def _count(drill: Drill, fronts: list[str], name: str) -> int:
+    with contextlib.closing(Client("", "", READ_S)) as client:
+        pages = [client.request(front, "GET", "/shardwright/front/metrics", credential=()).body.decode() for front in fronts]
+    return sum(int(line.split()[1]) for page in pages for line in page.splitlines() if line.startswith(f"shardwright_front_{name} "))
+
+
+@plan(nodes=5, tuning={"recent_bytes": 64 << 20})
+def hedge_through_two_fronts(drill: Drill) -> None:
+    """One server after another stalls, and wakes with copies of writes whose keys have since been deleted or overwritten."""
+    fronts = [FRONT, "127.0.0.1:8081"]
+    for number, address in enumerate(fronts):
+        drill.cleanups.callback(drill.cluster.spawn(f"front-{number}", "front", "--listen", address, "--cluster", drill.cluster.directory).kill)
+    drill.felt("fronts that served", wait_for(lambda: all(map(drill.target.healthy, fronts)), READ_S))
+    stop = threading.Event()
+    with background.running([partial(_churn, drill, fronts, number, stop) for number in range(CHURNERS)], stop):
+        time.sleep(2)
+        for _ in range(STALLS):
+            servers = [drill.random.choice(drill.voters)]
+            drill.cluster.pause(servers)
+            time.sleep(drill.random.uniform(0.1, 0.5))
+            drill.cluster.resume(servers)
+            time.sleep(drill.random.uniform(0.1, 0.5))
+        for strike in (drill.kill_leader, drill.pause_leader):
+            strike()
+        drill.heal()
+    drill.felt("hedges that won", _count(drill, fronts, "won_hedges_total"))
+    drill.felt("reads that were referred", _count(drill, fronts, "referrals_total"))

@@ -49,6 +49,13 @@ impl Front {
         serde_json::from_str::<serde_json::Value>(&report).unwrap()[name].as_u64().unwrap() as usize
     }
 
+    /// One of its metrics that has no labels.
+    pub async fn metric(&self, name: &str) -> u64 {
+        let (_, text) = Request::get(&self.url("/shardwright/front/metrics")).send().await;
+        let prefix = format!("shardwright_front_{name} ");
+        text.lines().find_map(|line| line.strip_prefix(&prefix)).expect(name).parse().unwrap()
+    }
+
     pub async fn until(&self, figure: &str, wanted: usize) {
         eventually(figure, async || {
             let found = self.figure(figure).await;

@@ -33,6 +33,7 @@ async fn the_debian_package_has_the_program_its_unit_completions_and_manual() {
     run(&tree, "md5sum", &["--check", "DEBIAN/md5sums"]).await;
 
     let unit = read("lib/systemd/system/shardwright.service");
+    assert!(read("lib/systemd/system/shardwright-front.service").contains("/shardwright front "));
     let program = unit.split("\nExecStart=/").nth(1).unwrap().split(' ').next().unwrap();
     let version = succeeds(Command::new(tree.join(program)).arg("--version")).await;
     assert_eq!(version, succeeds(&mut shardwright("--version")).await);

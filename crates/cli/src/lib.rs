@@ -45,7 +45,7 @@ enum Command {
     MoveData(server::move_data::Args),
     /// Run one server. If its data directory is empty, it recovers from the others.
     Node(server::node::Args),
-    /// Run a proxy beside an encoder, which keeps each write until a server has acknowledged it.
+    /// Run a proxy for encoders, readers and SDKs, which steers each request past slow and failed servers.
     Front(server::front::Args),
 
     #[command(flatten)]

@@ -7,21 +7,22 @@ use http_body_util::BodyExt;
 use hyper::body::Incoming;
 use hyper::{HeaderMap, Response};
 use serde::de::DeserializeOwned;
+use shardwright_steering::Trip;
 use tokio::time::timeout;
 
 use crate::endpoint::{Connection, Endpoint};
-use crate::{ClusterIdentity, Error, Metadata, Position, Result, Routed};
+use crate::{ClusterIdentity, Error, Metadata, Position, Result};
 
 pub struct Answer {
     pub(crate) status: u16,
-    headers: HeaderMap,
+    pub(crate) headers: HeaderMap,
     /// The whole body, after [`Answer::buffer`].
     pub(crate) bytes: Bytes,
     body: Incoming,
     connection: Option<Connection>,
     endpoint: Endpoint,
     /// A download counts towards its server's load for as long as it lasts.
-    pub(crate) routed: Option<Routed>,
+    pub(crate) trip: Option<Trip>,
 }
 
 impl Answer {
@@ -34,7 +35,7 @@ impl Answer {
             body,
             connection: Some(on),
             endpoint: from,
-            routed: None,
+            trip: None,
         }
     }
 

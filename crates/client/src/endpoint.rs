@@ -14,10 +14,12 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
+use hyper::header::HeaderValue;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use shardwright_api::MAX_STORED_HEADERS;
+use shardwright_api::{Ask, MAX_STORED_HEADERS, SETTLED_HEADER, STEERING_HEADER};
+use shardwright_steering::{Outcome, Trip};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
@@ -26,10 +28,10 @@ use tokio::time::{Instant, timeout};
 use crate::answer::Answer;
 use crate::invitation::Invitation;
 use crate::payload::Body;
-use crate::request::{HEALTH_PATH, Request, Route};
+use crate::request::{Effect, HEALTH_PATH, Request, Route};
 use crate::short_lived::StoreClock;
 use crate::sign::Signer;
-use crate::{ClusterIdentity, Config, Error, RepeatBudget, Result, Trust};
+use crate::{ClusterIdentity, Config, Error, RepeatBudget, Result, Trust, routing};
 
 const MAX_IDLE_CONNECTIONS: usize = 1024;
 /// Room for all that a value may keep, and for what a store and its proxies add.
@@ -79,7 +81,39 @@ impl Drop for Connection {
 
 impl Route for Endpoint {
     async fn exchange(&self, request: &Request) -> Result<Answer> {
-        let mut answer = self.send(request).await?;
+        self.interpret(request, self.send(request, None).await?).await
+    }
+}
+
+impl Endpoint {
+    /// Makes one of a steered request's attempts.
+    pub(crate) async fn travel(&self, request: &Request, trip: Trip) -> (Outcome, Result<Answer>) {
+        let mut is_final = request.effect == Effect::Read;
+        let result = match self.send(request, Some(trip.ask())).await {
+            Ok(mut answer) => {
+                if let Some(referral) = routing::hear(&trip, answer.status, &mut answer.headers) {
+                    _ = answer.buffer().await;
+                    let why = format!("{} has referred the request", self.address());
+                    return (Outcome::Referred(referral), Err(Error::NotSent(why)));
+                }
+                is_final |= answer.headers.contains_key(SETTLED_HEADER);
+                answer.trip = Some(trip);
+                self.interpret(request, answer).await
+            }
+            Err(error) => Err(error),
+        };
+        let outcome = match &result {
+            Ok(_) => Outcome::Final,
+            Err(error) if error.may_have_happened() => Outcome::Unknown,
+            Err(error) if error.is_transient() => Outcome::Declined,
+            Err(_) if is_final => Outcome::Final,
+            Err(_) => Outcome::Refused,
+        };
+        (outcome, result)
+    }
+
+    /// Returns an answer if it is a success.
+    async fn interpret(&self, request: &Request, mut answer: Answer) -> Result<Answer> {
         self.check_cluster(&answer)?;
         if !(200..300).contains(&answer.status) {
             // The status decides the outcome, even if the error's body is cut short.
@@ -109,9 +143,7 @@ impl Route for Endpoint {
         }
         Ok(answer)
     }
-}
 
-impl Endpoint {
     /// The answer to a HEAD has no body, and so names no cause. Where the status alone does not
     /// tell it, this returns the body with which a GET is refused likewise.
     async fn explain_head(&self, request: &Request, status: u16) -> Option<bytes::Bytes> {
@@ -120,7 +152,7 @@ impl Endpoint {
         }
         let mut get = request.clone();
         get.method = hyper::Method::GET;
-        let mut answer = self.send(&get).await.ok().filter(|it| it.status == status)?;
+        let mut answer = self.send(&get, None).await.ok().filter(|it| it.status == status)?;
         answer.buffer().await.ok()?;
         Some(answer.bytes)
     }
@@ -204,9 +236,13 @@ impl Endpoint {
         }
     }
 
-    async fn send(&self, request: &Request) -> Result<Answer> {
+    async fn send(&self, request: &Request, ask: Option<Ask>) -> Result<Answer> {
         let sent_bytes = Arc::new(AtomicU64::new(0));
-        let message = self.sign(request, &sent_bytes)?;
+        let mut message = self.sign(request, &sent_bytes)?;
+        // It is not signed, since a front on the way sets its own.
+        if let Some(ask) = ask {
+            message.headers_mut().insert(STEERING_HEADER, HeaderValue::from_static(ask.as_str()));
+        }
         let extensions = if request.is_bulk() { BULK_EXTENSIONS } else { 0 };
         let sent = self.transmit(message, &sent_bytes, extensions).await;
         let (response, connection) =

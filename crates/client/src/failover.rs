@@ -1,5 +1,7 @@
 //! Tries one server after another, but never repeats a write if that could make it happen twice.
 
+mod steered;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -10,13 +12,15 @@ use futures::future::select_ok;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
 use shardwright_api::{CALL_OFF_HEADER, ONCE_HEADER};
+use shardwright_steering::{Gauge, Steering};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::steered::Steered;
 use crate::answer::Answer;
 use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
 use crate::write_ids::WriteId;
-use crate::{Config, Endpoint, Error, KeyRouter, RepeatBudget, Result, Routed, Ticket};
+use crate::{Config, Endpoint, Error, RepeatBudget, Result, Ticket, routing};
 
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
@@ -56,7 +60,8 @@ pub struct Failover {
     /// The highest level that an answer has told, or 0 for another kind of store.
     level: Arc<Mutex<Option<u8>>>,
     budget: RepeatBudget,
-    routes_by_key: bool,
+    /// It has one if it routes by key.
+    steering: Option<Steering>,
     /// The attempt at a restore that its writes belong to.
     pub(crate) restore: Option<shardwright_api::Fence>,
     /// How soon its signatures are to end.
@@ -69,7 +74,6 @@ struct Servers {
     all: Vec<Server>,
     /// The server for requests that are not routed by key.
     current: Mutex<usize>,
-    router: KeyRouter,
 }
 
 /// How hard a [`Failover`] tries.
@@ -90,6 +94,7 @@ impl Default for Retries {
 
 struct Server {
     endpoint: Endpoint,
+    gauge: Arc<Gauge>,
     /// When it last answered, unless it has failed since.
     answered: Mutex<Option<Instant>>,
     /// Whether it has failed and not passed a health check since. If so, no key is routed to it.
@@ -108,7 +113,8 @@ impl Route for Failover {
             let wants_id = identified.is_none() && plain.takes_id() && unknown_outcome.is_none();
             let attempt = async {
                 let is_news = plain.effect == Effect::Overwrite && self.level.lock().is_none();
-                let chosen = self.choose(plain, !may_repeat || is_news).await?;
+                let has_id = identified.is_some() || wants_id && *self.level.lock() > Some(0);
+                let chosen = self.choose(plain, has_id, !may_repeat || is_news).await?;
                 if wants_id && *self.level.lock() > Some(0) {
                     let id = WriteId::new();
                     let request = plain.clone().header_if(ONCE_HEADER, Some(&id.text));
@@ -203,7 +209,7 @@ impl Pace {
 struct Chosen {
     servers: Arc<Servers>,
     index: usize,
-    routed: Option<Routed>,
+    steered: Option<Box<Steered>>,
 }
 
 impl Failover {
@@ -221,7 +227,7 @@ impl Failover {
             config,
             level: Arc::default(),
             budget,
-            routes_by_key: false,
+            steering: None,
             restore: None,
             lifetime: None,
             retries,
@@ -229,7 +235,7 @@ impl Failover {
     }
 
     pub(crate) fn by_key(self) -> Failover {
-        Failover { routes_by_key: true, ..self }
+        Failover { steering: self.steering.or_else(|| Some(routing::new_steering())), ..self }
     }
 
     pub(crate) fn giving_up_after(&self, give_up_after: Duration) -> Failover {
@@ -267,7 +273,8 @@ impl Failover {
         request.headers.retain(|(name, _)| name == ONCE_HEADER);
         let request = request.header_if(CALL_OFF_HEADER, Some(true));
         loop {
-            let attempt = async { self.send(self.choose(&request, true).await?, &request).await };
+            let attempt =
+                async { self.send(self.choose(&request, false, true).await?, &request).await };
             match attempt.await {
                 Ok(answer) => return answer.status == 204,
                 Err(error) if error.is_transient() && pace.go_on(&error).await => {}
@@ -277,10 +284,14 @@ impl Failover {
     }
 
     /// With `must_answer`, it fails unless the server has answered in the last second, or does so now.
-    async fn choose(&self, request: &Request, must_answer: bool) -> Result<Chosen> {
+    async fn choose(&self, request: &Request, has_id: bool, must_answer: bool) -> Result<Chosen> {
         let servers = self.servers()?;
-        let routed = self.route_by_key(&servers, request);
-        let index = routed.as_ref().map_or_else(|| *servers.current.lock(), |routed| routed.server);
+        let steered =
+            self.steering.as_ref().filter(|_| request.is_for_object).and_then(|steering| {
+                Steered::begin(steering, &servers, &request.path, request.kind(has_id))
+                    .map(Box::new)
+            });
+        let index = steered.as_ref().map_or_else(|| *servers.current.lock(), |it| it.server());
         let Server { endpoint, answered, .. } = &servers.all[index];
         let trusted = answered.lock().is_some_and(|answered| answered.elapsed() < HEALTHY_FOR);
         if !trusted && must_answer {
@@ -292,7 +303,7 @@ impl Failover {
             }
             self.note_level(endpoint);
         }
-        Ok(Chosen { servers, index, routed })
+        Ok(Chosen { servers, index, steered })
     }
 
     /// Asks many servers for their health at once. Waiting for each silent one in turn would take too long.
@@ -318,31 +329,28 @@ impl Failover {
 
     async fn send(
         &self,
-        Chosen { servers, index, routed }: Chosen,
+        Chosen { servers, index, steered }: Chosen,
         request: &Request,
     ) -> Result<Answer> {
-        let Server { endpoint, answered, .. } = &servers.all[index];
         let brief = self.lifetime.map(|it| Box::new(request.clone().lasting(it)));
         let request = brief.as_deref().unwrap_or(request);
         let fenced = self.restore.and_then(|fence| request.within(fence));
-        let mut result = endpoint.exchange(fenced.as_ref().unwrap_or(request)).await;
-        self.note_level(endpoint);
-        match &result {
-            Err(error) if error.is_transient() => self.leave(&servers, index),
-            _ => *answered.lock() = Some(Instant::now()),
+        let request = fenced.as_ref().unwrap_or(request);
+        if let Some(steered) = steered {
+            return Box::pin(steered.run(self, &servers, request)).await;
         }
-        if let Ok(answer) = &mut result {
-            answer.routed = routed;
-        }
+        let result = servers.all[index].endpoint.exchange(request).await;
+        self.note_attempt(&servers, index, result.as_ref().err());
         result
     }
 
-    /// Chooses a server by the request's key. Returns `None` if all servers are suspected, and they
-    /// are then tried in turn.
-    fn route_by_key(&self, servers: &Servers, request: &Request) -> Option<Routed> {
-        let router = (self.routes_by_key && request.is_for_object).then_some(&servers.router)?;
-        router
-            .route(&request.path, |index| !servers.all[index].is_suspected.load(Ordering::Relaxed))
+    fn note_attempt(&self, servers: &Arc<Servers>, index: usize, error: Option<&Error>) {
+        let Server { endpoint, answered, .. } = &servers.all[index];
+        self.note_level(endpoint);
+        match error {
+            Some(error) if error.is_transient() => self.leave(servers, index),
+            _ => *answered.lock() = Some(Instant::now()),
+        }
     }
 
     /// Moves on from a server that has failed. If many requests fail there at once, the client
@@ -350,7 +358,7 @@ impl Failover {
     fn leave(&self, servers: &Arc<Servers>, index: usize) {
         let server = &servers.all[index];
         *server.answered.lock() = None;
-        if self.routes_by_key && !server.is_suspected.swap(true, Ordering::Relaxed) {
+        if self.steering.is_some() && !server.is_suspected.swap(true, Ordering::Relaxed) {
             tokio::spawn(await_recovery(Arc::downgrade(servers), index));
         }
         let mut current = servers.current.lock();
@@ -371,13 +379,13 @@ impl Servers {
         }
         let server = |address: &String| {
             let endpoint = Endpoint::sharing(address, config, budget)?;
-            Ok(Server { endpoint, answered: None.into(), is_suspected: false.into() })
+            let gauge = Gauge::new(endpoint.address()).into();
+            Ok(Server { endpoint, gauge, answered: None.into(), is_suspected: false.into() })
         };
         let mut all = addresses.iter().map(server).collect::<Result<Vec<_>>>()?;
         // Shuffle, since adjacent servers are in the same set and may well fail together.
         all.shuffle(&mut rand::rng());
-        let router = KeyRouter::new(all.iter().map(|server| server.endpoint.address()));
-        Ok(Arc::new(Servers { addresses, all, current: Mutex::new(0), router }))
+        Ok(Arc::new(Servers { addresses, all, current: Mutex::new(0) }))
     }
 }
 

@@ -48,7 +48,8 @@ mod request;
 mod resume;
 mod reverting;
 mod roster;
-mod routing;
+#[doc(hidden)]
+pub mod routing;
 mod sets;
 mod short_lived;
 mod sign;
@@ -110,8 +111,9 @@ impl Client {
         Client::with_retries(addresses, config, Retries::default())
     }
 
-    /// The same client, but it sends each request for an object to a server that it chooses [by the
-    /// object's key](KeyRouter). A GET then usually reaches the server that has the value in memory.
+    /// The same client, but it sends each request for an object to a server that it chooses by the
+    /// object's key and the servers' load, as a front does. A GET then usually reaches the server that has the
+    /// value in memory, and a request that is late goes to a second server too.
     pub fn routing_by_key(self) -> Client {
         Client { route: self.route.by_key() }
     }

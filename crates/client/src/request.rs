@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use bytes::Bytes;
 use hyper::Method;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use shardwright_steering::Kind;
 
 use crate::answer::Answer;
 use crate::{Error, Payload, Result};
@@ -117,6 +118,19 @@ impl Request {
         match self.path.starts_with("/shardwright/") {
             true => self.effect == Effect::Overwrite,
             false => self.effect != Effect::Read,
+        }
+    }
+
+    /// What it is to steering. A write may be hedged only if its attempts share an id.
+    pub(crate) fn kind(&self, has_id: bool) -> Kind {
+        let has = |name: &str| self.headers.iter().any(|(it, _)| it == name);
+        let is_plain = self.params.iter().all(|(name, _)| *name == "versionId");
+        match self.method {
+            _ if !is_plain || has("prefer") || has("x-amz-copy-source") => Kind::Other,
+            Method::GET | Method::HEAD => Kind::Read,
+            Method::PUT if has_id => Kind::Put(Some(self.payload.size())),
+            Method::DELETE if has_id => Kind::Delete,
+            _ => Kind::Other,
         }
     }
 

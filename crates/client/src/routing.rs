@@ -1,68 +1,57 @@
-//! Choosing a server by an object's key, with bounded load.
-//!
-//! Any server answers any request, but the one that took a PUT has the value in memory, and saves a
-//! GET the trip to other servers. So each key ranks the servers by rendezvous hashing, and a request
-//! goes to the first that is usable and not too busy. The bound spreads the requests for a popular
-//! key over the next servers in its ranking (Mirrokni, Thorup and Zadimoghaddam, 2016).
+//! The client's side of [steering](shardwright_steering): the clock and the headers.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
 
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use hyper::HeaderMap;
+use shardwright_api::{REFERRAL_HEADER, Referral, Report, STEERING_HEADER};
+use shardwright_steering::{Errand, Gauge, Job, Kind, Moment, Steering, Trip};
+use tokio::time::{Instant, sleep};
 
-/// A server may have up to 150% of the average number of requests in flight.
-const BOUND_PERCENT: usize = 150;
-/// A server may always have this many requests in flight. Otherwise, under a light load, any two
-/// requests that overlap would be sent to different servers.
-const MIN_BOUND: usize = 8;
-
-/// Chooses among servers by key. All routers that know the same addresses, in whatever order, agree
-/// on each key's server. Each counts only the load that it has routed itself.
-pub struct KeyRouter {
-    servers: Vec<Server>,
+/// A steering that goes by the runtime's clock.
+pub fn new_steering() -> Steering {
+    let began = Instant::now();
+    Steering::new(move || began.elapsed())
 }
 
-struct Server {
-    address_hash: u64,
-    in_flight: Arc<AtomicUsize>,
+/// Waits until a steering's clock says this.
+pub async fn sleep_until(steering: &Steering, moment: Moment) {
+    sleep(moment.saturating_sub(steering.now())).await;
+}
+
+/// Lets a trip hear the head of its answer, and takes out what only it is to know.
+pub fn hear(trip: &Trip, status: u16, headers: &mut HeaderMap) -> Option<Referral> {
+    let report = headers.remove(STEERING_HEADER);
+    trip.hear(status, report.and_then(|it| it.to_str().ok()?.parse::<Report>().ok()));
+    let referral = headers.remove(REFERRAL_HEADER).filter(|_| status == 421)?;
+    Some(Referral::parse(referral.to_str().unwrap_or_default()))
+}
+
+/// Chooses among servers by key alone, with bounded load. All routers that know the same addresses, in
+/// whatever order, agree on each key's server. Each counts only the load that it has routed itself.
+pub struct KeyRouter {
+    steering: Steering,
+    gauges: Vec<Arc<Gauge>>,
 }
 
 /// A request that counts towards its server's load until this is dropped.
 pub struct Routed {
     /// The server's index among the router's addresses.
     pub server: usize,
-    in_flight: Arc<AtomicUsize>,
+    _trip: Trip,
 }
 
 impl KeyRouter {
     /// A router for the servers at these addresses, each `host:port`.
     pub fn new<'a>(addresses: impl IntoIterator<Item = &'a str>) -> KeyRouter {
-        let server = |address: &str| Server {
-            address_hash: xxh3_64(address.as_bytes()),
-            in_flight: Arc::default(),
-        };
-        KeyRouter { servers: addresses.into_iter().map(server).collect() }
+        let gauges = addresses.into_iter().map(|address| Gauge::new(address).into()).collect();
+        KeyRouter { steering: new_steering(), gauges }
     }
 
     /// Chooses the server for a request, unless none is usable.
     pub fn route(&self, key: &str, is_usable: impl Fn(usize) -> bool) -> Option<Routed> {
-        let load = |server: &Server| server.in_flight.load(Ordering::Relaxed);
-        let usable = self.servers.iter().enumerate().filter(|&(index, _)| is_usable(index));
-        let (count, total) = (usable.clone())
-            .fold((0, 0), |(count, total), (_, server)| (count + 1, total + load(server)));
-        let bound = MIN_BOUND.max(((total + 1) * BOUND_PERCENT).div_ceil(100 * count.max(1)));
-        let key_hash = xxh3_64(key.as_bytes()).to_le_bytes();
-        let (index, server) = usable.max_by_key(|(_, server)| {
-            (load(server) < bound, xxh3_64_with_seed(&key_hash, server.address_hash))
-        })?;
-        server.in_flight.fetch_add(1, Ordering::Relaxed);
-        Some(Routed { server: index, in_flight: server.in_flight.clone() })
-    }
-}
-
-impl Drop for Routed {
-    fn drop(&mut self) {
-        self.in_flight.fetch_sub(1, Ordering::Relaxed);
+        let offers = self.gauges.iter().enumerate().filter(|&(index, _)| is_usable(index));
+        let trip = Errand::new(&self.steering, Job::new(key, Kind::Other)).begin(offers)?;
+        Some(Routed { server: trip.server(), _trip: trip })
     }
 }
 

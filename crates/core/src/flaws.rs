@@ -194,6 +194,8 @@ pub enum Flaw {
     StreamDeletedValue,
     /// A value that dies is freed although a backup's snapshot has it.
     FreeHeldValues,
+    /// A refusal of one copy of a write is passed on, although another may still take effect.
+    LetRefusalWin,
 }
 
 #[cfg(feature = "flaws")]

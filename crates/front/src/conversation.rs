@@ -24,6 +24,7 @@ use crate::credentials;
 use crate::gateway::{self, Awaited, Gateway, invalid, ready};
 use crate::http1;
 use crate::order::Predecessors;
+use crate::presence::Presence;
 use crate::reply::Reply;
 use crate::tape::{Recorder, Tape};
 
@@ -64,10 +65,14 @@ impl Host for Conversations {
     {
         let (input, mut output) = tokio::io::split(stream);
         let (owe, owed) = mpsc::channel(MAX_UNANSWERED);
-        let conversation = Conversation { gateway: &self.0, link, unanswered: AtomicUsize::new(0) };
+        let (unanswered, presence) = Default::default();
+        let conversation = Conversation { gateway: &self.0, link, unanswered, presence };
         let (mut input, mut challenge) = (Input::new(input), None);
         let read = async {
             challenge = conversation.read(&mut input, owe, close).await?;
+            if challenge.is_none() && !input.await_bytes().await {
+                conversation.presence.note_leaving();
+            }
             std::future::pending().await
         };
         tokio::select! {
@@ -86,6 +91,7 @@ struct Conversation<'a> {
     gateway: &'a Arc<Gateway>,
     link: Link<'a>,
     unanswered: AtomicUsize,
+    presence: Presence,
 }
 
 /// An answer that the client is owed.
@@ -232,7 +238,7 @@ impl Conversation<'_> {
         predecessors: &mut Predecessors,
         crossing: &mut Option<oneshot::Sender<()>>,
     ) -> (Recorder, Owed, oneshot::Receiver<()>) {
-        let Conversation { gateway, link, unanswered } = self;
+        let Conversation { gateway, link, unanswered, presence } = self;
         let write = gateway.write_in(&parts);
         let is_spooled = write.is_some();
         let turn = link.note_request(write.as_ref());
@@ -254,6 +260,7 @@ impl Conversation<'_> {
                 }
                 (!was_in_time.await).then(|| invalid(LATE_CHALLENGE))
             };
+            presence.attend(&mut parts);
             let (recorder, mut reply) = gateway.spool(parts, write, turn, refusal, predecessors);
             if must_be_last {
                 let (cross, mut crossed) = oneshot::channel();
@@ -307,7 +314,7 @@ impl Conversation<'_> {
         output: &mut (impl AsyncWrite + Unpin),
         mut all_owed: mpsc::Receiver<Owed>,
     ) -> io::Result<()> {
-        let Conversation { gateway, link, unanswered } = self;
+        let Conversation { gateway, link, unanswered, .. } = self;
         while let Some(owed) = all_owed.recv().await {
             if owed.awaits_continue {
                 link.set_latest(Latest::Unanswered);

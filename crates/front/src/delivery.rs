@@ -1,30 +1,31 @@
 //! Getting one request answered, by as many attempts as are safe.
 //!
+//! [Steering](shardwright_steering) chooses each attempt's server, hedges one that is merely late, and says
+//! whose answer counts. What is here deals with servers that fail.
+//!
 //! An attempt is not given up because its server seems to have failed: that may be an election, which
-//! all servers are waiting for. Another attempt is made beside it, at a healthy server, and the first
-//! answer counts.
+//! all servers are waiting for. Another attempt is made beside it, at a healthy server.
 
-use std::future::poll_fn;
+use std::future::{pending, poll_fn};
 use std::sync::Arc;
 use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
-use futures::stream::BoxStream;
-use futures::{FutureExt, StreamExt};
-use http::header::EXPECT;
+use futures::FutureExt;
+use http::StatusCode;
 use http::request::Parts;
-use http::{HeaderValue, StatusCode};
-use shardwright_api::Refusal;
-use shardwright_client::{Error, Forwarded, Routed, Ticket};
+use shardwright_client::{Error, Ticket};
 use shardwright_s3::proxying::is_playlist;
+use shardwright_steering::{Errand, Outcome, Trip, Verdict};
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
+use crate::attempt::{Attempt, Body, End, Message, Repeat};
+use crate::jobs::{is_slow_down, job_of, lacks_room, outcome_of};
+use crate::presence::departed_signer;
 use crate::reply::Reply;
 use crate::servers::{Health, Server, Servers};
-use crate::tape::{Player, Tape};
+use crate::tape::Tape;
 use crate::{credentials, http1};
 
 /// How often a request that has no answer looks at its servers' health.
@@ -40,8 +41,8 @@ static SLOW_WRITE_COPIES: Semaphore = Semaphore::const_new(4);
 const STUCK_WRITE: Duration = Duration::from_secs(30);
 /// Any attempt is given up once its server has been silent for this long.
 const SILENT_SERVER: Duration = Duration::from_secs(10);
-/// A body is sent after this long, even if its server has not asked for it.
-const CONTINUE_WAIT: Duration = Duration::from_secs(1);
+/// A read that has lost to another attempt is heard out for this long at most.
+const HEARING: Duration = Duration::from_millis(500);
 const MAX_PARALLEL: usize = 3;
 /// There is a pause after every so many failed attempts.
 const ROUND: u32 = 3;
@@ -50,145 +51,162 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// No further attempt begins once a request that is not spooled is this old.
 const PASSING_TIMEOUT: Duration = Duration::from_secs(5);
 
-pub type Pieces = BoxStream<'static, std::io::Result<Bytes>>;
-
-/// When a request may be sent again.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Repeat {
-    /// It is a write with an id, and is sent until a server has judged it.
-    UntilJudged,
-    /// It is a read.
-    Freely,
-    /// It might take effect twice.
-    IfUnsent,
-}
-
-/// The body of a server's answer.
-pub enum Body {
-    Whole(Bytes),
-    Arriving(Box<Source>),
-}
-
-pub struct Source {
-    pub answer: Forwarded,
-    pub server: Arc<Server>,
-    _routed: Routed,
-    _player: Player,
-}
-
 pub struct Delivery<'a> {
     servers: &'a Servers,
     head: &'a Parts,
     tape: &'a Tape,
     repeat: Repeat,
+    errand: Errand,
     attempts: Vec<Attempt>,
     /// The servers that have failed, and are not tried again until all have.
     failed: Vec<Arc<Server>>,
-    /// Whether an attempt that has ended may have taken effect.
-    has_lost_track: bool,
+    /// Whether the errand has yet to hear that the write is whole, and has its turn.
+    awaits_tape: bool,
+    /// Whether an attempt that has ended may have had the whole request.
+    was_sent: bool,
     /// Its leave to be sent again after a `SlowDown`.
     ticket: Option<Ticket>,
 }
 
-struct Attempt {
-    server: Arc<Server>,
-    began: Instant,
-    player: Player,
-    outcome: BoxFuture<'static, Result<Reply<Body>, Error>>,
-    copy: Option<SemaphorePermit<'static>>,
-}
-
 impl<'a> Delivery<'a> {
     pub fn new(servers: &'a Servers, head: &'a Parts, tape: &'a Tape, repeat: Repeat) -> Self {
-        let (attempts, failed) = (Vec::new(), Vec::new());
         Delivery {
             servers,
             head,
             tape,
             repeat,
-            attempts,
-            failed,
-            has_lost_track: false,
+            errand: Errand::new(&servers.steering, job_of(head, repeat)),
+            attempts: Vec::new(),
+            failed: Vec::new(),
+            awaits_tape: repeat == Repeat::UntilJudged,
+            was_sent: false,
             ticket: None,
         }
     }
 
     /// Whether the request may have taken effect by another attempt than the one that was answered.
-    fn is_in_doubt(&self) -> bool {
-        self.has_lost_track || !self.attempts.is_empty() && self.tape.can_end()
-    }
-
-    /// Gives up the attempts that are left, and says whether the request is in doubt after that.
-    pub fn finish(self) -> bool {
-        let had_attempts = !self.attempts.is_empty();
-        drop(self.attempts);
-        self.has_lost_track || had_attempts && self.tape.can_end()
-    }
-
-    /// Whether another attempt may yet take effect, although this one was refused.
-    fn may_be_overruled(&self, reply: &Reply) -> bool {
-        self.repeat == Repeat::UntilJudged
-            && self.is_in_doubt()
-            && !reply.is_settled()
-            && (reply.status == StatusCode::INSUFFICIENT_STORAGE
-                || reply.field("Code") == "QuotaExceeded")
+    pub fn is_in_doubt(&self) -> bool {
+        self.errand.has_lost_copy() || !self.attempts.is_empty() && self.tape.can_end()
     }
 
     pub async fn run(&mut self) -> Reply<Body> {
         let tape = self.tape;
-        tokio::select! {
+        let reply = tokio::select! {
             biased;
             () = tape.cut() => Reply::cut_short().map(Body::Whole),
             reply = self.try_servers() => reply,
+        };
+        if self.errand.hears_losers_out() {
+            for loser in self.attempts.drain(..) {
+                tokio::spawn(async { drop(timeout(HEARING, loser.end).await) });
+            }
         }
+        reply
     }
 
     async fn try_servers(&mut self) -> Reply<Body> {
         let began = Instant::now();
         let mut backoff = FIRST_BACKOFF;
-        let mut refusals = 0;
-        for failures in 1.. {
-            let (failure, may_have_happened) = match self.next_outcome().await {
-                Ok(Reply { status, headers, body: Body::Whole(body) }) => {
+        let (mut failures, mut refusals) = (0, 0);
+        loop {
+            let (server, trip, end) = self.next_end().await;
+            let (failure, outcome) = match end {
+                End::Answered(Reply { status, headers, body: Body::Whole(body) }) => {
                     let reply = Reply { status, headers, body };
                     if is_slow_down(&reply) {
                         self.servers.budget.note_strain();
                     }
-                    let is_final = !is_transient(&reply) && !self.may_be_overruled(&reply);
-                    if is_final || self.repeat == Repeat::IfUnsent {
-                        return reply.map(Body::Whole);
-                    }
+                    self.was_sent |= self.tape.can_end();
                     refusals += 1;
-                    let is_doubtful = status.is_server_error() && !is_slow_down(&reply);
-                    (reply, is_doubtful)
+                    let outcome = match self.repeat {
+                        Repeat::IfUnsent => Outcome::Final,
+                        repeat => outcome_of(&reply, repeat),
+                    };
+                    (reply, outcome)
                 }
-                Ok(reply) => return reply,
-                Err(error) => {
+                End::Answered(reply) => {
+                    self.judge(&trip, Outcome::Final);
+                    return reply;
+                }
+                End::Referred(referral) => {
+                    (Reply::unavailable("no server has taken it"), Outcome::Referred(referral))
+                }
+                End::Failed(error) => {
                     tracing::debug!(%error, "an attempt has failed");
-                    (Reply::unavailable("no server has answered"), error.may_have_happened())
+                    let outcome = if error.may_have_happened() {
+                        Outcome::Unknown
+                    } else {
+                        Outcome::Declined
+                    };
+                    (Reply::unavailable("no server has answered"), outcome)
                 }
             };
-            self.failed.last().inspect(|server| server.watch());
-            self.has_lost_track |= may_have_happened && self.tape.can_end();
+            match self.judge(&trip, outcome) {
+                Verdict::Stands => return failure.map(Body::Whole),
+                Verdict::InDoubt if !lacks_room(&failure) => return self.give_up(failure),
+                Verdict::Follow if !self.is_forsaken() => continue,
+                Verdict::Wait if matches!(outcome, Outcome::Referred(_)) => continue,
+                _ => {}
+            }
+            server.watch();
+            self.failed.push(server);
+            failures += 1;
             let has_time = began.elapsed() < PASSING_TIMEOUT;
             let may_go_on = match self.repeat {
                 Repeat::UntilJudged => true,
                 Repeat::Freely => refusals < ROUND && (has_time || failures < ROUND),
-                Repeat::IfUnsent => has_time && !may_have_happened,
+                Repeat::IfUnsent => has_time && outcome != Outcome::Unknown,
             };
             if !may_go_on || self.attempts.is_empty() && !self.tape.has_start() {
-                return failure.map(Body::Whole);
+                return self.give_up(failure);
             }
-            if failures % ROUND == 0 && self.attempts.is_empty() {
+            if !self.attempts.is_empty() {
+                continue;
+            }
+            if failures % ROUND == 0 {
                 sleep(backoff.mul_f64(rand::random_range(0.5..1.0))).await;
                 backoff = MAX_BACKOFF.min(backoff * 2);
             }
-            if is_slow_down(&failure) && self.attempts.is_empty() && !self.await_ticket(began).await
+            if self.is_forsaken()
+                || is_slow_down(&failure) && !self.await_ticket(began).await
+                || self.is_forsaken()
             {
-                return failure.map(Body::Whole);
+                return self.give_up(failure);
             }
         }
-        unreachable!("the attempts are too slow to be counted to the end")
+    }
+
+    /// An attempt that has ended before the request could has had no effect, and never will.
+    fn judge(&mut self, trip: &Trip, outcome: Outcome) -> Verdict {
+        if outcome == Outcome::Refused && !self.tape.can_end() {
+            self.abandon(|_| true);
+        }
+        let is_harmless = outcome == Outcome::Unknown && !self.tape.can_end();
+        self.errand.judge(trip, if is_harmless { Outcome::Declined } else { outcome })
+    }
+
+    fn abandon(&mut self, is_useless: impl Fn(&Attempt) -> bool) {
+        // Their players must be gone before it is seen whether they could have played to the end.
+        let useless = self.attempts.extract_if(.., |it| is_useless(it));
+        for trip in Vec::from_iter(useless.map(|attempt| attempt.trip)) {
+            self.errand.abandon(&trip, self.tape.can_end());
+        }
+    }
+
+    /// The answer to a request that has failed. A refusal would say that nothing was written.
+    fn give_up(&self, failure: Reply) -> Reply<Body> {
+        let says_nothing =
+            failure.status == StatusCode::SERVICE_UNAVAILABLE && !is_slow_down(&failure);
+        let why = "one attempt was refused, and another may have taken effect";
+        match self.repeat == Repeat::UntilJudged && self.is_in_doubt() && !says_nothing {
+            true => Reply::unavailable(why).map(Body::Whole),
+            false => failure.map(Body::Whole),
+        }
+    }
+
+    /// Whether it is a signed write that has been sent in vain, and whose client has left.
+    fn is_forsaken(&self) -> bool {
+        self.was_sent && !self.is_in_doubt() && departed_signer(self.head).is_some()
     }
 
     /// Returns whether a refused request may be sent again. A write waits for that as long as it takes.
@@ -202,37 +220,57 @@ impl<'a> Delivery<'a> {
     }
 
     /// Waits until an attempt ends, and begins others as they are needed.
-    async fn next_outcome(&mut self) -> Result<Reply<Body>, Error> {
-        loop {
-            if self.attempts.is_empty() && !self.begin(Health::Unready, None) {
-                self.failed.retain(|server| server.health() == Health::Silent);
-                if !self.begin(Health::Silent, None) {
-                    self.failed.clear();
-                    self.begin(Health::Silent, None);
-                }
+    async fn next_end(&mut self) -> (Arc<Server>, Trip, End) {
+        if self.attempts.is_empty() && !self.begin(Health::Unready, None) {
+            self.failed.retain(|server| server.health() == Health::Silent);
+            if !self.begin(Health::Silent, None) {
+                self.failed.clear();
+                self.begin(Health::Silent, None);
             }
+        }
+        let mut tick_at = Instant::now() + TICK;
+        let (at, end) = loop {
+            let now = self.servers.steering.now();
+            let hedge_at = self.errand.hedge_at().map(|at| Instant::now() + at.saturating_sub(now));
             let first = poll_fn(|cx| {
-                let mut polls = self.attempts.iter_mut().map(|it| it.outcome.poll_unpin(cx));
+                let mut polls = self.attempts.iter_mut().map(|it| it.end.poll_unpin(cx));
                 let numbered = (&mut polls).enumerate().map(|(at, poll)| poll.map(|it| (at, it)));
                 { numbered }.find(Poll::is_ready).unwrap_or(Poll::Pending)
             });
-            let ended = timeout(TICK, first).await.ok().or_else(|| {
-                let stuck = self.attempts.iter().position(|it| self.is_hopeless(it))?;
-                Some((stuck, Err(Error::Unknown("it has made no progress".into()))))
-            });
-            if let Some((at, outcome)) = ended {
-                if outcome.as_ref().is_ok_and(|reply| reply.status.is_success()) {
-                    self.learn_from(at);
-                    // A front's backlog must all be stored, so it drains as fast as the servers take it.
-                    self.ticket.take().into_iter().for_each(|ticket| ticket.give_back(true));
+            let whole =
+                async { if self.awaits_tape { self.tape.ready().await } else { pending().await } };
+            tokio::select! {
+                biased;
+                ended = first => break ended,
+                bytes = whole => {
+                    self.awaits_tape = false;
+                    self.errand.note_whole(bytes);
+                    continue;
                 }
-                self.failed.push(self.attempts.remove(at).server);
-                return outcome;
+                () = sleep_until(hedge_at.map_or(tick_at, |at| at.min(tick_at))) => {}
+            }
+            self.hedge();
+            if Instant::now() < tick_at {
+                continue;
+            }
+            if let Some(stuck) = self.attempts.iter().position(|it| self.is_hopeless(it)) {
+                break (stuck, End::Failed(Error::Unknown("it has made no progress".into())));
             }
             self.attempts.iter().for_each(|attempt| attempt.server.watch());
             self.make_room();
-            self.hedge();
+            if self.attempts.is_empty() {
+                return Box::pin(self.next_end()).await;
+            }
+            self.stand_in();
+            tick_at = Instant::now() + TICK;
+        };
+        if matches!(&end, End::Answered(reply) if reply.status.is_success()) {
+            self.learn_from(at);
+            // A front's backlog must all be stored, so it drains as fast as the servers take it.
+            self.ticket.take().into_iter().for_each(|ticket| ticket.give_back(true));
         }
+        let Attempt { server, trip, .. } = self.attempts.remove(at);
+        (server, trip, end)
     }
 
     /// Notes whether copies are of use, given the attempt that has succeeded.
@@ -254,8 +292,7 @@ impl<'a> Delivery<'a> {
         // One that began before its server recovered may be about to fail, so it is begun anew.
         let may_be_doomed = |it: &Attempt| !it.server.had_recovered_by(it.began);
         if self.tape.lacks_room() {
-            self.attempts.retain(|it| !(it.server.is_sound() && may_be_doomed(it)));
-            self.has_lost_track |= self.tape.can_end();
+            self.abandon(|it| it.server.is_sound() && may_be_doomed(it));
         }
         let is_taking = |attempt: &Attempt| {
             attempt.server.is_sound()
@@ -265,7 +302,8 @@ impl<'a> Delivery<'a> {
         if let Some(at) = self.attempts.iter().position(is_taking)
             && self.tape.leave_to(&self.attempts[at].player)
         {
-            self.attempts = vec![self.attempts.swap_remove(at)];
+            let kept = self.attempts[at].server.clone();
+            self.abandon(|it| !Arc::ptr_eq(&it.server, &kept));
         }
     }
 
@@ -283,8 +321,29 @@ impl<'a> Delivery<'a> {
                 && attempt.server.is_silent_for(SILENT_SERVER)
     }
 
-    /// Begins another attempt beside those under way, if they are unlikely to end soon.
+    /// Begins a second attempt beside one that is late, if steering and the budget say so.
     fn hedge(&mut self) {
+        if departed_signer(self.head).is_some() || !self.tape.has_start() {
+            self.errand.stop_hedging();
+        }
+        let Delivery { servers, errand, failed, .. } = self;
+        if errand.hedge_at().is_some_and(|at| at <= servers.steering.now()) {
+            let is_untried = |it: &Arc<Server>| !failed.iter().any(|other| Arc::ptr_eq(other, it));
+            let mut was_offered = false;
+            let chosen = servers.choose(Health::Good, is_untried, |offers| {
+                was_offered = true;
+                errand.hedge(offers, || servers.budget.try_hedge())
+            });
+            match chosen {
+                Some((server, trip)) => self.send(server, trip, None),
+                None if !was_offered => self.errand.stop_hedging(),
+                None => {}
+            }
+        }
+    }
+
+    /// Begins another attempt beside those under way, if their servers seem to have failed.
+    fn stand_in(&mut self) {
         if self.repeat == Repeat::IfUnsent || !self.tape.has_start() {
             return;
         }
@@ -312,87 +371,17 @@ impl<'a> Delivery<'a> {
             let busy = self.attempts.iter().map(|attempt| &attempt.server);
             !busy.chain(&self.failed).any(|tried| Arc::ptr_eq(tried, server))
         };
-        let chosen = self.servers.choose(self.head.uri.path(), worst, is_untried);
-        let Some((server, routed)) = chosen else { return false };
-        let player = Player::default();
-        let (request, _player) = (self.request(&player), player.clone());
-        let repeat = self.repeat;
-        let asked = server.clone();
-        let outcome = Box::pin(async move {
-            if repeat == Repeat::IfUnsent && !asked.is_alive().await {
-                return Err(Error::NotSent(format!("{} is silent", asked.endpoint.address())));
-            }
-            let mut answer = asked.endpoint.forward(request).await?;
-            asked.note_answer();
-            let (status, headers) = (answer.status(), answer.take_headers());
-            let body = match repeat == Repeat::UntilJudged || status.is_server_error() {
-                true => Body::Whole(answer.bytes().await?),
-                false => Body::Arriving(Box::new(Source {
-                    answer,
-                    server: asked,
-                    _routed: routed,
-                    _player,
-                })),
-            };
-            Ok(Reply { status, headers, body })
-        });
-        self.attempts.push(Attempt { server, began: Instant::now(), player, outcome, copy });
-        true
+        let chosen = self.servers.choose(worst, is_untried, |offers| self.errand.begin(offers));
+        chosen.map(|(server, trip)| self.send(server, trip, copy)).is_some()
     }
 
-    /// An unproven write asks before it sends its body. The server's `100 Continue` then shows that it
-    /// accepts the credential, and a refusal does not wait for the body's end.
-    fn request(&self, player: &Player) -> http::Request<Option<Pieces>> {
-        let mut request = http::Request::from_parts(self.head.clone(), None);
-        if !http1::has_body(&self.head.headers) {
-            return request;
-        }
-        let (tape, body) = (self.tape.clone(), self.tape.play(player));
-        let asks = self.repeat == Repeat::UntilJudged
-            && !tape.is_proven()
-            && !tape.can_end()
-            && credentials::can_be_proven(self.head);
-        if asks {
-            let tape = tape.clone();
-            request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
-            hyper::ext::on_informational(&mut request, move |interim| {
-                if interim.status() == StatusCode::CONTINUE {
-                    tape.prove();
-                }
-            });
-        } else if self.servers.budget.is_strained() {
-            // The endpoint then asks by itself, and holds the body back.
-            request.headers_mut().remove(EXPECT);
-        }
-        let invited = async move {
-            if asks {
-                let _ = timeout(CONTINUE_WAIT, tape.proven_or_ready()).await;
-            }
-            body
-        };
-        request.map(|_| Some(invited.flatten_stream().boxed()))
-    }
-}
-
-/// Whether a 503 stands for this refusal.
-pub fn is_refusal(reply: &Reply, refusal: Refusal) -> bool {
-    reply.field("Message") == refusal.to_string()
-}
-
-fn is_slow_down(reply: &Reply) -> bool {
-    reply.status.is_server_error() && reply.field("Code") == "SlowDown"
-}
-
-/// Whether the same request could get another answer later, or from another server.
-fn is_transient(reply: &Reply) -> bool {
-    match reply.status {
-        StatusCode::BAD_REQUEST => reply.field("Code") == "RequestTimeout",
-        StatusCode::NOT_IMPLEMENTED | StatusCode::INSUFFICIENT_STORAGE => false,
-        status => {
-            status.is_server_error()
-                && reply.field("Code") != "PlaylistStalled"
-                && !is_refusal(reply, Refusal::TooLate)
-                && !is_refusal(reply, Refusal::InDoubt)
-        }
+    fn send(&mut self, server: Arc<Server>, trip: Trip, copy: Option<SemaphorePermit<'static>>) {
+        // The writes behind it need it settled. But a client may be repeating it under an id of its own.
+        let calls_off =
+            self.is_in_doubt() && departed_signer(self.head).is_some_and(|it| !it.has_own_id);
+        let Delivery { servers, head, tape, repeat, .. } = *self;
+        let is_strained = servers.budget.is_strained();
+        let message = Message { head, tape, repeat, calls_off, is_strained };
+        self.attempts.push(Attempt { copy, ..Attempt::begin(message, server, trip) });
     }
 }

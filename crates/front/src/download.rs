@@ -15,8 +15,9 @@ use http::request::Parts;
 use http::{HeaderValue, Method, StatusCode};
 use tokio::time::timeout;
 
+use crate::attempt::{Body, Pieces, Repeat, Source};
 use crate::credentials;
-use crate::delivery::{Body, Delivery, Pieces, Repeat, Source, TICK};
+use crate::delivery::{Delivery, TICK};
 use crate::reply::Reply;
 use crate::servers::Servers;
 use crate::tape::Recorder;

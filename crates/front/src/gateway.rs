@@ -1,7 +1,7 @@
 //! What becomes of one request: it is answered here, spooled, or passed on.
 
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -15,9 +15,11 @@ use serde_json::json;
 use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Turn, is_playlist};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::attempt::{Pieces, Repeat};
 use crate::credentials;
-use crate::delivery::{Delivery, Pieces, Repeat};
+use crate::delivery::Delivery;
 use crate::download;
+use crate::metrics::Metrics;
 use crate::order::{Order, Predecessors};
 use crate::reply::Reply;
 use crate::servers::Servers;
@@ -47,8 +49,7 @@ pub struct Gateway {
     servers: Arc<Servers>,
     pub spool: Arc<Spool>,
     writer: Writer,
-    stored_writes: AtomicU64,
-    failed_writes: AtomicU64,
+    metrics: Arc<Metrics>,
     /// When the present second began, and its warnings.
     warnings: Mutex<(Instant, u32)>,
 }
@@ -85,8 +86,7 @@ impl Gateway {
             writer: Writer::new(name, servers.clone()),
             servers,
             spool: Spool::new(spool_bytes),
-            stored_writes: AtomicU64::new(0),
-            failed_writes: AtomicU64::new(0),
+            metrics: Metrics::new().into(),
             warnings: Mutex::new((Instant::now(), 0)),
         }
     }
@@ -111,6 +111,9 @@ impl Gateway {
         match head.uri.path() {
             _ if !head.method.is_safe() => None,
             "/shardwright/front" => Some(self.report()),
+            "/shardwright/front/metrics" => {
+                Some(self.metrics.show(&self.servers, &self.spool, self.order.count_writes()))
+            }
             "/shardwright/health" if self.is_leaving.load(Ordering::Relaxed) => {
                 Some(Reply::unavailable("the front is stopping"))
             }
@@ -127,8 +130,8 @@ impl Gateway {
             "spool_limit_bytes": self.spool.limit_bytes,
             "spooled_writes": self.order.count_writes(),
             "held_back_writes": self.spool.held_back(),
-            "stored_writes": self.stored_writes.load(Ordering::Relaxed),
-            "failed_writes": self.failed_writes.load(Ordering::Relaxed),
+            "stored_writes": self.metrics.stored_writes.get(),
+            "failed_writes": self.metrics.failed_writes.get(),
         });
         let is_leaving = self.is_leaving.load(Ordering::Relaxed);
         let status = if is_leaving { StatusCode::SERVICE_UNAVAILABLE } else { StatusCode::OK };
@@ -149,7 +152,7 @@ impl Gateway {
         let is_checkable = credentials::is_checkable(&head);
         let place = self.order.enter(write, is_checkable, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
-        let gateway = self.clone();
+        let (gateway, began) = (self.clone(), Instant::now());
         let stored = tokio::spawn(async move {
             let write = async {
                 let Some(refusal) = refusal.await else {
@@ -163,6 +166,7 @@ impl Gateway {
                 () = tape.cut() => Reply::cut_short(),
             };
             gateway.count(place.path(), &reply);
+            gateway.metrics.count(&head.method, reply.status, began.elapsed());
             reply.map(download::whole)
         });
         let panicked = |_| Reply::unavailable("the front has failed").map(download::whole);
@@ -193,9 +197,9 @@ impl Gateway {
     /// An encoder reads no answer, so this is the only trace of a write that has failed.
     fn count(&self, path: &str, reply: &Reply) {
         if reply.status.is_success() {
-            self.stored_writes.fetch_add(1, Ordering::Relaxed);
+            self.metrics.stored_writes.inc();
         } else if reply.status != StatusCode::PRECONDITION_FAILED {
-            self.failed_writes.fetch_add(1, Ordering::Relaxed);
+            self.metrics.failed_writes.inc();
             let mut warnings = self.warnings.lock();
             if warnings.0.elapsed() >= Duration::from_secs(1) {
                 *warnings = (Instant::now(), 0);
@@ -219,8 +223,10 @@ impl Gateway {
         let recorder = Recorder::new(None);
         let (tape, servers) = (recorder.tape().clone(), self.servers.clone());
         let repeat = if head.method.is_safe() { Repeat::Freely } else { Repeat::IfUnsent };
+        let (metrics, began) = (self.metrics.clone(), Instant::now());
         let reply = async move {
             let reply = Delivery::new(&servers, &head, &tape, repeat).run().await;
+            metrics.count(&head.method, reply.status, began.elapsed());
             download::stream(reply, servers, head)
         };
         (recorder, reply.boxed())

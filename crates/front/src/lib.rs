@@ -12,6 +12,7 @@
 //! The front checks no credential: each request keeps its own, and the servers judge it. Until they
 //! have, a write gets little memory (`credentials`).
 
+mod attempt;
 mod conversation;
 mod credentials;
 mod delivery;
@@ -19,8 +20,11 @@ mod download;
 mod gateway;
 mod http1;
 mod ids;
+mod jobs;
+mod metrics;
 mod mpd;
 mod order;
+mod presence;
 mod reply;
 mod servers;
 mod spool;

@@ -4,6 +4,7 @@ use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use quick_xml::escape::escape;
+use shardwright_api::{Refusal, SETTLED_HEADER};
 
 pub struct Reply<B = Bytes> {
     pub status: StatusCode,
@@ -43,9 +44,16 @@ impl Reply {
         Reply::error(StatusCode::BAD_REQUEST, "IncompleteBody", why)
     }
 
+    /// A write has been called off, and will never take effect.
+    pub fn called_off() -> Reply {
+        let mut reply = Reply::unavailable(&Refusal::CalledOff.to_string());
+        reply.headers.insert(SETTLED_HEADER, HeaderValue::from_static("true"));
+        reply
+    }
+
     /// Whether the log has decided it, so that every copy of the write gets the same.
     pub fn is_settled(&self) -> bool {
-        self.headers.contains_key("x-shardwright-settled")
+        self.headers.contains_key(SETTLED_HEADER)
     }
 
     /// The text of an element of a failure, such as its `Code`, or nothing.

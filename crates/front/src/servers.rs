@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use shardwright_client::membership::{self, Reported};
-use shardwright_client::{Config, Endpoint, Error, KeyRouter, RepeatBudget, Routed};
+use shardwright_client::{Config, Endpoint, Error, RepeatBudget, routing};
+use shardwright_steering::{Errand, Gauge, Job, Kind, Steering, Trip};
 use tokio::time::{Instant, sleep, timeout};
 
 /// A server that has not answered a health check for this long is silent.
@@ -37,6 +38,7 @@ pub enum Health {
 
 pub struct Server {
     pub endpoint: Endpoint,
+    gauge: Arc<Gauge>,
     /// Its health, and since when it has had that.
     health: Mutex<(Health, Instant)>,
     heard_at: Mutex<Option<Instant>>,
@@ -50,26 +52,33 @@ pub struct Server {
 pub struct Servers {
     pub config: Config,
     pub budget: RepeatBudget,
+    pub steering: Steering,
     /// How many slow writes have lately been answered before their copies.
     pub vain_copies: Mutex<u32>,
     members: RwLock<Members>,
 }
 
+type Offers<'a, 'b> = std::iter::Copied<std::slice::Iter<'a, (usize, &'b Arc<Gauge>)>>;
+
 struct Members {
     /// The preferred ones come first.
     servers: Vec<(String, Arc<Server>)>,
     preferred: usize,
-    router: KeyRouter,
 }
 
 impl Servers {
     pub fn new(config: Config) -> Servers {
-        let router = KeyRouter::new([]);
-        let members = Members { servers: Vec::new(), preferred: 0, router };
+        let members = Members { servers: Vec::new(), preferred: 0 };
         // Health checks find a server that has failed. A request itself may take any time.
         let config = config.with_timeout(Duration::MAX);
         let (budget, members) = (RepeatBudget::default(), RwLock::new(members));
-        Servers { config, budget, vain_copies: Mutex::default(), members }
+        Servers {
+            config,
+            budget,
+            steering: routing::new_steering(),
+            vain_copies: Mutex::default(),
+            members,
+        }
     }
 
     /// Sets the addresses. A spare is used only while none of the preferred is healthy.
@@ -86,20 +95,18 @@ impl Servers {
             };
             servers.push((address.to_owned(), server));
         }
-        let router = KeyRouter::new(servers.iter().map(|(_, server)| server.endpoint.address()));
-        *self.members.write() = Members { servers, preferred: preferred.len(), router };
+        *self.members.write() = Members { servers, preferred: preferred.len() };
         Ok(())
     }
 
-    /// The healthiest server that is allowed and no worse than `worst`. Among equals the path decides,
-    /// so that a GET finds the server that took the PUT.
+    /// Offers `pick` the healthiest servers that are allowed and no worse than `worst`.
     pub fn choose(
         &self,
-        path: &str,
         worst: Health,
         is_allowed: impl Fn(&Arc<Server>) -> bool,
-    ) -> Option<(Arc<Server>, Routed)> {
-        let Members { servers, preferred, router } = &*self.members.read();
+        pick: impl FnOnce(Offers) -> Option<Trip>,
+    ) -> Option<(Arc<Server>, Trip)> {
+        let Members { servers, preferred } = &*self.members.read();
         let all = servers.len();
         let tiers = [
             (Health::Good, *preferred),
@@ -107,20 +114,29 @@ impl Servers {
             (Health::Unready, all),
             (Health::Silent, all),
         ];
-        let route = |(health, among)| {
-            let is_usable = |index: usize| {
-                let (_, server) = &servers[index];
-                index < among && server.health() == health && is_allowed(server)
-            };
-            router.route(path, is_usable)
+        let usable = |(health, among): (Health, usize)| {
+            let numbered = servers[..among].iter().map(|(_, server)| server).enumerate();
+            let usable = numbered.filter(|(_, it)| it.health() == health && is_allowed(it));
+            Vec::from_iter(usable.map(|(index, server)| (index, &server.gauge)))
         };
-        let routed = tiers.into_iter().filter(|&(health, _)| health <= worst).find_map(route)?;
-        Some((servers[routed.server].1.clone(), routed))
+        let mut tiers = tiers.into_iter().filter(|&(health, _)| health <= worst).map(usable);
+        let trip = pick(tiers.find(|it| !it.is_empty())?.iter().copied())?;
+        Some((servers[trip.server()].1.clone(), trip))
+    }
+
+    /// The healthiest server that is no worse than `worst`. Among equals this word decides.
+    fn any(&self, word: &str, worst: Health) -> Option<Arc<Server>> {
+        let mut errand = Errand::new(&self.steering, Job::new(word, Kind::Other));
+        Some(self.choose(worst, |_| true, |offers| errand.begin(offers))?.0)
+    }
+
+    pub fn count(&self, health: Health) -> usize {
+        self.members.read().servers.iter().filter(|(_, server)| server.health() == health).count()
     }
 
     /// Whether one of the healthiest servers is sound. It is checked, so a later call may know more.
     pub fn has_sound_one(&self) -> bool {
-        self.choose("", Health::Silent, |_| true).is_some_and(|(server, _)| {
+        self.any("", Health::Silent).is_some_and(|server| {
             server.watch();
             server.is_sound()
         })
@@ -147,7 +163,7 @@ impl membership::Members for Servers {
             return None;
         }
         let any = rand::random::<u64>().to_string();
-        let (server, _routed) = self.choose(&any, Health::Good, |_| true)?;
+        let server = self.any(&any, Health::Good)?;
         server.watch();
         membership::reported_by(&server.endpoint).await
     }
@@ -164,6 +180,7 @@ impl Server {
     fn new(endpoint: Endpoint) -> Arc<Server> {
         let health = Mutex::new((Health::Good, Instant::now()));
         Arc::new(Server {
+            gauge: Gauge::new(endpoint.address()).into(),
             endpoint,
             health,
             heard_at: None.into(),

@@ -304,6 +304,12 @@ impl Tape {
         self.0.borrow().can_end()
     }
 
+    /// Waits until it [can end](Tape::can_end), and returns the size of the body.
+    pub async fn ready(&self) -> u64 {
+        self.until(State::can_end).await;
+        self.0.borrow().body_bytes as u64
+    }
+
     /// Whether it can stay in the spool as it is, with no attempt and no reserve.
     pub fn can_wait(&self) -> bool {
         let state = self.0.borrow();

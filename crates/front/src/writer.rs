@@ -15,10 +15,12 @@ use shardwright_api::Refusal;
 use shardwright_s3::proxying::{ORDERED_HEADER, WRITE_ID_HEADER, is_playlist};
 use tokio::time::sleep;
 
+use crate::attempt::{Body, Repeat};
 use crate::credentials::{self, ProvenTokens};
-use crate::delivery::{Body, Delivery, Repeat, TICK, is_refusal};
+use crate::delivery::{Delivery, TICK};
 use crate::http1;
 use crate::ids::Ids;
+use crate::jobs::is_refusal;
 use crate::order::Place;
 use crate::reply::Reply;
 use crate::servers::Servers;
@@ -132,16 +134,8 @@ impl Writer {
                 Body::Whole(bytes) => bytes,
                 Body::Arriving(_) => unreachable!("the answer to a write is read whole"),
             });
-            if delivery.finish() {
-                // A refusal would say that nothing was written.
-                let why = "a second attempt was denied, and the first may have taken effect";
-                let is_denied = matches!(reply.status.as_u16(), 401 | 403 | 507)
-                    || reply.field("Code") == "SlowDown";
-                return if is_denied && !reply.is_settled() {
-                    Reply::unavailable(why)
-                } else {
-                    reply
-                };
+            if delivery.is_in_doubt() {
+                return reply;
             }
             let is_too_old = reply.status.is_server_error() && is_refusal(&reply, Refusal::TooLate);
             if !(is_too_old && tape.has_start() && std::mem::take(&mut may_renew)) {

@@ -12,8 +12,9 @@ use shardwright_api::{
     ClusterIdentity, Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring,
     Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Mending, Meter, Name,
     ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Receipt, Refusal,
-    Renumbering, Result, Secret, Select, Service, Status, Streams, Time, TokenRecord, TokenSerial,
-    Upload, UploadListing, UploadsRequest, VersionListing, VersionsRequest, WriteClass,
+    Renumbering, Result, Secret, Select, Service, Station, Status, Streams, Time, TokenRecord,
+    TokenSerial, Upload, UploadListing, UploadsRequest, VersionListing, VersionsRequest,
+    WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -385,6 +386,22 @@ impl Service for Node {
     fn cluster_identity(&self) -> ClusterIdentity {
         let Context { identity, peers, .. } = &*self.context;
         ClusterIdentity { id: identity.owner().cluster, generation: peers.generation().0 }
+    }
+
+    fn station(&self) -> Station {
+        let is_voter =
+            self.serving.peek(|it| it.as_ref().is_some_and(|it| it.order.voter().is_some()));
+        Station {
+            id: self.context.identity.me.0,
+            link_bytes_per_s: self.context.peers.outbound.bytes_per_s(),
+            knows_keepers: is_voter,
+        }
+    }
+
+    fn keeper_of(&self, name: &Name, is_wanted: &dyn Fn(&Info) -> bool) -> Option<u16> {
+        let server = self.serving.get()?;
+        let (_, value) = server.order.voter()?.guess(name).filter(|(_, it)| is_wanted(&it.info))?;
+        server.reader.keeper_of(&value).map(|keeper| keeper.0)
     }
 
     fn meter(&self) -> &Meter {

@@ -5,6 +5,7 @@ mod long_uploads;
 mod passing;
 mod refusals;
 mod spool;
+mod steering;
 mod strangers;
 
 use std::fs;

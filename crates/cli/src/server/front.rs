@@ -1,4 +1,4 @@
-//! `shardwright front`: a proxy for encoders.
+//! `shardwright front`: the way into a cluster for encoders, readers and SDKs.
 
 use std::io;
 use std::mem::ManuallyDrop;
@@ -25,7 +25,7 @@ const FILES_PER_CLIENT: usize = 4;
 /// The options of `front`.
 #[derive(clap::Args)]
 pub struct Args {
-    /// Where encoders reach it.
+    /// Where clients reach it.
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8080")]
     listen: String,
     /// The most memory for writes that no server has acknowledged. A write of up to half of this, and

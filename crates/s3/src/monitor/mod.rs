@@ -29,6 +29,7 @@ use subtle::ConstantTimeEq;
 pub use self::access_log::AccessLog;
 pub use self::disclosure::disclose;
 pub use self::request_log::{Entry, PendingLine, RequestLog};
+pub use self::requests::BUCKETS_S;
 pub use self::requests::{Counted, Kind, Requests};
 use crate::auth::caller::Caller;
 use crate::auth::token;

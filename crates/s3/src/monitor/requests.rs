@@ -17,13 +17,15 @@ use crate::reply::Reply;
 use crate::request::Request;
 use crate::request::head::RESERVED;
 
-const BUCKETS_S: [f64; 14] =
+/// The buckets of the histograms of requests' times.
+pub const BUCKETS_S: [f64; 14] =
     [0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.175, 0.25, 0.5, 1., 2.5, 5., 10.];
 /// Stands for a client that hung up before it was answered, as it does in most proxies.
 pub(super) const ABANDONED: u16 = 499;
 /// The values of the `status` label. Any other status is rounded down: 405 counts as 400.
-const STATUSES: [u16; 18] = [
-    200, 204, 206, 300, 304, 400, 401, 403, 404, 409, 410, 412, 416, ABANDONED, 500, 501, 503, 507,
+const STATUSES: [u16; 19] = [
+    200, 204, 206, 300, 304, 400, 401, 403, 404, 409, 410, 412, 416, 421, ABANDONED, 500, 501, 503,
+    507,
 ];
 const VALID: &str = "our metrics' names, labels and buckets are valid";
 

@@ -120,6 +120,7 @@ pub async fn read(
             return outcome;
         }
     }
+    reply::referral::allow_waiting(&request.head.headers)?;
     // The upload may stay silent for long, and must not hide a write that overtakes it.
     let overtaken = async {
         sleep(GLANCE).await;

@@ -20,7 +20,7 @@ use tokio::time::Instant;
 
 use crate::budget::pool::UNCOUNTED_BYTES;
 use crate::reply::error::{custom, from_service};
-use crate::reply::{Finding, Reply};
+use crate::reply::{Finding, Reply, referral};
 use crate::request::operation::Operation;
 use crate::request::{Request, head};
 
@@ -141,6 +141,7 @@ impl Wait {
         let Some(key) = object(Operation::of(&Request::new(head, path)?)?) else {
             return Ok(None);
         };
+        referral::allow_waiting(&head.headers)?;
         let watch = service.watch(&key).map_err(from_service)?;
         Ok(Some(Wait { watch, deadline: Instant::now() + limit }))
     }

@@ -3,6 +3,7 @@
 pub(crate) mod document;
 pub mod error;
 pub(crate) mod failure;
+pub(crate) mod referral;
 
 use std::fmt::Write;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};

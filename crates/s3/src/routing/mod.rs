@@ -3,3 +3,4 @@
 pub(crate) mod backup;
 pub(crate) mod dispatch;
 pub(crate) mod router;
+mod steering;

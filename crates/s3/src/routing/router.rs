@@ -23,6 +23,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use super::dispatch::Dispatcher;
+use super::steering::Backlog;
 use crate::auth::access::Basis;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
 use crate::auth::challenges::{Challenges, LATE_CHALLENGE};
@@ -68,6 +69,7 @@ pub struct Router {
     region: Option<HeaderValue>,
     authenticator: Authenticator,
     dispatcher: Dispatcher,
+    backlog: Backlog,
     pub budgets: Arc<Budgets>,
     pub encoders: Encoders,
     pub challenges: Challenges,
@@ -126,6 +128,7 @@ impl Router {
             region,
             authenticator,
             dispatcher,
+            backlog: Backlog::new(),
             budgets: Arc::new(Budgets::new(limits)),
             encoders: Encoders::default(),
             challenges: Challenges::default(),
@@ -271,6 +274,7 @@ impl Router {
             reply.headers_mut().insert("x-amz-bucket-region", region.clone());
         }
         self.add_common_headers(&mut reply);
+        self.backlog.conclude(&*self.service, &head, raw_body.sent_bytes(), &mut reply);
         counted.answered(&reply, raw_body.sent_bytes());
         entry.answered(&mut reply, raw_body.sent_bytes());
         if !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
@@ -422,6 +426,7 @@ impl Router {
         if head.headers.contains_key(CALL_OFF_HEADER) {
             return Box::pin(settling::call_off(service, request, payload.writer())).await;
         }
+        self.backlog.admit(service, head, &operation)?;
         payload.grantee = if request.reads() { caller.grantee() } else { caller.sender() };
         let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());

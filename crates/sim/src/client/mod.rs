@@ -3,6 +3,8 @@
 mod archive;
 mod front;
 mod parts;
+#[cfg(test)]
+mod steered;
 mod streams;
 mod workload;
 
@@ -16,6 +18,8 @@ use futures::future::{Either, select};
 use shardwright_api::{Error, Position, Result, Service};
 
 use self::front::{Stalls, serve};
+#[cfg(test)]
+pub use self::steered::{Ids, Steered};
 #[cfg(test)]
 pub use self::streams::{Broadcast, Viewed};
 pub use self::workload::Workload;

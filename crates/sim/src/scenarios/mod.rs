@@ -23,6 +23,7 @@ mod given_up;
 mod gray_minorities;
 mod gray_peers;
 mod hashes;
+mod hedges;
 mod hidden_logs;
 mod hidden_uploads;
 mod idempotency;

@@ -1,0 +1,51 @@
+//! Whether a signed write's client still waits for it.
+//!
+//! An encoder hangs up at once, and means its write to be stored. An SDK hangs up when it has given the write
+//! up. It may then repeat the write elsewhere and go on to others, which a further copy from here would undo.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use http::request::Parts;
+use shardwright_api::ONCE_HEADER;
+use shardwright_s3::proxying::{WRITE_ID_HEADER, is_ffmpeg};
+
+use crate::credentials;
+
+/// A connection's client. It has left once this is dropped.
+#[derive(Default)]
+pub struct Presence(Arc<AtomicBool>);
+
+/// What a signed write knows of its client.
+#[derive(Clone)]
+pub struct Signer {
+    has_left: Arc<AtomicBool>,
+    /// The client gave the write its id, and may be repeating it under that.
+    pub has_own_id: bool,
+}
+
+impl Presence {
+    /// Gives a write its [`Signer`], unless it is an encoder's.
+    pub fn attend(&self, head: &mut Parts) {
+        if !credentials::has_token(head) && !is_ffmpeg(&head.headers) {
+            let has_own_id =
+                [ONCE_HEADER, WRITE_ID_HEADER].iter().any(|&it| head.headers.contains_key(it));
+            head.extensions.insert(Signer { has_left: self.0.clone(), has_own_id });
+        }
+    }
+
+    pub fn note_leaving(&self) {
+        self.0.store(true, Ordering::Relaxed);
+    }
+}
+
+impl Drop for Presence {
+    fn drop(&mut self) {
+        self.note_leaving();
+    }
+}
+
+/// A write's signer, if that has left.
+pub fn departed_signer(head: &Parts) -> Option<&Signer> {
+    head.extensions.get().filter(|it: &&Signer| it.has_left.load(Ordering::Relaxed))
+}

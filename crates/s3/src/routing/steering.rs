@@ -1,0 +1,108 @@
+//! A server's part in [steering](shardwright_api::STEERING_HEADER): it reports its load, and refers a request
+//! that is better made elsewhere, or in another way. A request without the header meets none of this.
+
+use std::time::Duration;
+
+use hyper::Method;
+use hyper::header::CONTENT_LENGTH;
+use hyper::http::request::Parts;
+use parking_lot::Mutex;
+use s3s::S3Result;
+use shardwright_api::{
+    Ask, Info, Name, Referral, Report, SMALL_VALUE_BYTES, STEERING_HEADER, Service, is_playlist,
+};
+use tokio::time::Instant;
+
+use crate::object::conditions::Read;
+use crate::reply::referral::{ask_of, refer};
+use crate::reply::{self, Reply};
+use crate::request::operation::Operation;
+
+/// A gateway sends this many bytes for each that it takes: 2.3 as shares, and 3 to its readers.
+const SENT_PER_BYTE: f64 = 5.3;
+/// The rate of a link that is too fast to be paced. Processors then set about the same limit.
+const UNPACED_BYTES_PER_S: u64 = 1_250_000_000;
+/// A larger value is bulk, which gives way to others.
+const LARGEST_COUNTED_BYTES: u64 = 16 << 20;
+/// Values that nobody reads cost less than they are counted at, and must not add up without end.
+const LONGEST_BACKLOG: Duration = Duration::from_secs(2);
+
+/// When this server's link will have sent all that its new values bring, from whichever client.
+pub struct Backlog(Mutex<Instant>);
+
+impl Backlog {
+    pub fn new() -> Backlog {
+        Backlog(Mutex::new(Instant::now()))
+    }
+
+    /// Lets a request that has been authorised begin, unless it is referred.
+    pub fn admit(
+        &self,
+        service: &dyn Service,
+        head: &Parts,
+        operation: &Operation,
+    ) -> S3Result<()> {
+        match operation {
+            Operation::Put(key) => {
+                if ask_of(&head.headers).is_some_and(|ask| ask != Ask::Plain)
+                    && service.streams(&key.bucket, &key.key).is_some()
+                {
+                    return Err(refer(Referral::NotPrompt));
+                }
+                declared_bytes(head).inspect(|&bytes| self.add(service, bytes));
+            }
+            Operation::Read(name @ Name::Key(key))
+                if ask_of(&head.headers) == Some(Ask::Nearest)
+                    && head.method == Method::GET
+                    && !is_playlist(&key.key)
+                    && let Ok(read) = Read::of(&head.headers) =>
+            {
+                let is_worth_it = |info: &Info| {
+                    info.size > SMALL_VALUE_BYTES && read.select(info) == (0..info.size)
+                };
+                if let Some(keeper) = service.keeper_of(name, &is_worth_it) {
+                    return Err(refer(Referral::Keeper(keeper)));
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Counts an upload that declared no length, and adds the report to the answer if that was asked for.
+    pub fn conclude(
+        &self,
+        service: &dyn Service,
+        head: &Parts,
+        body_bytes: u64,
+        reply: &mut Reply,
+    ) {
+        if reply.status().is_success() && body_bytes > 0 && declared_bytes(head).is_none() {
+            self.add(service, body_bytes);
+        }
+        if head.headers.contains_key(STEERING_HEADER) {
+            let backlog = self.0.lock().saturating_duration_since(Instant::now());
+            let report = Report { backlog, ..idle_report(service) };
+            reply.headers_mut().insert(STEERING_HEADER, reply::text(report.to_string()));
+        }
+    }
+
+    fn add(&self, service: &dyn Service, bytes: u64) {
+        if (SMALL_VALUE_BYTES..=LARGEST_COUNTED_BYTES).contains(&bytes) {
+            let (now, cost) = (Instant::now(), idle_report(service).cost_of(bytes));
+            let mut until = self.0.lock();
+            *until = (now.max(*until) + cost).min(now + LONGEST_BACKLOG);
+        }
+    }
+}
+
+fn declared_bytes(head: &Parts) -> Option<u64> {
+    head.headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+}
+
+fn idle_report(service: &dyn Service) -> Report {
+    let station = service.station();
+    let bytes_per_s = station.link_bytes_per_s.unwrap_or(UNPACED_BYTES_PER_S).max(1);
+    let per_mib = Duration::from_secs_f64(SENT_PER_BYTE * f64::from(1 << 20) / bytes_per_s as f64);
+    Report { server: station.id, backlog: Duration::ZERO, per_mib, refers: station.knows_keepers }
+}

@@ -1,0 +1,207 @@
+//! One request, from its first attempt to its answer.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shardwright_api::{Ask, Referral};
+
+use crate::Moment;
+use crate::choice::{Choice, choose};
+use crate::doubt::{Doubt, Outcome, Verdict};
+use crate::gauge::Gauge;
+use crate::job::{Job, Kind};
+use crate::keys::Slot;
+use crate::shared::{Steering, count};
+use crate::trip::Trip;
+
+/// An upload that takes longer to arrive is being streamed by its sender, and is not timed or hedged.
+const LONGEST_ARRIVAL: Duration = Duration::from_millis(500);
+/// If this is no unusual wait, the cluster is overloaded, and a hedge would only add to that.
+const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(500);
+/// A hedge that could not be sent is considered again after this long at least.
+const LEAST_PAUSE: Duration = Duration::from_millis(5);
+
+/// A request. Its owner sends each [`Trip`] that this gives, and reports how that ends.
+///
+/// Servers are offered with any index that the owner likes, and only those that it finds usable.
+pub struct Errand {
+    steering: Steering,
+    job: Job,
+    slot: Slot,
+    began: Moment,
+    running: Vec<Trip>,
+    doubt: Doubt,
+    /// Whether an attempt waits for nothing but its server.
+    is_whole: bool,
+    /// When to consider a hedge, and since when the attempt has been late.
+    hedge_at: Option<(Moment, Moment)>,
+    may_hedge: bool,
+    referral: Option<Referral>,
+}
+
+impl Errand {
+    /// A put is timed and hedged only after [`Errand::note_whole`].
+    pub fn new(steering: &Steering, job: Job) -> Errand {
+        let began = steering.now();
+        let slot = match job.kind {
+            Kind::Other => Slot::default(),
+            _ => steering.0.keys.meet(job.key, began),
+        };
+        Errand {
+            steering: steering.clone(),
+            job,
+            slot,
+            began,
+            running: Vec::new(),
+            doubt: Doubt::default(),
+            is_whole: !matches!(job.kind, Kind::Put(_) | Kind::Delete),
+            hedge_at: None,
+            may_hedge: true,
+            referral: None,
+        }
+    }
+
+    /// Notes that a write has all of its body, of this size, and waits for no other.
+    pub fn note_whole(&mut self, bytes: u64) {
+        if std::mem::replace(&mut self.is_whole, true) {
+            return;
+        }
+        if let Kind::Put(size) = &mut self.job.kind {
+            *size = Some(bytes);
+        }
+        if self.steering.now() > self.began + LONGEST_ARRIVAL {
+            self.job.kind = Kind::Other;
+        }
+        if let [only] = &self.running[..] {
+            self.time(&only.clone());
+        }
+    }
+
+    /// Begins an attempt: the first, one that follows a referral, or one for another that has failed.
+    pub fn begin<'a>(
+        &mut self,
+        offers: impl Iterator<Item = (usize, &'a Arc<Gauge>)> + Clone,
+    ) -> Option<Trip> {
+        let keys = &self.steering.0.keys;
+        if let Some(Referral::Keeper(id)) = self.referral
+            && let Some((_, keeper)) = offers.clone().find(|(_, gauge)| gauge.id() == Some(id))
+        {
+            self.slot.keeper = Some(keeper.address_hash);
+            keys.set_keeper(self.job.key, keeper.address_hash);
+        }
+        let Choice { offer, is_home, is_detour, .. } =
+            choose(&self.steering, (&self.job, self.slot), offers)?;
+        if is_detour {
+            count(&self.steering.counts().detours);
+        }
+        let ask = match self.job.kind {
+            // One that passes the key's server by would only be sent back there.
+            _ if self.job.may_have_keeper() && is_home && self.referral.is_none() => Ask::Nearest,
+            Kind::Read => Ask::Prompt,
+            _ => Ask::Plain,
+        };
+        Some(self.send(Trip::new(&self.steering, offer, ask, false)))
+    }
+
+    /// When to call [`Errand::hedge`], if at all.
+    pub fn hedge_at(&self) -> Option<Moment> {
+        self.hedge_at.map(|(at, _)| at).filter(|_| self.may_hedge && self.running.len() == 1)
+    }
+
+    /// Begins a second attempt beside one that is late, if a server looks better and `pay` agrees.
+    pub fn hedge<'a>(
+        &mut self,
+        offers: impl Iterator<Item = (usize, &'a Arc<Gauge>)>,
+        pay: impl FnOnce() -> bool,
+    ) -> Option<Trip> {
+        let now = self.steering.now();
+        self.hedge_at().filter(|&at| at <= now)?;
+        let (_, due) = self.hedge_at?;
+        self.hedge_at = Some((now + LEAST_PAUSE.max((now - due) / 2), due));
+        let late = self.running[0].gauge();
+        // Only a server that has given a report declines to stream a second copy to readers.
+        let others = offers.filter(|(_, it)| !Arc::ptr_eq(it, late) && it.id().is_some());
+        let choice = choose(&self.steering, (&self.job, Slot::default()), others)?;
+        // If that one keeps its clients waiting too, the cause is common to all.
+        if !choice.reading.overdue.is_zero() || !pay() {
+            return None;
+        }
+        self.may_hedge = false;
+        count(&self.steering.counts().hedges);
+        Some(self.send(Trip::new(&self.steering, choice.offer, Ask::Prompt, true)))
+    }
+
+    /// From now on it sends no hedge.
+    pub fn stop_hedging(&mut self) {
+        self.may_hedge = false;
+    }
+
+    /// Judges how an attempt has ended.
+    pub fn judge(&mut self, trip: &Trip, outcome: Outcome) -> Verdict {
+        self.running.retain(|it| !it.is(trip));
+        let counts = self.steering.counts();
+        match outcome {
+            Outcome::Final if trip.is_hedge() => _ = count(&counts.won_hedges),
+            Outcome::Referred(referral) if !trip.is_hedge() => {
+                self.referral = Some(referral);
+                match referral {
+                    Referral::Keeper(_) => _ = count(&counts.referrals),
+                    Referral::NotPrompt => self.job.kind = Kind::Other,
+                }
+            }
+            _ => {}
+        }
+        if outcome == Outcome::Final && self.job.placed_bytes().is_some() {
+            self.steering.0.keys.set_keeper(self.job.key, trip.gauge().address_hash);
+        }
+        // A server that is asked plainly refers nobody, so something else has answered.
+        let is_senseless =
+            matches!(outcome, Outcome::Referred(referral) if !fits(referral, trip.ask()));
+        let outcome = if is_senseless { Outcome::Unknown } else { outcome };
+        self.doubt.judge(outcome, !self.running.is_empty())
+    }
+
+    /// Gives an attempt up, and says whether it `may_take_effect`.
+    pub fn abandon(&mut self, trip: &Trip, may_take_effect: bool) {
+        self.running.retain(|it| !it.is(trip));
+        self.doubt.has_lost_copy |= may_take_effect;
+    }
+
+    /// Whether an attempt that has ended may have taken effect, or may yet.
+    pub fn has_lost_copy(&self) -> bool {
+        self.doubt.has_lost_copy
+    }
+
+    /// Whether an attempt that has lost should be heard out, to learn how late its server is. A write is
+    /// not, since that would keep a slow server at work.
+    pub fn hears_losers_out(&self) -> bool {
+        self.job.kind == Kind::Read
+    }
+
+    fn send(&mut self, trip: Trip) -> Trip {
+        if let Some(bytes) = self.job.placed_bytes() {
+            trip.gauge().place(bytes, self.steering.now());
+        }
+        self.running.push(trip.clone());
+        if self.is_whole {
+            self.time(&trip);
+        }
+        trip
+    }
+
+    fn time(&mut self, trip: &Trip) {
+        // A server that gives no report may be holding a read until its key is put.
+        let has_report = trip.gauge().id().is_some();
+        let class = self.job.class().filter(|_| has_report || self.job.kind != Kind::Read);
+        let due = class.and_then(|class| trip.start_clock(class));
+        let latest = self.steering.now() + LONGEST_USUAL_WAIT;
+        self.hedge_at = due.filter(|&due| has_report && due <= latest).map(|due| (due, due));
+    }
+}
+
+fn fits(referral: Referral, ask: Ask) -> bool {
+    match referral {
+        Referral::Keeper(_) => ask == Ask::Nearest,
+        Referral::NotPrompt => ask != Ask::Plain,
+    }
+}

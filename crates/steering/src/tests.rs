@@ -1,0 +1,187 @@
+//! Steering on a clock that the tests move.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shardwright_api::{Ask, Referral, Report};
+
+use super::*;
+
+const MIB: u64 = 1 << 20;
+const USUAL_MS: u64 = 20;
+
+struct Client {
+    now: Arc<Mutex<Moment>>,
+    steering: Steering,
+    gauges: Vec<Arc<Gauge>>,
+    /// Whether the servers give reports.
+    are_new: bool,
+}
+
+impl Client {
+    /// One that has heard from all of nine servers, and knows the usual waits.
+    fn new(are_new: bool) -> Client {
+        let now = Arc::<Mutex<Moment>>::default();
+        let clock = now.clone();
+        let gauges = (0..9).map(|id| Gauge::new(&format!("10.0.0.{id}:9000")).into()).collect();
+        let client =
+            Client { now, steering: Steering::new(move || *clock.lock()), gauges, are_new };
+        for number in 0..300 {
+            let kind = [Kind::Read, Kind::Put(Some(MIB)), Kind::Delete][number % 3];
+            let (_, trip) = client.begin(&format!("/b/{number}"), kind);
+            client.pass(USUAL_MS);
+            client.hear(&trip, 200, 0);
+        }
+        client.pass(5000);
+        client
+    }
+
+    fn pass(&self, ms: u64) {
+        *self.now.lock() += Duration::from_millis(ms);
+    }
+
+    fn offers(&self) -> impl Iterator<Item = (usize, &Arc<Gauge>)> + Clone {
+        self.gauges.iter().enumerate()
+    }
+
+    fn begin(&self, path: &str, kind: Kind) -> (Errand, Trip) {
+        let mut errand = Errand::new(&self.steering, Job::new(path, kind));
+        let trip = errand.begin(self.offers()).unwrap();
+        errand.note_whole(MIB);
+        (errand, trip)
+    }
+
+    fn server_for(&self, path: &str, kind: Kind) -> usize {
+        self.begin(path, kind).1.server()
+    }
+
+    fn hear(&self, trip: &Trip, status: u16, backlog_ms: u64) {
+        let [backlog, per_mib] = [backlog_ms, 1].map(Duration::from_millis);
+        let report = Report { server: trip.server() as u16, backlog, per_mib, refers: true };
+        trip.hear(status, self.are_new.then_some(report));
+    }
+
+    /// A write that is late, its first trip, and its hedge.
+    fn hedged(&self) -> (Errand, Trip, Trip) {
+        let (mut errand, first) = self.begin("/b/key", Kind::Put(Some(MIB)));
+        assert!(errand.hedge(self.offers(), || true).is_none(), "it is not late yet");
+        self.pass(2 * USUAL_MS);
+        let second = errand.hedge(self.offers(), || true).unwrap();
+        assert!(second.server() != first.server() && errand.hedge_at().is_none());
+        (errand, first, second)
+    }
+}
+
+#[test]
+fn a_segment_leaves_a_busy_server_and_any_client_finds_it_but_a_playlist_stays() {
+    let [writer, reader] = [(); 2].map(|()| Client::new(true));
+    let home = |path| {
+        let (_, trip) = writer.begin(path, Kind::Other);
+        writer.hear(&trip, 200, 100);
+        trip.server()
+    };
+    assert_eq!(home("/b/a.m3u8"), writer.server_for("/b/a.m3u8", Kind::Put(Some(MIB))));
+    writer.pass(1000);
+    let home = home("/b/1.ts");
+    assert_eq!(home, writer.server_for("/b/1.ts", Kind::Put(Some(1000))));
+    let (mut put, trip) = writer.begin("/b/1.ts", Kind::Put(Some(MIB)));
+    let keeper = trip.server();
+    assert_ne!(keeper, home);
+    put.judge(&trip, Outcome::Final);
+    assert_eq!(writer.server_for("/b/1.ts", Kind::Read), keeper);
+
+    let (mut get, trip) = reader.begin("/b/1.ts", Kind::Read);
+    assert_eq!((trip.server(), trip.ask()), (home, Ask::Nearest));
+    let referred = Outcome::Referred(Referral::Keeper(keeper as u16));
+    assert_eq!(get.judge(&trip, referred), Verdict::Follow);
+    let trip = get.begin(reader.offers()).unwrap();
+    assert_eq!((trip.server(), trip.ask()), (keeper, Ask::Prompt));
+    assert_eq!(get.judge(&trip, referred), Verdict::Failed, "it must not go round in circles");
+    assert_eq!(reader.server_for("/b/1.ts", Kind::Read), keeper);
+}
+
+#[test]
+fn a_server_that_stalls_is_passed_by_for_a_while_unless_all_do() {
+    let client = Client::new(true);
+    let (_, stalled) = client.begin("/b/key", Kind::Read);
+    client.pass(200);
+    assert_ne!(client.server_for("/b/key", Kind::Read), stalled.server());
+    client.hear(&stalled, 200, 0);
+    client.pass(500);
+    assert_ne!(client.server_for("/b/key", Kind::Delete), stalled.server());
+    client.pass(2000);
+    assert_eq!(client.server_for("/b/key", Kind::Read), stalled.server());
+
+    let mut all = Vec::from_iter((0..90).map(|it| client.begin(&format!("/b/{it}"), Kind::Delete)));
+    client.pass(200);
+    assert_eq!(client.server_for("/b/key", Kind::Read), stalled.server());
+    assert!(all.iter_mut().all(|(errand, _)| errand.hedge(client.offers(), || true).is_none()));
+}
+
+#[test]
+fn a_hot_key_spreads_even_if_its_reads_never_overlap_and_then_returns() {
+    let client = Client::new(true);
+    let read = || client.server_for("/b/final.ts", Kind::Read);
+    let home = read();
+    assert!((0..4).all(|_| read() == home));
+    assert_eq!(BTreeSet::from_iter((0..200).map(|_| read())).len(), 9);
+    client.pass(10_000);
+    assert_eq!(read(), home);
+}
+
+#[test]
+fn only_a_final_answer_wins_while_another_copy_may_take_effect() {
+    use Outcome::{Declined, Final, Refused, Unknown};
+    use Verdict::{Failed, InDoubt, Stands, Wait};
+    let client = Client::new(true);
+    for (outcomes, verdicts) in [
+        (&[Final][..], &[Stands][..]),
+        (&[Refused, Final], &[Wait, Stands]),
+        (&[Refused, Refused], &[Wait, Stands]),
+        (&[Unknown, Refused], &[Wait, InDoubt]),
+        (&[Refused, Unknown], &[Wait, Failed]),
+        (&[Declined, Refused], &[Wait, Stands]),
+    ] {
+        let (mut errand, first, second) = client.hedged();
+        let judged =
+            [second, first].into_iter().zip(outcomes).map(|(it, &how)| errand.judge(&it, how));
+        assert_eq!(Vec::from_iter(judged), verdicts);
+        assert_eq!(errand.has_lost_copy(), outcomes.contains(&Unknown));
+        drop(errand);
+        client.pass(5000);
+    }
+}
+
+#[test]
+fn what_may_wait_or_be_streamed_is_never_hedged() {
+    let is_hedged = |client: &Client, mut errand: Errand| {
+        client.pass(300);
+        let hedge = errand.hedge(client.offers(), || true);
+        drop(errand);
+        client.pass(5000);
+        hedge.is_some()
+    };
+    let (new, old) = (Client::new(true), Client::new(false));
+    for kind in [Kind::Read, Kind::Delete, Kind::Put(None), Kind::Other] {
+        assert_eq!(is_hedged(&new, new.begin("/b/key", kind).0), kind != Kind::Other);
+        assert!(!is_hedged(&old, old.begin("/b/key", kind).0));
+    }
+    let (mut waiting, trip) = new.begin("/b/key", Kind::Read);
+    waiting.judge(&trip, Outcome::Referred(Referral::NotPrompt));
+    drop(trip);
+    assert_eq!(waiting.begin(new.offers()).unwrap().ask(), Ask::Plain);
+    assert!(!is_hedged(&new, waiting));
+
+    let mut streamed = Errand::new(&new.steering, Job::new("/b/key", Kind::Put(None)));
+    streamed.begin(new.offers());
+    new.pass(2000);
+    assert!(streamed.hedge_at().is_none());
+    streamed.note_whole(MIB);
+    assert!(!is_hedged(&new, streamed));
+
+    let (mut unpaid, _) = new.begin("/b/key", Kind::Delete);
+    new.pass(300);
+    assert!(unpaid.hedge(new.offers(), || false).is_none());
+}
