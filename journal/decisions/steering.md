@@ -1,0 +1,1 @@
+# Steering by load, and hedging
