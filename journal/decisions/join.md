@@ -65,8 +65,16 @@ Base URLs alone do not survive a restart from 0, which overwrites the names and 
 ## What went wrong
 
 - A new period first began where the *shortest* track of the last had ended. Shaka Packager lists audio and video at different moments, so dash.js had already played past that point, and stalled for good. It now begins after the longest, and at a segment of video.
+- On a starved machine Shaka Packager's audio fell six seconds behind its video. The window, which followed the video, then dropped audio as soon as it came, and dash.js stalled in the hole. When that period left the manifest, dash.js asked for its segments under the next period's base URL, and gave up. Tracks are now listed evenly, and a period stays for another window.
 - Shaka Packager's first manifests have a template with neither a timeline nor a duration. Those were refused as malformed.
 - ffmpeg's program dates are whole seconds, and its last manifest has no `availabilityStartTime`. So neither can be what tells runs apart or finds the next segment. The log's positions do that, and dates only refine it.
+
+## Figures
+
+[The manual](../../docs/join.md#costs) has the four runs that finished. A fifth, of 1,000 channels of 4 kB on three servers and the same three cores, overloaded them: encoders were late enough to be taken for dead, and the benchmark then stopped. It now counts such channels.
+The servers' work nearly doubles although the bytes grow by half, since each segment also brings five reads: two playlists, the new segment, the last one, and the copy's source. The two HEADs could come from the log's lines. That is untried.
+
+In one run of `examples/low-latency/run` with `join`, both players stayed 1.1 s behind, and neither stalled when their encoder or the leader was killed. Without it hls.js had stalled for 0.65 s.
 
 ## Tests
 

@@ -42,3 +42,9 @@ async fn play_through_every_failure(packager: &str) {
 async fn browsers_play_a_joined_stream_through_every_failure_of_ffmpeg() {
     play_through_every_failure("ffmpeg").await;
 }
+
+#[tokio::test]
+async fn browsers_play_a_joined_stream_through_every_failure_of_shaka_packager() {
+    require("Shaka Packager", "packager", &["--version"]);
+    play_through_every_failure("shaka").await;
+}

@@ -171,8 +171,7 @@ impl Manifest {
 
     pub fn edge(&self) -> Option<String> {
         let last = self.periods.last().filter(|it| it.is_listed())?;
-        let ends = Vec::from_iter(last.tracks.iter().map(|it| it.slots().last()));
-        Some(format!("{:?} {} {ends:?}", self.start_ms, last.id))
+        Some(format!("{:?} {} {}", self.start_ms, last.id, last.reach_ms()))
     }
 
     /// The length of its longest segment.
@@ -226,6 +225,17 @@ impl Period {
         let ends =
             self.tracks.iter().map(|track| track.slots().last().map_or(0, |it| track.ms(it.end())));
         self.start_ms + ends.max().unwrap_or(0).max(0)
+    }
+
+    /// How far all its audio and video have got, from its own start. Subtitles may be sparse.
+    pub fn reach_ms(&self) -> i64 {
+        let end = |track: &Track| {
+            (
+                !track.is_audio && !track.is_video,
+                track.slots().last().map_or(0, |it| track.ms(it.end())),
+            )
+        };
+        self.tracks.iter().map(end).min().map_or(0, |it| it.1)
     }
 
     /// Whether the same names hold the same kind of media in both.

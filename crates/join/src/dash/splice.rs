@@ -1,33 +1,30 @@
 //! Choosing what a manifest lists next: more of the same period, or a new one.
 
-use std::iter;
-
 use anyhow::Result;
 use shardwright_client::Error;
 
 use super::manifest::{Manifest, Period, duration_text};
 use super::track::{Slot, Track};
-use super::xml::Element;
 use crate::content::{Content, Draft, Note};
 use crate::dates;
-use crate::place::{directory_of, escaped, relative_uri};
+use crate::place::directory_of;
 use crate::step::{GRACE, Source, Step, Wait};
 
 /// A longer backlog is published in several versions.
 const MOST_SEGMENTS: usize = 50;
 
-struct Splice<'s, 'a> {
-    step: &'s mut Step<'a>,
-    manifest: Manifest,
-    input: Option<usize>,
+pub struct Splice<'s, 'a> {
+    pub step: &'s mut Step<'a>,
+    pub manifest: Manifest,
+    pub input: Option<usize>,
     /// The [`run_of`] the input's period that the last one continues.
-    run: String,
-    has_grown: bool,
+    pub run: String,
+    pub has_grown: bool,
     /// An input lists more than has been taken.
-    has_more: bool,
+    pub has_more: bool,
 }
 
-fn manifest_of<'a>(step: &Step<'a>, input: usize) -> Option<&'a Manifest> {
+pub fn manifest_of<'a>(step: &Step<'a>, input: usize) -> Option<&'a Manifest> {
     if let Content::Manifest(manifest) = &step.input(input)?.content {
         Some(manifest)
     } else {
@@ -36,7 +33,7 @@ fn manifest_of<'a>(step: &Step<'a>, input: usize) -> Option<&'a Manifest> {
 }
 
 /// A restarted encoder states another start. ffmpeg's last manifest states none.
-fn run_of(manifest: &Manifest, period: &Period) -> String {
+pub fn run_of(manifest: &Manifest, period: &Period) -> String {
     format!("{} {}", manifest.start_ms.map(dates::format).unwrap_or_default(), period.id)
 }
 
@@ -108,12 +105,12 @@ fn empty_like(from: &Manifest, step: &Step) -> Manifest {
 }
 
 impl<'a> Splice<'_, 'a> {
-    fn last(&self) -> &Period {
+    pub fn last(&self) -> &Period {
         self.manifest.periods.last().expect("a manifest is published with a period")
     }
 
     /// The present, from the manifest's start.
-    fn now_ms(&self) -> i64 {
+    pub fn now_ms(&self) -> i64 {
         dates::now_ms() - self.manifest.start_ms.unwrap_or_default()
     }
 
@@ -189,7 +186,7 @@ impl<'a> Splice<'_, 'a> {
     }
 
     /// Copies the segments that follow those of the last period, as far as they are stored.
-    async fn extend(&mut self, input: usize, from: &Period) -> Result<()> {
+    pub async fn extend(&mut self, input: usize, from: &Period) -> Result<()> {
         let has_ended = manifest_of(self.step, input).is_some_and(Manifest::has_ended);
         let others = Vec::from_iter((0..self.step.inputs.len()).filter(|&it| it != input));
         // A stop cuts the last segment short, and another locked encoder has the whole of it.
@@ -199,7 +196,10 @@ impl<'a> Splice<'_, 'a> {
         let mut is_missing = false;
         for (index, track) in from.tracks.iter().enumerate() {
             let taken = self.last().tracks[index].slots().last().map(|it| it.time);
-            let usable = &track.slots()[..track.slots().len().saturating_sub(spares_last.into())];
+            let listed = &track.slots()[..track.slots().len().saturating_sub(spares_last.into())];
+            // A track that ran ahead would leave a hole in the others, if its encoder then died.
+            let usable = &listed[..listed
+                .partition_point(|it| track.ms(it.time + it.duration / 2) <= from.reach_ms())];
             for (count, &slot) in usable.iter().filter(|it| Some(it.time) > taken).enumerate() {
                 if count == MOST_SEGMENTS {
                     self.step.retry(Wait::Other);
@@ -253,7 +253,7 @@ impl<'a> Splice<'_, 'a> {
     }
 
     /// An earlier attempt, or another process, may have made the copy. It stays, whatever its source holds now.
-    async fn copy(&mut self, source: &Source, to: &str) -> Result<()> {
+    pub async fn copy(&mut self, source: &Source, to: &str) -> Result<()> {
         match self.step.copy(source, to).await {
             Err(error) if error.downcast_ref().and_then(Error::status) == Some(412) => {
                 let context = &self.step.shared.context;
@@ -266,163 +266,8 @@ impl<'a> Splice<'_, 'a> {
         }
     }
 
-    fn beside(&self, file: &str) -> String {
+    pub fn beside(&self, file: &str) -> String {
         format!("{}{file}", directory_of(self.step.name))
-    }
-
-    /// Begins a period with what an input has stored since the last segment, if that is enough.
-    async fn begin_period(&mut self, input: usize, least_segments: usize) -> Result<bool> {
-        let Some(from) = manifest_of(self.step, input) else { return Ok(false) };
-        for source in &from.periods {
-            let mut period = source.clone();
-            period.id = format!("{:016x}", rand::random::<u64>());
-            let is_ready = match source.is_listed() {
-                true => self.keep_new(input, from, &mut period, least_segments).await?,
-                false => std::ptr::eq(source, &from.periods[from.periods.len() - 1]),
-            };
-            if !is_ready
-                || !self.place(from, &mut period)
-                || !self.copy_inits(input, &period).await?
-            {
-                continue;
-            }
-            period.bases = self.bases(input, &period);
-            let wanted = period.clone();
-            period.tracks.iter_mut().for_each(|it| it.change_slots(Vec::clear));
-            let before = (self.has_grown, self.step.memory.floor);
-            self.manifest.periods.push(period);
-            self.has_more = false;
-            self.extend(input, &wanted).await?;
-            if wanted.is_listed() && self.last().tracks.iter().any(|it| it.slots().is_empty()) {
-                self.manifest.periods.pop();
-                (self.has_grown, self.step.memory.floor) = before;
-                break;
-            }
-            if self.manifest.periods.len() > 1 {
-                self.step.shared.context.metrics.discontinuities.inc();
-            }
-            self.has_more |= !std::ptr::eq(source, &from.periods[from.periods.len() - 1]);
-            if self.has_more {
-                self.step.retry(Wait::Other);
-            }
-            (self.input, self.run, self.has_grown) = (Some(input), run_of(from, source), true);
-            return Ok(true);
-        }
-        if least_segments == 1 {
-            self.step.retry(Wait::Other);
-        }
-        Ok(false)
-    }
-
-    /// Leaves a period only the segments that have not been shown, from one moment on in all its tracks.
-    async fn keep_new(
-        &self,
-        input: usize,
-        from: &Manifest,
-        period: &mut Period,
-        least: usize,
-    ) -> Result<bool> {
-        let mut begin_ms = i64::MIN;
-        for track in &period.tracks {
-            let names =
-                Vec::from_iter(track.slots().iter().map(|&it| self.beside(&track.name(it))));
-            let files = Vec::from_iter(names.iter().map(|it| (&**it, None)));
-            let Some(first) = self.step.first_new(input, &files).await? else { return Ok(false) };
-            begin_ms = begin_ms.max(track.ms(track.slots()[first].time));
-        }
-        // The clocks tell what has been shown already, unless this encoder's is far behind.
-        if let (Some(shift_ms), Some(last)) = (self.shift_ms(from), self.manifest.periods.last())
-            && shift_ms + period.end_ms() > last.end_ms() - 2 * from.target_ms()
-        {
-            begin_ms = begin_ms.max(last.end_ms() - shift_ms - period.start_ms);
-        }
-        for track in &mut period.tracks {
-            let old = track
-                .slots()
-                .iter()
-                .take_while(|it| track.ms(it.time + it.duration / 2) < begin_ms)
-                .count();
-            track.change_slots(|slots| drop(slots.drain(..old)));
-        }
-        Ok(period.tracks.iter().all(|it| it.slots().len() >= least))
-    }
-
-    /// How much later an input's manifest starts than the output.
-    fn shift_ms(&self, from: &Manifest) -> Option<i64> {
-        Some(from.start_ms? - self.manifest.start_ms?)
-    }
-
-    /// Moves a period to its time in the output, which is by the clock, but never before the last one's end.
-    fn place(&self, from: &Manifest, period: &mut Period) -> bool {
-        let Some(last) = self.manifest.periods.last() else { return true };
-        let (now_ms, target_ms) = (self.now_ms(), from.target_ms());
-        let start_ms = self.shift_ms(from).map(|it| it + period.start_ms);
-        let end_ms = last.end_ms().max(last.start_ms + 1);
-        let skipped_ms = if period.is_listed() {
-            // A period can begin in the middle of a segment of audio, but not of video.
-            let first =
-                |track: &Track| Some((!track.is_video, track.ms(track.slots().first()?.time)));
-            let skipped_ms =
-                period.tracks.iter().filter_map(first).min().map_or(0, |it| it.1.max(0));
-            let length_ms = period.end_ms() - period.start_ms - skipped_ms;
-            let by_clock = start_ms.map(|it| (it + skipped_ms).min(now_ms - length_ms));
-            period.start_ms = by_clock.filter(|&it| it > end_ms + target_ms).unwrap_or(end_ms);
-            skipped_ms
-        } else {
-            // Players may have fetched the last period's segments up to the present.
-            let Some(start_ms) = start_ms.filter(|_| !from.has_ended()) else { return false };
-            let behind_ms = (now_ms.max(end_ms) - start_ms).max(0);
-            let skipped_ms = (behind_ms + target_ms - 1) / target_ms * target_ms;
-            period.start_ms = start_ms + skipped_ms;
-            skipped_ms
-        };
-        period.tracks.iter_mut().for_each(|it| it.skip(skipped_ms));
-        true
-    }
-
-    async fn copy_inits(&mut self, input: usize, period: &Period) -> Result<bool> {
-        let mut sources = Vec::new();
-        for file in
-            period.tracks.iter().filter_map(|it| it.init.as_ref()).filter(|_| period.is_listed())
-        {
-            let Some(source) = self.step.locate_lasting(input, &self.beside(file), None).await?
-            else {
-                return Ok(false);
-            };
-            sources.push((source, period.copy(self.step.name, file)));
-        }
-        for (source, copy) in sources {
-            self.copy(&source, &copy).await?;
-        }
-        Ok(true)
-    }
-
-    /// Any copies, then the period's own input, and then the others.
-    fn bases(&self, input: usize, period: &Period) -> Vec<Element> {
-        let Step { options, name, .. } = *self.step;
-        let own = format!("{}{name}", options.output);
-        let url = |index: usize| {
-            let directory = format!("{}{}", options.inputs[index], directory_of(name));
-            let url = match (
-                &options.public_url,
-                directory.strip_prefix(&format!("{}/", options.output.bucket)),
-            ) {
-                (Some(public), Some(path)) => format!("{public}{}", escaped(path)),
-                (Some(public), None) => format!("{public}../{}", escaped(&directory)),
-                (None, _) => relative_uri(&own, &directory),
-            };
-            (options.inputs[index].to_string(), url)
-        };
-        let copies = period
-            .is_listed()
-            .then(|| ("copies".into(), relative_uri(name, &period.copy(name, ""))));
-        let inputs = iter::once(input).chain((0..options.inputs.len()).filter(|&it| it != input));
-        let element = |(location, text): (String, String)| {
-            let mut base = Element { text, ..Element::new("BaseURL") };
-            base.set("serviceLocation", location);
-            base
-        };
-        copies.into_iter().chain(inputs.map(url)).map(element).collect()
     }
 
     /// Drops what has left the window, and dates the manifest.
@@ -432,16 +277,17 @@ impl<'a> Splice<'_, 'a> {
             if last.is_listed() { last.end_ms() } else { self.now_ms().max(last.start_ms) };
         let oldest_ms =
             self.manifest.depth_ms.map_or(i64::MIN, |it| edge_ms - it - self.manifest.target_ms());
-        let Manifest { root, periods, .. } = &mut self.manifest;
-        periods.drain(..periods.iter().skip(1).take_while(|it| it.start_ms <= oldest_ms).count());
-        let Period { tracks, start_ms, .. } = &mut periods[0];
-        for track in tracks {
-            let old = track
-                .slots()
-                .iter()
-                .take_while(|it| *start_ms + track.ms(it.end()) < oldest_ms)
-                .count();
-            track.change_slots(|slots| drop(slots.drain(..old.min(slots.len() - 1))));
+        let Manifest { root, periods, depth_ms, .. } = &mut self.manifest;
+        // A period stays for another window. dash.js finds base URLs by a period's index, so a player that
+        // is still in one that has gone asks for its segments under the next one's.
+        let gone_ms = oldest_ms.saturating_sub(depth_ms.unwrap_or(0));
+        periods.drain(..periods.iter().skip(1).take_while(|it| it.start_ms <= gone_ms).count());
+        for Period { tracks, start_ms, .. } in &mut *periods {
+            for track in tracks {
+                let is_old = |it: &&Slot| *start_ms + track.ms(it.end()) < oldest_ms;
+                let old = track.slots().iter().take_while(is_old).count();
+                track.change_slots(|slots| drop(slots.drain(..old.min(slots.len() - 1))));
+            }
         }
         // Players ignore a manifest that is dated no later than the one that they have.
         let published_ms = root.get("publishTime").and_then(|it| dates::parse(it).ok());

@@ -19,6 +19,7 @@ const SIGNATURE: [&str; 6] = ["id", "codecs", "mimeType", "width", "height", "au
 pub struct Track {
     pub signature: Vec<Option<String>>,
     pub is_video: bool,
+    pub is_audio: bool,
     /// The template's other attributes.
     rest: Element,
     /// Names within the manifest's directory. `media` still has `$Number$` or `$Time$`.
@@ -160,7 +161,18 @@ impl Track {
         let signature =
             SIGNATURE.iter().map(|it| representation.get(it).map(String::from)).collect();
         let is_video = representation.get("height").is_some();
-        Ok(Track { signature, is_video, rest: template, init, media, timescale, offset, segments })
+        let is_audio = representation.get("audioSamplingRate").is_some();
+        Ok(Track {
+            signature,
+            is_video,
+            is_audio,
+            rest: template,
+            init,
+            media,
+            timescale,
+            offset,
+            segments,
+        })
     }
 
     /// Its `SegmentTemplate`, with this after each URI.

@@ -1,0 +1,169 @@
+//! Beginning a period: which of an input's segments it has, when it starts, and where players find it.
+
+use std::iter;
+
+use anyhow::Result;
+
+use super::manifest::{Manifest, Period};
+use super::splice::{Splice, manifest_of, run_of};
+use super::track::Track;
+use super::xml::Element;
+use crate::place::{directory_of, escaped, relative_uri};
+use crate::step::{Step, Wait};
+
+impl Splice<'_, '_> {
+    /// Begins a period with what an input has stored since the last segment, if that is enough.
+    pub async fn begin_period(&mut self, input: usize, least_segments: usize) -> Result<bool> {
+        let Some(from) = manifest_of(self.step, input) else { return Ok(false) };
+        for source in &from.periods {
+            let mut period = source.clone();
+            period.id = format!("{:016x}", rand::random::<u64>());
+            let is_ready = match source.is_listed() {
+                true => self.keep_new(input, from, &mut period, least_segments).await?,
+                false => std::ptr::eq(source, &from.periods[from.periods.len() - 1]),
+            };
+            if !is_ready
+                || !self.place(from, &mut period)
+                || !self.copy_inits(input, &period).await?
+            {
+                continue;
+            }
+            period.bases = self.bases(input, &period);
+            let wanted = period.clone();
+            period.tracks.iter_mut().for_each(|it| it.change_slots(Vec::clear));
+            let before = (self.has_grown, self.step.memory.floor);
+            self.manifest.periods.push(period);
+            self.has_more = false;
+            self.extend(input, &wanted).await?;
+            if wanted.is_listed() && self.last().tracks.iter().any(|it| it.slots().is_empty()) {
+                self.manifest.periods.pop();
+                (self.has_grown, self.step.memory.floor) = before;
+                break;
+            }
+            if self.manifest.periods.len() > 1 {
+                self.step.shared.context.metrics.discontinuities.inc();
+            }
+            self.has_more |= !std::ptr::eq(source, &from.periods[from.periods.len() - 1]);
+            if self.has_more {
+                self.step.retry(Wait::Other);
+            }
+            (self.input, self.run, self.has_grown) = (Some(input), run_of(from, source), true);
+            return Ok(true);
+        }
+        if least_segments == 1 {
+            self.step.retry(Wait::Other);
+        }
+        Ok(false)
+    }
+
+    /// Leaves a period only the segments that have not been shown, from one moment on in all its tracks.
+    async fn keep_new(
+        &self,
+        input: usize,
+        from: &Manifest,
+        period: &mut Period,
+        least: usize,
+    ) -> Result<bool> {
+        let mut begin_ms = i64::MIN;
+        for track in &period.tracks {
+            let names =
+                Vec::from_iter(track.slots().iter().map(|&it| self.beside(&track.name(it))));
+            let files = Vec::from_iter(names.iter().map(|it| (&**it, None)));
+            let Some(first) = self.step.first_new(input, &files).await? else { return Ok(false) };
+            begin_ms = begin_ms.max(track.ms(track.slots()[first].time));
+        }
+        // The clocks tell what has been shown already, unless this encoder's is far behind.
+        if let (Some(shift_ms), Some(last)) = (self.shift_ms(from), self.manifest.periods.last())
+            && shift_ms + period.end_ms() > last.end_ms() - 2 * from.target_ms()
+        {
+            begin_ms = begin_ms.max(last.end_ms() - shift_ms - period.start_ms);
+        }
+        for track in &mut period.tracks {
+            let old = track
+                .slots()
+                .iter()
+                .take_while(|it| track.ms(it.time + it.duration / 2) < begin_ms)
+                .count();
+            track.change_slots(|slots| drop(slots.drain(..old)));
+        }
+        Ok(period.tracks.iter().all(|it| it.slots().len() >= least))
+    }
+
+    /// How much later an input's manifest starts than the output.
+    fn shift_ms(&self, from: &Manifest) -> Option<i64> {
+        Some(from.start_ms? - self.manifest.start_ms?)
+    }
+
+    /// Moves a period to its time in the output, which is by the clock, but never before the last one's end.
+    fn place(&self, from: &Manifest, period: &mut Period) -> bool {
+        let Some(last) = self.manifest.periods.last() else { return true };
+        let (now_ms, target_ms) = (self.now_ms(), from.target_ms());
+        let start_ms = self.shift_ms(from).map(|it| it + period.start_ms);
+        let end_ms = last.end_ms().max(last.start_ms + 1);
+        let skipped_ms = if period.is_listed() {
+            // A period can begin in the middle of a segment of audio, but not of video.
+            let first =
+                |track: &Track| Some((!track.is_video, track.ms(track.slots().first()?.time)));
+            let skipped_ms =
+                period.tracks.iter().filter_map(first).min().map_or(0, |it| it.1.max(0));
+            let length_ms = period.end_ms() - period.start_ms - skipped_ms;
+            let by_clock = start_ms.map(|it| (it + skipped_ms).min(now_ms - length_ms));
+            period.start_ms = by_clock.filter(|&it| it > end_ms + target_ms).unwrap_or(end_ms);
+            skipped_ms
+        } else {
+            // Players may have fetched the last period's segments up to the present.
+            let Some(start_ms) = start_ms.filter(|_| !from.has_ended()) else { return false };
+            let behind_ms = (now_ms.max(end_ms) - start_ms).max(0);
+            let skipped_ms = (behind_ms + target_ms - 1) / target_ms * target_ms;
+            period.start_ms = start_ms + skipped_ms;
+            skipped_ms
+        };
+        period.tracks.iter_mut().for_each(|it| it.skip(skipped_ms));
+        true
+    }
+
+    async fn copy_inits(&mut self, input: usize, period: &Period) -> Result<bool> {
+        let mut sources = Vec::new();
+        for file in
+            period.tracks.iter().filter_map(|it| it.init.as_ref()).filter(|_| period.is_listed())
+        {
+            let Some(source) = self.step.locate_lasting(input, &self.beside(file), None).await?
+            else {
+                return Ok(false);
+            };
+            sources.push((source, period.copy(self.step.name, file)));
+        }
+        for (source, copy) in sources {
+            self.copy(&source, &copy).await?;
+        }
+        Ok(true)
+    }
+
+    /// Any copies, then the period's own input, and then the others.
+    fn bases(&self, input: usize, period: &Period) -> Vec<Element> {
+        let Step { options, name, .. } = *self.step;
+        let own = format!("{}{name}", options.output);
+        let url = |index: usize| {
+            let directory = format!("{}{}", options.inputs[index], directory_of(name));
+            let url = match (
+                &options.public_url,
+                directory.strip_prefix(&format!("{}/", options.output.bucket)),
+            ) {
+                (Some(public), Some(path)) => format!("{public}{}", escaped(path)),
+                (Some(public), None) => format!("{public}../{}", escaped(&directory)),
+                (None, _) => relative_uri(&own, &directory),
+            };
+            (options.inputs[index].to_string(), url)
+        };
+        let copies = period
+            .is_listed()
+            .then(|| ("copies".into(), relative_uri(name, &period.copy(name, ""))));
+        let inputs = iter::once(input).chain((0..options.inputs.len()).filter(|&it| it != input));
+        let element = |(location, text): (String, String)| {
+            let mut base = Element { text, ..Element::new("BaseURL") };
+            base.set("serviceLocation", location);
+            base
+        };
+        copies.into_iter().chain(inputs.map(url)).map(element).collect()
+    }
+}
