@@ -21,6 +21,7 @@ from pathlib import Path
 
 PATIENCE_S = 120
 SHADE = 24
+WINDOW_S = 8
 CORS = """<CORSConfiguration><CORSRule>
 <AllowedOrigin>*</AllowedOrigin><AllowedMethod>GET</AllowedMethod></CORSRule></CORSConfiguration>"""
 PAGE = """<!doctype html><link rel="icon" href="data:,">
@@ -86,7 +87,7 @@ class Studio:
         ffmpeg = f"""ffmpeg -nostdin -loglevel error -re -f lavfi -i color=0x{colour}:s={width}x64:r=10
             -re -f lavfi -i sine=r=48000 -c:v libx264 -preset ultrafast -tune zerolatency -threads 1 -g 10 -c:a aac"""
         if self.packager == "ffmpeg":
-            dash = f"""-f dash -seg_duration 1 -window_size 8 -extra_window_size 2 -hls_playlist 1 -method PUT
+            dash = f"""-f dash -seg_duration 1 -window_size {WINDOW_S} -extra_window_size 2 -hls_playlist 1 -method PUT
                 -http_opts auth_type=basic {url}/stream.mpd"""
             self.encoders[name] = [self.spawn(name, f"{ffmpeg} {dash}".split())]
             return
@@ -97,7 +98,7 @@ class Studio:
             f",playlist_name={it}.m3u8"
             for it in ("video", "audio")
         ]
-        options = f"""--segment_duration 1 --time_shift_buffer_depth 8 --io_block_size 1880 --quiet
+        options = f"""--segment_duration 1 --time_shift_buffer_depth {WINDOW_S} --io_block_size 1880 --quiet
             --mpd_output {url}/stream.mpd --hls_playlist_type LIVE --hls_master_playlist_output {url}/master.m3u8"""
         self.encoders[name] = [
             self.spawn(name, ["packager", *streams, *options.split()]),
@@ -180,6 +181,8 @@ def play(studio: Studio) -> None:
     studio.stop("b")
     studio.await_shown("a")
     studio.kill("a")
+    # Both are down for longer than the window.
+    time.sleep(WINDOW_S + 4)
     studio.start("a", 128)
     studio.await_shown("a")
     studio.start("b", 160)

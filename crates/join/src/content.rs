@@ -28,6 +28,9 @@ pub struct Note {
     /// For a manifest, the run of that encoder.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub run: String,
+    /// For a manifest, how much it lists. It may state more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub window_ms: Option<i64>,
 }
 
 /// A version that is ready to be checked and written.

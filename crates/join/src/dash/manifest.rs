@@ -158,7 +158,16 @@ impl Manifest {
         let mut root = self.root.clone();
         let before = root.children.iter().rposition(|it| BEFORE_PERIODS.contains(&&*it.name));
         let at = before.map_or(0, |it| it + 1);
-        root.children.splice(at..at, self.periods.iter().map(Period::element));
+        let element = |(index, period): (usize, &Period)| {
+            let mut element = period.element();
+            // A player that seeks into a gap must know that it belongs to no period.
+            let next = self.periods.get(index + 1);
+            if period.is_listed() && next.is_some_and(|it| it.start_ms > period.end_ms()) {
+                element.set("duration", duration_text(period.end_ms() - period.start_ms));
+            }
+            element
+        };
+        root.children.splice(at..at, self.periods.iter().enumerate().map(element));
         root.to_string()
     }
 
@@ -185,7 +194,11 @@ impl Manifest {
     }
 
     pub fn retention(&self) -> Duration {
-        Duration::from_millis((self.depth_ms.unwrap_or(60_000) + 3 * self.target_ms()) as u64)
+        let listed = |track: &Track| {
+            track.slots().iter().map(|it| track.ms(it.end()) - track.ms(it.time)).sum::<i64>()
+        };
+        let periods = self.periods.iter().filter_map(|it| it.tracks.iter().map(listed).max());
+        Duration::from_millis((periods.sum::<i64>() + 3 * self.target_ms()) as u64)
     }
 
     pub fn copies(&self, name: &str) -> Copies {

@@ -1,5 +1,7 @@
 //! Choosing what a manifest lists next: more of the same period, or a new one.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use shardwright_client::Error;
 
@@ -12,6 +14,7 @@ use crate::step::{GRACE, Source, Step, Wait};
 
 /// A longer backlog is published in several versions.
 const MOST_SEGMENTS: usize = 50;
+const MOST_BEHIND_MS: i64 = 86_400_000;
 
 pub struct Splice<'s, 'a> {
     pub step: &'s mut Step<'a>,
@@ -77,15 +80,20 @@ pub async fn draft(step: &mut Step<'_>, last: Option<(&Content, &Note)>) -> Resu
         }
     };
     let is_over = splice.step.is_over() && !splice.has_more;
-    if !splice.has_grown && !is_over {
+    let window_ms = last.and_then(|it| it.1.window_ms).or(splice.manifest.depth_ms);
+    let depth_ms = window_ms.map(|it| splice.depth_for(it));
+    if !splice.has_grown && !is_over && depth_ms <= splice.manifest.depth_ms {
         return Ok(None);
     }
-    splice.finish(is_over);
+    depth_ms
+        .iter()
+        .for_each(|&it| splice.manifest.root.set("timeShiftBufferDepth", duration_text(it)));
+    splice.finish(window_ms, is_over);
     let input =
         splice.input.map(|it| splice.step.options.inputs[it].to_string()).unwrap_or_default();
     Ok(Some(Draft {
         text: splice.manifest.text(),
-        note: Note { input, run: splice.run, cursor: None },
+        note: Note { input, run: splice.run, window_ms, cursor: None },
     }))
 }
 
@@ -100,7 +108,6 @@ fn empty_like(from: &Manifest, step: &Step) -> Manifest {
     root.set("availabilityStartTime", dates::format(start_ms));
     // Any update may bring a new period.
     root.set("minimumUpdatePeriod", duration_text(from.target_ms()));
-    depth_ms.iter().for_each(|&it| root.set("timeShiftBufferDepth", duration_text(it)));
     Manifest { root, start_ms: Some(start_ms), depth_ms, periods: Vec::new() }
 }
 
@@ -270,17 +277,30 @@ impl<'a> Splice<'_, 'a> {
         format!("{}{file}", directory_of(self.step.name))
     }
 
+    /// The `timeShiftBufferDepth` that keeps the last segments available, however long the inputs are late.
+    /// Once dash.js has found none available, it sets its clock back for good, and never sees the new ones.
+    fn depth_for(&mut self, window_ms: i64) -> i64 {
+        if !self.last().is_listed() {
+            return window_ms;
+        }
+        let behind_ms = (self.now_ms() - self.last().end_ms()).clamp(0, MOST_BEHIND_MS);
+        let depth_ms =
+            window_ms * ((2 * behind_ms / window_ms + 1) as u64).next_power_of_two() as i64;
+        self.step
+            .has_come(self.step.now + Duration::from_millis((depth_ms / 2 - behind_ms + 1) as u64));
+        depth_ms
+    }
+
     /// Drops what has left the window, and dates the manifest.
-    fn finish(&mut self, is_over: bool) {
+    fn finish(&mut self, window_ms: Option<i64>, is_over: bool) {
         let last = self.last();
         let edge_ms =
             if last.is_listed() { last.end_ms() } else { self.now_ms().max(last.start_ms) };
-        let oldest_ms =
-            self.manifest.depth_ms.map_or(i64::MIN, |it| edge_ms - it - self.manifest.target_ms());
-        let Manifest { root, periods, depth_ms, .. } = &mut self.manifest;
+        let oldest_ms = window_ms.map_or(i64::MIN, |it| edge_ms - it - self.manifest.target_ms());
+        let Manifest { root, periods, .. } = &mut self.manifest;
         // A period stays for another window. dash.js finds base URLs by a period's index, so a player that
         // is still in one that has gone asks for its segments under the next one's.
-        let gone_ms = oldest_ms.saturating_sub(depth_ms.unwrap_or(0));
+        let gone_ms = oldest_ms.saturating_sub(window_ms.unwrap_or(0));
         periods.drain(..periods.iter().skip(1).take_while(|it| it.start_ms <= gone_ms).count());
         for Period { tracks, start_ms, .. } in &mut *periods {
             for track in tracks {
