@@ -233,11 +233,12 @@ impl Period {
         format!("{}{}/{file}", copies_of(manifest), self.id)
     }
 
-    /// How far the furthest of its tracks has got, from the manifest's start.
+    /// How far it can be played, from the manifest's start. Players keep time by audio, and stall at a hole in it.
     pub fn end_ms(&self) -> i64 {
-        let ends =
-            self.tracks.iter().map(|track| track.slots().last().map_or(0, |it| track.ms(it.end())));
-        self.start_ms + ends.max().unwrap_or(0).max(0)
+        let end = |track: &Track| {
+            (track.is_audio, track.slots().last().map_or(0, |it| track.ms(it.end())))
+        };
+        self.start_ms + self.tracks.iter().map(end).max().map_or(0, |it| it.1.max(0))
     }
 
     /// How far all its audio and video have got, from its own start. Subtitles may be sparse.
