@@ -847,6 +847,7 @@ the [known issues](../docs/known-issues.md).
 - [A cache that fetches in slices cut off live viewers](bugs/live-video/slicing-cache-cuts-viewers.md)
 - [A cache's slice is told from an HLS part only by its shape](bugs/live-video/slice-is-told-by-its-shape.md)
 - [A write on a kept connection passes an earlier one on a new connection](bugs/live-video/kept-connection-passes-new-one.md)
+- [dash.js stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 
 ### Tests that failed by chance
 

@@ -64,7 +64,7 @@ Base URLs alone do not survive a restart from 0, which overwrites the names and 
 
 ## What went wrong
 
-- A new period first began where the *shortest* track of the last had ended. Shaka Packager lists audio and video at different moments, so dash.js had already played past that point, and stalled for good. It now begins after the longest, and at a segment of video.
+- A new period first began where the *shortest* track of the last had ended. Shaka Packager lists audio and video at different moments, so dash.js had already played past that point, and stalled for good. Beginning after the longest left a hole in the audio, before which Chromium stalled. It now begins where the audio ends, and at a segment of video. [That is not shown to be enough.](../bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 - On a starved machine Shaka Packager's audio fell six seconds behind its video. The window, which followed the video, then dropped audio as soon as it came, and dash.js stalled in the hole. When that period left the manifest, dash.js asked for its segments under the next period's base URL, and gave up. Tracks are now listed evenly, and a period stays for another window.
 - That was not all: dash.js still stalled for good under load. Its log showed that it found no segment *available*. When every listed segment is older than `timeShiftBufferDepth`, it sets its own clock back to the timeline's end, and never forward again. Any outage of all encoders that outlasts the window does that. So the manifest now doubles the depth that it states whenever its end is half that far behind the clock, and states the window again once it has caught up. dash.js then sought to the start of the window, which lay in the gap, and waited there, so a period that a gap follows also states its duration. The browsers' test has such an outage.
 - Shaka Packager's first manifests have a template with neither a timeline nor a duration. Those were refused as malformed.

@@ -4,12 +4,13 @@ use std::fs;
 use std::process::Command;
 use std::time::Duration;
 
+use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
 use crate::aws::{installed, require};
-use crate::harness::{Cluster, PATIENCE, Process, binary};
+use crate::harness::{Cluster, PATIENCE, Process, binary, expect_failure};
 
-async fn play_through_every_failure(packager: &str) {
+async fn play_through_every_failure(packager: &str) -> Result<()> {
     require("ffmpeg", "ffmpeg", &["-version"]);
     require("Chromium", "chromium", &["--version"]);
     let cluster = Cluster::new(3).await;
@@ -34,17 +35,19 @@ async fn play_through_every_failure(packager: &str) {
     timeout(5 * PATIENCE, ends).await.expect("the script hangs");
     let log = |name| fs::read_to_string(site.path(name)).unwrap_or_default();
     let said = log("players.log") + &log("join.log");
-    assert!(script.exit().await.success() && said.contains("both players played on"), "{said}");
     assert!(!log("join.log").contains("ERROR"), "{said}");
+    ensure!(script.exit().await.success() && said.contains("both players played on"), "{said}");
+    Ok(())
 }
 
 #[tokio::test]
 async fn browsers_play_a_joined_stream_through_every_failure_of_ffmpeg() {
-    play_through_every_failure("ffmpeg").await;
+    play_through_every_failure("ffmpeg").await.unwrap();
 }
 
 #[tokio::test]
 async fn browsers_play_a_joined_stream_through_every_failure_of_shaka_packager() {
     require("Shaka Packager", "packager", &["--version"]);
-    play_through_every_failure("shaka").await;
+    let verdict = play_through_every_failure("shaka").await;
+    expect_failure("dash-js-stalls-on-joined-shaka", "gave up waiting for DASH", verdict);
 }

@@ -172,7 +172,8 @@ def play(studio: Studio) -> None:
     rules = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
     profile = f"--user-data-dir={studio.scratch}/browser"
     studio.spawn("browser", [*browser.split(), rules, profile, f"http://127.0.0.1:{site.server_port}/"])
-    wait("the browser", lambda: "shows HLS" in studio.reports() and "shows DASH" in studio.reports())
+    wait("HLS to begin", lambda: "shows HLS" in studio.reports())
+    wait("DASH to begin", lambda: "shows DASH" in studio.reports())
 
     # With the other down, each step has one encoder whose frames must come.
     studio.kill("a")
