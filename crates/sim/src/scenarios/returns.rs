@@ -56,7 +56,37 @@ fn values_do_not_wait_for_returning_servers_that_know_their_links() {
 
 #[test]
 fn values_do_not_wait_for_returning_servers_that_measure_their_links() {
-    super::expect_failure("returning-voters-stall-writes", "writes wait or are refused", || {
-        run_on_sizes(&[(9, 1)], Settings::default(), write_through_a_return);
+    run_on_sizes(&[(9, 1)], Settings::default(), write_through_a_return);
+}
+
+#[test]
+fn a_returning_server_has_its_links_rate_at_once_and_corrects_it_if_the_link_has_changed() {
+    run_on_sizes(&[(5, 1)], Settings::default(), |cluster| async move {
+        let is_paced_at = |bytes_per_s: u64| {
+            let metrics = cluster.process(0).expect("it runs").1.metrics();
+            let rate = metrics.iter().find(|it| it.name() == "shardwright_link_bytes_per_second");
+            let rate = rate.map_or(0.0, |it| it.get_metric()[0].get_gauge().get_value());
+            (0.8..1.05).contains(&(rate / bytes_per_s as f64))
+        };
+        let mut before = 10_000_000;
+        end_disk_stalls(&cluster);
+        cluster.network.limit_links(before);
+        cluster.ids().for_each(|id| cluster.stop(id, End::Kill));
+        cluster.ids().for_each(|id| cluster.start(id));
+        cluster.sleep(Duration::from_secs(10)).await;
+        for after in [20_000_000, 5_000_000] {
+            cluster.stop(0, End::Kill);
+            cluster.network.limit_links(after);
+            cluster.start(0);
+            check::recovers(&cluster).await;
+            assert!(is_paced_at(before), "it has forgotten {before}");
+            let limit = cluster.world.now() + Duration::from_secs(100);
+            while !is_paced_at(after) {
+                assert!(cluster.world.now() < limit, "it has not found {after}");
+                cluster.sleep(Duration::from_secs(1)).await;
+            }
+            cluster.sleep(Duration::from_secs(1)).await;
+            before = after;
+        }
     });
 }

@@ -373,6 +373,8 @@ pub enum Request {
     Digest(Box<Question>),
     /// Reply with [`Reply::Echo`] once the receiver's configuration is current, and `with_set` its peers'.
     CatchUp { with_set: bool },
+    /// From level 13: remember this as the rate of the asker's link, if it has one.
+    LinkRate(Option<u64>),
 }
 
 /// What a server asks of a helper.
@@ -601,6 +603,11 @@ pub enum Reply {
         digest: Digest,
         next: Vec<u8>,
         copied: Option<Box<Copied>>,
+    },
+    /// In bytes a second: the rate that the asker has last named, and that of the receiver's link.
+    LinkRate {
+        askers: Option<u64>,
+        own: Option<u64>,
     },
 }
 

@@ -103,6 +103,8 @@ pub struct Peers {
     pub inbound: Arc<LinkQueue>,
     /// The total size of the frames received.
     received_bytes: AtomicU64,
+    /// What each server of this set has measured its link at, in bytes a second.
+    pub(crate) link_rates: Mutex<BTreeMap<ServerId, u64>>,
     run: Run,
     doubts: Doubts,
     attendance: Mutex<Attendance>,
@@ -184,6 +186,7 @@ impl Peers {
             outbound,
             inbound,
             received_bytes: AtomicU64::new(0),
+            link_rates: Mutex::default(),
             run,
             doubts: Doubts::new(identity, run, ping_timeout),
             attendance: Mutex::new(Attendance::new(
