@@ -74,6 +74,7 @@ In this order, they explain why the system is as it is.
 - [Full and unequal disks](decisions/unequal-disks.md), and [voters that fill](decisions/full-voters.md)
 - [Repairing a wiped server](decisions/healing.md)
 - [Repair through every helper, with one decoding for all](decisions/repair-by-helper.md)
+- [A quiet return: counting again, repair that yields, and remembered links](decisions/quiet-return.md)
 - [Writes and cold reads while many servers are down](decisions/degraded-service.md)
 - [Waiting for the links while many servers are down](decisions/turnstile.md)
 - [Checking every byte by a hash](decisions/hash-trees.md)

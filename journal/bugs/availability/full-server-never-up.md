@@ -8,6 +8,8 @@ So did one whose quota had room, but not for the next share.
 **The fix.** A server that has no room for its next repair stops owing a pack if nobody counts on it for that (`core/src/prune/planner/mod.rs`). The replicated watermarks must show two things: its own claim no more than it holds,
 and all together make a cover at or below the pack's floor. A full server that has lost a share which the others need stays `recovering`. So may one beside other full servers, if their watermarks understate too much.
 
+Since level 13's release, [every server is forgiven like this](../../decisions/quiet-return.md#counting-again), full or not.
+
 Such a set still does not say `settled`, since a share is left to repair.
 
 **The cost.** None for a server that has room. A full one looks at each pack that it lacks once after a start.

@@ -1,5 +1,7 @@
 # Returning voters stalled every write
 
+Both parts are fixed: the leader's appends, and [the servers that measure their links](#servers-that-measure-their-links).
+
 **Seen.** On [four sets and their voters](../../runs/separate-machines.md), five voters were killed under 30,000 writes a second, and returned together 8 s later. With `da1dde4c`, the cluster had kept up without them. Once they were back, it stored nothing for five seconds.
 
 **Cause.** Raft sends a follower up to 64 appends of 1 MiB without waiting. The leader did that for all five, and each new entry then queued behind those on its link.
@@ -19,7 +21,7 @@ The test is `writes_do_not_wait_while_returning_voters_catch_up`. A second reade
 
 ## Servers that measure their links
 
-**Open.** A model reproduced such a pause in the simulator. Nine servers take 100 values of 64 KiB a second, and two return after 20 s.
+A model reproduced such a pause in the simulator. Nine servers take 100 values of 64 KiB a second, and two return after 20 s.
 
 | links, Mbit/s | `link_mbit` | slowest write before the return, ms | in the 8 s after it |
 |---|---|---|---|
@@ -31,6 +33,8 @@ The test is `writes_do_not_wait_while_returning_voters_catch_up`. A second reade
 **Cause.** It lies in the measuring, since nothing else differs. By reading, a server that starts is not paced until a probe has succeeded, so its repair fills its link, and that spoils the probe. A probe also pulls 9 MB that no peer paces.
 We have not told the two apart, nor shown that this is what the separate machines met. One run there failed 27 requests with `link_mbit=10000`.
 
-**Not fixed.** No fix has been tried. A server could begin at the rate that it last measured, or at its peers', and hold repair back until it has one. The first two need a new format.
+**Fix.** Each server tells its peers what it has measured, and asks for that when it starts. So it is paced before it repairs, and its first probe can wait for 15 to 45 s. A probe of a slow link now keeps 25 ms of it in flight, and not 1.5 MB.
+[A quiet return](../../decisions/quiet-return.md#the-links-rate) has the options. The messages need level 13, so a server that restarts at level 12 still begins unpaced.
 
-**Tests.** `values_do_not_wait_for_returning_servers_that_measure_their_links` is an expected failure. `values_do_not_wait_for_returning_servers_that_know_their_links` is its control.
+**Tests.** `values_do_not_wait_for_returning_servers_that_measure_their_links` was the expected failure, and `values_do_not_wait_for_returning_servers_that_know_their_links` is its control.
+`a_returning_server_has_its_links_rate_at_once_and_corrects_it_if_the_link_has_changed` doubles the link, and then quarters it.

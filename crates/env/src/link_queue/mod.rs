@@ -115,6 +115,11 @@ impl LinkQueue {
         self.schedule.lock().queue_delay(self.env.now(), rate)
     }
 
+    /// For how long the link has carried bytes in all, while its rate was known.
+    pub fn busy_time(&self) -> Duration {
+        self.schedule.lock().busy_time
+    }
+
     /// The bytes of one class that are waiting.
     pub fn waiting_bytes(&self, class: Class) -> u64 {
         self.schedule.lock().waiting_bytes(class)

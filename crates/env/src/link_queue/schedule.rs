@@ -34,6 +34,8 @@ pub(super) struct Schedule<J> {
     bulk: ClassQueue<J>,
     /// When the link will have carried all the bytes released so far.
     busy_until: Moment,
+    /// How long the link takes for all those bytes.
+    pub(super) busy_time: Duration,
     /// When the next bytes are released even if the link is busy. See [`MIN_PART`].
     starved_at: Moment,
     /// The live bytes released while bulk work waited, less 9 for each bulk byte. Bulk work goes
@@ -70,6 +72,7 @@ impl<J> Default for Schedule<J> {
             live: queue(),
             bulk: queue(),
             busy_until: Moment::ZERO,
+            busy_time: Duration::ZERO,
             starved_at: Moment::ZERO,
             owed_to_bulk: 0,
             is_bulk_urgent: false,
@@ -99,7 +102,9 @@ impl<J> Schedule<J> {
 
     pub(super) fn charge(&mut self, now: Moment, bytes_per_s: u64, bytes: u64) {
         let start = self.busy_until.max(now.saturating_sub(TICK));
-        let end = start + time_for(bytes + MESSAGE_OVERHEAD_BYTES, bytes_per_s);
+        let time = time_for(bytes + MESSAGE_OVERHEAD_BYTES, bytes_per_s);
+        self.busy_time += time;
+        let end = start + time;
         self.busy_until = end.min(now + MAX_BOOKED.max(time_for(2 * QUANTUM_BYTES, bytes_per_s)));
     }
 

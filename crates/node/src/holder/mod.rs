@@ -73,7 +73,7 @@ use self::drives::Mounts;
 use self::intake::Intake;
 use self::label::Label;
 pub(crate) use self::lost::LossSearch;
-pub(crate) use self::needs::{ROUND_PACKS, ROUND_TIME, bytes_wanted};
+pub(crate) use self::needs::{ROUND_PACKS, ROUND_TIME, bytes_wanted, weight_of};
 pub(crate) use self::sparse::SparsePacks;
 use self::stores::{Store, Stores};
 
@@ -434,7 +434,11 @@ fn answer(context: &Context, responder: Responder, reply: Option<Reply>) {
 impl PackTableObserver for Holder {
     fn follow(&self, set_view: SetView, changes: Changes) -> Result<(), Contradiction> {
         self.absorb(&set_view, &changes)?;
-        self.planner.lock().follow(set_view, std::iter::empty())
+        let mut planner = self.planner.lock();
+        planner.follow(set_view, std::iter::empty())?;
+        // The new state may have made it owe packs again, only for them to be looked at.
+        self.forgive(&mut planner);
+        Ok(())
     }
 
     fn absorb(&self, later: &SetView, changes: &Changes) -> Result<(), Contradiction> {

@@ -11,7 +11,6 @@ use shardwright_core::policy::room::Purpose;
 use shardwright_core::prune::planner::RepairTask;
 use shardwright_env::Moment;
 use shardwright_erasure::{Code, Level};
-use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply};
 use shardwright_store::Delivery;
 use tokio::sync::oneshot;
@@ -21,8 +20,13 @@ use super::{Holder, LOADING_POLL};
 /// The most packs in one round, and the time after which a round starts no further repair.
 pub(crate) const ROUND_PACKS: usize = 32_768;
 pub(crate) const ROUND_TIME: Duration = Duration::from_secs(5);
-/// The pause between two steps of forgiving, which hold the planner's lock.
-const FORGIVING_PAUSE: Duration = Duration::from_millis(10);
+/// What a pack's messages cost, counted as bytes of it.
+const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
+
+/// What it costs to write or to repair a pack of this length.
+pub(crate) fn weight_of(pack_bytes: u64) -> u64 {
+    pack_bytes + PACK_OVERHEAD_BYTES
+}
 
 pub(crate) fn bytes_wanted(code: &Code, pack_len: u32, held: Option<Level>, level: Level) -> u64 {
     let share = |level| code.share_len(pack_len as usize, level) as u64;
@@ -56,18 +60,6 @@ impl RepairRate {
 impl Holder {
     pub(crate) fn last_serial(&self) -> Serial {
         self.planner.lock().set_view().set.last_serial
-    }
-
-    /// After a start a server owes every pack. One that has no room for the `next` would then be
-    /// `recovering` for ever, although the others hold enough of what it has missed.
-    pub(crate) async fn forgive_if_full(&self, next: Option<&RepairTask>) {
-        let Context { code, identity, .. } = &*self.context;
-        let bytes = next.map_or(0, |want| bytes_wanted(code, want.pack.len, want.held, want.level));
-        if !self.has_room_after(0, Purpose::Upkeep, bytes) {
-            while self.planner.lock().forgive(identity.place()) {
-                self.env().sleep(FORGIVING_PAUSE).await;
-            }
-        }
     }
 
     /// Raises the level of repair if the other servers take too long to make the present one a cover.
@@ -111,7 +103,9 @@ impl Holder {
             .map(|server| self.context.peers.can_do(server, Work::Necessary))
             .collect();
         let level = self.repair_level();
-        self.planner.lock().most_urgent(level, &serving, known, ROUND_PACKS)
+        let mut planner = self.planner.lock();
+        let known = planner.missed_through().map_or(known, |missed| missed.max(known));
+        planner.most_urgent(level, &serving, known, ROUND_PACKS)
     }
 
     /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.
@@ -148,14 +142,32 @@ impl Holder {
         self.await_drives().await;
     }
 
-    /// Whether this server counts as one of the F failures, for lack of some shares.
+    /// Whether this server knows what it lacks, and counts as one of the F failures for that.
     pub(crate) fn owes_shares(&self) -> bool {
-        self.planner.lock().is_recovering()
+        self.caught_up.load(Ordering::Relaxed) && self.planner.lock().is_recovering()
     }
 
-    /// What is to be fetched of a pack now, if anything.
-    pub(crate) fn need_of(&self, id: PackId) -> Option<RepairTask> {
+    pub(crate) fn is_counted_on_for(&self, want: &RepairTask) -> bool {
+        self.planner.lock().is_counted_on_for(self.context.identity.place(), want)
+    }
+
+    pub(crate) fn unforgiven(&self) -> Vec<RepairTask> {
+        if !self.headroom().admits(Purpose::Upkeep) {
+            return Vec::new();
+        }
         let level = self.repair_level();
+        self.planner.lock().unforgiven(self.context.identity.place(), level)
+    }
+
+    /// Whether it lacks shares that it has lost, or has missed while it was away.
+    pub(crate) fn is_catching_up(&self) -> bool {
+        let planner = self.planner.lock();
+        planner.is_recovering() || planner.missed_through().is_some()
+    }
+
+    /// What is to be fetched of a pack now, if anything, for a repair to at least this level.
+    pub(crate) fn need_of(&self, id: PackId, least: Level) -> Option<RepairTask> {
+        let level = self.repair_level().max(least);
         self.planner.lock().task(id, level)
     }
 

@@ -78,7 +78,9 @@ impl Holder {
         }
         let mut planner = self.planner.lock();
         self.note_damage(&mut planner);
-        if self.caught_up.load(Ordering::Relaxed) && !planner.is_recovering() {
+        let is_forgiving = self.forgive(&mut planner);
+        let has_all = !planner.is_recovering() && planner.missed_through().is_none();
+        if self.caught_up.load(Ordering::Relaxed) && has_all {
             self.shares.release_damaged();
         }
         let latest = (planner.set_view().position, planner.set_view().set.last_serial);
@@ -86,7 +88,12 @@ impl Holder {
             *self.last_write.lock() = self.env().now();
         }
         planner.agreed_index = self.context.peers.agreed_index();
-        planner.step(self.env().now(), GRACE)
+        planner.step(self.env().now(), GRACE) || is_forgiving
+    }
+
+    /// Takes one step of [forgiving](PrunePlanner::forgive), and returns whether more may follow.
+    pub(super) fn forgive(&self, planner: &mut PrunePlanner<Stores>) -> bool {
+        self.caught_up.load(Ordering::Relaxed) && planner.forgive(self.context.identity.place())
     }
 }
 

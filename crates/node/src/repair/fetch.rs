@@ -38,6 +38,7 @@ impl Repairer {
         if !self.flights.lock().begin(want.id, helper, flight, self.context.env.now()) {
             return;
         }
+        self.charge(&want, is_invited);
         self.context.env.spawn(async move {
             let Repairer { context, holder, flights, landed, .. } = &*repairer;
             let outcome = repairer.repair(&want, flight.bytes, helper, is_invited).await;

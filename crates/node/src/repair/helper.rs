@@ -41,6 +41,7 @@ impl Repairer {
         if !is_valid || context.code.share_len(pack.len as usize, level) > MAX_FRAME_BYTES / 2 {
             return responder.reply(Reply::Refused);
         }
+        self.note_asker(asker);
         if !self.sending.is_within(as_client(asker), ASKER_PERCENT) {
             return responder.reply(Reply::Busy);
         }

@@ -5,6 +5,8 @@
 //! them all busy ([`flights`]). Servers that lack the same packs each begin with different ones, and
 //! each [`helper`] invites the rest. Nobody waits long for that, so nobody depends on another's repair.
 //!
+//! A pack that is safe without this server [yields](yielding) to clients.
+//!
 //! Before it retries a pack, it asks the set whether enough shares are left. This is how lost packs
 //! are noticed without a scan: a lost pack lacks its share on at least F+1 servers, and they all
 //! try to repair it.
@@ -12,12 +14,15 @@
 mod fetch;
 mod flights;
 mod helper;
+mod pace;
+mod strain;
+mod yielding;
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,7 +38,8 @@ use shardwright_runtime::context::Context;
 use tokio::sync::Notify;
 
 use self::flights::{Flight, Flights};
-use crate::holder::{Holder, ROUND_PACKS, ROUND_TIME, bytes_wanted};
+use self::yielding::Yielding;
+use crate::holder::{Holder, ROUND_PACKS, ROUND_TIME, bytes_wanted, weight_of};
 use crate::read::{Decodings, Reader};
 
 /// The time between rounds. A pack is repaired only if it was committed before the previous round,
@@ -45,9 +51,7 @@ const YOUNG: Duration = Duration::from_secs(30);
 
 /// The longest that a server's first repair waits for others that are starting too.
 const GATHERING: Duration = Duration::from_secs(2);
-/// What a pack's messages count in the repair window, in addition to its length.
-const PACK_OVERHEAD_BYTES: u64 = 32 << 10;
-/// While clients write, only a quarter of the repair window is used, unless the server is recovering.
+/// While clients write, only a quarter of the repair window is used, unless the server is catching up.
 const BUSY_DIVISOR: u64 = 4;
 /// A pack counts for no more than this, so that the usual window has one for every helper. Each takes in
 /// K times what it yields, so fewer could not fill this server's link.
@@ -71,10 +75,13 @@ pub(crate) struct Repairer {
     reader: Arc<Reader>,
     flights: Mutex<Flights>,
     landed: Notify,
+    yielding: Mutex<Yielding>,
     /// When a share last came, and the seconds that it took for each byte of its pack.
     latest_pace: Mutex<(Moment, f64)>,
     /// Whether it has room for all of this round, and so may repair in any order.
     has_ample_room: AtomicBool,
+    /// What this round will fetch.
+    round_bytes: AtomicU64,
     receiving: Budget,
     decodings: Arc<Decodings>,
     sending: Budget,
@@ -94,7 +101,8 @@ async fn run(repairer: Arc<Repairer>, order: Order) {
             looks.pop_front();
         }
         let look = if holder.may_leave_young() { looks.front() } else { looks.back() };
-        let mut wants = holder.most_urgent(look.expect("one look is kept").1);
+        let mut wants = repairer.in_the_others_stead();
+        wants.extend(holder.most_urgent(look.expect("one look is kept").1));
         let lost = holder.postpone_lost(&order, &wants).await;
         wants.retain(|want| !lost.contains(&want.id));
         let is_any_lagging =
@@ -102,9 +110,9 @@ async fn run(repairer: Arc<Repairer>, order: Order) {
         while !wants.is_empty() && env.now() < gathered_at && is_any_lagging() {
             env.sleep(INTERVAL / 10).await;
         }
-        repairer.repair_all(wants.clone()).await;
-        holder.forgive_if_full(wants.first()).await;
-        let has_kept_up = wants.len() < ROUND_PACKS && env.since(started) < ROUND_TIME;
+        let is_all = wants.len() < ROUND_PACKS;
+        let has_kept_up =
+            repairer.repair_all(wants).await && is_all && env.since(started) < ROUND_TIME;
         holder.wait_for_others(has_kept_up && order.leader().is_some());
         env.sleep(INTERVAL.saturating_sub(env.since(started))).await;
         looks.push_back((started, newest));
@@ -126,23 +134,26 @@ impl Repairer {
             reader: reader.clone(),
             flights: Mutex::default(),
             landed: Notify::new(),
+            yielding: Mutex::default(),
             latest_pace: Mutex::new((Moment::ZERO, f64::INFINITY)),
             has_ample_room: AtomicBool::new(false),
+            round_bytes: AtomicU64::new(0),
             receiving: Budget::new(context.env.clone(), fetch::RECEIVING_SHARES * share_bytes),
             decodings: Decodings::new(&context.env, helper::DECODING_BYTES),
             sending: Budget::new(context.env.clone(), helper::SENDING_SHARES * share_bytes),
         });
+        context.env.spawn(yielding::run(repairer.clone()));
         context.env.spawn(run(repairer.clone(), order.clone()));
         repairer
     }
 
-    /// Repairs as many of these packs as a round has time and room for.
+    /// Repairs as many of these packs as a round has time and room for. Returns `false` if it was cut short.
     ///
     /// A floor falls for a contiguous range of packs, and only once the servers that lacked them
     /// have caught up. So a server that runs out of room stops, and later resumes from the same
     /// pack. If it skipped ahead, it would spend its room on scattered packs, and no server could
     /// prune.
-    async fn repair_all(self: &Arc<Self>, mut wants: Vec<RepairTask>) {
+    async fn repair_all(self: &Arc<Self>, mut wants: Vec<RepairTask>) -> bool {
         let env = &self.context.env;
         let (others_at, ends_at) = (env.now() + INTERVAL, env.now() + ROUND_TIME);
         let (fellows, own) = self.divide(&mut wants);
@@ -156,9 +167,15 @@ impl Repairer {
                 wants.extend(others.drain(..));
             }
             let due = self.launch_some(&mut wants, fellows);
+            // What it owes must not wait behind packs that yield. The next round begins with that.
+            let is_yielding = wants.front().is_some_and(|it| self.held_until(it).is_some());
+            if is_yielding && env.now() >= others_at && self.holder.owes_shares() {
+                return false;
+            }
             let due = if others.is_empty() { due } else { due.min(others_at) };
             env.timeout(due.saturating_sub(env.now()).min(INTERVAL), self.landed.notified()).await;
         }
+        true
     }
 
     /// Begins as many repairs as it may. Returns when to go on, unless one ends before then.
@@ -166,11 +183,15 @@ impl Repairer {
         let (now, window) = (self.context.env.now(), self.window());
         while let Some(&want) = wants.front().filter(|_| !self.disk_hangs()) {
             let is_coming = self.flights.lock().has(want.id);
-            if !is_coming && self.holder.need_of(want.id).is_some_and(|it| it.held == want.held) {
+            if !is_coming
+                && self.holder.need_of(want.id, want.level).is_some_and(|it| it.held == want.held)
+            {
                 let (flight, coming_bytes) =
                     (self.flight(&want), self.flights.lock().coming_bytes());
                 let due = self.flights.lock().due(&flight, window, fellows);
                 if due > now {
+                    return due;
+                } else if let Some(due) = self.held_until(&want) {
                     return due;
                 }
                 let helpers = self.helpers();
@@ -191,7 +212,7 @@ impl Repairer {
     /// Takes up a helper's invitation, if this server lacks the pack.
     pub(crate) fn join(self: &Arc<Self>, pack: PackId, helper: ServerId) {
         if self.has_ample_room.load(Ordering::Relaxed)
-            && let Some(want) = self.holder.need_of(pack)
+            && let Some(want) = self.holder.need_of(pack, 0)
             && !self.holder.is_deferring_repairs()
             && !self.disk_hangs()
             && self.window() * INVITED_FACTOR > self.flights.lock().weight()
@@ -200,26 +221,39 @@ impl Repairer {
         }
     }
 
-    /// Puts those packs first that fall to this server, among those with a like backlog. Returns how many
-    /// others there are, and how many packs to begin with.
+    /// Puts those packs first that this server owes, and that fall to it among those with a like backlog.
+    /// Returns how many others there are, and how many packs to begin with.
     fn divide(&self, wants: &mut [RepairTask]) -> (usize, usize) {
         let bytes = wants.iter().map(|want| self.flight(want).bytes).sum();
         let has_ample_room = self.holder.has_room_to_repair(bytes, 0);
         self.has_ample_room.store(has_ample_room, Ordering::Relaxed);
-        let fellows = self
-            .peers_that(|it| has_ample_room && (is_refilling(it) || it.repair_bytes > bytes / 4));
+        self.round_bytes.store(bytes, Ordering::Relaxed);
+        let fellows = if has_ample_room { self.fellows() } else { Vec::new() };
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let rank = |want: &RepairTask| {
             let draw = |server: ServerId| hasher.hash_one((want.pack.serial.0, server.0));
             let own = draw(self.context.identity.me);
             fellows.iter().filter(|&&fellow| draw(fellow) > own).count()
         };
-        wants.chunks_mut(DIVIDED_PACKS).for_each(|run| run.sort_by_cached_key(rank));
+        let mut owed = 0;
+        if has_ample_room && self.holder.owes_shares() {
+            wants.sort_by_cached_key(|want| !self.holder.is_counted_on_for(want));
+            owed = wants.partition_point(|want| self.holder.is_counted_on_for(want));
+        }
+        let (owed, missed) = wants.split_at_mut(owed);
+        let runs = owed.chunks_mut(DIVIDED_PACKS).chain(missed.chunks_mut(DIVIDED_PACKS));
+        runs.for_each(|run| run.sort_by_cached_key(rank));
         (fellows.len(), wants.iter().take_while(|want| rank(want) == 0).count())
     }
 
+    /// The peers that are being refilled, or have a backlog like this server's.
+    fn fellows(&self) -> Vec<ServerId> {
+        let bytes = self.round_bytes.load(Ordering::Relaxed);
+        self.peers_that(|it| is_refilling(it) || it.repair_bytes > bytes / 4)
+    }
+
     fn window(&self) -> u64 {
-        let is_urgent = self.holder.owes_shares() || self.holder.is_quiet();
+        let is_urgent = self.holder.is_catching_up() || self.holder.is_quiet();
         self.context.settings.repair_window_bytes.div_ceil(if is_urgent { 1 } else { BUSY_DIVISOR })
     }
 
@@ -233,21 +267,21 @@ impl Repairer {
             ((pressure - PRESSURES.start) / (PRESSURES.end - PRESSURES.start)).clamp(0.0, 1.0);
         let most = MAX_WEIGHT.max((f64::from(MAX_PACK_BYTES) * scarcity) as u64);
         Flight {
-            weight: most.min(want.pack.len.into()) + PACK_OVERHEAD_BYTES,
+            weight: weight_of(most.min(want.pack.len.into())),
             bytes,
             spacing: self.reader.is_large(want.pack.len).then(spacing),
         }
     }
 
-    /// The peers that may be asked to help, from a random one on. Those that are recovering need their
+    /// The peers that may be asked to help, from a random one on. Those that repair too need their
     /// links for themselves, and are left out unless they are most.
     fn helpers(&self) -> Vec<ServerId> {
         let Context { env, peers, .. } = &*self.context;
         let mut helpers = self.peers_that(|_| true);
         helpers.retain(|&helper| peers.can_do(helper, Work::Optional));
-        let recovering = self.peers_that(is_refilling);
-        if recovering.len() * 2 < helpers.len() {
-            helpers.retain(|helper| !recovering.contains(helper));
+        let fellows = self.fellows();
+        if fellows.len() * 2 < helpers.len() {
+            helpers.retain(|helper| !fellows.contains(helper));
         }
         let first = env.random() as usize % helpers.len().max(1);
         helpers.rotate_left(first);

@@ -4,10 +4,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
+use shardwright_api::NodeState;
 use shardwright_node::Settings;
 
 use super::admission::put;
 use super::lasting::{end_disk_stalls, run_on_sizes};
+use super::links::read_back;
+use super::until;
 use crate::check;
 use crate::cluster::{Cluster, End};
 use crate::history::Value;
@@ -87,6 +90,36 @@ fn a_returning_server_has_its_links_rate_at_once_and_corrects_it_if_the_link_has
             }
             cluster.sleep(Duration::from_secs(1)).await;
             before = after;
+        }
+    });
+}
+
+/// The window takes one pack at a time, so that repair lasts for long.
+#[test]
+fn servers_that_were_only_away_count_again_before_they_are_repaired_and_f_others_may_then_fail() {
+    let settings = Settings {
+        link_mbit: LINK_MBIT,
+        repair_window_bytes: 1,
+        cache_bytes: 0,
+        recent_bytes: 0,
+        ..Settings::default()
+    };
+    run_on_sizes(&[(9, 2)], settings, |cluster| async move {
+        let (away, values) = ([7, 8], (0..200).map(|seed| Value { seed, size: 64 << 10 }));
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        away.into_iter().for_each(|id| cluster.stop(id, End::Kill));
+        for value in values.clone() {
+            put(&cluster, 0, value, false).await.unwrap();
+        }
+        away.into_iter().for_each(|id| cluster.start(id));
+        let statuses = || away.map(|id| cluster.own_status(id).unwrap_or_default());
+        until(&cluster, || statuses().iter().all(|it| it.state == NodeState::Up)).await;
+        assert!(statuses().iter().all(|it| it.repair_packs > 0), "they have waited for repair");
+        (0..4).for_each(|id| cluster.stop(id, End::Kill));
+        cluster.sleep(Duration::from_secs(15)).await;
+        for value in values {
+            read_back(&cluster, 8, value).await;
         }
     });
 }

@@ -23,6 +23,10 @@
 //! acknowledgements with a record. Packs that commit before that record are in the table, and the
 //! server repairs them. Packs that commit after it do not count the earlier acknowledgements.
 //!
+//! **Forgiveness.** After a start the server owes every pack, since it cannot know what it has lost. It
+//! stops owing those that the watermarks show to be covered without it. So one that was only away counts
+//! again before it has repaired what it missed.
+//!
 //! **Recovery.** After `cluster recover`, an unclaimed share may be the last of an acknowledged value.
 //! It is kept until an operator gives those up, unless the planner has seen a client delete its pack.
 //!
@@ -294,26 +298,55 @@ impl<S: LocalShares> PrunePlanner<S> {
     }
 
     /// Stops owing the newest short packs for which nobody counts on the server at `place`, and returns
-    /// whether more may follow. It is for a server that has no room to repair them.
-    ///
-    /// Its announced watermarks must claim no more than it holds, and must make a cover with those of
-    /// the others. Only one at the floor will do, since a higher level may have been pruned.
+    /// whether more may follow. They are still repaired, but only to free the others' upper layers.
     pub fn forgive(&mut self, place: Place) -> bool {
-        let SetView { span, set, .. } = &self.set_view;
         for _ in 0..self.step_packs {
-            let Some((serial, held)) = self.short.last_up_to(self.owed_through) else {
+            let last = self.short.last_up_to(self.owed_through);
+            let Some((serial, _)) =
+                last.filter(|&(it, held)| self.is_covered_without(place, it, held))
+            else {
                 return false;
             };
-            let vouched = set.members[place].watermarks.at(span.shape, serial);
-            let floor = self.floor(&self.row(serial).1);
-            let may_claim_more = vouched > held || self.lost.get(serial).is_some();
-            if may_claim_more || set.vouched_cover(span.shape, serial).is_none_or(|it| it > floor) {
-                return false;
-            }
             self.owed_through = Serial(serial.0 - 1);
             self.forgiven_through = self.forgiven_through.max(serial);
         }
         true
+    }
+
+    /// The server's announced watermarks must claim no more than it holds, and must make a cover with
+    /// those of the others. Only one at the floor will do, since a higher level may have been pruned.
+    fn is_covered_without(&self, place: Place, serial: Serial, held: Option<Level>) -> bool {
+        let SetView { span, set, .. } = &self.set_view;
+        let vouched = set.members[place].watermarks.at(span.shape, serial);
+        let may_claim_more = vouched > held || self.lost.get(serial).is_some();
+        let floor = self.floor(&self.row(serial).1);
+        !may_claim_more && set.vouched_cover(span.shape, serial).is_some_and(|it| it <= floor)
+    }
+
+    /// Whether the pack may lack a cover until the server at `place` has repaired it. Otherwise the repair
+    /// only frees space.
+    pub fn is_counted_on_for(&self, place: Place, want: &RepairTask) -> bool {
+        let serial = want.pack.serial;
+        serial <= self.owed_through
+            && self.short.contains(serial)
+            && !self.is_covered_without(place, serial, want.held)
+    }
+
+    /// Those of the newest owed packs that cannot be forgiven, and that repair to level `absent` would
+    /// leave short. Their tasks go up to the floor, which depends on no other server's repair.
+    pub fn unforgiven(&self, place: Place, absent: Level) -> Vec<RepairTask> {
+        let before = |&(serial, _): &(Serial, _)| self.short.last_up_to(Serial(serial.0 - 1));
+        let owed = std::iter::successors(self.short.last_up_to(self.owed_through), before);
+        let task = |(serial, _)| self.task_at(self.short.rank_of(serial)?, Level::MAX);
+        let tasks = owed.take(self.step_packs).filter_map(task);
+        tasks
+            .filter(|it| it.level > absent && !it.has_failed() && self.is_counted_on_for(place, it))
+            .collect()
+    }
+
+    /// The newest pack that it has been forgiven, if it still lacks that or an older one.
+    pub fn missed_through(&self) -> Option<Serial> {
+        self.short.last_up_to(self.forgiven_through).map(|_| self.forgiven_through)
     }
 
     /// Takes one step of each long task, and returns whether another step should follow soon.

@@ -268,6 +268,9 @@ pub enum Notice {
     Polled(u64, Standing),
     /// The receiver's state has differed from the others' in two comparisons, of which this is the second.
     Outvoted(Box<(Comparison, Copies)>),
+    /// From level 13, to a server that the sender helps to repair: how much of its scarcest resource is in
+    /// use, in percent of what clients do not notice.
+    Strain(u8),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].

@@ -1,0 +1,57 @@
+# A quiet return
+
+## The problem
+
+Five servers of 25 were away for 15 s, behind links of 50 Mbit/s that clients half filled. The worst second's p99 of puts was about 255 ms while they were away, and 815 to 1,925 ms after they had returned.
+Without `link_mbit`, both runs collapsed for good. There were three causes.
+
+1. A restarted server was `recovering` until it had every pack that it had missed. So it used its whole window, and every server gave repair half of its link. The survivors' links went from 68% full to 88–95%.
+   On separate machines, repair read up to 869 MB/s, three times what clients wrote. Yet those packs had been covered without it.
+2. A kill released at once all the repair of stragglers' shares that had been put off.
+3. A returning server began unpaced, and probed while its repair filled the link. Such probes gave no result. On separate machines, 3 of 20 paced themselves at 992 to 2,397 Mbit/s, having been too fast to pace before.
+
+`benchmarks/returns` shows all this.
+
+## Counting again
+
+Slower repair alone would have kept a server `recovering` for three times its absence, and a rolling restart waits for that. But it was never true: a server that was away and is back is no failure.
+Full servers were already [forgiven](../bugs/availability/full-server-never-up.md) the packs that the watermarks show to be covered without them. Now every server is, so a special case has gone.
+`up` means that the server counts again, and `settled` that the space has been freed. Nothing in `deploy/` or the runbooks needs more than the first before it stops a server.
+
+Forgiving by itself makes nothing quiet. Tried on the last release, it gave a worst second of 2,785 ms. Background work has the lower class on a link, but still fills all that is idle, and shares and uploads arrive unasked.
+
+**A wrong guess.** We thought that forgiving would reach every pack. But watermarks understate: a gap covers a whole run for one missing share. So a few of the newest packs could not be forgiven.
+The server repaired those to level 0, and waited for their floors to fall, while the others were in no hurry with theirs. Two of three servers stayed `recovering` for all of 30 s. Now such a pack is fetched up to its floor.
+
+A damaged share that was set aside is still kept until the server lacks nothing from before its start.
+
+## The pace
+
+| option | verdict |
+|---|---|
+| 0.4 missed packs for each new one | The first trial: 199 and 190 ms after the return. It counts packs and not bytes, and a nearly idle cluster would need hours. |
+| A ceiling for background work in the link's queue | It does nothing for processors, disks or links that are not paced, and would slow imports and merging. Not built. |
+| Going by the latency of clients' writes | That needs a latency without repair to compare with, which drifts during a long one. A returning server has few clients to ask. Not built. |
+| **Going by the use of each resource, over a floor** | Chosen. Use rises smoothly before any queue does, so the rate can approach its limit from below. |
+
+The rate is multiplied by the inverse of the strain in each second. Near the limit it therefore creeps, and on an idle set it quadruples. The strain is the helpers', since a returning server's own processors and link are idle until clients find it.
+It is their mean, because on separate machines some server is always starved. It travels in a notice of its own, since a ping's form is frozen. Until level 13 a server goes by its own strain.
+
+The floor is the first trial's ratio, in bytes. Repair moves about 1.4 bytes for each of a pack, so 0.4 costs 0.56 for each byte written. With five away, the larger shares alone had cost 1.06.
+A floor of a third, with links aimed at 65%, had not ended 40 s after an absence of 20, and would have needed about 75.
+
+Clients count as writing only if their shares arrive. The older test, that the log has grown, is true for 2 s after every start, and would have slowed an idle cluster's repair.
+
+**Not covered.** A volume is one step of the pace, so its helper's link is full for as long as it takes to read one. Hard drives have no part in the strain. A set that only serves reads is repaired at full speed.
+
+## The link's rate
+
+| option | verdict |
+|---|---|
+| A file with the last rate | The first trial: 1,663 ms without the pace, and 360 with it and 6% less on the link. It is one more kind of file, and goes with a lost disk. |
+| **The peers remember it** | Chosen. One request names a server's rate and returns the peer's, so a rolling restart forgets nothing. After a restart of all, the links are idle and can be probed. |
+
+A remembered rate counts as one of the last four probes. So a faster link shows in the first probe, which comes early if the pace holds clients back. A slower one takes four, and those come 10 s apart while they find under three quarters of it.
+The pace is 95% of the best probe.
+
+A probe used to keep 1.5 MB in flight, which is 250 ms of such a link. It now keeps 25 ms of the rate that it expects. All servers also used to ask the same peers first.
