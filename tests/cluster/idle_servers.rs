@@ -1,6 +1,6 @@
 //! A server that pings but does not do its part holds up the others no more than a dead one.
 
-use shardwright_client::{NodeState, Phase, Status};
+use shardwright_client::{NodeState, NodeStatus, Phase, Status};
 
 use crate::harness::{Cluster, KIB, MIB, SHARES, Shim, Values, files};
 
@@ -40,7 +40,11 @@ async fn a_server_is_repaired_beside_one_that_hardly_repairs() {
     cluster.until(0, "the slow one", |status| status.nodes[4].repair_packs > 0).await;
 
     cluster.start(&[3]);
-    let status = cluster.until(3, "repair", |status| status.nodes[3].state == NodeState::Up).await;
+    // It is `up` before it is repaired. Level 0 is a third of each value, and level 1 is half.
+    let has_level_1 = |node: &NodeStatus| {
+        node.state == NodeState::Up && node.repaired_bytes >= values.live_bytes() * 45 / 100
+    };
+    let status = cluster.until(3, "repair", |status| has_level_1(&status.nodes[3])).await;
     assert!(status.nodes[4].repair_packs > 0, "it has waited for the slow one");
     values.check(&cluster.client_of(&[3])).await;
 }

@@ -272,6 +272,13 @@ impl Cluster {
         found.map_or(0, |metric| metric.get_metric()[0].get_counter().get_value() as u64)
     }
 
+    /// The value of a gauge that has no labels, or 0 if the server does not report it yet.
+    pub fn gauge(&self, id: usize, name: &str) -> f64 {
+        let metrics = self.process(id).expect("it runs").1.metrics();
+        let gauge = metrics.iter().find(|it| it.name() == format!("shardwright_{name}"));
+        gauge.map_or(0.0, |it| it.get_metric()[0].get_gauge().get_value())
+    }
+
     /// Makes a server's disk small. If it is a voter's, history may from now on be cut to a
     /// sixteenth of the reserve, which is an eighth of the disk.
     pub fn limit_disk(&self, id: usize, capacity_bytes: u64) {

@@ -70,6 +70,10 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
     if !is_behind(cluster, late, leader) {
         cluster.sleep(Duration::from_secs(7)).await;
     }
+    // An idle leader keeps what it had archived before it missed the voter, who could catch up from that.
+    while cluster.gauge(leader, "log_archive_bytes") > 0.0 {
+        keys.extend(put_keys(cluster, leader, 1).await);
+    }
     compact_index(cluster, late);
     let used_bytes = cluster.disk(late).used_bytes();
     let room_bytes = index_bytes(cluster, leader) / 2;

@@ -66,9 +66,7 @@ fn values_do_not_wait_for_returning_servers_that_measure_their_links() {
 fn a_returning_server_has_its_links_rate_at_once_and_corrects_it_if_the_link_has_changed() {
     run_on_sizes(&[(5, 1)], Settings::default(), |cluster| async move {
         let is_paced_at = |bytes_per_s: u64| {
-            let metrics = cluster.process(0).expect("it runs").1.metrics();
-            let rate = metrics.iter().find(|it| it.name() == "shardwright_link_bytes_per_second");
-            let rate = rate.map_or(0.0, |it| it.get_metric()[0].get_gauge().get_value());
+            let rate = cluster.gauge(0, "link_bytes_per_second");
             (0.8..1.05).contains(&(rate / bytes_per_s as f64))
         };
         let mut before = 10_000_000;
