@@ -273,6 +273,7 @@ impl Cluster {
     }
 
     /// The value of a gauge that has no labels, or 0 if the server does not report it yet.
+    #[cfg(test)]
     pub fn gauge(&self, id: usize, name: &str) -> f64 {
         let metrics = self.process(id).expect("it runs").1.metrics();
         let gauge = metrics.iter().find(|it| it.name() == format!("shardwright_{name}"));
