@@ -55,3 +55,24 @@ A remembered rate counts as one of the last four probes. So a faster link shows 
 The pace is 95% of the best probe.
 
 A probe used to keep 1.5 MB in flight, which is 250 ms of such a link. It now keeps 25 ms of the rate that it expects. All servers also used to ask the same peers first.
+
+## Figures
+
+These are single runs of `SERVERS=13 benchmarks/returns CASE --mbit 40`, with three servers away for 20 s. They had five cores of a crowded machine, on which 25 servers could not carry the load.
+That machine's pressure on its processors was other programs', so the builds with the pace were made to leave it out of the strain. Cells are the worst second's p99 of puts, in ms.
+
+| build | case | healthy | away | after the return | counts again, s | repaired, s | failed |
+|---|---|---|---|---|---|---|---|
+| the last release | `killed-told` | 157 | 197 | 4,014 | 7 | 7 | 0 |
+| the last release | `killed` | 212 | 1,360 | over 10,000, for good | not in 20 | not in 20 | 763 |
+| remembered rates and forgiving | `killed` | 240 | 811 | 791 | 1 | 19 | 0 |
+| with the pace, at a third and 65% | `killed-told` | 179 | 344 | 358 | not in 40: the wrong guess above | not in 40 | 0 |
+| the same | `killed` | 206 | 403 | 553 | 1 | not in 40 | 0 |
+| **as it stands** | `killed` | 365 | 844 | 618 | 1 | 56 | 0 |
+| **as it stands** | `cut` | 255 | 594 | 639 | 4 | 56 | 0 |
+
+Even healthy seconds were over 250 ms there, so these runs show only that the return is about as good as the absence. In the last two, repair stayed at about its floor, since ten servers carried all clients.
+A calm machine, 25 servers, a rolling restart and an idle refill have yet to be measured.
+
+**A relapse.** In the last `killed` run a server was `recovering` again for 2 s, as its repair ended. Probably another's gaps were joined across packs that it holds, which withdrew a claim. That errs on the safe side.
+Repairing the newest missed packs first might avoid it.
