@@ -4,7 +4,7 @@
 #   $work     an empty directory, which is removed at exit
 #   $tree     a directory in it, for the files to be shipped, which has usr/bin/shardwright
 #   $version  that program's version
-# The program is the one that SHARDWRIGHT_BINARY names, or else a fresh release build.
+# The program is the one that SHARDWRIGHT_BINARY names, or else a fresh one from build-program.
 
 set -euo pipefail
 umask 022
@@ -17,9 +17,7 @@ fi
 root=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 target=$(realpath -m "${CARGO_TARGET_DIR:-$root/target}")
 out=$(realpath -m "${1:-$target/dist}")
-if [[ -z ${SHARDWRIGHT_BINARY-} ]]; then
-    cargo build --release --locked --manifest-path "$root/Cargo.toml" --target-dir "$target"
-fi
+built=${SHARDWRIGHT_BINARY:-$("$root/deploy/build-program")}
 
 # Files get the last commit's time, so that the same program always gives the same result.
 : "${SOURCE_DATE_EPOCH:=$(git -C "$root" log -1 --format=%ct 2>/dev/null || date +%s)}"
@@ -30,6 +28,6 @@ trap 'rm -rf "$work"' EXIT
 tree=$work/tree
 mkdir -p "$out" "$tree/usr/bin"
 # The line tables are most of the file. The symbols stay, so that a backtrace names its functions.
-strip --strip-debug -o "$tree/usr/bin/shardwright" "${SHARDWRIGHT_BINARY:-$target/release/shardwright}"
+strip --strip-debug -o "$tree/usr/bin/shardwright" "$built"
 chmod 755 "$tree/usr/bin/shardwright"
 version=$("$tree/usr/bin/shardwright" --version | cut -d ' ' -f 2)
