@@ -60,15 +60,15 @@ impl CpuPressure {
         longest.mul_f64(SHORTEST_BATCHING + (1.0 - SHORTEST_BATCHING) * scarcity)
     }
 
-    /// How far to save threads and wake-ups, from 0 to 1. That costs less latency than batching does,
-    /// so it begins at a lower pressure.
+    /// How far to save threads and wake-ups, from 0 to 3. Up to 1 that costs less latency than batching does,
+    /// so it begins at a lower pressure. The rest comes as batches grow.
     pub fn shortage(&self) -> f64 {
-        self.between(PLENTIFUL / 2.0, PLENTIFUL)
+        self.between(PLENTIFUL / 2.0, PLENTIFUL) + 2.0 * self.between(PLENTIFUL, SCARCE)
     }
 
     /// Takes in the result of [`Runtime::set_thrift`](crate::Runtime::set_thrift).
     pub fn note_thrift(&self, degree: f64) {
-        *self.thrift.lock() = degree;
+        *self.thrift.lock() = degree.min(1.0);
     }
 
     fn between(&self, low: f64, high: f64) -> f64 {
@@ -108,6 +108,17 @@ mod tests {
         assert_eq!([0, 20, 41, 100].map(micros_at), [5000, 5000, 20_000, 20_000]);
         assert!((12_400..=12_500).contains(&micros_at(30)));
         assert_eq!(CpuPressure::default().batching_time(longest), longest / 4);
+    }
+
+    #[test]
+    fn thrift_goes_beyond_its_first_degree_only_as_processors_grow_scarce() {
+        let shortage_at = |percent| {
+            let (pressure, day) = (CpuPressure::default(), Duration::from_secs(86_400));
+            pressure.note(Moment::ZERO, Duration::ZERO);
+            pressure.note(day, day * percent / 100);
+            (pressure.shortage() * 10.0).round() / 10.0
+        };
+        assert_eq!([10, 20, 30, 40, 100].map(shortage_at), [0.0, 1.0, 2.0, 3.0, 3.0]);
     }
 
     #[test]

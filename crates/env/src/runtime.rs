@@ -56,7 +56,7 @@ pub trait Runtime: Send + Sync + 'static {
     /// system keeps count.
     fn cpu_wait(&self) -> Option<Duration>;
 
-    /// Makes do with fewer threads and wake-ups, by a degree from 0 to 1. Tasks may wait a few ms for that.
+    /// Makes do with fewer threads and wake-ups, by a degree from 0 to 3. Tasks may wait 3 ms for each.
     /// Returns the degree that now holds, which may be lower.
     fn set_thrift(&self, _degree: f64) -> f64 {
         0.0

@@ -100,13 +100,14 @@ impl Loops {
         output
     }
 
-    /// Saves threads and wake-ups, by a degree from 0 to 1. While the machine is short of processors, a
+    /// Saves threads and wake-ups, by a degree from 0 to 3. While the machine is short of processors, a
     /// further thread mostly adds switches, locking and cold caches. Returns the degree that now holds.
     pub fn set_thrift(&self, degree: f64) -> f64 {
         let used = cpu_time(ClockId::ProcessCPUTime);
         let most = self.0.appetite.lock().most_thrift(Instant::now(), used);
-        self.0.crew.state.lock().set_thrift(degree.min(most));
-        degree.min(most)
+        let degree = degree.min(most * degree.max(1.0));
+        self.0.crew.state.lock().set_thrift(degree);
+        degree
     }
 
     /// Runs a task until it ends.
