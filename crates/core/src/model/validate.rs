@@ -106,6 +106,21 @@ pub fn in_current_format<'a>(key: &[u8], row: &'a [u8]) -> Option<Cow<'a, [u8]>>
     }
 }
 
+/// The same, or else the row as it is. So the most common rows need no decoding, unless they are old.
+pub(crate) fn for_comparing<'a>(key: &[u8], row: &'a [u8]) -> Cow<'a, [u8]> {
+    let since = match key.first() {
+        Some(b'o') => Some(Value::SINCE),
+        Some(b'p') => Some(<(Pack, Unlisted)>::SINCE),
+        Some(b'q') => Some(IdPage::SINCE),
+        Some(b'h') => return row.into(),
+        _ => None,
+    };
+    match since == Some(Format::of(row).0) {
+        true => row.into(),
+        false => in_current_format(key, row).unwrap_or(row.into()),
+    }
+}
+
 fn is_pack(key: &[u8], row: &[u8]) -> bool {
     let adds_up = |pack: Pack| [pack.live_bytes, pack.value_bytes, pack.len].is_sorted();
     rows::pack_in(key).is_ok_and(|id| rows::pack(SetId::FIRST, id).len() == key.len())

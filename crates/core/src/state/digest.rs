@@ -15,7 +15,7 @@ impl State {
     /// position and the outcomes of recent writes. Also returns where the next slice begins.
     pub fn digest(&self, slice: &Slice) -> Result<(Digest, Vec<u8>)> {
         let (from, least_bytes) = (&slice.from[..], slice.least_bytes);
-        let mut hasher = blake3::Hasher::new();
+        let mut hasher = Hasher::default();
         let mut next = Vec::new();
         for (count, row) in self.view.scan(from.min(rows::META), rows::META).enumerate() {
             let (key, row) = row?;
@@ -25,21 +25,60 @@ impl State {
                 next = key.into();
                 break;
             }
-            add(
-                &mut hasher,
-                &key,
-                validate::in_current_format(&key, &row).as_deref().unwrap_or(&row),
-            );
+            hasher.add(&key, &validate::for_comparing(&key, &row));
         }
         for (key, row) in self.meta.rows(&Default::default()) {
-            add(&mut hasher, &key, &row.unwrap_or_default());
+            hasher.add(&key, &row.unwrap_or_default());
         }
-        Ok((hasher.finalize().into(), next))
+        Ok((hasher.finish(), next))
     }
 }
 
-fn add(hasher: &mut blake3::Hasher, key: &[u8], row: &[u8]) {
-    for part in [key, row] {
-        hasher.update(&(part.len() as u64).to_le_bytes()).update(part);
+/// BLAKE3 uses vectors only when it is given many KiB at once, and rows are short.
+#[derive(Default)]
+struct Hasher {
+    inner: blake3::Hasher,
+    gathered: Vec<u8>,
+}
+
+impl Hasher {
+    const STEP_BYTES: usize = 32 << 10;
+
+    fn add(&mut self, key: &[u8], row: &[u8]) {
+        for part in [key, row] {
+            self.gathered.extend((part.len() as u64).to_le_bytes());
+            self.gathered.extend(part);
+        }
+        let whole_steps = self.gathered.len() / Hasher::STEP_BYTES * Hasher::STEP_BYTES;
+        if whole_steps > 0 {
+            self.inner.update(self.gathered.drain(..whole_steps).as_slice());
+        }
+    }
+
+    fn count(&self) -> u64 {
+        self.inner.count() + self.gathered.len() as u64
+    }
+
+    fn finish(mut self) -> Digest {
+        self.inner.update(&self.gathered).finalize().into()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Voters of two releases compare their digests.
+    #[test]
+    fn gathering_rows_changes_neither_their_hash_nor_their_count() {
+        let (mut hasher, mut plain) = (Hasher::default(), blake3::Hasher::new());
+        for len in (0..600).chain([100_000, 3]) {
+            let (key, row) = ([len as u8; 9], vec![!len as u8; len]);
+            hasher.add(&key, &row);
+            plain.update(&9_u64.to_le_bytes()).update(&key);
+            plain.update(&(len as u64).to_le_bytes()).update(&row);
+            assert_eq!(hasher.count(), plain.count());
+        }
+        assert_eq!(hasher.finish(), Digest::from(plain.finalize()));
     }
 }
