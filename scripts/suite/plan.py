@@ -187,7 +187,7 @@ class Plan:
         job.run("cargo", "metadata", "--format-version=1", "--no-deps", stdout=nextest.WORKSPACE)
 
     def _build_release(self, job: Job) -> None:
-        """Has the tests run the binary that ships, unless the caller has named another."""
+        """Has the tests run a release build, unless the caller has named another."""
         if not os.environ.get("SHARDWRIGHT_BINARY"):
             job.run("cargo", "build", "--locked", "--release")
             os.environ["SHARDWRIGHT_BINARY"] = str(TARGET / "release/shardwright")
