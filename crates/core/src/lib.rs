@@ -39,6 +39,5 @@ pub mod nursery;
 pub mod policy;
 pub mod prune;
 pub mod recovery;
-mod slow_clocks;
 pub mod state;
 pub mod voting;

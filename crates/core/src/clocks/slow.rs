@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 
 use shardwright_api::Time;
 
-use crate::clocks::{FRESH_MS, Now};
+use super::{FRESH_MS, Now};
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
 
@@ -45,11 +45,11 @@ impl Run {
 
 /// How steadily each clock of a set has run. This server's own has no id.
 #[derive(Default)]
-pub(crate) struct Runs(BTreeMap<Option<ServerId>, Run>);
+pub(super) struct Runs(BTreeMap<Option<ServerId>, Run>);
 
 impl Runs {
     /// Takes a reading that is at most `trip_ms` old.
-    pub(crate) fn hear(&mut self, clock: Option<ServerId>, last: Now, trip_ms: u64) {
+    pub(super) fn hear(&mut self, clock: Option<ServerId>, last: Now, trip_ms: u64) {
         let goes_on = |old: &&Run| {
             old.age_ms(last) < FRESH_MS && old.shows_ms(last).abs_diff(last.wall_ms) <= STEP_MS
         };
@@ -58,7 +58,7 @@ impl Runs {
     }
 
     /// A time that has passed, if there are clocks behind `passed_ms` and the rest are no majority.
-    pub(crate) fn earliest_ms(&mut self, faults: usize, passed_ms: u64, now: Now) -> Option<u64> {
+    pub(super) fn earliest_ms(&mut self, faults: usize, passed_ms: u64, now: Now) -> Option<u64> {
         self.hear(None, now, 0);
         let fresh = || self.0.values().filter(|run| run.age_ms(now) < FRESH_MS);
         let moment_ms = fresh().map(|run| run.last.steady_ms.saturating_sub(run.trip_ms)).min()?;

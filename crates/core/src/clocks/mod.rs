@@ -9,21 +9,23 @@
 //! That clock may leap, so after a silence it does not carry the lower bound any further.
 //! Deleting needs stronger evidence, which [`Clocks::passed_ms`] gives.
 
+mod slow;
+
 use std::collections::BTreeMap;
 
 use shardwright_api::Time;
 use shardwright_erasure::Shape;
 
+use self::slow::Runs;
 use crate::flaws::Flaw;
 use crate::model::ids::ServerId;
-use crate::slow_clocks::Runs;
 
 /// Readings are rounded to milliseconds, and so are the moments at which they are taken.
 const ROUNDING_MS: i64 = 2;
 /// A reading is outvoted if it is further than this outside the bounds on the time.
 const TOLERANCE_MS: i64 = 1000;
 /// A reading counts for this long towards [`Clocks::passed_ms`], or if no majority agreed with it.
-pub(crate) const FRESH_MS: u64 = 3000;
+const FRESH_MS: u64 = 3000;
 /// A step forward counts there only once it has lasted for one or two of these periods. Otherwise
 /// the last reading of a clock that has been put right could join that of one that has gone wrong.
 const STEADY_MS: u64 = 1000;
