@@ -36,6 +36,7 @@ We took the fourth. `encoder/placing.rs` serves both a server and a front.
 
 A write's time may also be that of a request which was pipelined behind it. That shows only at the end of its body. So a write that goes second for its time alone gets 409 if anything lies behind it.
 
-## What is left
+## New connections among themselves
 
-Each queue's own order is trusted. So a client that opens two connections to a frozen server, and then writes to the second before the first, has them stored in the order of opening.
+We first trusted each queue's own order. But the listener's is the order of opening, and a client may open two connections to a frozen server and write to the second first. So new connections are ordered by their times too.
+If the times contradict the order of opening and prove nothing, the write whose connection was opened first gets 409, since nearly every client writes as it opens.

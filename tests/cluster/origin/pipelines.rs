@@ -152,6 +152,8 @@ enum Way {
     Pipelined,
     /// On a new connection, on which another write follows after the last put.
     Followed,
+    /// On a connection that was opened before the first put's, and has not been used.
+    Unused,
 }
 
 async fn next_status(stream: &mut TcpStream) -> u16 {
@@ -164,7 +166,7 @@ async fn next_status(stream: &mut TcpStream) -> u16 {
 
 /// Puts a key twice in each pair of ways while the receiver is frozen, alone and behind other new connections.
 async fn assert_last_puts_stay(mut cluster: Cluster, mut front: Option<Front>) {
-    use Way::{Followed, Kept, New, Pipelined};
+    use Way::{Followed, Kept, New, Pipelined, Unused};
     let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
     let address = front.as_ref().map_or(cluster.endpoint(0), |it| &it.address).to_owned();
     let rows = [
@@ -175,6 +177,7 @@ async fn assert_last_puts_stay(mut cluster: Cluster, mut front: Option<Front>) {
         [New, Pipelined],
         [New, Kept],
         [Followed, Kept],
+        [New, Unused],
     ];
     for (ways, others) in rows.into_iter().flat_map(|ways| [(ways, 0), (ways, 200)]) {
         let name = format!("{:?}-{:?}-{others}.ts", ways[0], ways[1]);
@@ -191,6 +194,9 @@ async fn assert_last_puts_stay(mut cluster: Cluster, mut front: Option<Front>) {
             crowd.push(
                 send_to(&address, b"GET /shardwright/health HTTP/1.1\r\nHost: h\r\n\r\n").await,
             );
+        }
+        if ways[1] == Unused {
+            kept.push(send_to(&address, b"").await);
         }
         for (way, value) in ways.into_iter().zip(["first", "last"]) {
             let mut stream = if matches!(way, New | Followed) {

@@ -69,6 +69,16 @@ pub struct Claim {
     pub rests_on_time: bool,
 }
 
+impl Claim {
+    fn is_new(&self) -> bool {
+        self.round.is_some()
+    }
+
+    fn has_sure_time(&self) -> bool {
+        !self.receipt.may_be_late && self.round.is_none_or(|round| round.clock.still_holds())
+    }
+}
+
 /// The claims that are open.
 #[derive(Default)]
 pub struct Claims {
@@ -121,22 +131,29 @@ impl Claims {
         let Key { claims, passed } = self.keys.get_mut(&name).expect("the claim is open");
         let own = claims.iter_mut().filter(|it| it.connection == connection);
         own.for_each(|it| it.settled = Some(settled));
-        let first = |is_new| {
-            claims.iter().filter(|it| it.round.is_some() == is_new).min_by_key(|it| it.number)
-        };
-        let (next, proof) = match (first(true), first(false)) {
+        let (new, kept) =
+            (claims.iter().filter(|it| it.is_new()), claims.iter().filter(|it| !it.is_new()));
+        // New connections are queued as they were opened, and may have been written to in another order.
+        let has_times = new.clone().all(|it| it.receipt.at.is_some());
+        let first = new.clone().min_by_key(|it| (it.receipt.at.filter(|_| has_times), it.number));
+        let opened_before = first.map_or(0, |it| it.number);
+        let is_passed = |claim: &Claim| claim.is_new() && claim.number < opened_before;
+        if let Some(doubtful) = new.clone().find(|it| is_passed(it) && !it.has_sure_time()) {
+            return if doubtful.connection == connection { Verdict::Refuse } else { Verdict::Wait };
+        }
+        let (next, proof) = match (first, kept.min_by_key(|it| it.number)) {
             (Some(new), Some(kept)) => earlier(new, kept),
             (new, kept) => (new.or(kept).expect("the claim is open"), Some(Proof::Numbers)),
         };
-        let rests_on_time = next.rests_on_time;
-        match proof {
+        let (rests_on_time, is_new) = (next.rests_on_time, next.is_new());
+        let later = match proof {
             _ if next.connection != connection => return Verdict::Wait,
             None => return Verdict::Refuse,
-            Some(Proof::Numbers) => {}
-            Some(Proof::TimeOf(later)) => {
-                let later = claims.iter_mut().filter(|it| it.connection == later);
-                later.for_each(|it| it.rests_on_time = true);
-            }
+            Some(Proof::Numbers) => None,
+            Some(Proof::TimeOf(later)) => Some(later),
+        };
+        for claim in claims {
+            claim.rests_on_time |= Some(claim.connection) == later || is_new && is_passed(claim);
         }
         Verdict::Go { passed: *passed, rests_on_time }
     }
