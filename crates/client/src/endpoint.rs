@@ -20,7 +20,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use shardwright_api::{Ask, MAX_STORED_HEADERS, SETTLED_HEADER, STEERING_HEADER};
 use shardwright_steering::{Outcome, Trip};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
@@ -45,6 +45,8 @@ const BULK_EXTENSIONS: usize = 2;
 /// would waste its work, and bring the same work to another.
 const STRAINED_EXTENSIONS: usize = 3;
 /// The last part of a timeout, up to this much, is used to find out whether the server is serving.
+/// By itself, `rustls` asks the kernel for 4 KiB at a time.
+const TLS_READ_BYTES: usize = 64 << 10;
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The route to one server.
@@ -383,6 +385,7 @@ impl Endpoint {
             .map_err(|error| self.unreachable(&error))?;
         let Some((trust, name)) = &self.0.tls else { return self.handshake(stream).await };
         let connector = trust.connector().map_err(|error| self.unreachable(&error))?;
+        let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);
         let secured = timeout(self.timeout(), Box::pin(connector.connect(name.clone(), stream)));
         let secured = secured.await.map_err(|elapsed| self.unreachable(&elapsed))?;
         Box::pin(self.handshake(secured.map_err(|error| self.unreachable(&error))?)).await

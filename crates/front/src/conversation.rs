@@ -299,7 +299,10 @@ impl Conversation<'_> {
     /// Makes a head fit to be passed on. A signature covers the rest, so that stays as it is.
     fn prepare(&self, head: &mut Parts) {
         for (name, copy) in HOP_HEADER_COPIES {
-            if credentials::signs_header(head, name) && !head.headers.contains_key(copy) {
+            if head.headers.contains_key(name)
+                && !head.headers.contains_key(copy)
+                && credentials::signs_header(head, name)
+            {
                 let values = Vec::from_iter(head.headers.get_all(name).iter().cloned());
                 values.into_iter().for_each(|value| _ = head.headers.append(copy, value));
             }
