@@ -848,6 +848,7 @@ the [known issues](../docs/known-issues.md).
 - [A late challenge cuts off the start of `curlhttpsink`'s stream](bugs/live-video/late-challenge-cuts-curl-sink.md)
 - [A cache that fetches in slices cut off live viewers](bugs/live-video/slicing-cache-cuts-viewers.md)
 - [A cache's slice is told from an HLS part only by its shape](bugs/live-video/slice-is-told-by-its-shape.md)
+- [A close hides a write's time, so that it undoes a later one](bugs/live-video/close-hides-a-writes-time.md)
 - [A write on a kept connection passes an earlier one on a new connection](bugs/live-video/kept-connection-passes-new-one.md)
 - [dash.js stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 

@@ -31,6 +31,7 @@ We took the fourth. `encoder/placing.rs` serves both a server and a front.
 
 - Looking for the time took a socket's reset away, so the read after it saw a clean end, and a cut stream of `curlhttpsink` was stored.
 - A front at its limit of connections evicted writes that were waiting for the queue. It now tells them that it accepts nothing.
+- A client that closes each connection at once had a playlist refused, in one run of three on a busy machine. Its bytes had come just after their accept, and so counted as a kept connection's. A first request is now judged as a new connection is.
 
 ## A time that is another request's
 
@@ -40,3 +41,4 @@ A write's time may also be that of a request which was pipelined behind it. That
 
 We first trusted each queue's own order. But the listener's is the order of opening, and a client may open two connections to a frozen server and write to the second first. So new connections are ordered by their times too.
 If the times contradict the order of opening and prove nothing, the write whose connection was opened first gets 409, since nearly every client writes as it opens.
+Where the times agree with the order of opening, they are believed even after a close. That leaves [one case](../bugs/live-video/close-hides-a-writes-time.md).

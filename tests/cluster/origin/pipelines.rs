@@ -1,6 +1,6 @@
 //! An encoder's writes that lie behind one another on a connection never undo a later one on another connection.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_client::LogQuery;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -9,7 +9,7 @@ use tokio::time::timeout;
 
 use super::run;
 use crate::harness::front::{Front, ffmpegs_put, send_to};
-use crate::harness::{BUCKET, Cluster, PATIENCE, eventually};
+use crate::harness::{BUCKET, Cluster, PATIENCE, eventually, expect_failure};
 
 const SEGMENTS: usize = 60;
 
@@ -245,4 +245,22 @@ async fn a_frozen_front_keeps_the_last_put_whatever_connections_carry_the_puts()
     let cluster = Cluster::new(1).await;
     let front = Front::start(&cluster.site, "").await;
     assert_last_puts_stay(cluster, Some(front)).await;
+}
+
+/// The first put's time of receipt becomes that of its close.
+#[tokio::test]
+async fn a_closed_put_does_not_undo_a_later_one_on_a_connection_that_was_opened_before() {
+    let mut cluster = Cluster::new(1).await;
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    cluster.pause(&[0]);
+    let mut unused = send_to(cluster.endpoint(0), b"").await;
+    let first = send_to(cluster.endpoint(0), &ffmpegs_put(&token, "1.ts", b"first")).await;
+    unused.write_all(&ffmpegs_put(&token, "1.ts", b"last")).await.unwrap();
+    drop(first);
+    cluster.resume(&[0]);
+
+    until_written(&cluster, "live/1.ts", 2).await;
+    let stored = cluster.client().get(BUCKET, "live/1.ts").await.unwrap().unwrap();
+    let verdict = (stored.bytes == "last").then_some(()).context("the first put has stayed");
+    expect_failure("close-hides-a-writes-time", "the first put has stayed", verdict);
 }

@@ -27,12 +27,14 @@ pub struct Receipt {
     pub at: Option<SystemTime>,
     /// That may be the time of something that followed the request.
     pub may_be_late: bool,
+    /// It is the first request on its connection.
+    pub is_first: bool,
 }
 
 impl Receipt {
-    pub fn of_next(stream: &TcpStream) -> io::Result<Receipt> {
+    pub fn of_next(stream: &TcpStream, is_first: bool) -> io::Result<Receipt> {
         let at = shardwright_sys::next_receipt(stream.as_fd())?;
-        Ok(Receipt { at, may_be_late: shardwright_sys::has_hung_up(stream.as_fd()) })
+        Ok(Receipt { at, is_first, may_be_late: shardwright_sys::has_hung_up(stream.as_fd()) })
     }
 }
 
@@ -176,6 +178,12 @@ fn earlier<'a>(new: &'a Claim, kept: &'a Claim) -> (&'a Claim, Option<Proof>) {
     let (first, last) = if new.receipt.at < kept.receipt.at { (new, kept) } else { (kept, new) };
     let are_apart = first.receipt.at.is_some() && first.receipt.at != last.receipt.at;
     let is_proven = are_apart && !last.receipt.may_be_late && round.clock.still_holds();
+    if kept.receipt.is_first && !is_proven {
+        // Its bytes have merely come after the accept, so it counts as any new connection does.
+        let opened_first = if kept.connection < new.connection { kept } else { new };
+        let do_times_agree = opened_first.connection == first.connection || !are_apart;
+        return (opened_first, do_times_agree.then_some(Proof::Numbers));
+    }
     (first, is_proven.then_some(Proof::TimeOf(last.connection)))
 }
 
@@ -195,7 +203,7 @@ mod tests {
             for (number, second, round) in [(1, 20, None), (2, 10, Some(Round { after: 0, clock }))]
             {
                 let at = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(second));
-                let receipt = Receipt { at, may_be_late };
+                let receipt = Receipt { at, may_be_late, is_first: false };
                 claims.open(
                     7,
                     Claim {
@@ -210,5 +218,17 @@ mod tests {
             }
             assert_eq!([1, 2].map(|it| claims.judge(7, it, 3)), [Verdict::Wait, verdict]);
         }
+    }
+
+    #[test]
+    fn a_client_that_closes_each_connection_is_not_refused_for_bytes_that_follow_their_accept() {
+        let mut claims = Claims::default();
+        for (number, round) in [(1, None), (2, Some(Round::default()))] {
+            let at = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(number));
+            let receipt = Receipt { at, may_be_late: true, is_first: true };
+            let (connection, settled, rests_on_time) = (number, None, false);
+            claims.open(7, Claim { connection, number, round, receipt, settled, rests_on_time });
+        }
+        assert_eq!(claims.judge(7, 1, 3), Verdict::Go { passed: 0, rests_on_time: false });
     }
 }

@@ -241,6 +241,11 @@ impl Connection {
         self.is_in(Phase::Idle)
     }
 
+    /// Whether no head has been read yet.
+    pub(crate) fn is_unused(&self) -> bool {
+        self.is_in(Phase::New)
+    }
+
     /// Whether the next bytes may begin a request.
     pub(crate) fn is_between_requests(&self) -> bool {
         !self.is_in(Phase::Busy)

@@ -134,7 +134,7 @@ async fn serve_connection(
     let arrival = &newcomer.arrival;
     let mut opening = Opening::default();
     if host.trusts(connection.peer) {
-        let Ok(receipt) = Receipt::of_next(&stream) else { return };
+        let Ok(receipt) = Receipt::of_next(&stream, true) else { return };
         arrival.note_receipt(receipt);
         let reading = Box::pin(timeout(limits.header_timeout, proxies::read_opening(&mut stream)));
         opening = tokio::select! {

@@ -145,7 +145,7 @@ impl Socket {
         arrival.watch(cx, |cx| {
             if connection.is_between_requests() {
                 ready!(stream.poll_read_ready(cx))?;
-                arrival.note_receipt(Receipt::of_next(stream)?);
+                arrival.note_receipt(Receipt::of_next(stream, connection.is_unused())?);
             }
             Pin::new(&mut **stream).poll_read(cx, buffer)
         })
