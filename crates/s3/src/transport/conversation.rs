@@ -171,6 +171,8 @@ impl<'a> Conversation<'a, '_> {
             }
             match timer.as_mut().poll(cx) {
                 Poll::Ready(()) => Poll::Ready(Err(ErrorKind::TimedOut.into())),
+                // A stop does not cut a request that has begun.
+                Poll::Pending if stall.is_some() => Poll::Pending,
                 Poll::Pending => due.as_mut().poll(cx).map(|()| Ok(None)),
             }
         })
