@@ -4,6 +4,8 @@
 which this entry calls *strained*. For a while it is sent no shares and asked for no fragments, and it does not lead. To the cover
 rule it is simply down. It [no longer hands its own packs to a peer](packers.md#what-went-and-what-stayed).
 
+It now also [notices stalls, and fails its health check](stepping-aside.md).
+
 ## The problem, and how we knew
 
 With any-server dispersal, `live` at 600 MB/s had a median PUT of 85 ms and a p99 of 786. No server was

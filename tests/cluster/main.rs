@@ -72,6 +72,7 @@ mod senseless_requests;
 mod sets;
 mod sick_disks;
 mod slow_clients;
+mod slow_servers;
 #[cfg(target_os = "linux")]
 mod snapshots;
 mod space;

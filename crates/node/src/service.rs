@@ -408,6 +408,10 @@ impl Service for Node {
         &self.context.meter
     }
 
+    fn is_slow(&self) -> bool {
+        self.context.peers.report_of(self.context.identity.me).0.status.slow
+    }
+
     async fn health(&self) -> Result<()> {
         let Context { env, peers, isolation, identity, .. } = &*self.context;
         if peers.is_leaving() || self.context.is_closing.get() {

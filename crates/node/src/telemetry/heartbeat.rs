@@ -7,12 +7,13 @@ use shardwright_api::{IndexSpace, NodeState, NodeStatus, RoomFor};
 use shardwright_core::model::membership::raft_id;
 use shardwright_core::model::set::SetView;
 use shardwright_core::policy::room::Room;
-use shardwright_core::policy::slowness::SlowDetector;
+use shardwright_core::policy::slowness::{Delays, SlowDetector, max_slow_servers};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::lag::LagDetector;
 
 use super::events::Events;
 use super::growth::Growth;
+use super::stalls::Stalls;
 use super::thrift::Thrift;
 use super::window::Window;
 use crate::server::Server;
@@ -28,6 +29,10 @@ pub(crate) async fn run(server: Arc<Server>) {
     let mut growth = Growth::default();
     let mut thrift = Thrift::default();
     let mut leaderless_since = None;
+    let stalls = Arc::<Stalls>::default();
+    if max_slow_servers(context.identity.shape) > 0 {
+        context.env.spawn(stalls.clone().watch(context.env.clone()));
+    }
     for turn in 0.. {
         if let Some(total_wait) = context.env.cpu_wait() {
             context.cpu_pressure.note(context.env.now(), total_wait);
@@ -92,9 +97,12 @@ pub(crate) async fn run(server: Arc<Server>) {
             report.status.state = NodeState::Recovering;
         }
         let lag = context.peers.round_trip().max(server.holder.disk_lag());
-        report.lag_us = micros(lag);
+        let stall = stalls.recent(context.env.now());
+        report.lag_us = micros(stall.map_or(lag, |stall| lag.max(stall.length)));
+        let stall = stall.filter(|it| !it.is_news).map_or(Duration::ZERO, |it| it.length);
+        let (delays, others) = (Delays { lag, stall }, peers_lags(context));
         report.status.slow =
-            detector.judge(context.identity.shape, context.env.now(), lag, &peers_lags(context));
+            detector.judge(context.identity.shape, context.env.now(), delays, &others);
         report.status.cannot_drain = server.gateway.is_drain_stuck();
         report.write_classes = server.gateway.admission().write_classes();
         *report.tally = window.advance(context.env.now(), context.meter.read());
@@ -104,14 +112,19 @@ pub(crate) async fn run(server: Arc<Server>) {
         // Ping early if the room for the index changes, since gateways go on sending new keys
         // until they know that it is full.
         let interval = context.settings.ping_interval();
-        match server.order.voter() {
-            Some(voter) => {
-                _ = context
-                    .env
-                    .timeout(interval, voter.disk_budget().index_room_changed(index_room))
-                    .await
+        let next_turn = async {
+            match server.order.voter() {
+                Some(voter) => {
+                    let changed = voter.disk_budget().index_room_changed(index_room);
+                    _ = context.env.timeout(interval, changed).await
+                }
+                None => context.env.tick(interval).await,
             }
-            None => context.env.tick(interval).await,
+        };
+        tokio::select! {
+            biased;
+            () = stalls.changed() => {}
+            () = next_turn => {}
         }
     }
 }
@@ -131,9 +144,5 @@ fn micros(time: Duration) -> u32 {
 }
 
 fn peers_lags(context: &Context) -> Vec<(Duration, bool)> {
-    let reports = context.identity.peers().map(|peer| context.peers.report_of(peer));
-    let serving = reports.filter(|(report, alive)| *alive && report.serving);
-    serving
-        .map(|(report, _)| (Duration::from_micros(report.lag_us.into()), report.status.slow))
-        .collect()
+    context.peers.of_serving_peers(|it| (Duration::from_micros(it.lag_us.into()), it.status.slow))
 }

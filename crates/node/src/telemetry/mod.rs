@@ -5,6 +5,7 @@ mod events;
 mod growth;
 pub(crate) mod heartbeat;
 pub(crate) mod metrics;
+mod stalls;
 pub(crate) mod status;
 pub(crate) mod survey;
 mod thrift;

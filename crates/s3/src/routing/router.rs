@@ -371,7 +371,7 @@ impl Router {
         if path == "/shardwright/health" && head::reads(head) {
             *kind = Kind::Watch;
             entry.routed(*kind, &head.uri);
-            return health(service).await;
+            return health(service, head).await;
         }
         if head.method == Method::OPTIONS {
             // A server that is starting, or has stalled, has yet to hear of the rules.
@@ -526,7 +526,12 @@ impl Router {
 }
 
 /// The health check. Every failure becomes a 503, which is what load balancers expect.
-async fn health(service: &dyn Service) -> S3Result<Reply> {
+///
+/// A slow server fails a balancer's check. A client signs its own, and may have no other server to turn to.
+async fn health(service: &dyn Service, head: &Parts) -> S3Result<Reply> {
+    if service.is_slow() && !head.headers.contains_key(hyper::header::AUTHORIZATION) {
+        return Err(s3_error!(ServiceUnavailable, "this server is far slower than its peers"));
+    }
     service.health().await.map_err(|why| s3_error!(ServiceUnavailable, "{why}"))?;
     Ok(reply::json(&json!({ "healthy": true })))
 }

@@ -1,4 +1,4 @@
-//! Scenarios of a server whose disk is far slower than the others'. Avoiding it must only ever help.
+//! Scenarios of a server that stalls, or whose disk is far slower than the others'. Avoiding it must only ever help.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,11 +7,12 @@ use shardwright_api::{Command, Condition, Key, Service};
 use shardwright_env::Lane;
 use shardwright_node::Settings;
 
-use super::lasting::{fill_disks, follower, run};
+use super::lasting::{end_disk_stalls, fill_disks, follower, run, run_on_sizes};
+use super::quorums::set_frozen;
 use super::{until, wipe};
 use crate::check;
 use crate::client::{Client, PERMANENT_BUCKET};
-use crate::cluster::Cluster;
+use crate::cluster::{Cluster, End};
 use crate::history::{Answer, Request};
 use crate::network::Link;
 
@@ -146,5 +147,72 @@ fn no_more_servers_than_the_limit_count_as_slow_together() {
             most = cluster.ids().map(slow_to).fold(most, usize::max);
         }
         assert_eq!(most, 1, "so many servers are slow at once");
+    });
+}
+
+async fn stall(cluster: &Cluster, ids: &[usize]) {
+    set_frozen(cluster, ids, true);
+    cluster.sleep(Duration::from_millis(200)).await;
+    set_frozen(cluster, ids, false);
+}
+
+/// The servers that would fail a balancer's health check for being slow.
+fn stepping_aside(cluster: &Cluster) -> Vec<usize> {
+    cluster.ids().filter(|&id| cluster.process(id).is_some_and(|it| it.1.is_slow())).collect()
+}
+
+async fn calm(cluster: &Arc<Cluster>) {
+    end_disk_stalls(cluster);
+    check::recovers(cluster).await;
+    until(cluster, || stepping_aside(cluster).is_empty()).await;
+}
+
+#[test]
+fn a_leader_that_has_stalled_once_hands_over_before_its_next_stall_and_still_serves() {
+    run(SERVERS, Settings::default(), |cluster| async move {
+        calm(&cluster).await;
+        let slow = cluster.leader().unwrap();
+        stall(&cluster, &[slow]).await;
+        cluster.sleep(Duration::from_millis(300)).await;
+        assert!(cluster.leader().is_some_and(|leader| leader != slow), "it has kept the lead");
+        assert_eq!(stepping_aside(&cluster), [slow]);
+        let answer =
+            Client::prompt(&cluster).ask(slow, check::put(&cluster), Duration::from_secs(60)).await;
+        assert!(matches!(answer, Answer::Written(_)), "a write got {answer:?}");
+        until(&cluster, || stepping_aside(&cluster).is_empty()).await;
+        check::recovers(&cluster).await;
+        check::linearizable(&cluster);
+    });
+}
+
+#[test]
+fn nobody_steps_aside_when_all_stall_together() {
+    run(SERVERS, Settings::default(), |cluster| async move {
+        calm(&cluster).await;
+        let (leader, all) = (cluster.leader(), Vec::from_iter(cluster.ids()));
+        for turn in 0..60 {
+            if turn % 12 == 0 {
+                stall(&cluster, &all).await;
+            }
+            cluster.sleep(Duration::from_millis(50)).await;
+            assert_eq!((stepping_aside(&cluster), cluster.leader()), (vec![], leader));
+        }
+    });
+}
+
+#[test]
+fn while_five_are_down_three_step_aside_and_then_leave_their_places_to_the_next_three() {
+    run_on_sizes(&[(25, 1)], Settings::default(), |cluster| async move {
+        calm(&cluster).await;
+        let others = Vec::from_iter(cluster.ids().filter(|&id| !cluster.leads(id)));
+        others[19..].iter().for_each(|&id| cluster.stop(id, End::Kill));
+        cluster.sleep(Duration::from_secs(2)).await;
+        for slow in others[..6].chunks(3) {
+            for _ in 0..3 {
+                stall(&cluster, slow).await;
+                cluster.sleep(Duration::from_millis(400)).await;
+            }
+            assert_eq!(stepping_aside(&cluster), slow);
+        }
     });
 }

@@ -219,7 +219,7 @@ impl Election {
         let peers = &self.context.peers;
         let Context { env, identity, disk_watch, .. } = &*self.context;
         let report = peers.report_of(identity.me).0;
-        let is_slow = report.status.slow && !self.context.settings.slow_leader_stays;
+        let is_slow = peers.has_declared_itself_slow() && !self.context.settings.slow_leader_stays;
         // An election needs a majority's disks. If those hang too, it would only stop the reads.
         let is_stuck = (disk_watch.index_hangs(env) || report.is_lagging)
             && identity.peers().filter(|&peer| peers.can_do(peer, Work::UpToDate)).count()

@@ -356,9 +356,13 @@ impl Driver {
         }
         self.judge_room();
         self.tick_backpressure();
-        if self.ticks.is_multiple_of(HOUSEKEEPING_TICKS) {
+        let is_housekeeping_due = self.ticks.is_multiple_of(HOUSEKEEPING_TICKS);
+        if is_housekeeping_due {
             self.leading.housekeeping(&mut self.raft, &self.shared.state().meta);
             self.compact_log();
+        }
+        // A leader that has stalled may soon do so again.
+        if is_housekeeping_due || self.shared.context.peers.has_declared_itself_slow() {
             self.election.hand_over_if_slow_or_leaving(&mut self.raft);
         }
         let context = &self.shared.context;

@@ -160,6 +160,11 @@ impl Peers {
         slow.count() < max_slow_servers(self.identity.shape)
     }
 
+    /// Whether this server has declared itself slow, even if too many others have for that to count.
+    pub fn has_declared_itself_slow(&self) -> bool {
+        self.report.lock().status.slow
+    }
+
     /// What a server of this set can be asked to do.
     pub(crate) fn health(&self, server: ServerId) -> PeerHealth {
         let is_slow = self.with_report(server, |report, _| report.status.slow) == Some(true)
