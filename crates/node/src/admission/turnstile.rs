@@ -31,6 +31,8 @@ use super::pace::Pace;
 const LONG_WINDOWS: u64 = 8;
 /// A client that asks first waits for so many times `queue_delay_ms`.
 const ASKING_PERIODS: u32 = 2;
+/// A late line of more values than this is an overload. One SDK has 10 in flight by default.
+const MANY_WAITERS: usize = 16;
 /// Early refusals keep the line short, so an overload is remembered for this long after each.
 const OVERLOAD_MEMORY: Duration = Duration::from_secs(2);
 
@@ -242,7 +244,8 @@ impl State {
         let is_long = waiting_bytes > long_bytes.min(2 * MIN_BYTES);
         let reversed_at = self.newest_first_since.or(is_long.then_some(now)).filter(|_| is_late);
         self.newest_first_since = reversed_at;
-        if reversed_at.is_some() {
+        let waiters: usize = self.lines.values().map(|line| line.waiting.len()).sum();
+        if reversed_at.is_some() || is_late && waiters > MANY_WAITERS {
             self.overloaded_until = now + OVERLOAD_MEMORY;
         }
         let lines = self.lines.values_mut().filter(|line| !line.waiting.is_empty());
