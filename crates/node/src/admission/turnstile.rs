@@ -114,6 +114,7 @@ impl Turnstile {
     /// Ends when a waiting client is to be refused, if it is one that asks first. It would send its body
     /// unasked after a second. Time in which nothing is stored, as in an election, does not count. A client
     /// with few attempts is refused only in an overload, since a burst or a few busy writers need only wait.
+    /// Its last attempts go first, and are refused only if many do.
     pub(super) async fn early_refusal(&self, asking: Asking) {
         if asking == Asking::Never {
             return std::future::pending().await;
@@ -124,8 +125,12 @@ impl Turnstile {
             self.env.sleep(period).await;
             let mut state = self.state.lock();
             moving += u32::from(state.pace.delivered_bytes() > before);
-            let may_refuse =
-                asking == Asking::UntilServed || self.env.now() < state.overloaded_until;
+            let waiters = state.lines.values().flat_map(|line| &line.waiting);
+            let may_refuse = match asking {
+                Asking::LastTimes => waiters.filter(|it| !it.may_be_passed).count() > MANY_WAITERS,
+                Asking::FewTimes => self.env.now() < state.overloaded_until,
+                _ => true,
+            };
             if moving >= ASKING_PERIODS && may_refuse {
                 return state.overloaded_until = self.env.now() + OVERLOAD_MEMORY;
             }

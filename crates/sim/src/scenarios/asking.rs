@@ -85,6 +85,20 @@ fn a_few_busy_writers_with_few_attempts_only_wait() {
 }
 
 #[test]
+fn in_an_overload_the_last_attempts_are_served_before_the_others() {
+    behind_slow_links(|cluster| async move {
+        let write = async |seed| {
+            cluster.sleep(Duration::from_secs(seed) / (2 * MOST_PER_SECOND) as u32).await;
+            let asking = if seed % 5 == 0 { Asking::LastTimes } else { Asking::UntilServed };
+            ask(&cluster, Value { seed, size: 64 << 10 }, asking).await.0
+        };
+        let outcomes = join_all((0..6 * MOST_PER_SECOND).map(write)).await;
+        assert!(outcomes.iter().step_by(5).all(Result::is_ok));
+        assert!(outcomes.iter().any(Result::is_err), "there is no overload");
+    });
+}
+
+#[test]
 fn a_line_that_stands_still_for_a_moment_refuses_nobody() {
     behind_slow_links(|cluster| async move {
         let set_delay = |delay| {
