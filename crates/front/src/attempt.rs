@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use http::header::EXPECT;
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
-use shardwright_api::{CALL_OFF_HEADER, Referral, STEERING_HEADER};
+use shardwright_api::{CALL_OFF_HEADER, REPEATS_HEADER, Referral, STEERING_HEADER};
 use shardwright_client::{Error, Forwarded, routing};
 use shardwright_steering::Trip;
 use tokio::sync::SemaphorePermit;
@@ -134,6 +134,9 @@ impl Message<'_> {
             // The endpoint then asks by itself, and holds the body back.
             request.headers_mut().remove(EXPECT);
         }
+        if asks && is_strained {
+            request.headers_mut().insert(REPEATS_HEADER, HeaderValue::from_static("true"));
+        }
         if asks {
             let tape = tape.clone();
             hyper::ext::on_informational(&mut request, move |interim| {
@@ -143,7 +146,9 @@ impl Message<'_> {
             });
         }
         let invited = async move {
-            if asks {
+            if asks && is_strained {
+                let _ = timeout(CONTINUE_WAIT, tape.proven()).await;
+            } else if asks {
                 let _ = timeout(CONTINUE_WAIT, tape.proven_or_ready()).await;
             } else if calls_off {
                 // The body is needed only if a signature covers it without declaring its hash.

@@ -51,6 +51,11 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 /// No further attempt begins once a request that is not spooled is this old.
 const PASSING_TIMEOUT: Duration = Duration::from_secs(5);
 
+/// S3 clients send this. They repeat a write themselves, so one that is kept here too long comes twice.
+const S3_CLIENT: &str = "x-amz-content-sha256";
+/// Such a write waits this long for the budget, and then its client is told to slow down.
+const S3_CLIENT_WAIT: Duration = Duration::from_millis(500);
+
 pub struct Delivery<'a> {
     servers: &'a Servers,
     head: &'a Parts,
@@ -209,9 +214,14 @@ impl<'a> Delivery<'a> {
         self.was_sent && !self.is_in_doubt() && departed_signer(self.head).is_some()
     }
 
-    /// Returns whether a refused request may be sent again. A write waits for that as long as it takes.
+    /// Returns whether a refused request may be sent again. An encoder's write waits for that as long as it takes.
     async fn await_ticket(&mut self, began: Instant) -> bool {
         let time_left = match self.repeat {
+            Repeat::UntilJudged
+                if self.head.headers.contains_key(S3_CLIENT) && !self.is_in_doubt() =>
+            {
+                S3_CLIENT_WAIT
+            }
             Repeat::UntilJudged => Duration::MAX,
             _ => PASSING_TIMEOUT.saturating_sub(began.elapsed()),
         };

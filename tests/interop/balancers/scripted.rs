@@ -284,6 +284,26 @@ async fn balancers_stop_repeating_reads_while_all_servers_say_slow_down() {
 }
 
 #[tokio::test]
+async fn a_front_whose_budget_is_spent_tells_s3_clients_to_slow_down_but_no_encoder() {
+    let stage = Stage::new(Program::Front, &[]).await;
+    let encoders = tokio::spawn(stage.request("PUT", "/b/encoder/busy").header(TOKEN).send());
+    let signed = |number| {
+        let request = stage.request("PUT", &format!("/b/{number}/busy")).header(SIGNATURE);
+        request.header("x-amz-content-sha256: UNSIGNED-PAYLOAD").send()
+    };
+    let mut answers = JoinSet::from_iter((0..40).map(signed));
+    let (status, why) = answers.join_next().await.unwrap().unwrap();
+    assert!(status == 503 && why.contains("SlowDown"), "{status} {why}");
+    let attempts = stage.servers_of("/b/encoder/busy").len();
+    eventually("the encoder's write to be sent again", async || {
+        ensure!(stage.servers_of("/b/encoder/busy").len() > attempts + 1);
+        Ok(())
+    })
+    .await;
+    assert!(!encoders.is_finished());
+}
+
+#[tokio::test]
 async fn a_front_sends_a_segment_of_16_mib_twice() {
     let stage = Stage::new(Program::Front, &[]).await;
     let post = stage.request("POST", "/b/fatal/large").header(TOKEN);
