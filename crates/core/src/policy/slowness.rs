@@ -56,6 +56,8 @@ pub struct Delays {
     pub lag: Duration,
     /// Its longest recent stall, of those that are old enough for its peers to have told of theirs.
     pub stall: Duration,
+    /// Whether it is the leader. Every request then has these delays, so it needs no free place to declare itself.
+    pub leads: bool,
 }
 
 impl SlowDetector {
@@ -65,7 +67,7 @@ impl SlowDetector {
         &mut self,
         shape: Shape,
         now: Duration,
-        Delays { lag, stall }: Delays,
+        Delays { lag, stall, leads }: Delays,
         peers: &[(Duration, bool)],
     ) -> bool {
         let mut lags: Vec<Duration> = peers.iter().map(|&(lag, _)| lag).collect();
@@ -93,7 +95,7 @@ impl SlowDetector {
         self.behind_since = is_behind.then(|| self.behind_since.unwrap_or(now));
         let is_relapse = now < self.until + self.period;
         let lasts = self.behind_since.is_some_and(|since| is_relapse || now >= since + PERSISTENCE);
-        if lasts && go_first < places {
+        if lasts && (go_first < places || leads && max_slow_servers(shape) > 0) {
             if now >= self.until {
                 self.period =
                     if is_relapse { LONGEST_PERIOD.min(self.period * 2) } else { FIRST_PERIOD };
@@ -121,7 +123,7 @@ mod tests {
         detector.judge(
             Shape::new(25).unwrap(),
             Duration::from_secs(second),
-            Delays { lag: Duration::from_millis(lag_ms), stall: Duration::ZERO },
+            Delays { lag: Duration::from_millis(lag_ms), stall: Duration::ZERO, leads: false },
             &peers,
         )
     }
@@ -153,7 +155,7 @@ mod tests {
         detector.judge(
             Shape::new(25).unwrap(),
             ms(at_ms),
-            Delays { lag: ms(1), stall: ms(stall_ms) },
+            Delays { lag: ms(1), stall: ms(stall_ms), leads: false },
             &peers,
         )
     }
@@ -172,14 +174,18 @@ mod tests {
 
     #[test]
     fn three_may_be_slow_while_five_are_down_but_none_while_twelve_are() {
-        let is_spared = |calm: usize, slow: usize| {
+        let is_spared = |calm: usize, slow: usize, leads: bool| {
             let (ms, mut detector) = (Duration::from_millis, SlowDetector::default());
             let peers = [vec![(ms(1), false); calm], vec![(ms(200), true); slow]].concat();
-            let delays = Delays { lag: ms(200), stall: ms(0) };
+            let delays = Delays { lag: ms(200), stall: ms(0), leads };
             [1000, 2000].map(|at| detector.judge(Shape::new(25).unwrap(), ms(at), delays, &peers))
                 [1]
         };
-        assert_eq!([is_spared(17, 2), is_spared(16, 3), is_spared(12, 0)], [true, false, false]);
+        assert_eq!(
+            [is_spared(17, 2, false), is_spared(16, 3, false), is_spared(12, 0, false)],
+            [true, false, false]
+        );
+        assert!(is_spared(16, 3, true), "a slow leader hands over, however many others are slower");
     }
 
     #[test]

@@ -100,7 +100,8 @@ pub(crate) async fn run(server: Arc<Server>) {
         let stall = stalls.recent(context.env.now());
         report.lag_us = micros(stall.map_or(lag, |stall| lag.max(stall.length)));
         let stall = stall.filter(|it| !it.is_news).map_or(Duration::ZERO, |it| it.length);
-        let (delays, others) = (Delays { lag, stall }, peers_lags(context));
+        let leads = report.leader == Some(context.identity.me);
+        let (delays, others) = (Delays { lag, stall, leads }, peers_lags(context));
         report.status.slow =
             detector.judge(context.identity.shape, context.env.now(), delays, &others);
         report.status.cannot_drain = server.gateway.is_drain_stuck();
