@@ -17,7 +17,8 @@ const MEMORY: Duration = Duration::from_millis(750);
 
 #[derive(Default)]
 pub(super) struct Stalls {
-    last: Mutex<Option<Stall>>,
+    /// When the timer last ran, and the recent stall as of then.
+    seen: Mutex<Option<(Moment, Option<Stall>)>>,
     news: Notify,
 }
 
@@ -31,24 +32,27 @@ pub(super) struct Stall {
 
 impl Stalls {
     pub(super) async fn watch(self: Arc<Self>, env: Env) {
+        let mut stall: Option<Stall> = None;
         loop {
-            let began = env.now();
+            *self.seen.lock() = Some((env.now(), stall));
             env.sleep(TICK).await;
-            let (ended_at, length) = (env.now(), env.since(began).saturating_sub(TICK));
-            let before = self.recent(ended_at);
-            let stall = match length >= LEAST_STALL {
-                true => Some(Stall { ended_at, length, is_news: before.is_none() }),
-                false => before.map(|stall| Stall { is_news: false, ..stall }),
-            };
-            *self.last.lock() = stall;
-            if [before, stall].iter().flatten().any(|stall| stall.is_news) {
+            let was_news = stall.is_some_and(|it| it.is_news);
+            stall =
+                self.recent(env.now()).map(|it| Stall { is_news: it.is_news && !was_news, ..it });
+            if was_news || stall.is_some_and(|it| it.is_news) {
                 self.news.notify_one();
             }
         }
     }
 
+    /// It tells of a stall that has just ended even if the timer has yet to run, so that no ping denies it.
     pub(super) fn recent(&self, now: Moment) -> Option<Stall> {
-        self.last.lock().filter(|stall| now < stall.ended_at + MEMORY)
+        let (seen_at, before) = (*self.seen.lock())?;
+        let before = before.filter(|stall| now < stall.ended_at + MEMORY);
+        match now.saturating_sub(seen_at + TICK) {
+            length if length < LEAST_STALL => before,
+            length => Some(Stall { ended_at: now, length, is_news: before.is_none() }),
+        }
     }
 
     /// Waits until peers should be told of a stall, or it should be judged.
