@@ -68,7 +68,7 @@ The cost is more refusals: in the last row 146 writes took three attempts, again
 ## Through a front
 
 A front kept every write until it was stored, while its clients timed out and sent them again. Two fronts of `ef3e5266` had 6% of the peak acknowledged, and with the budget 43%, with 7,264 timeouts.
-Passing `SlowDown` on to S3 clients gave 49%, with 231. The front still sent a first attempt's body as soon as it had all of it, which it no longer does under strain. FRONT_RESULT
+Passing `SlowDown` on to S3 clients gave 49%, with 231. The front still sent a first attempt's body as soon as it had all of it, which it no longer does under strain. That last step has not been measured.
 
 ## Balancers
 
