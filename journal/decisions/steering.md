@@ -48,6 +48,8 @@ That costs a read which its bucket makes wait one more lookup. A server of the l
 **A signed write whose client has left.** An SDK that has timed out repeats its write under no id, perhaps through another front, and goes on to delete the key. A further copy from the first front would then undo that.
 Merely to stop sending is worse than before: the copy at a frozen server stays in doubt, the key's next write at the same front goes ahead, and the thaw undoes it. So the front calls the write off, which the last release's servers understand too.
 It cannot if the id is the client's own, since the client may be repeating the write under it, and would be refused. Such a write is repeated while it is in doubt, which that id makes harmless. ffmpeg hangs up after every write, so a presigned one of its is completed as before.
+At first only a write that a server had answered was given up. One that reached no server, or waited behind its client's earlier attempt, was sent when the outage ended, however late that was, and so could still bring a deleted key back.
+Such a write is now dropped a second after its client has left. To drop it at once would lose the write of a program that hangs up early, whenever its first server is down. No promise rests on that second, since a write without an answer may take effect at any time.
 
 **A refusal beside a running copy** used to be passed on, or turned into a 503 at once. The front now waits for the other copy, so the key's later writes wait too.
 

@@ -209,9 +209,10 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    /// Whether it is a signed write that has been sent in vain, and whose client has left.
+    /// Whether it is a signed write that has had no effect, and is not to be sent now that its client has left.
     fn is_forsaken(&self) -> bool {
-        self.was_sent && !self.is_in_doubt() && departed_signer(self.head).is_some()
+        !self.is_in_doubt()
+            && departed_signer(self.head).is_some_and(|it| self.was_sent || it.is_long_gone())
     }
 
     /// Returns whether a refused request may be sent again. An encoder's write waits for that as long as it takes.

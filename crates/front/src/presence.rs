@@ -3,25 +3,36 @@
 //! An encoder hangs up at once, and means its write to be stored. An SDK hangs up when it has given the write
 //! up. It may then repeat the write elsewhere and go on to others, which a further copy from here would undo.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use http::request::Parts;
 use shardwright_api::ONCE_HEADER;
 use shardwright_s3::proxying::{WRITE_ID_HEADER, is_ffmpeg};
+use tokio::time::Instant;
 
 use crate::credentials;
 
+/// A client that hangs up at once may mean its write to be stored, so that has this long to reach a server.
+const GRACE: Duration = Duration::from_secs(1);
+
 /// A connection's client. It has left once this is dropped.
 #[derive(Default)]
-pub struct Presence(Arc<AtomicBool>);
+pub struct Presence(Arc<OnceLock<Instant>>);
 
 /// What a signed write knows of its client.
 #[derive(Clone)]
 pub struct Signer {
-    has_left: Arc<AtomicBool>,
+    left_at: Arc<OnceLock<Instant>>,
     /// The client gave the write its id, and may be repeating it under that.
     pub has_own_id: bool,
+}
+
+impl Signer {
+    /// Whether it left so long ago that it may have gone on to other writes.
+    pub fn is_long_gone(&self) -> bool {
+        self.left_at.get().is_some_and(|at| at.elapsed() > GRACE)
+    }
 }
 
 impl Presence {
@@ -30,12 +41,12 @@ impl Presence {
         if !credentials::has_token(head) && !is_ffmpeg(&head.headers) {
             let has_own_id =
                 [ONCE_HEADER, WRITE_ID_HEADER].iter().any(|&it| head.headers.contains_key(it));
-            head.extensions.insert(Signer { has_left: self.0.clone(), has_own_id });
+            head.extensions.insert(Signer { left_at: self.0.clone(), has_own_id });
         }
     }
 
     pub fn note_leaving(&self) {
-        self.0.store(true, Ordering::Relaxed);
+        self.0.get_or_init(Instant::now);
     }
 }
 
@@ -47,5 +58,5 @@ impl Drop for Presence {
 
 /// A write's signer, if that has left.
 pub fn departed_signer(head: &Parts) -> Option<&Signer> {
-    head.extensions.get().filter(|it: &&Signer| it.has_left.load(Ordering::Relaxed))
+    head.extensions.get().filter(|it: &&Signer| it.left_at.get().is_some())
 }

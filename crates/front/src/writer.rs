@@ -22,6 +22,7 @@ use crate::http1;
 use crate::ids::Ids;
 use crate::jobs::is_refusal;
 use crate::order::Place;
+use crate::presence::{Signer, departed_signer};
 use crate::reply::Reply;
 use crate::servers::Servers;
 use crate::tape::Tape;
@@ -74,6 +75,10 @@ impl Writer {
             biased;
             () = place.await_turn() => {}
             Some(refusal) = &mut early => return refusal,
+        }
+        // No attempt can have ended before the turn is given.
+        if departed_signer(head).is_some_and(Signer::is_long_gone) {
+            return Reply::unavailable("its client left before its turn");
         }
         // The date in a playlist's id says which version is the newest, so it must be that of its turn.
         let early = Some(early).filter(|it| !it.is_terminated() && !is_playlist(place.path()));

@@ -2,9 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::process::Command;
+use std::time::Duration;
 
 use anyhow::ensure;
 use shardwright_client::{Client, LogQuery, Route, SingleClient};
+use tokio::io::AsyncWriteExt;
+use tokio::time::sleep;
 
 use super::Origin;
 use crate::harness::front::Front;
@@ -170,6 +173,27 @@ async fn a_signed_write_whose_client_has_left_is_called_off_and_not_sent_again()
     origin.cluster.resume(&frozen);
     origin.cluster.settled().await;
     assert_eq!(origin.logged().await.len(), stored, "one has taken effect after it was given up");
+}
+
+#[tokio::test]
+async fn a_signed_write_whose_client_has_left_is_not_sent_after_a_long_wait() {
+    let mut origin = Origin::new("").await;
+    let put = Request::new("PUT", &origin.front.url(&format!("/{BUCKET}/live/a")));
+    let head = put.signed_with_all_headers(&origin.cluster.credentials()).head(5);
+    let mut earlier = origin.send(format!("{head}val").as_bytes()).await;
+    origin.front.until("spooled_writes", 1).await;
+    drop(origin.send(format!("{head}value").as_bytes()).await);
+    origin.front.until("spooled_writes", 2).await;
+    // Its turn comes after the second that it is allowed.
+    sleep(Duration::from_secs(2)).await;
+    earlier.write_all(b"ue").await.unwrap();
+    origin.front.until("spooled_writes", 0).await;
+    assert_eq!(origin.logged().await.len(), 1, "it was sent in its turn");
+
+    // Nor is one kept for the end of an outage.
+    origin.cluster.kill(&origin.cluster.all());
+    drop(origin.send(format!("{head}value").as_bytes()).await);
+    origin.front.until("failed_writes", 2).await;
 }
 
 #[tokio::test]
