@@ -199,12 +199,16 @@ async fn a_signed_write_whose_client_has_left_is_not_sent_after_a_long_wait() {
 #[tokio::test]
 async fn fronts_and_servers_of_the_last_release_work_with_those_of_this() {
     let mut cluster = Cluster::formatted(3).await;
-    for id in [0, 1] {
+    // All begin as old ones, since a first leader of this release would choose a level that they lack.
+    for id in cluster.all() {
         let mut node = Command::new(last_release());
         node.args(["node", "--config"]).arg(cluster.config(id));
         cluster.start_with(id, &mut node);
     }
     cluster.open().await;
+    cluster.kill(&[2]);
+    cluster.start(&[2]);
+    cluster.serving().await;
     let mut wanted = BTreeMap::new();
     for (name, mut program) in [("old", Command::new(last_release())), ("new", shardwright(""))] {
         program.args(["front", "--cluster"]).arg(cluster.site.dir());
