@@ -851,7 +851,9 @@ the [known issues](../docs/known-issues.md).
 - [A cache's slice is told from an HLS part only by its shape](bugs/live-video/slice-is-told-by-its-shape.md)
 - [A close hides a write's time, so that it undoes a later one](bugs/live-video/close-hides-a-writes-time.md)
 - [A write on a kept connection passes an earlier one on a new connection](bugs/live-video/kept-connection-passes-new-one.md)
-- [dash.js stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
+- [`join` does not copy DASH that finds its segments by the clock](bugs/live-video/dash-by-the-clock-is-not-copied.md)
+- [Joined renditions give one run different discontinuity numbers](bugs/live-video/joined-renditions-number-a-run-differently.md)
+- [A player stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 
 ### Tests that failed by chance
 

@@ -60,15 +60,24 @@ Each playlist could choose its input alone. But hls.js places audio by the video
 
 ### DASH
 
-Base URLs alone do not survive a restart from 0, which overwrites the names and restarts the timeline. So each run is a period, and one with a timeline is copied. Low-latency DASH has no timeline, and players read its segments before they are stored, so it cannot be copied first.
+Base URLs alone do not survive a restart from 0, which overwrites the names and restarts the timeline. So each run is a period, and one with a timeline is copied. Low-latency DASH has no timeline, and players read its segments before they are stored, so it [cannot be copied first](../bugs/live-video/dash-by-the-clock-is-not-copied.md), and is refused unless the encoders are declared epoch-locked.
 
 ## What went wrong
 
-- A new period first began where the *shortest* track of the last had ended. Shaka Packager lists audio and video at different moments, so dash.js had already played past that point, and stalled for good. Beginning after the longest left a hole in the audio, before which Chromium stalled. It now begins where the audio ends, and at a segment of video. [That is not shown to be enough.](../bugs/live-video/dash-js-stalls-on-joined-shaka.md)
+- A new period first began where the *shortest* track of the last had ended. Shaka Packager lists audio and video at different moments, so dash.js had already played past that point, and stalled for good. Beginning after the longest left a hole in the audio, before which Chromium stalled. It now begins where the audio ends, and at a segment of video. [Its audio begins with the segment that covers that frame.](../bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 - On a starved machine Shaka Packager's audio fell six seconds behind its video. The window, which followed the video, then dropped audio as soon as it came, and dash.js stalled in the hole. When that period left the manifest, dash.js asked for its segments under the next period's base URL, and gave up. Tracks are now listed evenly, and a period stays for another window.
 - That was not all: dash.js still stalled for good under load. Its log showed that it found no segment *available*. When every listed segment is older than `timeShiftBufferDepth`, it sets its own clock back to the timeline's end, and never forward again. Any outage of all encoders that outlasts the window does that. So the manifest now doubles the depth that it states whenever its end is half that far behind the clock, and states the window again once it has caught up. dash.js then sought to the start of the window, which lay in the gap, and waited there, so a period that a gap follows also states its duration. The browsers' test has such an outage.
 - Shaka Packager's first manifests have a template with neither a timeline nor a duration. Those were refused as malformed.
 - ffmpeg's program dates are whole seconds, and its last manifest has no `availabilityStartTime`. So neither can be what tells runs apart or finds the next segment. The log's positions do that, and dates only refine it.
+
+A separate test of the manual's promises found six more, each of which now has a test:
+
+- A restarted encoder's playlist overtook its init segment, and the whole new run was published under the old map. An init segment from before the restart now waits for a second segment, or for half the patience. One that comes later still is not noticed.
+- A restarted encoder had replaced its init segment and a segment, but not yet its playlist. That segment was taken for a late one of the old run. One that is newer than a new init segment now waits for its playlist.
+- A restart of a file of byte ranges got no discontinuity if its numbers reached the old ones before `join` looked. A range is now known by its MD5, which costs one more read of it.
+- With `--epoch-locked`, a manifest's next period was appended to the last if its numbers went on, and lost its init segment.
+- With `--end-after`, `join` ended the running streams of another `join` whose output lay within its own. The note now has the playlist's name.
+- A rendition with a discontinuity number of a million made its sibling write as many lines, which stopped that for good. A larger one would have used up the memory.
 
 ## Figures
 

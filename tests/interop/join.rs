@@ -49,5 +49,5 @@ async fn browsers_play_a_joined_stream_through_every_failure_of_ffmpeg() {
 async fn browsers_play_a_joined_stream_through_every_failure_of_shaka_packager() {
     require("Shaka Packager", "packager", &["--version"]);
     let verdict = play_through_every_failure("shaka").await;
-    expect_failure("dash-js-stalls-on-joined-shaka", "gave up waiting for DASH", verdict);
+    expect_failure("dash-js-stalls-on-joined-shaka", "gave up waiting for the player", verdict);
 }

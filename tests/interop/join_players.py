@@ -135,7 +135,7 @@ class Studio:
 
         for player in ("HLS", "DASH"):
             began = time.monotonic()
-            wait(f"{player} to show run {run}", lambda: has_played(player))  # noqa: B023
+            wait(f"the player of {player} to show run {run}", lambda: has_played(player))  # noqa: B023
             print(f"  {player} shows {name} after another {time.monotonic() - began:.1f} s", flush=True)
 
     def has_ended(self, name: str) -> bool:
@@ -172,8 +172,8 @@ def play(studio: Studio) -> None:
     rules = "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"
     profile = f"--user-data-dir={studio.scratch}/browser"
     studio.spawn("browser", [*browser.split(), rules, profile, f"http://127.0.0.1:{site.server_port}/"])
-    wait("HLS to begin", lambda: "shows HLS" in studio.reports())
-    wait("DASH to begin", lambda: "shows DASH" in studio.reports())
+    wait("the player of HLS to begin", lambda: "shows HLS" in studio.reports())
+    wait("the player of DASH to begin", lambda: "shows DASH" in studio.reports())
 
     # With the other down, each step has one encoder whose frames must come.
     studio.kill("a")

@@ -14,6 +14,9 @@ use shardwright_client::Position;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+/// A sibling whose discontinuity number leads by more is not caught up with, since each step takes a line.
+const MOST_LEAD: u64 = 10_000;
+
 /// What the log has said of one name since its task last looked.
 #[derive(Default)]
 pub struct News {
@@ -148,7 +151,8 @@ impl Board {
         let all = names.filter_map(|it| entries.get(it));
         let running =
             Vec::from_iter(all.filter(|it| it.status.head.is_none_or(|it| !it.has_ended)));
-        let heads = running.iter().filter_map(|it| it.status.head);
+        let most = entries[name].status.head.map_or(u64::MAX, |it| it.period + MOST_LEAD);
+        let heads = running.iter().filter_map(|it| it.status.head).filter(|it| it.period <= most);
         let period = heads.clone().map(|it| it.period).max().unwrap_or_default();
         let furthest =
             BTreeSet::from_iter(heads.filter(|it| it.period == period).map(|it| it.input));

@@ -7,6 +7,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_follower::Document;
 
+use crate::context::Options;
 use crate::dash::Manifest;
 use crate::hls::{Cursor, Media, Multivariant};
 use crate::place::Directory;
@@ -21,6 +22,8 @@ pub enum Content {
 /// What is stored with a published file, so that any process can go on from it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Note {
+    /// What it was published as. Under another name it is a user's copy, or belongs to an output within this one.
+    pub name: String,
     /// The directory that its end came from.
     pub input: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -54,6 +57,23 @@ impl Content {
             name,
             is_output,
         )
+    }
+
+    /// DASH by the clock cannot be copied, so only the encoders' own discipline keeps its URIs from changing.
+    pub fn of_input(
+        document: &Document,
+        directory: &Directory,
+        name: &str,
+        options: &Options,
+    ) -> Result<Content> {
+        let content = Content::of(document, directory, name, false)?;
+        let is_by_clock = matches!(&content, Content::Manifest(it) if it.periods.iter().any(|it| !it.is_listed()));
+        ensure!(
+            !is_by_clock || options.is_epoch_locked,
+            "it has no SegmentTimeline, so its segments cannot be copied, and a restart from 0 would overwrite \
+             what viewers see; give it a timeline, or lock the encoders to one epoch and say --epoch-locked"
+        );
+        Ok(content)
     }
 
     fn parse(text: &str, directory: &Directory, name: &str, is_output: bool) -> Result<Content> {

@@ -54,6 +54,7 @@ pub struct Playlist {
     held: BTreeSet<String>,
     renewed_at: Option<Instant>,
     has_said_ignored: bool,
+    has_said_foreign: bool,
 }
 
 impl Playlist {
@@ -68,6 +69,7 @@ impl Playlist {
             held: BTreeSet::new(),
             renewed_at: None,
             has_said_ignored: false,
+            has_said_foreign: false,
             shared,
             name,
             inbox,
@@ -204,15 +206,19 @@ impl Playlist {
         self.memory.hint = None;
         let Some(document) = found else {
             self.memory.floor = 0;
-            (self.output, self.has_said_ignored) = (Output::Absent, false);
+            self.output = Output::Absent;
+            (self.has_said_ignored, self.has_said_foreign) = (false, false);
             return Ok(());
         };
         let content = Content::of(&document, output, name, true).ok();
-        let Some((content, note)) = content.zip(document.note()) else {
-            metrics.refused_playlists.inc();
-            error!(
-                "{output}{name} was not written by `join`, so it is left as it is; delete it to have it joined"
-            );
+        let note = document.note().filter(|it: &Note| it.name == *name);
+        let Some((content, note)) = content.zip(note) else {
+            if !std::mem::replace(&mut self.has_said_foreign, true) {
+                metrics.refused_playlists.inc();
+                error!(
+                    "{output}{name} was not written by `join` for {output}, so it is left as it is; delete it to have it joined"
+                );
+            }
             self.output = Output::Foreign;
             return Ok(());
         };
@@ -245,7 +251,7 @@ impl Playlist {
                 (self.inputs[index], self.complaints[index]) = (None, None);
                 continue;
             };
-            let content = match Content::of(&document, directory, name, false) {
+            let content = match Content::of_input(&document, directory, name, options) {
                 Ok(content) => content,
                 Err(why) => {
                     let why = format!("{why:#}");
@@ -312,6 +318,7 @@ impl Playlist {
         let shared = self.shared.clone();
         let Context { options, quick, metrics, .. } = &*shared.context;
         let (output, name) = (&options.output, &self.name);
+        let note = Note { name: name.clone(), ..note };
         let last = self.published();
         let content = Content::successor(last.map(|it| &it.content), &text, output, name);
         let content = content.context("its next version would be wrong")?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use md5::{Digest, Md5};
 use shardwright_client::{Condition, Info, Position, Span};
 use shardwright_follower::{Follower, Version};
 
@@ -43,6 +44,10 @@ pub fn copies_of(name: &str) -> String {
 pub fn playlist_of_copy(name: &str) -> Option<&str> {
     let ends = name.match_indices(COPIES_SUFFIX).map(|it| &name[..it.0]);
     ends.into_iter().find(|it| crate::place::is_playlist(it))
+}
+
+fn digest(bytes: &[u8]) -> String {
+    format!("{:032x}", u128::from_be_bytes(Md5::digest(bytes).into()))
 }
 
 /// The last usable version of an input's playlist.
@@ -266,11 +271,17 @@ impl<'a> Step<'a> {
     }
 
     /// Whether a segment is the one that its playlist meant. One that is newer than the playlist has either come
-    /// late, or is from a restarted encoder, which has then replaced the playlist too.
-    pub async fn is_as_listed(&self, source: &Source) -> Result<bool> {
+    /// late, or is from a restarted encoder, which has then replaced the playlist too, or first its init segment.
+    pub async fn is_as_listed(&self, source: &Source, init: Option<&str>) -> Result<bool> {
         let Some(Input { version, .. }) = self.input(source.input) else { return Ok(false) };
         if source.position < version.position {
             return Ok(true);
+        }
+        if let Some(init) = init
+            && let Some(init) = self.locate(source.input, init, None).await?
+            && (version.position..source.position).contains(&init.position)
+        {
+            return Ok(false);
         }
         let playlist = self.locate(source.input, self.name, None).await?;
         Ok(playlist.is_some_and(|it| it.position == version.position))
@@ -278,35 +289,54 @@ impl<'a> Step<'a> {
 
     /// Finds an init segment or a key. A restarted encoder writes those before its first playlist, so one that
     /// is newer than the playlist counts only if that has ended, and no other has come in good time.
+    ///
+    /// That first playlist may also overtake them. So at a restart, one from before the floor has to wait as long.
     pub async fn locate_lasting(
         &mut self,
         input: usize,
         name: &str,
         range: Option<(u64, u64)>,
+        is_restart: bool,
     ) -> Result<Option<Source>> {
         let Some(Input { version, content, .. }) = self.input(input) else { return Ok(None) };
         let found = self.locate(input, name, range).await?;
         Ok(found.filter(|source| {
-            source.position < version.position
-                || content.has_ended() && self.has_waited(Wait::File, content.patience() / 2)
+            let is_newer = source.position > version.position;
+            let is_doubtful = is_newer || is_restart && source.position < self.memory.floor;
+            !is_doubtful
+                || (!is_newer || content.has_ended())
+                    && self.has_waited(Wait::File, content.patience() / 2)
         }))
     }
 
-    /// Has the cluster copy a source to a name under the output, which must be free.
-    pub async fn copy(&mut self, source: &Source, to: &str) -> Result<()> {
+    /// What tells a source's bytes from others. A range's file may grow, so its ETag will not do.
+    pub async fn fingerprint(&self, source: &Source) -> Result<String> {
+        let range = self.read_range(source).await?;
+        Ok(range.map_or_else(|| source.info.etag.clone(), |it| digest(&it)))
+    }
+
+    async fn read_range(&self, source: &Source) -> Result<Option<Vec<u8>>> {
+        let Some((first, length)) = source.range else { return Ok(None) };
+        let client = self.shared.context.client_for(source.info.size);
+        let input = &self.options.inputs[source.input];
+        let reading = || format!("reading {input}{}", source.name);
+        let span = Span::From { first, last: Some(first + length - 1) };
+        let read = client.get_range(&input.bucket, &input.key(&source.name), span).await;
+        let read = read.with_context(reading)?.filter(|it| it.info.etag == source.info.etag);
+        Ok(Some(read.context("it has changed").with_context(reading)?.bytes.into()))
+    }
+
+    /// Has the cluster copy a source to a name under the output, which must be free. Returns its fingerprint.
+    pub async fn copy(&mut self, source: &Source, to: &str) -> Result<String> {
+        if let Some(bytes) = self.read_range(source).await? {
+            let fingerprint = digest(&bytes);
+            return self.put(to, bytes).await.map(|()| fingerprint);
+        }
         let Context { options, metrics, .. } = &*self.shared.context;
         let client = self.shared.context.client_for(source.info.size);
         let (input, output) = (&options.inputs[source.input], &options.output);
         let key = input.key(&source.name);
         let copying = || format!("copying {input}{}", source.name);
-        if let Some((first, length)) = source.range {
-            let span = Span::From { first, last: Some(first + length - 1) };
-            let read = client.get_range(&input.bucket, &key, span).await.with_context(copying)?;
-            let read = read.filter(|it| it.info.etag == source.info.etag);
-            return self
-                .put(to, read.context("it has changed").with_context(copying)?.bytes.into())
-                .await;
-        }
         self.made.push(to.into());
         let from = (&*input.bucket, &*key, &*source.info.etag);
         client
@@ -314,7 +344,7 @@ impl<'a> Step<'a> {
             .await
             .with_context(copying)?;
         metrics.copied_bytes.inc_by(source.info.size);
-        Ok(())
+        Ok(source.info.etag.clone())
     }
 
     /// Writes the bytes of several copies, one after another, as a new one.

@@ -1,8 +1,10 @@
 //! What viewers of DASH are given. `tests/interop/join.rs` plays it.
 
+use anyhow::ensure;
+
 use super::viewer::Viewer;
 use super::{Encoder, TIMELESS, says, start, text, until_has};
-use crate::harness::{BUCKET, Cluster};
+use crate::harness::{BUCKET, Cluster, expect_failure};
 
 fn manifest(head: &str, template: &str) -> String {
     format!(
@@ -97,7 +99,7 @@ async fn a_manifest_that_finds_segments_by_the_clock_leads_to_the_inputs_and_bad
     let client = cluster.client();
     let by_clock = manifest(&running_since(0), "duration='6000' availabilityTimeOffset='1.5'>");
     client.put(BUCKET, "a/stream.mpd", by_clock.clone()).await.unwrap();
-    let _join = start(&cluster, "--public-url https://cdn.example/video");
+    let _join = start(&cluster, "--epoch-locked --public-url https://cdn.example/video");
     let joined = until_has(&cluster, "out/stream.mpd", "availabilityTimeOffset=\"1.5\"").await;
     assert_eq!(between(&joined, ">https://cdn.example/video/", "<"), ["a/", "b/"], "{joined}");
 
@@ -118,4 +120,86 @@ async fn a_manifest_that_finds_segments_by_the_clock_leads_to_the_inputs_and_bad
     let last = Encoder::new(&cluster, "a", TIMELESS).add(1).await;
     Viewer::new(&cluster, "index").until_shown(&cluster, &last).await;
     assert_eq!(text(&client, "out/stream.mpd").await.unwrap(), joined);
+}
+
+#[tokio::test]
+async fn segments_by_the_clock_need_locked_encoders_and_change_if_one_restarts_from_0() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let by_clock = manifest(&running_since(0), "duration='6000'>");
+    client.put(BUCKET, "a/v-01.m4s", "a1:1;").await.unwrap();
+    client.put(BUCKET, "a/stream.mpd", by_clock).await.unwrap();
+    let mut join = start(&cluster, "");
+    says(&cluster, "stream.mpd cannot be used: it has no SegmentTimeline").await;
+    assert!(client.get(BUCKET, "out/stream.mpd").await.unwrap().is_none());
+    assert!(join.stop(rustix::process::Signal::TERM).await.success());
+
+    let _join = start(&cluster, "--epoch-locked");
+    let joined = until_has(&cluster, "out/stream.mpd", "<BaseURL").await;
+    let base = between(&joined, "<BaseURL", "<")[0].split_once('>').unwrap().1;
+    let key = format!("out/{base}v-01.m4s").replace("out/../", "");
+    client.put(BUCKET, "a/v-01.m4s", "a2:1;").await.unwrap();
+    let verdict = async {
+        let bytes = text(&client, &key).await?;
+        ensure!(bytes == "a1:1;", "a published URI serves {bytes}");
+        Ok(())
+    };
+    expect_failure("dash-by-the-clock-is-not-copied", "serves a2:1;", verdict.await);
+}
+
+#[tokio::test]
+async fn a_period_begins_with_the_audio_that_covers_its_first_frame() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let put = async |key: &str| drop(client.put(BUCKET, key, key.to_owned()).await.unwrap());
+    // The audio is cut 240 s after the video.
+    let both = |head: &str, more: u64| {
+        let set = |id: &str, kind: &str, time: u64| {
+            format!(
+                "<AdaptationSet><SegmentTemplate media='{id}$Number$'><SegmentTimeline>\
+                 <S t='{time}' d='600' r='{more}'/></SegmentTimeline></SegmentTemplate>\
+                 <Representation id='{id}' {kind}='1'/></AdaptationSet>"
+            )
+        };
+        let sets = set("v", "height", 0) + &set("s", "audioSamplingRate", 240);
+        format!("<MPD {head}><Period id='0'>{sets}</Period></MPD>")
+    };
+    for key in ["b/v1", "b/s1", "a/v1", "a/s1"] {
+        put(key).await;
+    }
+    client.put(BUCKET, "a/stream.mpd", both("type='static'", 0)).await.unwrap();
+    let _join = start(&cluster, "");
+    until_has(&cluster, "out/stream.mpd", "<Period").await;
+    for key in ["b/v2", "b/s2"] {
+        put(key).await;
+    }
+    client.put(BUCKET, "b/stream.mpd", both("type='dynamic'", 1)).await.unwrap();
+    let joined = until_has(&cluster, "out/stream.mpd", "presentationTimeOffset=\"600\"").await;
+    let second = between(&joined, "<Period", "</Period>")[1];
+    assert_eq!(between(second, "<S t=\"", "\""), ["600", "240"], "{joined}");
+}
+
+#[tokio::test]
+async fn a_locked_encoders_next_period_keeps_its_own_init_segment() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let _join = start(&cluster, "--epoch-locked");
+    let (mut periods, mut joined) = (String::new(), String::new());
+    for number in 0..2 {
+        let time = 600 * number;
+        periods += &format!(
+            "<Period id='{number}' start='PT{time}S'><AdaptationSet><SegmentTemplate startNumber='{number}' \
+             presentationTimeOffset='{time}' initialization='init{number}' media='$Number$'><SegmentTimeline>\
+             <S t='{time}' d='600'/></SegmentTimeline></SegmentTemplate><Representation id='v'/>\
+             </AdaptationSet></Period>"
+        );
+        for key in [format!("a/init{number}"), format!("a/{number}")] {
+            client.put(BUCKET, &key, key.clone()).await.unwrap();
+        }
+        let manifest = format!("<MPD {}>{periods}</MPD>", running_since(0));
+        client.put(BUCKET, "a/stream.mpd", manifest).await.unwrap();
+        let wanted = format!("startNumber=\"{number}\"");
+        joined = until_has(&cluster, "out/stream.mpd", &wanted).await;
+    }
+    assert_eq!(between(&joined, "initialization=\"", "\""), ["init0", "init1"]);
 }

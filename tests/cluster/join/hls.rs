@@ -1,12 +1,12 @@
 //! What viewers of HLS see, through each thing that an encoder can do.
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use rustix::process::Signal;
 
 use super::viewer::Viewer;
-use super::{Encoder, TIMELESS, log, metric, says, start, text, until_has};
+use super::{Encoder, TIMELESS, command, log, says, start, text, until_acted_on, until_has};
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, Request, eventually};
+use crate::harness::{BUCKET, Cluster, Process, Request, eventually, expect_failure};
 
 fn pair(cluster: &Cluster, target_s: u64) -> (Encoder, Encoder, Viewer) {
     let [a, b] = ["a", "b"].map(|name| Encoder::new(cluster, name, target_s));
@@ -161,19 +161,124 @@ async fn a_playlist_that_overtakes_its_segment_publishes_neither_nothing_nor_the
     // Segment 2 is there from the first run, and segment 3 is not.
     for count in [3, 4] {
         client.put(BUCKET, "a/index.m3u8", a.playlist(count)).await.unwrap();
-        let written = std::time::Instant::now();
-        eventually("it to be read", async || {
-            let since_s = written.elapsed().as_secs_f64();
-            ensure!(metric(&cluster, "lag_seconds").await? < since_s);
-            Ok(())
-        })
-        .await;
+        until_acted_on(&cluster).await;
         viewer.look().await.unwrap();
         assert_eq!(viewer.seen().len() as u64, count - 1, "{}", viewer.shown());
         let label = format!("a2:{};", count - 1);
         client.put(BUCKET, &format!("a/index-{}.m4s", count - 1), label.clone()).await.unwrap();
         viewer.until_shown(&cluster, &label).await;
     }
+}
+
+#[tokio::test]
+async fn a_restart_whose_playlist_overtakes_its_init_segment_does_not_get_the_last_runs() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let (mut a, _, mut viewer) = pair(&cluster, TIMELESS);
+    let last = a.add(3).await;
+    let _join = start(&cluster, "--metrics 127.0.0.1:0");
+    viewer.until_shown(&cluster, &last).await;
+    client.put(BUCKET, "a/index-0.m4s", "a2:0;").await.unwrap();
+    client.put(BUCKET, "a/index.m3u8", a.playlist(1)).await.unwrap();
+    until_acted_on(&cluster).await;
+    client.put(BUCKET, "a/index-init.mp4", "a2").await.unwrap();
+    (a.run, a.count) = (2, 1);
+    viewer.until_shown(&cluster, &a.add(1).await).await;
+    assert_eq!(viewer.shown(), "[a1]a1:0;a1:1;a1:2;|[a2]a2:0;a2:1;");
+}
+
+#[tokio::test]
+async fn a_segment_of_the_next_run_is_not_taken_for_the_one_that_the_last_run_listed() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let (mut a, _, mut viewer) = pair(&cluster, TIMELESS);
+    let last = a.add(1).await;
+    let _join = start(&cluster, "--metrics 127.0.0.1:0");
+    viewer.until_shown(&cluster, &last).await;
+    client.put(BUCKET, "a/index.m3u8", a.playlist(2)).await.unwrap();
+    client.put(BUCKET, "a/index-init.mp4", "a2").await.unwrap();
+    client.put(BUCKET, "a/index-1.m4s", "a2:1;").await.unwrap();
+    // Any line about the playlist makes it look again.
+    client.put(BUCKET, "b/index.m3u8", "").await.unwrap();
+    until_acted_on(&cluster).await;
+    viewer.look().await.unwrap();
+    assert_eq!(viewer.shown(), "[a1]a1:0;");
+}
+
+#[tokio::test]
+async fn a_run_that_only_one_rendition_shows_leaves_their_numbers_equal() {
+    let cluster = Cluster::new(1).await;
+    let names = ["video", "audio"];
+    let mut a =
+        names.map(|rendition| Encoder { rendition, ..Encoder::new(&cluster, "a", TIMELESS) });
+    let mut viewers = names.map(|it| Viewer::new(&cluster, it));
+    for encoder in &mut a {
+        encoder.add(2).await;
+    }
+    let variants = names.map(|it| format!("#EXT-X-STREAM-INF:BANDWIDTH=1\n{it}.m3u8\n")).concat();
+    cluster.client().put(BUCKET, "a/master.m3u8", format!("#EXTM3U\n{variants}")).await.unwrap();
+    let _join = start(&cluster, "");
+    until_has(&cluster, "out/master.m3u8", "video").await;
+    for (index, run) in [(1, 2), (0, 3), (1, 3)] {
+        (a[index].run, a[index].count) = (run, 0);
+        a[index].add(1).await;
+        viewers[index].until_shown(&cluster, &a[index].add(1).await).await;
+    }
+    let [video, audio] = viewers.each_ref().map(|it| it.seen().pop().unwrap().1);
+    let verdict = (video == audio).then_some(()).context("one run has two discontinuity numbers");
+    expect_failure("joined-renditions-number-a-run-differently", "two discontinuity", verdict);
+}
+
+#[tokio::test]
+async fn a_file_of_byte_ranges_may_grow_but_its_restart_is_a_discontinuity() {
+    let cluster = Cluster::new(1).await;
+    let (client, mut viewer) = (cluster.client(), Viewer::new(&cluster, "index"));
+    let _join = start(&cluster, "");
+    for file in ["x0", "x0x1", "y0y1y2"] {
+        let range = |at| format!("#EXTINF:600,\n#EXT-X-BYTERANGE:2@{at}\nall.ts\n");
+        let ranges: String = (0..file.len()).step_by(2).map(range).collect();
+        client.put(BUCKET, "a/all.ts", file).await.unwrap();
+        let playlist = format!("#EXTM3U\n#EXT-X-TARGETDURATION:600\n{ranges}");
+        client.put(BUCKET, "a/index.m3u8", playlist).await.unwrap();
+        viewer.until_shown(&cluster, &file[file.len() - 2..]).await;
+    }
+    assert_eq!(viewer.shown(), "x0x1|y0y1y2");
+}
+
+#[tokio::test]
+async fn a_rendition_with_a_wild_discontinuity_number_does_not_stop_its_sibling() {
+    let cluster = Cluster::new(1).await;
+    let client = cluster.client();
+    let (mut a, _, mut viewer) = pair(&cluster, TIMELESS);
+    let wild =
+        a.playlist(1).replace("#EXT-X-MAP", "#EXT-X-DISCONTINUITY-SEQUENCE:1000000\n#EXT-X-MAP");
+    let last = a.add(2).await;
+    client.put(BUCKET, "a/wild.m3u8", wild).await.unwrap();
+    let _join = start(&cluster, "");
+    viewer.until_shown(&cluster, &last).await;
+    let variants =
+        ["index", "wild"].map(|it| format!("#EXT-X-STREAM-INF:BANDWIDTH=1\n{it}.m3u8\n"));
+    until_has(&cluster, "out/wild.m3u8", "SEQUENCE:1000000").await;
+    client.put(BUCKET, "a/master.m3u8", format!("#EXTM3U\n{}", variants.concat())).await.unwrap();
+    until_has(&cluster, "out/master.m3u8", "wild").await;
+    a.restart();
+    viewer.until_shown(&cluster, &a.add(1).await).await;
+    assert_eq!(viewer.shown(), "[a1]a1:0;a1:1;|[a2]a2:0;");
+}
+
+#[tokio::test]
+async fn an_output_within_the_output_is_not_ended() {
+    let cluster = Cluster::new(1).await;
+    let (mut a, _, mut viewer) = pair(&cluster, TIMELESS);
+    let last = a.add(1).await;
+    let inner = format!("{BUCKET}/out/inner/ --input {BUCKET}/a/");
+    let _inner = Process::logged(&mut command(&cluster, &inner), &cluster.site.path("join.log"));
+    let running = until_has(&cluster, "out/inner/index.m3u8", "#EXTINF").await;
+    let _outer = start(&cluster, "--end-after 1s --metrics 127.0.0.1:0");
+    viewer.until_shown(&cluster, &last).await;
+    viewer.until(&cluster, "the end", Viewer::has_ended).await;
+    until_acted_on(&cluster).await;
+    assert_eq!(text(&cluster.client(), "out/inner/index.m3u8").await.unwrap(), running);
 }
 
 #[tokio::test]

@@ -51,6 +51,17 @@ async fn metric(cluster: &Cluster, name: &str) -> anyhow::Result<f64> {
     Ok(text.lines().find_map(|it| it.strip_prefix(&name)).context(text.clone())?.parse()?)
 }
 
+/// Waits until every write so far has been acted on, which needs `--metrics`.
+async fn until_acted_on(cluster: &Cluster) {
+    let written = std::time::Instant::now();
+    eventually("it to be read", async || {
+        let since_s = written.elapsed().as_secs_f64();
+        ensure!(metric(cluster, "lag_seconds").await? < since_s);
+        Ok(())
+    })
+    .await;
+}
+
 async fn text(client: &Client, key: &str) -> anyhow::Result<String> {
     let object = client.get(BUCKET, key).await?.with_context(|| format!("{key} is missing"))?;
     Ok(String::from_utf8(object.bytes.into())?)

@@ -96,6 +96,14 @@ async fn a_rule_with_a_suffix_spares_the_init_segments_and_playlists() {
         Ok(Vec::from_iter(left.into_iter().map(|it| it.key)))
     });
     assert_eq!(left.await, kept);
+    run(cluster, &format!("bucket expire {BUCKET} vod/=1s --suffix /index.m3u8")).await;
+    client.put(BUCKET, "vod/dead/index.m3u8", "bytes").await.unwrap();
+    eventually("a dead encoder's playlist to expire", async || {
+        ensure!(client.list_all(BUCKET, "vod/").await?.iter().map(|it| &it.key).eq(["vod/1.m4s"]));
+        Ok(())
+    })
+    .await;
+    run(cluster, &format!("bucket keep {BUCKET} vod/")).await;
 
     for (verb, rest, reason) in [
         ("expire", "live/=1s --suffix *.m4s", "no wildcards"),

@@ -254,7 +254,8 @@ impl Period {
 
     /// Whether the same names hold the same kind of media in both.
     pub fn is_like(&self, other: &Period) -> bool {
-        let kind = |it: &Track| (it.signature.clone(), it.media.clone(), it.timescale);
+        let kind =
+            |it: &Track| (it.signature.clone(), it.init.clone(), it.media.clone(), it.timescale);
         self.is_listed() == other.is_listed()
             && self.tracks.iter().map(kind).eq(other.tracks.iter().map(kind))
     }

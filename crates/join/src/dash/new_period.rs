@@ -15,6 +15,8 @@ impl Splice<'_, '_> {
     /// Begins a period with what an input has stored since the last segment, if that is enough.
     pub async fn begin_period(&mut self, input: usize, least_segments: usize) -> Result<bool> {
         let Some(from) = manifest_of(self.step, input) else { return Ok(false) };
+        let is_restart = self.input == Some(input)
+            && matches!(&from.periods[..], [only] if only.tracks.iter().any(|it| it.slots().len() == 1));
         for source in &from.periods {
             let mut period = source.clone();
             period.id = format!("{:016x}", rand::random::<u64>());
@@ -24,7 +26,7 @@ impl Splice<'_, '_> {
             };
             if !is_ready
                 || !self.place(from, &mut period)
-                || !self.copy_inits(input, &period).await?
+                || !self.copy_inits(input, &period, is_restart).await?
             {
                 continue;
             }
@@ -78,12 +80,21 @@ impl Splice<'_, '_> {
         {
             begin_ms = begin_ms.max(last.end_ms() - shift_ms - period.start_ms);
         }
+        let count_old = |track: &Track| {
+            track.slots().partition_point(|it| track.ms(it.time + it.duration / 2) < begin_ms)
+        };
+        let first_ms = |track: &Track| Some(track.ms(track.slots().get(count_old(track))?.time));
+        let frame_ms = period.tracks.iter().filter(|it| it.is_video).filter_map(first_ms).min();
         for track in &mut period.tracks {
-            let old = track
-                .slots()
-                .iter()
-                .take_while(|it| track.ms(it.time + it.duration / 2) < begin_ms)
-                .count();
+            let mut old = count_old(track);
+            // A player stalls before a hole, so audio that is cut at other times begins before the first frame.
+            if let Some(&before) = track.slots()[..old].last()
+                && frame_ms.is_some_and(|it| it < track.ms(before.end()))
+                && track.is_audio
+                && self.step.locate(input, &self.beside(&track.name(before)), None).await?.is_some()
+            {
+                old -= 1;
+            }
             track.change_slots(|slots| drop(slots.drain(..old)));
         }
         Ok(period.tracks.iter().all(|it| it.slots().len() >= least))
@@ -122,12 +133,18 @@ impl Splice<'_, '_> {
         true
     }
 
-    async fn copy_inits(&mut self, input: usize, period: &Period) -> Result<bool> {
+    async fn copy_inits(
+        &mut self,
+        input: usize,
+        period: &Period,
+        is_restart: bool,
+    ) -> Result<bool> {
         let mut sources = Vec::new();
         for file in
             period.tracks.iter().filter_map(|it| it.init.as_ref()).filter(|_| period.is_listed())
         {
-            let Some(source) = self.step.locate_lasting(input, &self.beside(file), None).await?
+            let Some(source) =
+                self.step.locate_lasting(input, &self.beside(file), None, is_restart).await?
             else {
                 return Ok(false);
             };

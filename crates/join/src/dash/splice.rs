@@ -93,7 +93,7 @@ pub async fn draft(step: &mut Step<'_>, last: Option<(&Content, &Note)>) -> Resu
         splice.input.map(|it| splice.step.options.inputs[it].to_string()).unwrap_or_default();
     Ok(Some(Draft {
         text: splice.manifest.text(),
-        note: Note { input, run: splice.run, window_ms, cursor: None },
+        note: Note { input, run: splice.run, window_ms, ..Note::default() },
     }))
 }
 
@@ -167,7 +167,10 @@ impl<'a> Splice<'_, 'a> {
         let (from, last) = (manifest_of(self.step, input)?, self.last());
         let (start, id) = self.run.split_once(' ').unwrap_or_default();
         let is_same_run = |period: &Period| match from.start_ms {
-            _ if self.step.options.is_epoch_locked && last.is_listed() => true,
+            // A later period may go on with the same numbers, but has its own init segments.
+            _ if self.step.options.is_epoch_locked && last.is_listed() => {
+                period.id == id || from.periods.iter().all(|it| it.id != id)
+            }
             // Encoders that are locked to each other still each read their own clock.
             Some(start_ms) if self.step.options.is_epoch_locked => dates::parse(start)
                 .is_ok_and(|it| it.abs_diff(start_ms) < from.target_ms() as u64 / 2),
@@ -246,7 +249,8 @@ impl<'a> Splice<'_, 'a> {
         {
             return Ok(false);
         }
-        if !self.step.is_as_listed(&source).await? {
+        let init = own.init.as_ref().map(|it| self.beside(it));
+        if !self.step.is_as_listed(&source, init.as_deref()).await? {
             return Ok(false);
         }
         self.copy(&source, &self.last().copy(self.step.name, &file)).await?;
@@ -269,7 +273,7 @@ impl<'a> Splice<'_, 'a> {
                     context.quick.head_with_metadata(&output.bucket, &output.key(to)).await?;
                 found.map(drop).ok_or(error)
             }
-            outcome => outcome,
+            outcome => outcome.map(drop),
         }
     }
 

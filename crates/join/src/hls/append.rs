@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use tracing::warn;
 
 use super::media::{File, Map, Media, Piece, Segment, key_format, milliseconds};
+use super::splice::media_of;
 use super::tag::Tag;
 use super::{local_uri, window};
 use crate::place::relative_uri;
@@ -25,8 +26,8 @@ pub struct At {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Cursor {
     pub at: At,
-    /// Its source's ETag, by which a restart is known. A range has none, since its file may grow.
-    pub etag: Option<String>,
+    /// That of its source, by which a restart is known.
+    pub fingerprint: Option<String>,
     /// The open segment's parts are not those of one segment of one input.
     pub is_spliced: bool,
     /// The copies of the map and the keys that are in force.
@@ -132,11 +133,12 @@ impl Splice<'_, '_> {
             self.close_with_parts().await?;
             self.open(from, at, joint, map, keys);
         }
-        if closes_splice {
+        self.cursor.fingerprint = if closes_splice {
             self.close_with_parts().await?;
+            None
         } else {
-            self.add(piece, at, source.as_ref()).await?;
-        }
+            self.add(piece, at, source.as_ref()).await?
+        };
         let last = self.media.segments.last_mut().expect("one has been opened");
         if last.whole.is_some() && !is_spliced && segment.tags.starts_with(&last.tags) {
             last.tags.clone_from(&segment.tags);
@@ -144,7 +146,6 @@ impl Splice<'_, '_> {
         source.iter().for_each(|it| self.step.note_progress(it));
         self.input = Some(input);
         self.cursor.at = at;
-        self.cursor.etag = source.filter(|it| it.range.is_none()).map(|it| it.info.etag);
         self.cursor.is_spliced =
             at.part.is_some_and(|part| if is_new { part > 0 } else { is_spliced });
         self.appended += 1;
@@ -167,7 +168,8 @@ impl Splice<'_, '_> {
         let newest = from.segments.last().and_then(|it| it.whole.as_ref().or(it.parts.last()));
         let is_newest = newest == Some(piece) && !from.has_ended && joint == Joint::Same;
         let is_stale = is_newest && source.position < self.step.memory.floor;
-        Ok((!is_stale && self.step.is_as_listed(&source).await?).then_some(source))
+        let init = from.segment(at.sequence).and_then(|it| Some(&*it.map.as_ref()?.file.name));
+        Ok((!is_stale && self.step.is_as_listed(&source, init).await?).then_some(source))
     }
 
     /// Returns the map and the keys for a copy of this segment, unless one of their files is missing.
@@ -189,6 +191,9 @@ impl Splice<'_, '_> {
         let all_keys = segment.keys.iter().chain(segment.map.iter().flat_map(|it| &it.keys));
         let maps = segment.map.iter().map(|it| (it.file.clone(), "init"));
         let files = Vec::from_iter(maps.chain(all_keys.filter_map(key_file).map(|it| (it, "key"))));
+        let is_restart = matches!(joint, Joint::Break(_))
+            && self.input == Some(input)
+            && media_of(self.step, input).is_some_and(|it| it.segments.len() == 1);
         let mut lasting: Vec<Lasting> = Vec::new();
         for (file, label) in files {
             let is_it = |it: &&Lasting| (&it.name, it.range) == (&file.name, file.range);
@@ -201,7 +206,8 @@ impl Splice<'_, '_> {
                 lasting.push(known.clone());
                 continue;
             }
-            let Some(source) = self.step.locate_lasting(input, &file.name, file.range).await?
+            let Some(source) =
+                self.step.locate_lasting(input, &file.name, file.range, is_restart).await?
             else {
                 return Ok(None);
             };
@@ -268,8 +274,13 @@ impl Splice<'_, '_> {
         });
     }
 
-    /// A gap gets an empty file, so that every URI that is listed exists.
-    async fn add(&mut self, piece: &Piece, at: At, source: Option<&Source>) -> Result<()> {
+    /// A gap gets an empty file, so that every URI that is listed exists. Returns the source's fingerprint.
+    async fn add(
+        &mut self,
+        piece: &Piece,
+        at: At,
+        source: Option<&Source>,
+    ) -> Result<Option<String>> {
         let (playlist, like) = (self.step.name, &piece.file.name);
         let name = match at.part {
             Some(_) => (self.step.memory.hint.take())
@@ -277,10 +288,10 @@ impl Splice<'_, '_> {
                 .unwrap_or_else(|| new_part_name(playlist, like)),
             None => new_name(playlist, &(self.media.end() - 1).to_string(), like),
         };
-        match source {
-            Some(source) => self.step.copy(source, &name).await?,
-            None => self.step.concatenate(&[], &name).await?,
-        }
+        let fingerprint = match source {
+            Some(source) => Some(self.step.copy(source, &name).await?),
+            None => self.step.concatenate(&[], &name).await.map(|()| None)?,
+        };
         let target_s = self.media.target_s;
         if piece.seconds.round() > target_s as f64 {
             warn!(
@@ -295,7 +306,7 @@ impl Splice<'_, '_> {
             Some(_) => open.parts.push(piece),
             None => open.whole = Some(piece),
         }
-        Ok(())
+        Ok(fingerprint)
     }
 
     /// Makes any open segment whole, from the parts that it has.

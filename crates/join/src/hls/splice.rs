@@ -182,12 +182,15 @@ impl<'a> Splice<'_, 'a> {
 
     /// An encoder that has restarted from 0 may list the same numbers, but has overwritten the last piece.
     async fn is_same_run(&mut self, input: usize, from: &Media) -> Result<bool> {
-        let (Some(piece), Some(etag)) = (self.cursor.at.piece(from), &self.cursor.etag) else {
+        let (Some(piece), Some(last)) = (self.cursor.at.piece(from), &self.cursor.fingerprint)
+        else {
             return Ok(true);
         };
-        let found = self.step.locate(input, &piece.file.name, None).await?;
-        let is_same = found.as_ref().is_none_or(|it| it.info.etag == *etag);
-        if let Some(found) = found.filter(|_| is_same) {
+        let Some(found) = self.step.locate(input, &piece.file.name, piece.file.range).await? else {
+            return Ok(true);
+        };
+        let is_same = self.step.fingerprint(&found).await? == *last;
+        if is_same {
             self.step.memory.floor = self.step.memory.floor.min(found.position);
         }
         Ok(is_same)
