@@ -3,7 +3,8 @@
 //! No fixed limit would do, since a moment's work for one cluster is many seconds' for another. When a
 //! request takes longer than the target, the limit becomes what was delivered in the target's time
 //! (Little's law). Requests that are quicker raise it again, so it binds only under overload.
-//! The target is in addition to the network's round trips, which no limit could shorten.
+//! The target is in addition to the network's round trips, which no limit could shorten. For writes it is in
+//! addition to the usual wait for the leader, which one gateway's limit hardly changes.
 //!
 //! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
 //! only adds delay, so others wait a tenth as long until the shedding stops or little is in flight (as
@@ -47,6 +48,7 @@ pub(crate) struct Limiter {
 
 struct State {
     target: Duration,
+    order_time: Duration,
     limit_bytes: u64,
     max_bytes: u64,
     /// The bytes of all the requests that have ever been started and have ended.
@@ -149,6 +151,10 @@ impl Limiter {
         self.update(|state| state.limit_bytes = state.limit_bytes.min(MIN_BYTES.max(bytes as u64)));
     }
 
+    pub(super) fn allow_for_order(&self, time: Duration) {
+        self.state.lock().order_time = time;
+    }
+
     /// Lowers the limit to its minimum. Quick requests will raise it again.
     pub(super) fn restart(&self) {
         self.update(|state| state.limit_bytes = MIN_BYTES);
@@ -229,6 +235,7 @@ impl State {
         let max_bytes = max_bytes.max(MIN_BYTES);
         State {
             target,
+            order_time: Duration::ZERO,
             limit_bytes: max_bytes,
             max_bytes,
             delivered_bytes: 0,
@@ -287,7 +294,8 @@ impl State {
         delivered_before: u64,
     ) {
         self.delivered_bytes += bytes;
-        let lateness = latency.div_duration_f64(self.target + ROUND_TRIPS * round_trip);
+        let lateness =
+            latency.div_duration_f64(self.target + self.order_time.max(ROUND_TRIPS * round_trip));
         let concurrent_bytes = self.delivered_bytes - delivered_before;
         // A request that was nearly alone was not late because of load, so a lower limit would not
         // help. It would only let a few stalled uploads fill the limit.
@@ -425,5 +433,19 @@ mod tests {
     #[test]
     fn after_overload_bursts_are_welcome_again() {
         assert_eq!(offer(&[(2.0, 5000), (0.5, 2000), (4.0, 150)]).shed, 0);
+    }
+
+    #[test]
+    fn a_slow_leader_does_not_keep_the_limit_at_its_floor() {
+        let limit_after_late_writes = |order_time| {
+            let mut state =
+                State { limit_bytes: MIN_BYTES, order_time, ..State::new(TARGET, 8 * MIN_BYTES) };
+            for _ in 0..1000 {
+                state.adjust(BYTES, TARGET * 4 / 3, Duration::ZERO, state.delivered_bytes);
+            }
+            state.limit_bytes
+        };
+        assert_eq!(limit_after_late_writes(Duration::ZERO), MIN_BYTES);
+        assert!(limit_after_late_writes(TARGET * 3 / 4) > 2 * MIN_BYTES);
     }
 }

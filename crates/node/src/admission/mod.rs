@@ -30,7 +30,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use shardwright_api::fair::{self, Semaphore, Sharing};
 use shardwright_api::{Client, Error, Result, WriteClass};
-use shardwright_env::Moment;
+use shardwright_env::{Moment, MovingAverage};
 use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::WriteClasses;
@@ -78,6 +78,8 @@ pub(crate) struct WriteAdmission {
     turnstile: Arc<Turnstile>,
     small_turnstile: Arc<Turnstile>,
     departures: Arc<Departures>,
+    /// How long the leader has lately taken to order a batch.
+    order_time: MovingAverage,
 }
 
 /// The writes of one class.
@@ -117,6 +119,7 @@ impl WriteAdmission {
                 FIRST_SMALL_WINDOW_BYTES,
             ),
             departures: Departures::new(&context.env),
+            order_time: MovingAverage::default(),
         })
     }
 
@@ -151,9 +154,17 @@ impl WriteAdmission {
             (rate as f64 * time.as_secs_f64() * own_links / cost) as u64
         };
         let window_bytes = peers.outbound.bytes_per_s().map(window_bytes);
-        self.turnstile.fit_network(window_bytes, network_time);
+        let fixed_time = network_time.max(self.order_time.get());
+        self.turnstile.fit_network(window_bytes, fixed_time);
         // A small value weighs at least twice its bytes.
-        self.small_turnstile.fit_network(window_bytes.map(|bytes| 2 * bytes), network_time);
+        self.small_turnstile.fit_network(window_bytes.map(|bytes| 2 * bytes), fixed_time);
+    }
+
+    /// Notes how long a batch took to be ordered. A slow leader makes every write late, and refusing some would
+    /// make no other quicker. So that time is excused, but only up to `queue_delay_ms`: beyond that it may be overload.
+    pub(crate) fn note_order_time(&self, time: Duration) {
+        self.order_time.add(time.min(self.context.settings.queue_delay()), 1.0 / 8.0);
+        self.live.limiter.allow_for_order(self.order_time.get());
     }
 
     /// The classes of write that this gateway has had lately.

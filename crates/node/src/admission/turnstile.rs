@@ -94,7 +94,7 @@ impl Turnstile {
         Arc::new(Turnstile { env: env.clone(), state: Mutex::new(state) })
     }
 
-    /// Takes in the link's window, and the time of a write's round trips.
+    /// Takes in the link's window, and the part of a write's time that no window shortens.
     pub(super) fn fit_network(&self, bytes: Option<u64>, time: Duration) {
         let mut state = self.state.lock();
         state.pace.set_network_time(time);
