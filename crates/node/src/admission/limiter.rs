@@ -262,7 +262,7 @@ impl State {
             Some((at, last)) if is_same_principal(client, last) => Some(at),
             _ => self.other_shed_at,
         };
-        let is_overloaded = shed_at.is_some_and(|at| now < at + self.target);
+        let is_overloaded = shed_at.is_some_and(|at| now < at + self.target + self.order_time);
         if is_overloaded { self.target / 10 } else { self.target }
     }
 
