@@ -1,11 +1,14 @@
 """Real fronts before a cluster. They stand for the clients' machines, so no link holds them."""
 
+import re
 import socket
 import subprocess
+from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
 
+from client import Client
 from launcher import LOOPBACK, Cluster, cpu_seconds, wait_for
 
 # The fronts' ports begin this far above the first server's.
@@ -18,6 +21,16 @@ class Fronts:
 
     def cpu_seconds(self) -> float:
         return sum(cpu_seconds(process.pid) for process in self.processes)
+
+    def steering_percents(self) -> dict[str, float]:
+        """Referrals, detours and hedges, for each hundred requests. An earlier release's front counts none."""
+        totals: dict[str, float] = defaultdict(float)
+        for endpoint in self.endpoints:
+            answer = Client(endpoint, "", "", 10).request("GET", "/shardwright/front/metrics", is_signed=False)
+            for name, count in re.findall(r"^shardwright_front_(\w+)_total\S* (\d+)$", answer.body.decode(), re.M):
+                totals[name] += int(count)
+        names = ("referrals", "detours", "hedges", "won_hedges")
+        return {name: round(100 * totals[name] / totals["requests"], 1) for name in names if name in totals}
 
 
 def is_listening(port: int) -> bool:
