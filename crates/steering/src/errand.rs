@@ -33,10 +33,18 @@ pub struct Errand {
     doubt: Doubt,
     /// Whether an attempt waits for nothing but its server.
     is_whole: bool,
-    /// When to consider a hedge, and since when the attempt has been late.
-    hedge_at: Option<(Moment, Moment)>,
+    lateness: Option<Lateness>,
     may_hedge: bool,
     referral: Option<Referral>,
+}
+
+#[derive(Clone, Copy)]
+struct Lateness {
+    /// When the attempt is late, and how long it will have waited by then.
+    due: Moment,
+    wait: Duration,
+    /// When to consider a hedge next.
+    hedge_at: Moment,
 }
 
 impl Errand {
@@ -55,7 +63,7 @@ impl Errand {
             running: Vec::new(),
             doubt: Doubt::default(),
             is_whole: !matches!(job.kind, Kind::Put(_) | Kind::Delete),
-            hedge_at: None,
+            lateness: None,
             may_hedge: true,
             referral: None,
         }
@@ -105,7 +113,7 @@ impl Errand {
 
     /// When to call [`Errand::hedge`], if at all.
     pub fn hedge_at(&self) -> Option<Moment> {
-        self.hedge_at.map(|(at, _)| at).filter(|_| self.may_hedge && self.running.len() == 1)
+        self.lateness.map(|it| it.hedge_at).filter(|_| self.may_hedge && self.running.len() == 1)
     }
 
     /// Begins a second attempt beside one that is late, if a server looks better and `pay` agrees.
@@ -116,9 +124,13 @@ impl Errand {
     ) -> Option<Trip> {
         let now = self.steering.now();
         self.hedge_at().filter(|&at| at <= now)?;
-        let (_, due) = self.hedge_at?;
-        self.hedge_at = Some((now + LEAST_PAUSE.max((now - due) / 2), due));
+        let Lateness { due, wait, hedge_at } = self.lateness.as_mut()?;
+        *hedge_at = now + LEAST_PAUSE.max((now - *due) / 2);
         let late = self.running[0].gauge();
+        // A server that answers others is only busy. A hedge would seldom win, unless it waits twice as long.
+        if now < *due + *wait && now < late.heard_at() + *wait / 2 {
+            return None;
+        }
         // Only a server that has given a report declines to stream a second copy to readers.
         let others = offers.filter(|(_, it)| !Arc::ptr_eq(it, late) && it.id().is_some());
         let choice = choose(&self.steering, (&self.job, Slot::default()), others)?;
@@ -194,8 +206,10 @@ impl Errand {
         let has_report = trip.gauge().id().is_some();
         let class = self.job.class().filter(|_| has_report || self.job.kind != Kind::Read);
         let due = class.and_then(|class| trip.start_clock(class));
-        let latest = self.steering.now() + LONGEST_USUAL_WAIT;
-        self.hedge_at = due.filter(|&due| has_report && due <= latest).map(|due| (due, due));
+        let now = self.steering.now();
+        let lateness =
+            due.map(|due| Lateness { due, wait: due.saturating_sub(now), hedge_at: due });
+        self.lateness = lateness.filter(|it| has_report && it.wait <= LONGEST_USUAL_WAIT);
     }
 }
 

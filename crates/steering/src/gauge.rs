@@ -31,6 +31,7 @@ pub struct Gauge {
 struct State {
     /// Its last answer's. An earlier release and another store give none.
     report: Option<Report>,
+    heard_at: Moment,
     busy_until: Moment,
     /// When the worst recent lag will have faded.
     lags_until: Moment,
@@ -68,7 +69,7 @@ impl Gauge {
     /// Notes what came with any answer to a request that had an [`Ask`](shardwright_api::Ask).
     pub fn note_report(&self, report: Option<Report>, now: Moment) {
         let mut state = self.state.lock();
-        state.report = report;
+        (state.report, state.heard_at) = (report, now);
         // What this client has placed there may still be on its way.
         state.busy_until = state.busy_until.max(now + report.unwrap_or_default().backlog);
     }
@@ -82,8 +83,13 @@ impl Gauge {
         self.state.lock().report.map(|report| report.server)
     }
 
+    /// When it last answered anything.
+    pub(crate) fn heard_at(&self) -> Moment {
+        self.state.lock().heard_at
+    }
+
     pub(crate) fn read(&self, now: Moment) -> Reading {
-        let State { report, busy_until, lags_until, awaited } = &*self.state.lock();
+        let State { report, busy_until, lags_until, awaited, .. } = &*self.state.lock();
         let overdue = awaited.first().map_or(Duration::ZERO, |&(due, _)| now.saturating_sub(due));
         let lag = overdue.max(lags_until.saturating_sub(now) / FADING);
         Reading { lag, overdue, backlog: busy_until.saturating_sub(now), report: *report }

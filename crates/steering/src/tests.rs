@@ -185,3 +185,14 @@ fn what_may_wait_or_be_streamed_is_never_hedged() {
     new.pass(300);
     assert!(unpaid.hedge(new.offers(), || false).is_none());
 }
+
+#[test]
+fn a_server_that_answers_others_gets_twice_as_long() {
+    let client = Client::new(true);
+    let (mut errand, first) = client.begin("/b/key", Kind::Delete);
+    for is_hedged in [false, true] {
+        client.pass(2 * USUAL_MS);
+        client.gauges[first.server()].note_report(Some(Report::default()), client.steering.now());
+        assert_eq!(errand.hedge(client.offers(), || true).is_some(), is_hedged);
+    }
+}
