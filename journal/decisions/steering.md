@@ -55,7 +55,24 @@ Such a write is now dropped a second after its client has left. To drop it at on
 
 ## Figures
 
-None has been taken on an idle machine yet.
+All are single runs of `benchmarks/slow-machines`, on five cores of a crowded machine, with no wrong answer or failed request. They show that the mechanisms work, and settle no target.
+**Nothing has been measured on an idle machine, and no constant has been tuned.**
+
+| nine servers, 30 MB/s, two fronts; p99 in ms | worst of all | GET | PUT |
+|---|---|---|---|
+| `ef3e5266`, healthy | 160 | 52 | 148 |
+| one server stalls, in one spell of four the leader | 264, or 165 without that spell | 173 | 264 |
+| steered, healthy | 133 | 44 | 99 |
+| one server stalls, never the leader | 130 | 39 | 99 |
+
+| 25 servers behind links, on a starved machine | bytes sent for each | worst p99, ms |
+|---|---|---|
+| 200 Mbit/s, 25 MB/s, any server | 8.5 | 696 |
+| the same, through four fronts that shared the servers' cores | 6.0 | 2,146 |
+| 1 Gbit/s, 20 MB/s, through four fronts | 6.1 | 1,044 |
+
+In the last run 2.6% of the requests were referred, 2.3% passed a server by, and 4.0% were hedged, of which one in seven won. So a server that is answering others now gets twice as long before a hedge. What that gains was not measured.
+The rest of the distance from 5.3 bytes is not explained. A starved server may not have applied a write when its first reader comes, and then cannot refer it.
 
 ## Tests
 
