@@ -93,7 +93,14 @@ async fn a_bit_that_flips_during_a_merge_costs_no_value_and_the_merge_is_repeate
 
 #[tokio::test]
 async fn a_merge_is_verified_while_servers_are_down_and_no_memory_is_blamed() {
-    let mut cluster = Cluster::tuned(5, &[("merge_after_ms", 0)]).await;
+    let mut cluster = Cluster::formatted(5).await;
+    cluster.tune(&cluster.all(), &[("merge_after_ms", 0)]);
+    // Below level 13 rows only rotate, and absent servers are not given the parity.
+    for id in cluster.all() {
+        let mut command = cluster.command("node", id);
+        cluster.start_with(id, command.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));
+    }
+    cluster.open().await;
     // They are not neighbours, so one of them would hold a plain fragment of any pack.
     cluster.kill(&[0, 2]);
     let (up, mut keys) = ([1, 3, 4], 0..);

@@ -16,7 +16,6 @@ use shardwright_runtime::rpc::message::Changes;
 
 /// One range of pack ids spans about `limit / 128` batches.
 const RANGES_IN_LIMIT: usize = 128;
-const MEAN_GAP: u64 = BatchId::MAX_GAP / 2;
 /// For all sets together, at most `16 * limit` ranges are remembered.
 const RANGES_PER_ROW: usize = 16;
 /// Finding a range in the index is taken to cost as much as reading this many rows.
@@ -136,8 +135,8 @@ impl ChangeLog {
     }
 
     fn range_of(&self, batch: BatchId) -> Range<PackId> {
-        let width = self.limit.div_ceil(RANGES_IN_LIMIT) as u64 * MEAN_GAP;
-        let start = batch.sequence - batch.sequence % width;
+        let width = self.limit.div_ceil(RANGES_IN_LIMIT) as u64 * (batch.max_gap() / 2);
+        let start = batch.sequence - batch.sequence % BatchId::ARRANGED % width;
         let id = |sequence| PackId { batch: BatchId { sequence, ..batch }, number: 0 };
         id(start)..id(start.saturating_add(width))
     }
@@ -161,7 +160,7 @@ mod tests {
     const SET: SetId = SetId(1);
 
     fn id(session: u64, count: u64) -> PackId {
-        let sequence = count * MEAN_GAP;
+        let sequence = count * (BatchId::MAX_GAP / 2);
         PackId { batch: BatchId { session: SessionId(session), sequence }, number: 0 }
     }
 

@@ -5,7 +5,7 @@ use std::fmt;
 use std::ops::{Add, Index, IndexMut};
 
 use serde::{Deserialize, Serialize};
-use shardwright_erasure::{CodeRow, Shape};
+use shardwright_erasure::Shape;
 
 macro_rules! id {
     ($(#[$doc:meta])* $name:ident($inner:ty)) => {
@@ -153,12 +153,13 @@ impl fmt::Display for Owner {
 pub struct BatchId {
     /// The gateway's session.
     pub session: SessionId,
-    /// The batch's number in that session. Numbers go up, with gaps.
+    /// The batch's number in that session. Numbers go up, with gaps, and say how the
+    /// batch's packs are [arranged](super::arrangement).
     pub sequence: u64,
 }
 
 impl BatchId {
-    /// The gaps between the numbers of a session's batches are shorter than this.
+    /// Below level 13, the gaps between the numbers of a session's batches are shorter than this.
     pub const MAX_GAP: u64 = 1 << 20;
 }
 
@@ -195,22 +196,6 @@ impl PackId {
         let session = SessionId(read(&bytes[..8]));
         let batch = BatchId { session, sequence: read(&bytes[8..16]) };
         PackId { batch, number: read(&bytes[16..]) as u32 }
-    }
-
-    /// The row of the code that the server at `place` holds. Rows rotate from pack to pack, so that
-    /// the plain fragments, which serve most reads, are spread evenly over the servers.
-    pub fn row(self, shape: Shape, place: Place) -> CodeRow {
-        CodeRow((place.index() + self.rotation(shape)) % shape.servers())
-    }
-
-    /// The place of the server that holds `row`.
-    pub fn place(self, shape: Shape, row: CodeRow) -> Place {
-        Place::at((row.0 + shape.servers() - self.rotation(shape)) % shape.servers())
-    }
-
-    fn rotation(self, shape: Shape) -> usize {
-        let turn = self.batch.session.0.wrapping_add(self.batch.sequence);
-        (turn.wrapping_add(self.number.into()) % shape.servers() as u64) as usize
     }
 }
 

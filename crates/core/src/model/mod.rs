@@ -15,6 +15,7 @@
 //! [`contents`], and whose shares carry the checksums of [`seal`]. A large value has its hash [`tree`]
 //! there too. [`ids`] names all of these.
 
+pub mod arrangement;
 pub mod backups;
 pub mod catalog;
 pub mod catalog_pages;

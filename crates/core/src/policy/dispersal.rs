@@ -96,6 +96,11 @@ impl Dispersal {
         Place::all(self.shape).filter(|&place| !self.absent[place])
     }
 
+    /// The places of the others.
+    pub fn left_out(&self) -> impl Iterator<Item = Place> {
+        Place::all(self.shape).filter(|&place| self.absent[place])
+    }
+
     /// The layers to send now, and to whom.
     pub fn sends(&mut self) -> Vec<(Place, RangeInclusive<Level>)> {
         let behind = |&place: &Place| self.sent[place] < Some(self.level);

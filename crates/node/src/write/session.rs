@@ -11,9 +11,11 @@ use parking_lot::Mutex;
 use shardwright_consensus::order::Order;
 use shardwright_core::flaws;
 use shardwright_core::model::effect::Effect;
-use shardwright_core::model::ids::{BatchId, SessionId, SetId};
+use shardwright_core::model::ids::{BatchId, Place, SessionId, SetId};
 use shardwright_core::model::record::{Record, Write};
 use shardwright_core::model::session::{Digest, Release};
+use shardwright_core::model::stored::Format;
+use shardwright_core::policy::room::Purpose;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::watch::Watch;
 
@@ -201,19 +203,29 @@ impl Sessions {
 }
 
 impl Session {
-    fn ticket(self: Arc<Self>, Context { env, identity, .. }: &Context) -> Option<Ticket> {
+    fn ticket(self: Arc<Self>, context: &Context) -> Option<Ticket> {
+        let Context { env, identity, peers, .. } = context;
         let moment = env.now().as_nanos() as u64 ^ env.wall_ms();
-        let gap = gap(moment, identity.shape.servers() as u64);
+        let absent = (peers.level() >= Format::V13).then(|| self.absent(context));
         let mut batches = self.batches.lock();
-        let sequence = (!batches.is_over).then_some(batches.next + gap)?;
-        batches.next = sequence + 1;
-        batches.open.insert(sequence);
-        Some(Ticket {
-            set: self.set,
-            id: BatchId { session: self.id, sequence },
-            moment,
-            session: self.clone(),
-        })
+        // That takes 10^11 batches, after which the numbers of a new session are a byte shorter.
+        batches.is_over |= batches.next >= 2 * BatchId::ARRANGED;
+        let mark = if absent.is_some() { BatchId::ARRANGED } else { 0 };
+        let sequence = (!batches.is_over).then_some(batches.next | mark)?;
+        let mut id = BatchId { session: self.id, sequence };
+        id.sequence += gap(moment, id.max_gap(), identity.shape.servers() as u64);
+        let id = absent.map_or(id, |absent| id.arranged(identity.shape, &absent));
+        batches.next = id.sequence + 1;
+        batches.open.insert(id.sequence);
+        Some(Ticket { set: self.set, id, moment, session: self.clone() })
+    }
+
+    /// The servers that a pack would not be sent to. A guest knows of none.
+    fn absent(&self, Context { identity, peers, .. }: &Context) -> Vec<Place> {
+        if self.set != identity.set() {
+            return Vec::new();
+        }
+        peers.set_health().dispersal(Purpose::Write, 0, true).left_out().collect()
     }
 
     fn release(&self) -> Release {
@@ -228,8 +240,8 @@ impl Session {
 /// numbers that come next. The voters and the holders of those packs would refuse its batches. But a
 /// holder that has missed such a pack cannot know better, and would keep a wrong share until it is
 /// audited. A gap is a multiple of the set's size, so that the rows of the code still rotate.
-fn gap(moment: u64, servers: u64) -> u64 {
-    if flaws::closes_gaps() { 0 } else { moment % (BatchId::MAX_GAP / servers) * servers }
+fn gap(moment: u64, max_gap: u64, servers: u64) -> u64 {
+    if flaws::closes_gaps() { 0 } else { moment % (max_gap / servers) * servers }
 }
 
 impl Ticket {

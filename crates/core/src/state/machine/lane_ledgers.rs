@@ -96,7 +96,9 @@ fn write_packs<'a>(
     lane: usize,
 ) -> Result<Ledger> {
     let lanes = base.machine.lanes.count;
-    let is_own = |batch: BatchId| (batch.session.0 ^ batch.sequence) as usize % lanes == lane;
+    // The lowest bits of a session's numbers may all be the same.
+    let spread = |BatchId { session, sequence }| session.0 ^ sequence ^ sequence >> 8;
+    let is_own = |batch| spread(batch) as usize % lanes == lane;
     let (mut fork, sets) = (base.fork(), &base.machine.meta.sets);
     fork.deferred = None;
     fork.buffer.reserve(decided.positions.len() / lanes);
