@@ -42,6 +42,7 @@ mod stream;
 mod succession;
 mod telemetry;
 mod write;
+mod written;
 
 pub use shardwright_consensus::voter::{GO_ON, GoOnAnswer, vouch_for_log};
 pub use shardwright_runtime::divergence::vet_kept_history;

@@ -84,10 +84,11 @@ impl Node {
         })
     }
 
-    /// Gives the cache as much of `memory_bytes` as a process of this size has to spare.
-    pub fn fit_memory(&self, resident_bytes: u64) {
+    /// Gives the caches as much of `memory_bytes` as a process of this size has to spare.
+    /// `unclaimed_bytes` says how much more memory its machine or container can spare.
+    pub fn fit_memory(&self, resident_bytes: u64, unclaimed_bytes: impl FnOnce() -> u64) {
         if let Some(server) = self.server.get() {
-            server.reader.cache.fit(resident_bytes);
+            server.reader.fit_memory(resident_bytes, unclaimed_bytes);
         }
     }
 

@@ -143,6 +143,9 @@ pub struct Settings {
     /// The shortest wait for stragglers beyond the `slack`, before the other servers are sent more
     /// layers.
     pub straggler_wait_ms: u64,
+    /// While memory is free, the values that this server has written stay until they take this many
+    /// times `recent_bytes`. With 0, none stays for over 2.5 s.
+    pub recent_growth: u64,
     /// The shortest wait for a fragment before a hedged read asks other servers too.
     pub hedge_ms: u64,
 
@@ -265,6 +268,7 @@ impl Default for Settings {
             fan_out_bytes: 4 * MIB,
             slack: 2,
             straggler_wait_ms: 15,
+            recent_growth: 8,
             hedge_ms: 20,
             other_set_connections: 1024,
             other_set_idle_ms: 600_000,
@@ -375,6 +379,7 @@ impl Settings {
             ("snapshot_pass_ms", self.snapshot_pass_ms, 0, CENTURY_MS),
             ("cache_bytes", self.cache_bytes, 0, TIB),
             ("recent_bytes", self.recent_bytes, 0, TIB),
+            ("recent_growth", self.recent_growth, 0, 1000),
             ("stream_memory_bytes", self.stream_memory_bytes, 0, TIB),
             ("capacity_bytes", self.capacity_bytes, 0, EIB),
             ("reserve_bytes", self.reserve_bytes, 0, EIB),

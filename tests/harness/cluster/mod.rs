@@ -119,7 +119,14 @@ impl Cluster {
     }
 
     /// Starts the servers of a formatted cluster that are not running yet, and creates [`BUCKET`].
+    ///
+    /// A gateway that kept its values would hide lost shares from a test's reads. So unless it is
+    /// tuned otherwise, it keeps them for 2.5 s, as it does when `recent_bytes` is given.
     pub async fn open(&mut self) {
+        let is_default =
+            |&id: &usize| !fs::read_to_string(self.config(id)).unwrap().contains("recent_");
+        let ids = Vec::from_iter(self.all_but(&self.running()).into_iter().filter(is_default));
+        self.tune(&ids, &[("recent_bytes", 96 * super::MIB)]);
         self.start(&self.all_but(&self.running()));
         self.serving().await;
         self.client().create_bucket(BUCKET).await.unwrap();

@@ -1,7 +1,7 @@
 //! Keeping a server within `memory_bytes`.
 //!
 //! The budgets are in proportion to that setting. They are seldom all full, and the allocator takes
-//! more than they count, so the cache of values has only as much as the process can spare. Near
+//! more than they count, so the caches of values have only as much as the process and its machine can spare. Near
 //! the limit, the allocator gives back at once the freed memory that it would otherwise keep.
 
 use std::fs;
@@ -9,13 +9,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_node::{Node, Settings};
+use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 use toml::Table;
 
 const GIB: u64 = 1 << 30;
 const INTERVAL: Duration = Duration::from_millis(250);
 
 /// Sets the budgets that `given` leaves out. If it leaves out `memory_bytes`, that grows by whatever
-/// it adds to the budgets.
+/// it adds to the budgets. A `recent_bytes` that is given does not grow.
 pub fn divide(settings: &mut Settings, given: &Table) {
     let mut usual = Settings::default();
     let (total_bytes, mut added_bytes) = (settings.memory_bytes, 0_u64);
@@ -35,6 +36,9 @@ pub fn divide(settings: &mut Settings, given: &Table) {
         if !given.contains_key(key) {
             *bytes *= (total_bytes / GIB).clamp(1, 4);
         }
+    }
+    if given.contains_key("recent_bytes") && !given.contains_key("recent_growth") {
+        settings.recent_growth = 0;
     }
     if !given.contains_key("memory_bytes") {
         settings.memory_bytes += added_bytes;
@@ -68,12 +72,45 @@ pub async fn watch(node: Arc<Node>, memory_bytes: u64) {
             _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
         }
         let resident_bytes = resident_bytes().unwrap_or(0);
-        node.fit_memory(resident_bytes);
+        node.fit_memory(resident_bytes, || Memory::now().map_or(0, |it| it.unclaimed_bytes()));
         if resident_bytes > worst_bytes {
             tracing::warn!(resident_bytes, "this server needs more memory than memory_bytes");
             worst_bytes = resident_bytes + resident_bytes / 4;
         }
         tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+/// The memory of this machine, and that of this process's control group, such as a container.
+struct Memory([Pool; 2]);
+
+#[derive(Clone, Copy)]
+struct Pool {
+    total_bytes: u64,
+    /// This includes the page cache, which the kernel gives up when it must.
+    available_bytes: u64,
+}
+
+impl Memory {
+    fn now() -> Option<Memory> {
+        let (mut system, me) = (System::new().ok()?, Pid::from_u32(std::process::id()));
+        system.refresh_memory();
+        let nothing = ProcessRefreshKind::nothing().without_tasks();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, nothing);
+        let machine =
+            Pool { total_bytes: system.total_memory(), available_bytes: system.available_memory() };
+        let group = system.process(me).and_then(Process::cgroup_limits).map(|it| Pool {
+            total_bytes: it.total_memory,
+            available_bytes: it.total_memory.saturating_sub(it.rss),
+        });
+        Some(Memory([machine, group.unwrap_or(machine)]))
+    }
+
+    /// How much more may be taken for caches. All the servers of a machine together leave a quarter.
+    fn unclaimed_bytes(&self) -> u64 {
+        let [machine, group] =
+            self.0.map(|it| it.available_bytes.saturating_sub(it.total_bytes / 4));
+        machine.min(group)
     }
 }
 
@@ -100,6 +137,10 @@ mod tests {
         assert_eq!(read("memory_bytes = '1 TiB'").unwrap(), [1 << 20, 4095, 192 << 10]);
         assert_eq!(read("memory_bytes = '4 GiB'\ncache_bytes = 0").unwrap(), [4096, 384, 0]);
         assert_eq!(read("cache_bytes = '2 GiB'").unwrap(), [2880, 96, 2048]);
+        assert_eq!(
+            tuning::settings(&"recent_bytes = 9".parse().unwrap()).unwrap().recent_growth,
+            0
+        );
     }
 
     #[test]
@@ -111,6 +152,21 @@ mod tests {
         assert_eq!(sizes("memory_bytes = '512 MiB'"), [8, 128]);
         assert_eq!(sizes("memory_bytes = '64 GiB'"), [32, 512]);
         assert_eq!(sizes("memory_bytes = '2 GiB'\nsnapshot_bytes_per_s = '9 MiB'"), [16, 9]);
+    }
+
+    #[test]
+    fn a_quarter_of_the_machine_and_of_the_container_is_left_alone() {
+        let pool = |total_bytes, available_bytes| Pool { total_bytes, available_bytes };
+        let unclaimed =
+            |machine, group| Memory([pool(800, machine), pool(100, group)]).unclaimed_bytes();
+        assert_eq!([unclaimed(700, 60), unclaimed(210, 60), unclaimed(700, 20)], [35, 10, 0]);
+        assert!(
+            Memory::now()
+                .unwrap()
+                .0
+                .iter()
+                .all(|it| (1..it.total_bytes).contains(&it.available_bytes))
+        );
     }
 
     #[test]

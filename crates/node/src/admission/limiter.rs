@@ -136,7 +136,7 @@ impl Limiter {
     }
 
     /// Counts a request that was admitted earlier and gave its permit back, even if there is no room.
-    pub(super) fn force(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
+    pub(crate) fn force(self: &Arc<Self>, client: Client, bytes: usize) -> Permit {
         let mut permit = self.empty(client);
         permit.place.resize(weight(bytes));
         permit

@@ -76,6 +76,7 @@ pub(crate) use self::lost::LossSearch;
 pub(crate) use self::needs::{ROUND_PACKS, ROUND_TIME, bytes_wanted, weight_of};
 pub(crate) use self::sparse::SparsePacks;
 use self::stores::{Store, Stores};
+use crate::written::Recent;
 
 /// Reads for other servers that may wait for the disk at once. Further ones are refused.
 const READS_IN_FLIGHT: usize = 4096;
@@ -87,6 +88,8 @@ const QUIET: Duration = Duration::from_secs(2);
 const LOADING_POLL: Duration = Duration::from_millis(20);
 
 pub(crate) struct Holder {
+    /// The values that this server's gateway keeps in memory. The holder learns when their packs die.
+    pub(crate) recent: Arc<Recent>,
     context: Arc<Context>,
     incarnation: Incarnation,
     shares: Stores,
@@ -165,6 +168,7 @@ impl Holder {
             damaged_shares: AtomicU64::new(0),
             listing: Default::default(),
             written_off: Mutex::default(),
+            recent: Arc::new(Recent::new(context.settings.recent_bytes)),
         })
     }
 
@@ -446,6 +450,7 @@ impl PackTableObserver for Holder {
             self.planner.lock().absorb(later, step.iter().copied())?;
         }
         self.note_shrunk(changes);
+        changes.iter().filter(|it| it.1.is_none()).for_each(|&(dead, _)| self.recent.forget(dead));
         Ok(())
     }
 

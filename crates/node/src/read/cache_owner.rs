@@ -104,7 +104,10 @@ impl Reader {
         }
         let bytes = self.bytes_to_fetch(&extent, &range);
         let memory = self.read_ahead.memory.try_reserve(bytes as u64);
-        let Some((memory, permit)) = memory.zip(self.limiter.try_admit(bytes)) else {
+        let is_old = responder.rank().began > self.context.env.now();
+        let limiter = if is_old { &self.old_limiter } else { &self.limiter };
+        let permit = limiter.try_admit(self.bytes_to_move(&extent, &range));
+        let Some((memory, permit)) = memory.zip(permit) else {
             return responder.reply(Reply::Busy);
         };
         let reader = self.clone();

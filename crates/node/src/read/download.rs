@@ -25,6 +25,7 @@ use shardwright_runtime::settings::PACKS_IN_SEGMENT;
 
 use super::Reader;
 use super::chunks::{Chunk, Remaining};
+use super::old::Urgency;
 use super::read_ahead::{BufferHandle, Taken};
 
 /// How long a retry waits to learn whether its extent has moved. It is short, because a download
@@ -61,8 +62,7 @@ pub(super) struct DownloadStream {
     owed_bytes: u64,
     /// The length of the response.
     bytes: u64,
-    /// The request's priority in the link queues.
-    rank: Rank,
+    urgency: Urgency,
 }
 
 impl DownloadStream {
@@ -74,7 +74,7 @@ impl DownloadStream {
         client: Client,
         mut remaining: Remaining,
         bytes: u64,
-        rank: Rank,
+        urgency: Urgency,
     ) -> Result<Option<DownloadStream>> {
         if bytes > reader.context.settings.pack_bytes {
             reader.ask_at_once(&remaining.lease);
@@ -91,10 +91,10 @@ impl DownloadStream {
             streak_bytes: u64::MAX,
             owed_bytes: bytes,
             bytes,
-            rank,
+            urgency,
         };
         let Some(first) = first else { return Ok(Some(download)) };
-        let read = first.read(&reader, client, first.range.clone(), rank);
+        let read = first.read(&reader, client, first.range.clone(), urgency);
         // The read is polled first, so it comes first in every queue.
         let (handle, ()) = join(read, async { download.fetch_ahead_of(&first) }).await;
         Ok(handle?.map(|handle| DownloadStream { current: Some((first, handle)), ..download }))
@@ -114,7 +114,7 @@ impl DownloadStream {
     /// The response's body, paced by the outbound link queue.
     pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
         let batches = stream::try_unfold(self, async |mut download| -> Result<_> {
-            let rank = download.rank();
+            let (_, rank) = download.reader.queue_for(download.urgency());
             let Some(pieces) = download.next().await? else { return Ok(None) };
             Ok(Some((
                 paced(&download.reader.context.peers.outbound, pieces, rank).map(Ok),
@@ -126,10 +126,10 @@ impl DownloadStream {
 
     /// The link queue serves the oldest first. Only the first `pack_bytes` are as old as the
     /// request, or a long download would always go first.
-    fn rank(&self) -> Rank {
+    fn urgency(&self) -> Urgency {
         let context = &self.reader.context;
         let is_start = self.bytes - self.owed_bytes < context.settings.pack_bytes;
-        if is_start { self.rank } else { Rank { began: context.env.now(), ..self.rank } }
+        if is_start { self.urgency } else { self.urgency.begun_at(context.env.now()) }
     }
 
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>> {
@@ -221,7 +221,8 @@ impl DownloadStream {
     fn spawn_fetch(&self, chunk: Chunk) -> BoxFuture<'static, Result<Fetched>> {
         let earned_bytes = (self.streak_bytes / 2).min(chunk.range.len() as u64) as usize;
         let bytes = earned_bytes.max(self.reader.read_ahead.copy_bytes());
-        let fetch = fetch_with_retries(self.reader.clone(), self.client, chunk, bytes, self.rank());
+        let fetch =
+            fetch_with_retries(self.reader.clone(), self.client, chunk, bytes, self.urgency());
         self.reader.spawn_for_request(fetch).boxed()
     }
 }
@@ -258,7 +259,7 @@ async fn fetch_with_retries(
     client: Client,
     mut chunk: Chunk,
     max_bytes: usize,
-    rank: Rank,
+    urgency: Urgency,
 ) -> Result<Fetched> {
     // A step is a leaf of a hash tree, so a fetch that stops at the end of one can be verified without fetching more.
     let step_bytes = reader.read_ahead.copy_bytes();
@@ -269,7 +270,7 @@ async fn fetch_with_retries(
     let range = chunk.range.start..end;
     let mut misses = 0;
     loop {
-        let is_miss = match chunk.read(&reader, client, range.clone(), rank).await {
+        let is_miss = match chunk.read(&reader, client, range.clone(), urgency).await {
             Ok(Some(handle)) => return Ok((chunk, handle)),
             outcome => outcome.is_ok(),
         };

@@ -14,6 +14,7 @@ use shardwright_erasure::CodeRow;
 use shardwright_runtime::context::Context;
 
 use super::Reader;
+use super::decodings::Decoding;
 
 /// A chunk waits for its volume for this part of a request's time, and is then read by itself.
 const WAIT_DIVISOR: u32 = 4;
@@ -51,14 +52,18 @@ impl Reader {
         true
     }
 
+    /// An extent's volume, if that is being decoded.
+    pub(super) fn decoding_of(&self, extent: &Extent) -> Option<Arc<Decoding>> {
+        self.is_large(extent.pack_len).then(|| self.volumes.find(&pack_of(extent)))?
+    }
+
     /// A range of an extent, not yet verified, if its volume is being decoded.
     pub(super) async fn decoded_range(
         &self,
         extent: &Extent,
         range: Range<usize>,
     ) -> Option<Bytes> {
-        let volume =
-            self.is_large(extent.pack_len).then(|| self.volumes.find(&pack_of(extent)))??;
+        let volume = self.decoding_of(extent)?;
         let decoded = Box::pin(volume.bytes.get_or_init(|| self.read_volume(&volume.whole)));
         let wait = self.context.settings.request_timeout() / WAIT_DIVISOR;
         let bytes = self.context.env.timeout(wait, decoded).await?.as_ref()?;

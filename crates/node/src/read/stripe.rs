@@ -50,6 +50,14 @@ impl Stripe {
     }
 }
 
+impl Reader {
+    /// Whether a piece of this stripe will have to be rebuilt, since its holder seems to be down.
+    pub(super) fn lacks_piece(&self, extent: &Extent, stripe: &Stripe) -> bool {
+        let is_up = |row| self.context.peers.can_do(self.holder_of(extent, row), Work::Necessary);
+        !stripe.pieces.iter().all(|&(row, _)| is_up(row))
+    }
+}
+
 /// A read of one stripe that is in progress.
 pub(super) struct StripeRead<'a> {
     reader: &'a Reader,

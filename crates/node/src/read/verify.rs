@@ -19,6 +19,7 @@ use shardwright_runtime::budget::Budget;
 use super::Reader;
 use super::cache::{Key, Memo, key, memo};
 use super::fetch::lane_of;
+use super::stripe::Stripe;
 
 /// Enough for 7,000 extents of 4 MiB.
 const MEMORY_BYTES: u64 = 16 << 20;
@@ -75,6 +76,19 @@ impl Reader {
     pub(super) fn bytes_to_fetch(&self, extent: &Extent, range: &Range<usize>) -> usize {
         let is_own = extent.set == self.context.identity.set();
         if is_own { widened(extent, range).len() } else { range.len() }
+    }
+
+    /// How many bytes that takes over the links, with the holders that seem to be down now.
+    pub(super) fn bytes_to_move(&self, extent: &Extent, range: &Range<usize>) -> usize {
+        if extent.set != self.context.identity.set() || self.decoding_of(extent).is_some() {
+            return self.bytes_to_fetch(extent, range);
+        }
+        let stripes = Stripe::across(&self.context.code, extent, widened(extent, range));
+        let cost = |stripe: &Stripe| match self.lacks_piece(extent, stripe) {
+            true => stripe.columns.len() * self.context.identity.shape.threshold(),
+            false => stripe.pieces.iter().map(|(_, columns)| columns.len()).sum(),
+        };
+        stripes.iter().map(cost).sum()
     }
 
     async fn fetch_all(&self, extent: &Extent, rank: Rank) -> Option<Vec<Bytes>> {

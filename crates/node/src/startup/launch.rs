@@ -51,7 +51,7 @@ pub(crate) async fn launch(
     let (order, tap) =
         take_role(context, &holder, &heir, incarnation, durable, is_newcomer).await?;
     holder.start(&order);
-    let reader = Arc::new(Reader::new(context.clone(), order.clone()));
+    let reader = Arc::new(Reader::new(context.clone(), order.clone(), holder.recent.clone()));
     let server = Arc::new(Server {
         context: context.clone(),
         incarnation,

@@ -264,6 +264,7 @@ impl Snapshot {
             ("writes", gateway.memory_bytes()),
             ("reads", reader.memory_bytes()),
             ("cache", reader.cache_bytes()),
+            ("recent", reader.recent.bytes()),
             ("streams", streaming.memory_bytes()),
         ];
         let uses = uses.map(|(name, bytes)| ([name], bytes as f64));

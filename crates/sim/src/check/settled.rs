@@ -156,8 +156,15 @@ fn is_at_floor(cluster: &Cluster, set: usize) -> Result<(), String> {
         let held_bytes: u64 = stores.iter().map(|store| store.usage().held_bytes).sum();
         let slack_bytes = cluster.settings.segment_bytes / 64 * stores.len() as u64;
         if held_bytes > floor_bytes + floor_bytes / 100 + slack_bytes {
+            let list = |store: &shardwright_store::ShareStore| {
+                let entry = |it: &PackId| {
+                    format!("{it} at {:?}, live: {}", store.level(*it), packs.contains_key(it))
+                };
+                Vec::from_iter(store.packs().iter().map(entry))
+            };
+            let held = Vec::from_iter(stores.iter().map(list));
             return Err(format!(
-                "server {id} holds {held_bytes} bytes, and its floor is {floor_bytes}"
+                "server {id} holds {held_bytes} bytes, and its floor is {floor_bytes}: {held:?}"
             ));
         }
     }

@@ -43,14 +43,14 @@ async fn write(cluster: &Arc<Cluster>, values: &[Value]) {
     cluster.sleep(Duration::from_secs(10)).await;
 }
 
-fn extents_of(cluster: &Cluster, value: Value) -> Vec<Extent> {
+pub(super) fn extents_of(cluster: &Cluster, value: Value) -> Vec<Extent> {
     let oracle = cluster.oracle.lock();
     let (_, (position, _)) = oracle.contents.live().find(|it| it.1.1 == value).expect("it lives");
     oracle.extents[&position].clone()
 }
 
 /// Reads a range. The client checks its bytes.
-async fn read(cluster: &Arc<Cluster>, through: usize, value: Value, range: Range<u64>) {
+pub(super) async fn read(cluster: &Arc<Cluster>, through: usize, value: Value, range: Range<u64>) {
     let span = Span::From { first: range.start, last: Some(range.end - 1) };
     Client::new(cluster).retry(through, || Request::Get(name(value), Some(span))).await;
 }

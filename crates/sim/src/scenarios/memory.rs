@@ -1,5 +1,7 @@
 //! Scenarios of values that are read from memory: their gateway's, or a cache.
 
+use std::time::Duration;
+
 use futures::TryStreamExt;
 use shardwright_api::{Key, Name, Service};
 use shardwright_env::Lane;
@@ -8,6 +10,8 @@ use shardwright_node::Settings;
 use super::admission::put;
 use super::downloads::memory_bytes;
 use super::lasting::{end_disk_stalls, run};
+use super::old_reads::served;
+use super::until;
 use crate::check;
 use crate::client::PERMANENT_BUCKET;
 use crate::cluster::Cluster;
@@ -31,7 +35,7 @@ fn on_fast_links_a_new_segment_of_several_packs_is_read_from_its_gateway_alone()
         check::recovers(&cluster).await;
         let gateway = cluster.process(0).expect("it runs").1;
         // A read of the value that `recovers` wrote may still be on its way to this cache.
-        cluster.sleep(std::time::Duration::from_secs(2)).await;
+        cluster.sleep(Duration::from_secs(2)).await;
         let cached_bytes = memory_bytes(&gateway, "cache");
         put(&cluster, 0, VALUE, false).await.unwrap();
         let links = (2..7).map(|to| Link { from: 1, to, lane: Lane::Read });
@@ -60,7 +64,7 @@ fn the_cache_makes_way_while_its_process_is_short_of_memory() {
             put(&cluster, 0, value(seed), false).await.unwrap();
         }
         for percent in [80, 90, 80] {
-            node.fit_memory(cluster.settings.memory_bytes * percent / 100);
+            node.fit_memory(cluster.settings.memory_bytes * percent / 100, || u64::MAX);
             for twice in 0..48 {
                 assert_is_read(&cluster, 0, value(twice / 2)).await;
             }
@@ -70,5 +74,47 @@ fn the_cache_makes_way_while_its_process_is_short_of_memory() {
                 "{bytes} at {percent}%"
             );
         }
+    });
+}
+
+#[test]
+fn old_values_are_read_from_their_gateway_while_they_live_and_memory_is_spare() {
+    let settings =
+        Settings { cache_bytes: 0, recent_bytes: 10_000, hedge_ms: 1000, ..Settings::default() };
+    run(3, settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        cluster.sleep(Duration::from_secs(10)).await;
+        let gateway = cluster.process(0).expect("it runs").1;
+        let values = Vec::from_iter((0..10).map(|seed| Value { seed, size: 4000 }));
+        gateway.fit_memory(0, || u64::MAX);
+        let others_bytes = memory_bytes(&gateway, "recent");
+        for &value in &values {
+            put(&cluster, 0, value, false).await.unwrap();
+        }
+        cluster.sleep(Duration::from_secs(60)).await;
+        let read_all = async || {
+            let before =
+                ["share_read_bytes_total", "peer_reads_total"].map(|it| served(&cluster, it));
+            for &value in &values[1..] {
+                assert_is_read(&cluster, 1, value).await;
+            }
+            (
+                served(&cluster, "share_read_bytes_total") - before[0],
+                served(&cluster, "peer_reads_total") - before[1],
+            )
+        };
+        assert_eq!(read_all().await, (0, 9));
+
+        // A value that is overwritten makes room at once.
+        put(&cluster, 2, Value { size: 10, ..values[0] }, false).await.unwrap();
+        until(&cluster, || memory_bytes(&gateway, "recent") == others_bytes + 36_000).await;
+
+        // The machine runs short. The reader is told once, and then asks only the two holders.
+        (0..20).for_each(|_| gateway.fit_memory(0, || 0));
+        assert!(memory_bytes(&gateway, "recent") <= 10_000);
+        gateway.fit_memory(cluster.settings.memory_bytes, || u64::MAX);
+        assert_eq!(memory_bytes(&gateway, "recent"), 0);
+        assert_eq!(read_all().await.1, 1 + 9 * 2);
     });
 }

@@ -41,6 +41,7 @@ mod memory;
 mod miscoded;
 mod old_directories;
 mod old_disks;
+mod old_reads;
 mod outdated_logs;
 mod overload;
 mod overruled;

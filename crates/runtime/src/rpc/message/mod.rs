@@ -445,8 +445,13 @@ pub struct LostPacks {
 pub struct Priority {
     /// How long ago the read began.
     pub age_ms: u16,
-    /// The size of the whole read.
+    /// The size of the whole read. From level 13 on, [`Priority::AHEAD`] may be added.
     pub bytes: u32,
+}
+
+impl Priority {
+    /// Makes the age negative: the read gives way, as if it were yet to begin.
+    pub const AHEAD: u32 = 1 << 31;
 }
 
 impl Request {
@@ -612,6 +617,8 @@ pub enum Reply {
         askers: Option<u64>,
         own: Option<u64>,
     },
+    /// The gateway does not have those bytes in memory, nor any that are older than this. From level 13 on.
+    Forgotten(Duration),
 }
 
 impl Envelope {
