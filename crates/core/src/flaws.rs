@@ -83,6 +83,8 @@ pub enum Flaw {
     TrustBlocksOfRanges,
     /// A range is served without being compared with the leaves of its hash tree.
     TrustLeaves,
+    /// A share that is coded by itself, as for a repair, is coded as if its pack were not interleaved.
+    IgnoreLayout,
     /// A value that has no hash is given that of any bytes which have its checksums.
     TrustOldChecksums,
     /// Shares are sent as the coder made them, without a check.
@@ -277,7 +279,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 88] = [
+    pub const ALL: [Flaw; 89] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -312,6 +314,7 @@ impl Flaw {
         Flaw::FreeUnreadable,
         Flaw::TrustBlocksOfRanges,
         Flaw::TrustLeaves,
+        Flaw::IgnoreLayout,
         Flaw::TrustOldChecksums,
         Flaw::TrustCoder,
         Flaw::TrustDecodedPack,

@@ -9,6 +9,7 @@
 //! - A lower level is a prefix of a higher one, so a server prunes by dropping layers, and a share
 //!   is raised by sending more of them.
 //! - Layer 0 of rows 0..K is the pack itself, so a value is normally read with no decoding.
+//!   A [`PackLayout`] says in which order.
 //!
 //! ```
 //! use bytes::Bytes;
@@ -36,6 +37,7 @@ mod field;
 mod fingerprint;
 mod kernel;
 mod layered;
+mod layout;
 mod range;
 mod reed_solomon;
 mod shape;
@@ -45,5 +47,6 @@ pub use check::DecodeError;
 pub use dispute::{Columns, Dispute, Verdict};
 pub use fingerprint::{Consistency, Fingerprint};
 pub use layered::{Code, Coded};
+pub use layout::PackLayout;
 pub use shape::{BadShape, CodeRow, Level, Shape};
 pub use subsets::Subsets;

@@ -5,7 +5,7 @@
 //!
 //! 1. The layers are coded, and sealed. A later change fails the holder's check of the seal.
 //! 2. The fingerprints of those same bytes must be those of a codeword, in every layer.
-//! 3. That codeword's plain fragments must have the checksum that the pack's values arrived with.
+//! 3. That codeword's plain fragments, in the pack's order, must have the checksum that the pack's values arrived with.
 
 use std::ops::RangeInclusive;
 
@@ -13,9 +13,12 @@ use bytes::Bytes;
 use shardwright_api::Checksummed;
 use shardwright_core::bit_flips::Site;
 use shardwright_core::flaws::Flaw;
+use shardwright_core::model::arrangement::{pack_checksum, row_checksum};
 use shardwright_core::model::ids::{PackId, Place};
-use shardwright_core::model::seal::{Label, Sealed, checksum, checksum_of, extend_checksum};
-use shardwright_erasure::{Code, CodeRow, Coded, Consistency, Fingerprint, Level, Shape};
+use shardwright_core::model::seal::{Label, Sealed, checksum, extend_checksum};
+use shardwright_erasure::{
+    Code, CodeRow, Coded, Consistency, Fingerprint, Level, PackLayout, Shape,
+};
 use shardwright_runtime::context::Context;
 
 /// Some layers of the share of the server at a place of the set.
@@ -64,7 +67,12 @@ fn seal_and_check(
         return Some(Vec::new());
     };
     let (first, last) = (rows.iter().min()?.0, rows.iter().max()?.0);
-    let Coded { shares, plain } = code.encode_rows(&pack.bytes, first..last + 1, level);
+    let layout = match wanted.len() == 1 && Flaw::IgnoreLayout.is_planted() {
+        true => PackLayout::new(shape, pack.bytes.len(), None),
+        false => id.layout(shape, pack.bytes.len()),
+    };
+    let fragments = layout.to_fragments(&pack.bytes);
+    let Coded { shares, plain } = code.encode_rows(&fragments, first..last + 1, level);
 
     // What is to be compared, by layer. A share's plain pieces are these very bytes.
     let numbered = |pieces: &Vec<Bytes>| Vec::from_iter(shape.rows().zip(pieces.iter().cloned()));
@@ -85,12 +93,13 @@ fn seal_and_check(
     let print = |(row, bytes): &(CodeRow, Bytes)| (*row, Fingerprint::of(bytes));
     let prints = Vec::from_iter(pieces.iter().map(|layer| layer.iter().map(print).collect()));
     let len = pack.bytes.len();
+    let sums = shape.rows().zip(&plain[0]).map(|(row, bytes)| row_checksum(layout, row, 0, bytes));
     let is_right = code.compare(len, &prints) == Consistency::Layers(prints.len())
-        && checksum_of(&plain[0]) == padded_checksum(shape, len as u32, pack.checksum);
+        && pack_checksum(layout, sums) == padded_checksum(shape, len as u32, pack.checksum);
     (is_right || Flaw::TrustCoder.is_planted()).then_some(sealed)
 }
 
-/// The checksum of a pack's plain fragments, end to end, given the pack's own.
+/// The checksum of a pack and its padding, given the pack's own.
 pub(crate) fn padded_checksum(shape: Shape, len: u32, of_pack: u32) -> u32 {
     let padding = len.next_multiple_of(shape.threshold() as u32) - len;
     extend_checksum(of_pack, checksum(&[0; Shape::MAX_SERVERS][..padding as usize]), padding)

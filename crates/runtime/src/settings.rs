@@ -3,11 +3,13 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use shardwright_core::model::arrangement::MAX_UNIT_BYTES;
 use shardwright_core::model::contents::MAX_TABLE_BYTES;
 use shardwright_core::model::numbering::Numbering;
 use shardwright_core::model::record::Record;
 use shardwright_core::model::retained::Caps;
 use shardwright_core::model::rows::MAX_PACK_BYTES;
+use shardwright_core::model::seal::BLOCK_BYTES;
 use shardwright_core::recovery::timers;
 use shardwright_store::ShareOptions;
 
@@ -143,6 +145,12 @@ pub struct Settings {
     /// The shortest wait for stragglers beyond the `slack`, before the other servers are sent more
     /// layers.
     pub straggler_wait_ms: u64,
+    /// The unit by which packs of several values are interleaved, rounded down to a power of two. With
+    /// 0 none is: a read then takes fewer messages, but up to K times its bytes while servers are down.
+    /// See `journal/decisions/interleaving.md`.
+    pub interleave_bytes: u64,
+    /// Smaller sets interleave nothing. With a fifth down, their reads take at most 1.6 times their bytes.
+    pub interleave_from_servers: u64,
     /// While memory is free, the values that this server has written stay until they take this many
     /// times `recent_bytes`. With 0, none stays for over 2.5 s.
     pub recent_growth: u64,
@@ -268,6 +276,8 @@ impl Default for Settings {
             fan_out_bytes: 4 * MIB,
             slack: 2,
             straggler_wait_ms: 15,
+            interleave_bytes: BLOCK_BYTES as u64,
+            interleave_from_servers: 9,
             recent_growth: 8,
             hedge_ms: 20,
             other_set_connections: 1024,
@@ -379,6 +389,8 @@ impl Settings {
             ("snapshot_pass_ms", self.snapshot_pass_ms, 0, CENTURY_MS),
             ("cache_bytes", self.cache_bytes, 0, TIB),
             ("recent_bytes", self.recent_bytes, 0, TIB),
+            ("interleave_bytes", self.interleave_bytes, 0, MAX_UNIT_BYTES),
+            ("interleave_from_servers", self.interleave_from_servers, 0, 1000),
             ("recent_growth", self.recent_growth, 0, 1000),
             ("stream_memory_bytes", self.stream_memory_bytes, 0, TIB),
             ("capacity_bytes", self.capacity_bytes, 0, EIB),

@@ -265,6 +265,8 @@ fn settings(rng: &mut SimRng) -> Settings {
         expiry_run_keys: rng.pick(&[1, 1, 3, 1024]),
         lookahead_from_bytes: rng.pick(&[0, 0, u64::MAX]),
         upkeep_packs: rng.pick(&[2, 5, 2048]),
+        interleave_bytes: rng.pick(&[0, 2, 2, 16]),
+        interleave_from_servers: 0,
         ballast_bytes: 4000,
         ..Settings::default()
     }

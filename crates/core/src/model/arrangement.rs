@@ -1,4 +1,4 @@
-//! Which server holds which row of a pack. That follows from the pack's id alone.
+//! Which server holds which row of a pack, and which bytes lie in that. Both follow from the pack's id.
 //!
 //! Rows *rotate* from pack to pack, so that the plain fragments, which serve most reads, are spread
 //! evenly. But a plain fragment that was never stored has to be rebuilt for each of its readers. So
@@ -6,12 +6,18 @@
 //! which those servers would have held parity.
 //!
 //! From level 13 on, a batch's number has [`BatchId::ARRANGED`] set, and its lowest bit says whether
-//! its rows are shuffled. The next four bits are zero. The rows of all earlier packs rotate.
+//! its rows are shuffled. The next four bits are the logarithm of the unit by which its packs are
+//! [interleaved](PackLayout), or zero if they are not. All earlier packs rotate, and are not interleaved.
 
-use shardwright_erasure::{CodeRow, Shape};
+use std::ops::Range;
+
+use shardwright_erasure::{CodeRow, PackLayout, Shape};
 
 use crate::model::ids::{BatchId, PackId, Place};
+use crate::model::seal::{checksum, extend_checksum};
 
+/// The largest unit by which a pack can be interleaved.
+pub const MAX_UNIT_BYTES: u64 = 1 << (MODES / 2 - 1);
 /// A number modulo this says how its batch's packs are arranged.
 const MODES: u64 = 32;
 const SHUFFLED: u64 = 1;
@@ -29,9 +35,11 @@ impl BatchId {
     }
 
     /// An id from this one on, by which the `absent` servers hold as few plain rows as can be found.
-    pub fn arranged(self, shape: Shape, absent: &[Place]) -> BatchId {
+    /// Its packs are interleaved by the `unit`, rounded down to a power of two, if that is over 1.
+    pub fn arranged(self, shape: Shape, absent: &[Place], unit: u64) -> BatchId {
         assert!(self.sequence >= BatchId::ARRANGED, "the low bits have a meaning");
-        let mode = if absent.is_empty() { 0 } else { SHUFFLED };
+        let unit_bits = u64::from(unit.clamp(1, MAX_UNIT_BYTES).ilog2());
+        let mode = unit_bits << 1 | if absent.is_empty() { 0 } else { SHUFFLED };
         // A set's size is odd, so these steps reach every mode. They leave the rotation as it is.
         let mut steps = (self.sequence..).step_by(shape.servers());
         let first = steps.find(|it| it % MODES == mode).expect("the steps reach every mode");
@@ -68,6 +76,12 @@ impl BatchId {
 }
 
 impl PackId {
+    /// Where the bytes of this pack lie, given its length.
+    pub fn layout(self, shape: Shape, pack_len: usize) -> PackLayout {
+        let unit_bits = self.batch.mode() >> 1;
+        PackLayout::new(shape, pack_len, (unit_bits > 0).then_some(1 << unit_bits))
+    }
+
     /// The row of the code that the server at `place` holds.
     pub fn row(self, shape: Shape, place: Place) -> CodeRow {
         CodeRow(match self.rotation(shape) {
@@ -91,6 +105,31 @@ impl PackId {
     }
 }
 
+/// The checksum of a plain row's `bytes` from a column on. The other rows' bytes that lie between its
+/// runs in the pack count only by their length. So in a pack of one band it is their usual checksum.
+pub fn row_checksum(layout: PackLayout, row: CodeRow, start: usize, bytes: &[u8]) -> u32 {
+    let runs = layout.runs_of_row(row, start..start + bytes.len());
+    let add = |(sum, reached), (run, end): (Range<usize>, usize)| {
+        let of_run = checksum(&bytes[run.start - start..run.end - start]);
+        (extend_checksum(sum, of_run, (end - reached) as u32), end)
+    };
+    runs.fold((0, 0), add).0
+}
+
+/// What a [`row_checksum`] of the columns before `column` adds, by exclusive or, to the checksum of a
+/// range of the pack that goes on to `end`.
+pub fn checksum_term(layout: PackLayout, row: CodeRow, column: usize, sum: u32, end: usize) -> u32 {
+    let (_, reached) = layout.runs_of_row(row, column - 1..column).next().expect("it is a column");
+    extend_checksum(sum, 0, (end - reached) as u32)
+}
+
+/// The checksum of a pack and its padding, given the [`row_checksum`] of each plain fragment in turn.
+pub fn pack_checksum(layout: PackLayout, sums: impl IntoIterator<Item = u32>) -> u32 {
+    let (column, end) = (layout.fragment_len(), layout.padded_len());
+    let term = |(row, sum)| checksum_term(layout, CodeRow(row), column, sum, end);
+    sums.into_iter().enumerate().map(term).fold(0, |sum, term| sum ^ term)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -110,12 +149,29 @@ mod tests {
     }
 
     #[test]
+    fn an_id_names_its_unit_and_the_fragments_checksums_give_the_packs() {
+        let shape = Shape::new(5).unwrap();
+        let bytes = bytes::Bytes::from("abcdefghijklmno");
+        let by_two = pack(BatchId::ARRANGED + 2);
+        assert_eq!(pack(BatchId::ARRANGED).batch.arranged(shape, &[], 3).sequence % MODES, 2);
+        for (id, stored) in [(pack(2), "abcdefghijklmno"), (by_two, "abghmcdijnefklo")] {
+            let layout = id.layout(shape, 15);
+            let fragments = layout.to_fragments(&bytes);
+            assert_eq!(fragments, stored);
+            let sums = shape.rows().zip(fragments.chunks(5));
+            let sums = sums.map(|(row, fragment)| row_checksum(layout, row, 0, fragment));
+            assert_eq!(pack_checksum(layout, sums), checksum(&bytes));
+        }
+    }
+
+    #[test]
     fn absent_servers_get_parity_and_the_others_share_the_plain_rows_evenly() {
         let shape = Shape::new(25).unwrap();
         for absent in [vec![], vec![Place(3)], [0, 5, 10, 15, 20].map(Place).to_vec()] {
             let (mut id, mut plain_rows) = (pack(BatchId::ARRANGED), vec![0usize; 25]);
             for _ in 0..2000 {
-                id.batch = pack(id.batch.sequence + 1 + 25 * 1000).batch.arranged(shape, &absent);
+                id.batch =
+                    pack(id.batch.sequence + 1 + 25 * 1000).batch.arranged(shape, &absent, 4096);
                 for place in Place::all(shape) {
                     let row = id.row(shape, place);
                     assert_eq!(id.place(shape, row), place);

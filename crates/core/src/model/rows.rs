@@ -49,7 +49,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Info, Key, Layout, Name, Position, TokenSerial, UploadId, WriteId};
-use shardwright_erasure::{Level, Shape};
+use shardwright_erasure::{CodeRow, Level, Shape};
 
 use crate::model::ids::{PackId, Serial, ServerId, SetId};
 use crate::model::index::{IndexError, Result};
@@ -242,6 +242,12 @@ impl Extent {
     /// Whether these bytes have its checksum, and its hash if it has one.
     pub fn matches(&self, bytes: &[u8]) -> bool {
         checksum(bytes) == self.checksum && self.hash.is_none_or(|hash| hash == Hash::of(bytes))
+    }
+
+    /// The plain rows that it lies in, from that of its first byte on, each with its columns.
+    pub fn pieces(&self, shape: Shape) -> impl Iterator<Item = (CodeRow, Range<usize>)> + use<> {
+        let in_pack = self.offset as usize..self.offset as usize + self.len as usize;
+        self.pack.layout(shape, self.pack_len as usize).pieces(in_pack)
     }
 
     /// Its pack and its offset, which no other live extent shares.

@@ -24,9 +24,7 @@ pub struct LostPack {
 impl LostPack {
     /// Why an extent of this pack cannot be read, or `None` if it can.
     pub fn loss_of(&self, shape: Shape, extent: &Extent) -> Option<Loss> {
-        let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-        let mut pieces = shape.locate(extent.pack_len as usize, in_pack);
-        pieces.any(|(row, _)| !self.rows.contains(&row.0)).then_some(self.loss)
+        extent.pieces(shape).any(|(row, _)| !self.rows.contains(&row.0)).then_some(self.loss)
     }
 }
 

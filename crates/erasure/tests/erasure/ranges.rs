@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use rand::prelude::*;
-use shardwright_erasure::CodeRow;
+use shardwright_erasure::{CodeRow, PackLayout};
 
 use crate::common::{code, pack};
 
@@ -15,7 +15,9 @@ fn every_range_lies_in_its_located_pieces() {
             for end in 0..=pack.len() {
                 for start in 0..=end {
                     let mut found = Vec::new();
-                    for (row, columns) in code.locate(pack.len(), start..end) {
+                    for (row, columns) in
+                        PackLayout::new(code.shape(), pack.len(), None).pieces(start..end)
+                    {
                         assert!(row < CodeRow(code.shape().threshold()) && !columns.is_empty());
                         found.extend_from_slice(&shares[row.0][0][columns]);
                     }
@@ -27,9 +29,9 @@ fn every_range_lies_in_its_located_pieces() {
 }
 
 #[test]
-#[should_panic(expected = "outside a pack")]
-fn padding_cannot_be_located() {
-    let _ = code(25).locate(14, 10..15);
+#[should_panic(expected = "is outside")]
+fn nothing_beyond_the_padding_can_be_located() {
+    let _ = PackLayout::new(code(25).shape(), 14, None).pieces(10..27);
 }
 
 #[test]

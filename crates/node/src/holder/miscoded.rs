@@ -8,11 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use parking_lot::Mutex;
+use shardwright_core::model::arrangement::row_checksum;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::model::rows::Pack;
-use shardwright_core::model::seal::{Sealed, checksum};
+use shardwright_core::model::seal::Sealed;
 use shardwright_core::prune::planner::LocalShares;
-use shardwright_erasure::Fingerprint;
+use shardwright_erasure::{CodeRow, Fingerprint};
 use shardwright_runtime::context::on_disk;
 use shardwright_runtime::notes;
 use shardwright_runtime::rpc::message::Reply;
@@ -48,10 +49,15 @@ impl Holder {
     /// Serves a peer what it needs to compare this server's share with the others.
     pub(crate) fn serve_fingerprints(&self, pack: PackId, responder: Responder) {
         let Some(store) = self.shares.holding(pack) else { return responder.reply(Reply::Refused) };
+        let (shape, place) = (self.context.identity.shape, self.context.identity.place());
+        // Nobody uses the checksum of parity.
+        let row = pack.row(shape, place).min(CodeRow(shape.threshold() - 1));
         self.serve(store, responder, move |shares| {
             let read = |layer| Some(shares.read(pack, layer, 0..usize::MAX)?.bytes);
             let mut layers = (0..=shares.level(pack)?).map_while(read).peekable();
-            let checksum = checksum(layers.peek()?);
+            let fragment = layers.peek()?;
+            let layout = pack.layout(shape, fragment.len() * shape.threshold());
+            let checksum = row_checksum(layout, row, 0, fragment);
             let layers = layers.map(|layer| Fingerprint::of(&layer)).collect();
             Some(Reply::Fingerprints { checksum, layers })
         });

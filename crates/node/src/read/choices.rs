@@ -13,8 +13,9 @@ use std::collections::{BTreeSet, VecDeque};
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 
 use bytes::Bytes;
+use shardwright_core::model::arrangement::{checksum_term, row_checksum};
 use shardwright_core::model::rows::{Extent, Hash};
-use shardwright_core::model::seal::{checksum, checksum_of, extend_checksum};
+use shardwright_core::model::seal::checksum_of;
 use shardwright_erasure::{Code, CodeRow, Columns, Dispute, Level, Shape, Subsets, Verdict};
 use shardwright_runtime::budget::Reservation;
 
@@ -76,15 +77,15 @@ impl Gathered {
     /// The plain rows whose pieces differ from the `right` bytes of the extent.
     pub(super) fn contradicted(&self, mut right: &[u8]) -> Vec<CodeRow> {
         let mut rows = Vec::new();
-        for (Stripe { columns, pieces }, shares) in &self.stripes {
-            for (row, range) in pieces {
+        for (Stripe { layout, range, columns, .. }, shares) in &self.stripes {
+            for (row, range) in layout.runs(range.clone()) {
                 let expected =
                     right.split_off(..range.len()).expect("the bytes are those of the stripes");
                 let within = range.start - columns.start..range.end - columns.start;
                 let differs = |(given, layers): &Share| {
-                    given == row && layers[0][within.clone()] != *expected
+                    *given == row && layers[0][within.clone()] != *expected
                 };
-                rows.extend(shares.iter().any(differs).then_some(*row));
+                rows.extend((!rows.contains(&row) && shares.iter().any(differs)).then_some(row));
             }
         }
         rows
@@ -108,11 +109,11 @@ impl Gathered {
             return Progress::Found(rows);
         }
         let verdict = self.dispute(code).map_or(Verdict::TooMany, |(dispute, ends)| {
-            let fragment_len = code.layer_len(self.extent.pack_len as usize, 0);
+            let layout = self.extent.pack.layout(code.shape(), self.extent.pack_len as usize);
             let extent_end = (self.extent.offset + self.extent.len) as usize;
-            let sum = |columns: usize, CodeRow(row), piece: &[u8]| {
-                let following = extent_end - row * fragment_len - ends[columns];
-                extend_checksum(checksum(piece), 0, following as u32)
+            let sum = |columns: usize, row, piece: &[u8]| {
+                let sum = row_checksum(layout, row, ends[columns] - piece.len(), piece);
+                checksum_term(layout, row, ends[columns], sum, extent_end)
             };
             dispute.search(self.extent.checksum, sum, |rows| self.decode(code, rows).is_some())
         });
@@ -169,7 +170,7 @@ impl Gathered {
     fn dispute(&self, code: &Code) -> Option<(Dispute, Vec<usize>)> {
         let rows = self.rows_with_layer(code.shape(), 0);
         let (mut runs, mut ends) = (Vec::new(), Vec::new());
-        for (Stripe { columns, pieces }, shares) in &self.stripes {
+        for (Stripe { columns, pieces, .. }, shares) in &self.stripes {
             let cuts = BTreeSet::from_iter(pieces.iter().flat_map(|(_, it)| [it.start, it.end]));
             for (&start, &end) in cuts.iter().zip(cuts.iter().skip(1)) {
                 let within = start - columns.start..end - columns.start;
@@ -196,22 +197,25 @@ impl Gathered {
 
 #[cfg(test)]
 mod tests {
+    use std::iter::repeat;
+
     use rand::prelude::*;
-    use shardwright_core::model::ids::{PackId, SetId};
+    use shardwright_core::model::ids::{BatchId, PackId, SessionId, SetId};
+    use shardwright_core::model::seal::checksum;
 
     use super::*;
 
     /// What a reader has of these shares, for the extent that should have the `right` bytes.
     fn gather(
         code: &Code,
-        pack_len: usize,
+        (pack, pack_len): (PackId, usize),
         offset: usize,
         right: &[u8],
         shares: &[Share],
     ) -> Gathered {
         let extent = Extent {
             set: SetId(0),
-            pack: PackId::from_bytes([0; 20]),
+            pack,
             pack_len: pack_len as u32,
             offset: offset as u32,
             len: right.len() as u32,
@@ -236,7 +240,7 @@ mod tests {
         let [right, wrong] = [[1; 50], [2; 50]]
             .map(|start| Bytes::from([&start[..], &checksum(&start).to_le_bytes()].concat()));
         let shares = Vec::from_iter(code.shape().rows().zip(code.encode(&wrong, 0)));
-        let mut gathered = gather(&code, right.len(), 0, &right, &shares);
+        let mut gathered = gather(&code, (PackId::FIRST, right.len()), 0, &right, &shares);
         assert_eq!(gathered.vote(&code), None);
         assert!(matches!(gathered.search(&code), Progress::Untried(left) if left.is_empty()));
 
@@ -264,7 +268,7 @@ mod tests {
                         *layer = layer.iter().map(|_| rng.random()).collect();
                     }
                 }
-                let gathered = gather(&code, pack.len(), 0, &pack, &shares);
+                let gathered = gather(&code, (PackId::FIRST, pack.len()), 0, &pack, &shares);
                 let Progress::Found(rows) = gathered.search(&code) else {
                     panic!("not found with {servers} servers, and layers {spoiled:?} spoiled")
                 };
@@ -277,14 +281,18 @@ mod tests {
     #[test]
     fn an_extent_is_found_while_its_level_leaves_enough_right_shares() {
         let mut rng = StdRng::seed_from_u64(1);
-        for servers in [3, 5, 9, 13].repeat(250) {
+        let cases = [0, 2, 16].map(|unit| [3, 5, 9, 13].repeat(250).into_iter().zip(repeat(unit)));
+        for (servers, unit) in cases.into_iter().flatten() {
             let code = Code::new(Shape::new(servers).unwrap());
             let pack: Bytes = (0..rng.random_range(1..900)).map(|_| rng.random()).collect();
             let offset = rng.random_range(0..pack.len());
             let right = pack.slice(offset..=rng.random_range(offset..pack.len()));
             let level = rng.random_range(0..=servers / 2) * rng.random_range(0..2);
+            let batch = BatchId { session: SessionId(1), sequence: BatchId::ARRANGED };
+            let id = PackId { batch: batch.arranged(code.shape(), &[], unit), number: 0 };
+            let fragments = id.layout(code.shape(), pack.len()).to_fragments(&pack);
             let mut shares =
-                Vec::from_iter(code.shape().rows().zip(code.encode(&pack, level as u8)));
+                Vec::from_iter(code.shape().rows().zip(code.encode(&fragments, level as u8)));
             shares.shuffle(&mut rng);
             let sound = code.shape().threshold() - level;
             shares.truncate(rng.random_range(sound..=servers - level));
@@ -293,7 +301,7 @@ mod tests {
                     |byte: &u8| if rng.random_ratio(1, 4) { rng.random() } else { *byte };
                 *layer = layer.iter().map(&mut spoil).collect();
             }
-            let gathered = gather(&code, pack.len(), offset, &right, &shares);
+            let gathered = gather(&code, (id, pack.len()), offset, &right, &shares);
 
             let mut progress = gathered.search(&code);
             while matches!(&progress, Progress::Untried(left) if !left.is_empty()) {

@@ -19,7 +19,7 @@ use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::Reader;
 use super::fetch::transfer_time;
-use super::stripe::Stripe;
+use super::stripe::{Stripe, within};
 
 /// More servers are asked for their shares when none has come for this part of a request's time.
 const WAIT_DIVISOR: u32 = 32;
@@ -28,7 +28,7 @@ const WAIT_DIVISOR: u32 = 32;
 pub(super) type Share = (CodeRow, Vec<Bytes>);
 
 impl Reader {
-    /// Decodes a stripe from the first shares to arrive, and returns its pieces end to end.
+    /// Decodes a stripe from the first shares to arrive.
     pub(super) async fn decode_shares(
         &self,
         extent: &Extent,
@@ -129,17 +129,15 @@ impl Reader {
     }
 }
 
-/// Decodes a stripe, and returns its pieces end to end.
+/// Decodes a stripe, and returns its bytes in the pack's order.
 pub(super) fn decode_stripe(
     code: &Code,
     pack_len: u32,
     stripe: &Stripe,
     shares: &[Share],
 ) -> Option<Vec<u8>> {
-    let Stripe { columns, pieces } = stripe;
+    let Stripe { layout, range, columns, .. } = stripe;
     let decoded = code.decode_columns(pack_len as usize, columns.clone(), shares).ok()?;
-    let piece = |(row, range): &(CodeRow, Range<usize>)| {
-        &decoded[row.0 * columns.len() + range.start - columns.start..][..range.len()]
-    };
-    Some(pieces.iter().map(piece).collect::<Vec<_>>().concat())
+    let bytes_of = |row: CodeRow, run| &decoded[row.0 * columns.len()..][within(columns, &run)];
+    Some(layout.join(range.clone(), bytes_of))
 }

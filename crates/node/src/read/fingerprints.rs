@@ -10,10 +10,11 @@ use std::sync::Arc;
 use bytes::{Buf, Bytes};
 use futures::future::join_all;
 use shardwright_core::bit_flips::Site;
+use shardwright_core::model::arrangement::pack_checksum;
 use shardwright_core::model::ids::{PackId, ServerId};
 use shardwright_core::model::record::NewPack;
 use shardwright_core::model::rows::Extent;
-use shardwright_core::model::seal::{checksum, extend_checksum};
+use shardwright_core::model::seal::checksum;
 use shardwright_core::policy::health::Work;
 use shardwright_env::Lane;
 use shardwright_erasure::{CodeRow, Consistency, Fingerprint};
@@ -103,8 +104,7 @@ impl Reader {
         if plain_sums.len() < shape.threshold() {
             return Check { consistency, is_summed: false, prints };
         }
-        let fragment_len = code.layer_len(whole.len as usize, 0) as u32;
-        let sum = plain_sums.into_iter().fold(0, |sum, it| extend_checksum(sum, it, fragment_len));
+        let sum = pack_checksum(pack.layout(shape, whole.len as usize), plain_sums);
         let is_right = sum == padded_checksum(shape, whole.len, whole.checksum);
         let consistency = if is_right { consistency } else { Consistency::Contradictory };
         Check { consistency, is_summed: true, prints }
@@ -114,10 +114,12 @@ impl Reader {
     async fn compare_with_pack(&self, whole: &Extent, mut prints: Prints) -> Option<Consistency> {
         let _memory = self.rebuilds.reserve(whole.len.into()).await.ok()?;
         let bytes = self.read_unchecked(whole).await?;
-        let (context, expected) = (self.context.clone(), whole.checksum);
+        let (context, pack, expected) = (self.context.clone(), whole.pack, whole.checksum);
         let compare = move || {
-            let fragments = bytes.chunks(context.code.layer_len(bytes.len(), 0));
             let shape = context.identity.shape;
+            let layout = pack.layout(shape, bytes.len());
+            let fragments = layout.to_fragments(&bytes);
+            let fragments = fragments.chunks(layout.fragment_len());
             let plain = fragments.chain(repeat(&[][..])).take(shape.threshold());
             prints[0].extend(shape.rows().zip(plain.map(Fingerprint::of)));
             match checksum(&bytes) == expected {

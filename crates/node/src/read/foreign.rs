@@ -17,7 +17,7 @@ use shardwright_runtime::rpc::message::{Reply, Request};
 
 use super::fetch::Reader;
 
-/// A value in a volume lies in no more fragments than this.
+/// A value in a volume that is not interleaved lies in no more fragments than this.
 const FEW_FRAGMENTS: usize = 2;
 /// How often a read that waits looks whether the set is still there to answer it.
 const LEFT_INTERVAL: Duration = Duration::from_millis(250);
@@ -27,15 +27,13 @@ impl Reader {
     /// the extent only once.
     pub(super) fn first_holder(&self, extent: &Extent) -> ServerId {
         let span = self.context.peers.span(extent.set);
-        let start = extent.offset as usize;
-        let first = span.shape.locate(extent.pack_len as usize, start..start + 1).next();
+        let first = extent.pieces(span.shape).next();
         span.server(extent.pack.place(span.shape, first.map_or(CodeRow(0), |(row, _)| row)))
     }
 
     /// How many plain fragments an extent lies in.
     pub(super) fn fragments_of(&self, extent: &Extent) -> usize {
-        let in_pack = extent.offset as usize..(extent.offset + extent.len) as usize;
-        self.context.peers.span(extent.set).shape.locate(extent.pack_len as usize, in_pack).count()
+        extent.pieces(self.context.peers.span(extent.set).shape).count()
     }
 
     /// Reads a range of an extent through a server of its set. Returns `None` if too few servers

@@ -1,6 +1,6 @@
 //! Decoding a volume once for a download that will read most of it.
 //!
-//! A range whose holder is down costs K times its length. So if a download is about to read several such
+//! A range whose holder is down costs K times its length, unless its pack is interleaved. So if a download is about to read several such
 //! ranges of one volume, it is cheaper to read K whole fragments. Its chunks are then copied from that
 //! volume, and verified like any others.
 
@@ -34,6 +34,7 @@ impl Reader {
         let is_down = |row| !peers.can_do(self.holder_of(extent, CodeRow(row)), Work::Necessary);
         self.is_large(extent.pack_len)
             && extent.set == identity.set()
+            && !extent.pack.layout(identity.shape, extent.pack_len as usize).is_interleaved()
             && u64::from(extent.pack_len) <= settings.read_memory_bytes
             && peers.inbound.bytes_per_s().is_none_or(is_in_time)
             && (0..identity.shape.threshold()).any(is_down)

@@ -1,7 +1,8 @@
 //! Reading one stripe: pieces of plain fragments that lie in the same range of columns.
 //!
-//! The pieces' own holders are asked first. If one fails or is late, the read is hedged: the same
-//! columns of any K fragments rebuild whichever pieces are missing.
+//! The pieces' own holders are asked first. If one is down, fails or is late, the read is hedged: the
+//! columns of the pieces that are missing are rebuilt from the same columns of any K fragments. Whatever
+//! has come or is coming for other pieces counts towards those.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -12,9 +13,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
+use shardwright_core::model::seal::whole_blocks;
 use shardwright_core::policy::health::Work;
 use shardwright_env::Rank;
-use shardwright_erasure::{Code, CodeRow};
+use shardwright_erasure::{Code, CodeRow, PackLayout};
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::CallId;
 
@@ -27,34 +29,102 @@ pub(super) struct TooFew;
 /// A row of the code, and a range of its fragment.
 type Piece = (CodeRow, Range<usize>);
 
-/// Some pieces of plain fragments, and the columns that they all lie in.
+/// A range of a pack, the pieces of plain fragments that have it, and the columns that they all lie in.
 #[derive(Clone)]
 pub(super) struct Stripe {
+    pub(super) layout: PackLayout,
+    pub(super) range: Range<usize>,
     pub(super) columns: Range<usize>,
     pub(super) pieces: Vec<Piece>,
 }
 
 impl Stripe {
     /// The stripes that make up a range of an extent. A short range that crosses from one fragment
-    /// into the next becomes two narrow stripes, since one stripe would have to span every column.
+    /// into the next becomes two narrow stripes, if one stripe would have to span every column.
     pub(super) fn across(code: &Code, extent: &Extent, range: Range<usize>) -> Vec<Stripe> {
-        let pack_len = extent.pack_len as usize;
-        let start = extent.offset as usize + range.start;
-        let fragment_len = code.layer_len(pack_len, 0);
-        let pieces = code.locate(pack_len, start..start + range.len());
-        if range.len() >= fragment_len {
-            vec![Stripe { columns: 0..fragment_len, pieces: pieces.collect() }]
-        } else {
-            pieces.map(|piece| Stripe { columns: piece.1.clone(), pieces: vec![piece] }).collect()
+        let layout = extent.pack.layout(code.shape(), extent.pack_len as usize);
+        let range = extent.offset as usize + range.start..extent.offset as usize + range.end;
+        let mut cut = range.end;
+        if !layout.is_interleaved() && range.len() < layout.fragment_len() {
+            cut = cut.min(range.start.next_multiple_of(layout.fragment_len()));
         }
+        let stripe = |range: Range<usize>| {
+            let pieces = Vec::from_iter(layout.pieces(range.clone()));
+            Some(Stripe { layout, range, columns: hull(pieces.iter().map(|it| &it.1))?, pieces })
+        };
+        [range.start..cut, cut..range.end].into_iter().filter_map(stripe).collect()
+    }
+
+    /// Its bytes in the pack's order, given those of its pieces.
+    fn in_order(&self, pieces: Vec<Bytes>) -> Vec<Bytes> {
+        if !self.layout.is_interleaved() {
+            return pieces;
+        }
+        let bytes_of = |row, run| {
+            let at = self.pieces.iter().position(|it| it.0 == row).expect("it has a piece");
+            &pieces[at][within(&self.pieces[at].1, &run)]
+        };
+        vec![self.layout.join(self.range.clone(), bytes_of).into()]
+    }
+
+    /// What to ask a piece's holder for, if it is to help with rebuilding some columns too.
+    fn blocks_for(&self, piece: &Range<usize>, rebuilt: Option<&Range<usize>>) -> Range<usize> {
+        let columns = hull(rebuilt.into_iter().chain([piece])).expect("there is the piece");
+        whole_blocks(columns, self.layout.fragment_len())
     }
 }
 
+/// The smallest range that has all of these.
+fn hull<'a>(ranges: impl Iterator<Item = &'a Range<usize>>) -> Option<Range<usize>> {
+    ranges.cloned().reduce(|one, other| one.start.min(other.start)..one.end.max(other.end))
+}
+
+/// Where the `inner` columns are among the `outer`.
+pub(super) fn within(outer: &Range<usize>, inner: &Range<usize>) -> Range<usize> {
+    inner.start - outer.start..inner.end - outer.start
+}
+
 impl Reader {
-    /// Whether a piece of this stripe will have to be rebuilt, since its holder seems to be down.
-    pub(super) fn lacks_piece(&self, extent: &Extent, stripe: &Stripe) -> bool {
+    /// How many bytes a read of this stripe moves, with the holders that seem to be down now.
+    pub(super) fn cost_of(&self, extent: &Extent, stripe: &Stripe) -> usize {
         let is_up = |row| self.context.peers.can_do(self.holder_of(extent, row), Work::Necessary);
-        !stripe.pieces.iter().all(|&(row, _)| is_up(row))
+        let (present, lost): (Vec<_>, Vec<_>) = stripe.pieces.iter().partition(|it| is_up(it.0));
+        let rebuilt = hull(lost.iter().map(|it| &it.1));
+        let others = self.context.identity.shape.threshold() - present.len();
+        present.iter().map(|it| stripe.blocks_for(&it.1, rebuilt.as_ref()).len()).sum::<usize>()
+            + rebuilt.map_or(0, |columns| others * stripe.blocks_for(&columns, None).len())
+    }
+}
+
+/// A request for some blocks of a row.
+struct Ask {
+    row: CodeRow,
+    blocks: Range<usize>,
+    call: CallId,
+    state: State,
+}
+
+enum State {
+    Coming,
+    /// It may still come, but is no longer counted on.
+    Late,
+    Failed,
+    Came(Bytes),
+}
+
+impl Ask {
+    fn covers(&self, columns: &Range<usize>) -> bool {
+        self.blocks.start <= columns.start && columns.end <= self.blocks.end
+    }
+
+    fn is_counted_on(&self) -> bool {
+        matches!(self.state, State::Coming | State::Came(_))
+    }
+
+    /// These columns, if they have come.
+    fn bytes(&self, columns: &Range<usize>) -> Option<Bytes> {
+        let State::Came(bytes) = &self.state else { return None };
+        self.covers(columns).then(|| bytes.slice(within(&self.blocks, columns)))
     }
 }
 
@@ -62,50 +132,39 @@ impl Reader {
 pub(super) struct StripeRead<'a> {
     reader: &'a Reader,
     extent: &'a Extent,
+    stripe: &'a Stripe,
     rank: Rank,
-    columns: Range<usize>,
-    wanted: Vec<(Piece, Option<Bytes>)>,
-    /// The rows whose whole `columns` have come.
-    rows: Vec<(CodeRow, Bytes)>,
-    /// By row: whether it has been asked for the whole `columns`, or has failed.
-    asked: Vec<bool>,
-    /// How many rows may yet come with the whole `columns`, not counting those given up as late.
-    expected: usize,
-    calls: Vec<(CodeRow, CallId)>,
-    replies: FuturesUnordered<BoxFuture<'static, (Piece, Reply)>>,
+    /// The bytes of each of the stripe's pieces, once they have come.
+    found: Vec<Option<Bytes>>,
+    asks: Vec<Ask>,
+    /// Each comes with the index of its request.
+    replies: FuturesUnordered<BoxFuture<'static, (usize, Reply)>>,
 }
 
 impl<'a> StripeRead<'a> {
     pub(super) fn new(
         reader: &'a Reader,
         extent: &'a Extent,
-        stripe: &Stripe,
+        stripe: &'a Stripe,
         rank: Rank,
     ) -> StripeRead<'a> {
-        StripeRead {
-            reader,
-            extent,
-            rank,
-            columns: stripe.columns.clone(),
-            wanted: stripe.pieces.iter().map(|piece| (piece.clone(), None)).collect(),
-            rows: Vec::new(),
-            asked: vec![false; reader.context.identity.shape.servers()],
-            expected: 0,
-            calls: Vec::new(),
-            replies: FuturesUnordered::new(),
-        }
+        let (found, replies) = (vec![None; stripe.pieces.len()], FuturesUnordered::new());
+        StripeRead { reader, extent, stripe, rank, found, asks: Vec::new(), replies }
     }
 
+    /// Returns the stripe's bytes, in the pack's order.
     pub(super) async fn run(mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, env) = (self.reader, &self.reader.context.env);
-        let lane = lane_of(self.rank);
-        let transfer = transfer_time(self.columns.len());
+        let (lane, shape) = (lane_of(self.rank), reader.context.identity.shape);
+        let transfer = transfer_time(self.stripe.columns.len());
         let mut degraded = !self.ask_for_wanted().await;
         let started = env.now();
         let observe = || reader.observe(lane, env.since(started).saturating_sub(transfer));
         let mut timer = env.sleep(reader.hedge_after(lane) + transfer);
         let mut last_wait = false;
-        while !self.is_complete() {
+        while let Some(missing) = self.missing()
+            && !(degraded && self.rows_with(&missing).len() >= self.threshold())
+        {
             if degraded {
                 self.ask_until(self.threshold());
             }
@@ -122,20 +181,20 @@ impl<'a> StripeRead<'a> {
                 observe();
                 return Err(TooFew);
             } else if let wait =
-                reader.further_wait(lane, self.cost_of_hedging(), env.since(started))
+                reader.further_wait(lane, self.cost_of_hedging(&missing), env.since(started))
                 && !wait.is_zero()
             {
                 timer = env.sleep(wait);
             } else {
                 reader.context.counters.hedges.inc();
-                (degraded, self.expected) = (true, 0);
+                degraded = true;
+                let coming = self.asks.iter_mut().filter(|it| matches!(it.state, State::Coming));
+                coming.for_each(|ask| ask.state = State::Late);
                 // Each round may pick only silent servers too, so when time is running out, ask
                 // them all.
                 let is_urgent = env.since(started) > reader.longest_hedge(lane) * 2 + transfer;
-                self.ask_until(if is_urgent { self.asked.len() } else { self.threshold() });
-                last_wait = (0..self.asked.len())
-                    .map(CodeRow)
-                    .all(|row| self.asked[row.0] || !self.is_worth_asking(row, false));
+                self.ask_until(if is_urgent { shape.servers() } else { self.threshold() });
+                last_wait = !shape.rows().any(|row| self.may_ask(row, &missing, false));
                 let wait =
                     if last_wait { reader.reply_timeout(lane) } else { reader.hedge_after(lane) };
                 timer = env.sleep(wait + transfer);
@@ -149,24 +208,22 @@ impl<'a> StripeRead<'a> {
     /// once, they would arrive at K times the link's rate and overflow the switch's buffer. Returns
     /// `false` if some of their servers are not worth asking.
     async fn ask_for_wanted(&mut self) -> bool {
+        let (stripe, peers) = (self.stripe, &self.reader.context.peers);
         // Avoiding a slow server takes K rows, which is cheap only if most of them are wanted
         // anyway.
-        let avoids_slow = self.wanted.len() * 2 > self.threshold();
-        let peers = &self.reader.context.peers;
-        let take_place = |(row, range): Piece| {
-            (peers.turn_to_receive(self.server(row), self.rank, range.len() as u64), (row, range))
+        let avoids_slow = stripe.pieces.len() * 2 > self.threshold();
+        let (present, lost): (Vec<_>, Vec<_>) =
+            stripe.pieces.iter().partition(|it| self.is_worth_asking(it.0, avoids_slow));
+        let rebuilt = hull(lost.iter().map(|it| &it.1));
+        let take_place = |(row, piece): &Piece| {
+            let blocks = stripe.blocks_for(piece, rebuilt.as_ref());
+            (peers.turn_to_receive(self.server(*row), self.rank, blocks.len() as u64), *row, blocks)
         };
-        let pieces = self.wanted.iter().map(|(piece, _)| piece.clone());
-        let turns: Vec<_> = pieces
-            .filter(|piece| self.is_worth_asking(piece.0, avoids_slow))
-            .map(take_place)
-            .collect();
-        let are_all_asked = turns.len() == self.wanted.len();
-        for (turn, piece) in turns {
+        for (turn, row, blocks) in Vec::from_iter(present.into_iter().map(take_place)) {
             turn.await;
-            self.ask(piece);
+            self.ask(row, blocks);
         }
-        are_all_asked
+        rebuilt.is_none()
     }
 
     /// Whether the replies are late only because they wait for their holders' links, which only a
@@ -175,99 +232,112 @@ impl<'a> StripeRead<'a> {
     fn is_only_queued(&self, has_asked_all: bool) -> bool {
         let peers = &self.reader.context.peers;
         // A row may have been asked for twice, and one slow link must not count as several.
-        let queued = self.calls.iter().filter(|&&(_, call)| peers.is_under_way(call));
-        let queued = BTreeSet::from_iter(queued.map(|(row, _)| row.0)).len();
-        queued > if has_asked_all { 0 } else { (self.wanted.len() / 2).max(1) }
+        let queued = self.asks.iter().filter(|ask| peers.is_under_way(ask.call));
+        let queued = BTreeSet::from_iter(queued.map(|ask| ask.row)).len();
+        queued > if has_asked_all { 0 } else { (self.found.len() / 2).max(1) }
     }
 
-    fn cost_of_hedging(&self) -> u64 {
-        (self.threshold().saturating_sub(self.rows.len()) * self.columns.len()) as u64
+    fn cost_of_hedging(&self, missing: &Range<usize>) -> u64 {
+        (self.threshold().saturating_sub(self.rows_with(missing).len()) * missing.len()) as u64
     }
 
-    fn is_complete(&self) -> bool {
-        self.wanted.iter().all(|(_, bytes)| bytes.is_some()) || self.rows.len() >= self.threshold()
+    fn missing_pieces(&self) -> impl Iterator<Item = &'a Piece> {
+        let pieces = self.stripe.pieces.iter().zip(&self.found);
+        pieces.filter_map(|(piece, found)| found.is_none().then_some(piece))
     }
 
-    /// Asks more servers, until `rows` rows have come or are expected. Servers that seem to be down
-    /// are not asked: if the others are too few, the caller falls back on the upper layers.
-    fn ask_until(&mut self, rows: usize) {
-        for avoids_slow in [true, false] {
-            for row in (0..self.asked.len()).map(CodeRow) {
-                let is_needed = self.rows.len() + self.expected < rows;
-                if is_needed && !self.asked[row.0] && self.is_worth_asking(row, avoids_slow) {
-                    self.reader.context.peers.inbound.charge(self.columns.len() as u64);
-                    self.ask((row, self.columns.clone()));
-                }
-            }
+    /// The columns of the pieces that have not come.
+    fn missing(&self) -> Option<Range<usize>> {
+        hull(self.missing_pieces().map(|it| &it.1))
+    }
+
+    /// The rows of which these columns have come, each once.
+    fn rows_with(&self, columns: &Range<usize>) -> Vec<(CodeRow, Bytes)> {
+        let mut rows =
+            Vec::from_iter(self.asks.iter().filter_map(|it| Some((it.row, it.bytes(columns)?))));
+        rows.sort_by_key(|it| it.0);
+        rows.dedup_by_key(|it| it.0);
+        rows
+    }
+
+    fn counts_on(&self, row: CodeRow, columns: &Range<usize>) -> bool {
+        self.asks.iter().any(|it| it.row == row && it.is_counted_on() && it.covers(columns))
+    }
+
+    /// Asks more servers for the columns of the pieces that are not coming, until it can count on this
+    /// many rows. Servers that seem to be down are not asked: if the others are too few, the caller falls
+    /// back on the upper layers.
+    fn ask_until(&mut self, count: usize) {
+        let lost = self.missing_pieces().filter(|(row, piece)| !self.counts_on(*row, piece));
+        let Some(columns) = hull(lost.map(|it| &it.1)) else { return };
+        let rows = || self.reader.context.identity.shape.rows();
+        let counted = rows().filter(|&row| self.counts_on(row, &columns)).count();
+        let quick = rows().filter(|&row| self.may_ask(row, &columns, true));
+        let is_slow =
+            |&row: &_| self.may_ask(row, &columns, false) && !self.is_worth_asking(row, true);
+        let chosen = quick.chain(rows().filter(is_slow)).take(count.saturating_sub(counted));
+        let blocks = self.stripe.blocks_for(&columns, None);
+        for row in Vec::from_iter(chosen) {
+            self.reader.context.peers.inbound.charge(blocks.len() as u64);
+            self.ask(row, blocks.clone());
         }
     }
 
-    fn ask(&mut self, piece: Piece) {
-        let (row, range) = &piece;
-        if *range == self.columns {
-            self.asked[row.0] = true;
-            self.expected += 1;
-        }
+    /// A row is asked again only for more columns, and only while it has let nobody down.
+    fn may_ask(&self, row: CodeRow, columns: &Range<usize>, avoids_slow: bool) -> bool {
+        let mut earlier = self.asks.iter().filter(|ask| ask.row == row);
+        earlier.all(|ask| ask.is_counted_on() && !ask.covers(columns))
+            && self.is_worth_asking(row, avoids_slow)
+    }
+
+    fn ask(&mut self, row: CodeRow, blocks: Range<usize>) {
         let request = Request::Fragment {
             pack: self.extent.pack,
-            start: range.start as u32,
-            end: range.end as u32,
+            start: blocks.start as u32,
+            end: blocks.end as u32,
             priority: self.reader.context.peers.priority(self.rank),
         };
-        let (server, lane) = (self.server(*row), lane_of(self.rank));
+        let (server, lane, index) = (self.server(row), lane_of(self.rank), self.asks.len());
         let (call, reply) = self.reader.context.peers.begin_call(server, lane, None, request);
-        self.calls.push((*row, call));
-        self.replies.push(reply.map(|reply| (piece, reply)).boxed());
+        self.asks.push(Ask { row, blocks, call, state: State::Coming });
+        self.replies.push(reply.map(move |reply| (index, reply)).boxed());
     }
 
     /// Takes in a reply, and says whether it had the bytes.
-    fn take(&mut self, ((row, range), reply): (Piece, Reply)) -> bool {
-        let is_whole = range == self.columns;
-        self.expected = self.expected.saturating_sub(is_whole.into());
-        let Some(bytes) = self.open(row, &range, reply) else {
-            self.asked[row.0] = true;
-            return false;
-        };
-        if let Some(((_, piece), found)) =
-            self.wanted.iter_mut().find(|((wanted, _), _)| *wanted == row)
-        {
-            *found = Some(bytes.slice(piece.start - range.start..piece.end - range.start));
+    fn take(&mut self, (index, reply): (usize, Reply)) -> bool {
+        let state = self.open(&self.asks[index], reply).map_or(State::Failed, State::Came);
+        let ask = &mut self.asks[index];
+        ask.state = state;
+        for ((row, piece), found) in self.stripe.pieces.iter().zip(&mut self.found) {
+            if *row == ask.row && found.is_none() {
+                *found = ask.bytes(piece);
+            }
         }
-        if is_whole {
-            self.rows.push((row, bytes));
-        }
-        true
+        ask.is_counted_on()
     }
 
-    fn open(&self, row: CodeRow, range: &Range<usize>, reply: Reply) -> Option<Bytes> {
+    fn open(&self, ask: &Ask, reply: Reply) -> Option<Bytes> {
         let Reply::Fragment(sealed) = reply else { return None };
-        self.reader.verified_range(self.extent, self.server(row), 0, range, &sealed)
+        self.reader.verified_range(self.extent, self.server(ask.row), 0, &ask.blocks, &sealed)
     }
 
-    fn finish(self) -> Result<Vec<Bytes>, TooFew> {
-        let missing = self.wanted.iter().filter(|(_, bytes)| bytes.is_none());
-        let missing: Vec<CodeRow> = missing.map(|&((row, _), _)| row).collect();
-        self.reader.context.counters.column_decodes.inc_by((!missing.is_empty()).into());
-        let rebuilt = match missing.is_empty() {
-            true => Vec::new(),
-            false => self.reader.context.code.rebuild(&missing, &self.rows).map_err(|_| TooFew)?,
-        };
-        let mut rebuilt = rebuilt.into_iter();
-        let start = self.columns.start;
-        let piece = |((_, range), bytes): (Piece, Option<Bytes>)| {
-            bytes.or_else(|| Some(rebuilt.next()?.slice(range.start - start..range.end - start)))
-        };
-        self.wanted.into_iter().map(piece).collect::<Option<_>>().ok_or(TooFew)
+    fn finish(mut self) -> Result<Vec<Bytes>, TooFew> {
+        if let Some(columns) = self.missing() {
+            let context = &self.reader.context;
+            context.counters.column_decodes.inc();
+            let rows = Vec::from_iter(self.missing_pieces().map(|it| it.0));
+            let rebuilt = context.code.rebuild(&rows, &self.rows_with(&columns)).or(Err(TooFew))?;
+            let gaps = self.stripe.pieces.iter().zip(&mut self.found).filter(|it| it.1.is_none());
+            for (((_, piece), found), bytes) in gaps.zip(rebuilt) {
+                *found = Some(bytes.slice(within(&columns, piece)));
+            }
+        }
+        Ok(self.stripe.in_order(self.found.into_iter().collect::<Option<_>>().ok_or(TooFew)?))
     }
 
     fn is_worth_asking(&self, row: CodeRow, avoids_slow: bool) -> bool {
-        let peers = &self.reader.context.peers;
-        let server = self.server(row);
-        if avoids_slow {
-            peers.can_do(server, Work::Optional)
-        } else {
-            peers.can_do(server, Work::Necessary)
-        }
+        let work = if avoids_slow { Work::Optional } else { Work::Necessary };
+        self.reader.context.peers.can_do(self.server(row), work)
     }
 
     fn server(&self, row: CodeRow) -> ServerId {

@@ -84,11 +84,7 @@ impl Reader {
             return self.bytes_to_fetch(extent, range);
         }
         let stripes = Stripe::across(&self.context.code, extent, widened(extent, range));
-        let cost = |stripe: &Stripe| match self.lacks_piece(extent, stripe) {
-            true => stripe.columns.len() * self.context.identity.shape.threshold(),
-            false => stripe.pieces.iter().map(|(_, columns)| columns.len()).sum(),
-        };
-        stripes.iter().map(cost).sum()
+        stripes.iter().map(|stripe| self.cost_of(extent, stripe)).sum()
     }
 
     async fn fetch_all(&self, extent: &Extent, rank: Rank) -> Option<Vec<Bytes>> {

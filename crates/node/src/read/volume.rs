@@ -1,7 +1,7 @@
 //! Reading a whole volume in the background, a few whole fragments at a time.
 //!
 //! A holder reads its fragment with one seek, and sends it in [`pieces`]. Plain fragments go straight to
-//! their places in the volume's buffer.
+//! their places in one buffer, which is the volume unless that is interleaved.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -57,7 +57,9 @@ impl Reader {
             }
             Some(bytes)
         };
-        Some(Bytes::from(self.compute(whole.len, decode).await?).slice(..whole.len as usize))
+        let layout = whole.pack.layout(self.context.identity.shape, whole.pack_len as usize);
+        let padded = self.compute(whole.len, move || Some(layout.to_pack(decode()?.into())));
+        Some(padded.await?.slice(..whole.len as usize))
     }
 
     /// Gets K rows. The plain ones are put in their `places`, and the others come with their bytes.

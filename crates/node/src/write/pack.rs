@@ -4,14 +4,19 @@ use bytes::Bytes;
 use shardwright_api::Checksummed;
 use shardwright_core::bit_flips::Site;
 use shardwright_core::model::contents::{self, LiveExtent, Origin};
+use shardwright_core::model::ids::SetId;
 use shardwright_core::model::record::{Action, Write};
 use shardwright_core::model::seal::{checksum, extend_checksum};
 use shardwright_core::model::stored::{self, Format};
+use shardwright_runtime::context::Context;
+use shardwright_runtime::settings::Settings;
 
 use super::hashed::Hashed;
 
 /// The most writes in one batch. It bounds the size of a record, and the time to apply it.
 pub(super) const MAX_WRITES: usize = 256;
+/// A value of this many units gains from interleaving.
+const MIN_UNITS: u64 = 8;
 
 /// One write and its value, on their way into a pack.
 #[derive(Clone)]
@@ -65,6 +70,17 @@ pub(super) struct Writes {
 }
 
 impl Writes {
+    /// The unit by which to interleave their pack in a set, or 0 if no value would gain. One that takes
+    /// over half of the pack lies in most rows anyway, and one of a few units would lie in few either way.
+    pub(super) fn unit(&self, context: &Context, set: SetId, pack_len: usize) -> u64 {
+        let Settings { interleave_bytes: unit, interleave_from_servers, .. } = context.settings;
+        let gaining = MIN_UNITS * unit..=pack_len as u64 / 2;
+        let mut slices = self.all.iter().flat_map(|write| &write.slices);
+        let is_worth = slices.any(|slice| gaining.contains(&slice.len.into()))
+            && context.peers.span(set).shape.servers() as u64 >= interleave_from_servers;
+        if is_worth { unit } else { 0 }
+    }
+
     /// Whether a copy of them has the actions that arrived.
     pub(super) fn vouch_for(&self, copy: &[Write]) -> bool {
         copy.iter().map(|write| checksum_of(&write.action)).eq(self.checksums.iter().copied())

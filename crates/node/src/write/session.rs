@@ -75,14 +75,15 @@ impl Sessions {
         self.resident.wait(Clone::clone).await;
     }
 
-    /// A ticket for a batch in a set, or `None` if no session can be opened there just now.
-    pub(super) async fn ticket(self: &Arc<Self>, set: SetId) -> Option<Ticket> {
+    /// A ticket for a batch in a set, or `None` if no session can be opened there just now. From
+    /// level 13 on, its packs are interleaved by this `unit`, unless that is 0.
+    pub(super) async fn ticket(self: &Arc<Self>, set: SetId, unit: u64) -> Option<Ticket> {
         let resident = self
             .resident
             .wait(|resident| resident.clone().filter(|resident| !resident.batches.lock().is_over))
             .await;
         if set == resident.set {
-            return resident.ticket(&self.context);
+            return resident.ticket(&self.context, unit);
         }
         let opening = self
             .guests
@@ -94,7 +95,7 @@ impl Sessions {
                 opening
             })
             .clone();
-        opening.wait(Clone::clone).await?.ticket(&self.context)
+        opening.wait(Clone::clone).await?.ticket(&self.context, unit)
     }
 
     /// Ends a guest session that its set has closed, so that later batches use a new one.
@@ -203,7 +204,7 @@ impl Sessions {
 }
 
 impl Session {
-    fn ticket(self: Arc<Self>, context: &Context) -> Option<Ticket> {
+    fn ticket(self: Arc<Self>, context: &Context, unit: u64) -> Option<Ticket> {
         let Context { env, identity, peers, .. } = context;
         let moment = env.now().as_nanos() as u64 ^ env.wall_ms();
         let absent = (peers.level() >= Format::V13).then(|| self.absent(context));
@@ -214,7 +215,7 @@ impl Session {
         let sequence = (!batches.is_over).then_some(batches.next | mark)?;
         let mut id = BatchId { session: self.id, sequence };
         id.sequence += gap(moment, id.max_gap(), identity.shape.servers() as u64);
-        let id = absent.map_or(id, |absent| id.arranged(identity.shape, &absent));
+        let id = absent.map_or(id, |absent| id.arranged(identity.shape, &absent, unit));
         batches.next = id.sequence + 1;
         batches.open.insert(id.sequence);
         Some(Ticket { set: self.set, id, moment, session: self.clone() })

@@ -25,7 +25,7 @@ impl StagedMoves {
         let env = &gateway.context.env;
         if self.0.last().is_none_or(|(_, packs, _)| packs.len() == MOVES_IN_BATCH) {
             let ticket = async {
-                gateway.ticket(gateway.place(Purpose::Upkeep).await).await.ok_or_else(not_stored)
+                gateway.ticket(gateway.place(Purpose::Upkeep).await, 0).await.ok_or_else(not_stored)
             };
             let writes = Writes { all: Vec::new(), checksums: Vec::new() };
             self.0.push((gateway.in_time(ticket).await?, Vec::new(), writes));

@@ -184,7 +184,11 @@ impl Gateway {
                 Some(set) if self.order.set_view().catalog.is(set, Phase::Active) => set,
                 _ => self.place(Purpose::Upkeep).await,
             };
-            let Some(ticket) = self.ticket(set).await else { continue };
+            // On a hard drive each row costs a seek, and seeks run out long before the links do.
+            let is_on_flash =
+                set == self.context.identity.set() && !self.context.peers.set_health().has_drives();
+            let unit = if is_on_flash { writes.unit(&self.context, set, bytes.len()) } else { 0 };
+            let Some(ticket) = self.ticket(set, unit).await else { continue };
             let id = PackId { batch: ticket.id, number: 0 };
             let started = self.context.env.now();
             let pack = if set == self.context.identity.set() {

@@ -135,11 +135,15 @@ impl Auditor {
             Some((row(id), layers.map(|sealed| sealed.bytes).collect()))
         };
         let shares: Vec<_> = survivors.iter().filter_map(share).collect();
-        let Ok(bytes) = Code::new(shape).decode(extent.pack_len as usize, &shares) else {
+        let layout = pack.layout(shape, extent.pack_len as usize);
+        let Ok(fragments) = Code::new(shape).decode(layout.padded_len(), &shares) else {
             panic!("not durable: pack {pack} would not survive; the sound servers hold {held:?}");
         };
         count("check: packs rebuilt from the worst survivors");
         self.rebuilt.insert(pack, survivors);
-        Some(bytes)
+        if layout.is_interleaved() {
+            count("check: interleaved packs rebuilt");
+        }
+        Some(layout.to_pack(fragments).slice(..extent.pack_len as usize))
     }
 }

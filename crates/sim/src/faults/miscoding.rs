@@ -65,7 +65,8 @@ pub fn forge(
     at: usize,
 ) -> usize {
     let (span, start) = (cluster.sizes.span(extent.set), extent.offset as usize + at);
-    let mut pieces = span.shape.locate(extent.pack_len as usize, start..start + 1);
+    let mut pieces =
+        extent.pack.layout(span.shape, extent.pack_len as usize).pieces(start..start + 1);
     let (row, columns) = pieces.next().expect("the byte is in the pack");
     let holder = usize::from(span.server(extent.pack.place(span.shape, row)).0);
     miscode_by(cluster, holder, extent.pack, 0, columns.start, &unseen_errors());

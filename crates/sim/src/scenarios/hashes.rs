@@ -35,7 +35,7 @@ fn name(value: Value) -> Name {
     Name::Key(Key { bucket: PERMANENT_BUCKET.into(), key: value.seed.to_string() })
 }
 
-async fn write(cluster: &Arc<Cluster>, values: &[Value]) {
+pub(super) async fn write(cluster: &Arc<Cluster>, values: &[Value]) {
     end_disk_stalls(cluster);
     check::recovers(cluster).await;
     let puts = join_all(values.iter().map(|&value| put(cluster, 0, value, false))).await;
@@ -56,7 +56,12 @@ pub(super) async fn read(cluster: &Arc<Cluster>, through: usize, value: Value, r
 }
 
 /// Changes five bytes of a value's first extent, reads them, and waits until their share has been replaced.
-async fn forge_and_read(cluster: &Arc<Cluster>, through: usize, value: Value, at: usize) {
+pub(super) async fn forge_and_read(
+    cluster: &Arc<Cluster>,
+    through: usize,
+    value: Value,
+    at: usize,
+) {
     let extent = extents_of(cluster, value)[0];
     let share = |id| open_shares(cluster.disk(id).copy(), id).read(extent.pack, 0, 0..usize::MAX);
     let right = Vec::from_iter(cluster.ids().map(share));

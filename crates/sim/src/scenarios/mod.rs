@@ -29,6 +29,7 @@ mod hidden_uploads;
 mod idempotency;
 mod idle_servers;
 mod index;
+mod interleaving;
 mod isolation;
 mod keys;
 mod lanes;

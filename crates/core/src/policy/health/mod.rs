@@ -277,6 +277,11 @@ impl SetHealth {
         drives::write_delay(percents.get(self.shape.threshold() - 1).copied().unwrap_or(0))
     }
 
+    /// Whether any server has drives.
+    pub fn has_drives(&self) -> bool {
+        self.servers.iter().any(|server| server.headroom.drives.is_some())
+    }
+
     /// Whether enough servers will have room for writes again, once they have emptied their flash.
     pub fn will_drives_make_room(&self) -> bool {
         let will_have_room = |server: &PeerHealth| {

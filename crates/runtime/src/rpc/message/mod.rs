@@ -542,7 +542,7 @@ pub enum Reply {
     Lease,
     Miscoded,
     Fingerprints {
-        /// The checksum of layer 0.
+        /// The [checksum](shardwright_core::model::arrangement::row_checksum) of layer 0.
         checksum: u32,
         layers: Vec<Fingerprint>,
     },
