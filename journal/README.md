@@ -43,6 +43,7 @@ In this order, they explain why the system is as it is.
 ### Latency and throughput
 
 - [The path of a read](decisions/read-path.md), and [one cache owner for each small value](decisions/homes.md)
+- [Reads while servers are down: memory, rows and admission](decisions/reads-in-an-outage.md), and [interleaving](decisions/interleaving.md)
 - [Reads in fewer rounds](decisions/read-rounds.md), and [where a write's time goes](decisions/write-rounds.md)
 - [A request's own path, quick refusals, and one setting for memory](decisions/request-path.md)
 - [Batching rounds of Raft](decisions/beat.md), and [what limits the rate of mutations](decisions/order-rate.md)

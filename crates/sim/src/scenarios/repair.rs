@@ -99,18 +99,24 @@ fn a_flip_in_a_pack_that_is_decoded_for_several_servers_reaches_none_of_them() {
     super::fails_with(crate::Flaw::TrustDecodedPack, "too few servers answered", scenario);
 }
 
-#[test]
-fn a_download_has_each_volume_decoded_once_while_servers_are_down() {
-    run_on_sizes(&[(9, 3)], settings(true), |cluster| async move {
-        write_film(&cluster).await;
-        EMPTIED.into_iter().for_each(|id| cluster.stop(id, End::Kill));
-        cluster.sleep(Duration::from_secs(15)).await;
-        let before = read_bytes(&cluster);
-        read_back(&cluster, 0, FILM).await;
-        let times = (read_bytes(&cluster) - before) as f64 / FILM.size as f64;
-        assert!(counted("server: a download has a volume decoded whole") > 0);
-        assert!((1.0..1.4).contains(&times), "the film was read {times} times");
-    });
+#[test_case::test_matrix([0, 4096])]
+fn a_download_has_each_volume_decoded_once_while_servers_are_down(interleave_bytes: u64) {
+    run_on_sizes(
+        &[(9, 3)],
+        Settings { interleave_bytes, ..settings(true) },
+        move |cluster| async move {
+            write_film(&cluster).await;
+            EMPTIED.into_iter().for_each(|id| cluster.stop(id, End::Kill));
+            cluster.sleep(Duration::from_secs(15)).await;
+            let before = read_bytes(&cluster);
+            read_back(&cluster, 0, FILM).await;
+            let times = (read_bytes(&cluster) - before) as f64 / FILM.size as f64;
+            // The chunks of an interleaved volume cost no more one by one.
+            let is_decoded_whole = counted("server: a download has a volume decoded whole") > 0;
+            assert_eq!(is_decoded_whole, interleave_bytes == 0);
+            assert!((1.0..1.4).contains(&times), "the film was read {times} times");
+        },
+    );
 }
 
 /// With no server to spare, the write must wait for a disk that outlasts its first attempt.
