@@ -36,7 +36,9 @@ So both the time limit and the size had to go. The options for the size:
 - **A part of the machine's memory.** A server cannot know how many others share that.
 - **What is free, by feedback.** This was chosen. Written values grow while the process has under 3/4 of `memory_bytes`, and while a quarter of both the machine and the control group is available. All the servers of a machine see the same figure, so they stop together. The cache of repeated reads comes first.
 
-They shrink only above 7/8 of `memory_bytes`. The allocator [keeps freed memory for 30 s](cold-memory.md), so with a single threshold a burst would have had a server drop every value without getting any smaller, and an outage begins with a burst. That is reasoning, and was not tried.
+They shrink only above 7/8 of `memory_bytes`. The allocator [keeps freed memory for 30 s](cold-memory.md), so with a single threshold a burst would have had a server drop every value without getting any smaller, and an outage begins with a burst. 
+That was not enough. On 25 separate machines a server had 467 MB of values and 937 MB in all. During the outage its values fell to under 90 MB while it stayed at over 900, and they never grew again. So the process's size now takes them no lower than 3/8 of `memory_bytes`. That has not been run on those machines, and it still leaves most of a large machine unused.
+
 New pages are costly for the same reason, so a value is dropped as soon as its pack dies. `live` and `mix` then keep only their last six seconds.
 
 A `recent_bytes` that is given means what it always did, so no configuration that was sized by hand grows. The harness of `tests/cluster` gives it, since a gateway's memory would otherwise hide lost shares from the tests' reads.

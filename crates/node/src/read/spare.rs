@@ -19,13 +19,16 @@ impl Reader {
     }
 }
 
-/// Written values grow until the process has 3/4 of `memory_bytes`, and shrink once it has 7/8. In
-/// between, the allocator keeps what is freed, so dropping values would not make the process smaller.
+/// Written values grow until the process has 3/4 of `memory_bytes`, and shrink once it has 7/8. But the
+/// allocator keeps much of what is freed, so dropping values may not make the process any smaller. Half
+/// of their most therefore stays theirs, unless the machine is short.
 fn spare_bytes(settings: &Settings, held: u64, resident: u64, unclaimed: u64) -> u64 {
     let eighths = |count| settings.memory_bytes / 8 * count;
-    let growth = eighths(6).saturating_sub(resident).min(unclaimed);
-    let excess = resident.saturating_sub(eighths(7)).max(if unclaimed == 0 { held / 8 } else { 0 });
-    (held + growth).saturating_sub(excess).min(settings.recent_bytes * settings.recent_growth)
+    let growth = eighths(6).saturating_sub(resident);
+    let most = settings.recent_bytes * settings.recent_growth;
+    let by_process = (held + growth).saturating_sub(resident.saturating_sub(eighths(7)));
+    let by_machine = if unclaimed == 0 { held - held / 8 } else { held.saturating_add(unclaimed) };
+    by_process.clamp(most / 2, most).min(by_machine)
 }
 
 #[cfg(test)]
@@ -37,8 +40,9 @@ mod tests {
         let spare = |held: u64, resident: u64, unclaimed: u64| {
             spare_bytes(&Settings::default(), held << 20, resident << 20, unclaimed << 20) >> 20
         };
-        assert_eq!([200, 768, 890, 996].map(|it| spare(160, it, 9000)), [728, 160, 160, 60]);
+        assert_eq!([200, 768, 890, 996].map(|it| spare(460, it, 9000)), [768, 460, 460, 384]);
+        assert_eq!(spare(50, 940, 9000), 384, "they grow again in a process that stays large");
         assert_eq!([50, 0].map(|unclaimed| spare(160, 200, unclaimed)), [210, 140]);
-        assert_eq!(spare(700, 700 - 100, 9000), 768);
+        assert_eq!(spare(160, 200, 9000), 728);
     }
 }

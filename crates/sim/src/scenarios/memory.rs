@@ -110,11 +110,15 @@ fn old_values_are_read_from_their_gateway_while_they_live_and_memory_is_spare() 
         put(&cluster, 2, Value { size: 10, ..values[0] }, false).await.unwrap();
         until(&cluster, || memory_bytes(&gateway, "recent") == others_bytes + 36_000).await;
 
-        // The machine runs short. The reader is told once, and then asks only the two holders.
+        // Dropping values might not make a large process any smaller.
+        (0..20).for_each(|_| gateway.fit_memory(cluster.settings.memory_bytes, || u64::MAX));
+        assert!(memory_bytes(&gateway, "recent") >= 36_000);
+
+        // The machine runs short. The reader is told once, and then asks the two holders for the
+        // seven values that are gone. By its own clock, it may take the other two for gone as well.
         (0..20).for_each(|_| gateway.fit_memory(0, || 0));
-        assert!(memory_bytes(&gateway, "recent") <= 10_000);
-        gateway.fit_memory(cluster.settings.memory_bytes, || u64::MAX);
-        assert_eq!(memory_bytes(&gateway, "recent"), 0);
-        assert_eq!(read_all().await.1, 1 + 9 * 2);
+        assert_eq!(memory_bytes(&gateway, "recent"), 8000);
+        let requests = read_all().await.1;
+        assert!((1 + 7 * 2 + 2..=1 + 9 * 2).contains(&requests), "{requests}");
     });
 }
