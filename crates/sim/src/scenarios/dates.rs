@@ -160,7 +160,7 @@ async fn write_in_doubt(cluster: Arc<Cluster>) {
     assert!(witness.held.len() > 50, "only {} dates were read", witness.held.len());
 }
 
-/// The log shows that server 0's clock is slow. Then it is put right, just as server 1's goes fast, and back.
+/// The log shows that server 0's clock is slow. Then it and server 1's take turns at being wrong.
 async fn write_beside_a_slow_clock(cluster: Arc<Cluster>) {
     const DAY_MS: u64 = 86_400_000;
     let set_clock = |id, origin_ms| cluster.server(id).timing.lock().wall_origin_ms = origin_ms;
@@ -188,7 +188,8 @@ async fn write_beside_a_slow_clock(cluster: Arc<Cluster>) {
     }
     assert!(judged > 0, "no new date was read");
 
-    for origins_ms in [[ORIGIN_MS, ORIGIN_MS + DAY_MS], [ORIGIN_MS - DAY_MS, ORIGIN_MS]] {
+    let [slow, right, fast] = [ORIGIN_MS - DAY_MS, ORIGIN_MS, ORIGIN_MS + DAY_MS];
+    for origins_ms in [[right, fast], [slow, right], [fast, right], [right, slow]] {
         origins_ms.into_iter().enumerate().for_each(|(id, origin_ms)| set_clock(id, origin_ms));
         witness.work(present).await;
     }

@@ -69,15 +69,18 @@ fn with_five_of_25_down_a_value_takes_about_its_bytes_only_if_it_is_interleaved(
         &[(25, 1)],
         Settings { interleave_bytes, ..uncached() },
         move |cluster| async move {
-            let values = values(0, &[64_000; 40]);
-            write(&cluster, &values).await;
+            // The cost depends on how many of a pack's plain rows are down, so it takes many packs.
+            let values = values(0, &[64_000; 200]);
+            for pack in values.chunks(14) {
+                write(&cluster, pack).await;
+            }
             lose(&cluster, &[2, 7, 12, 17, 22]).await;
             let before = served(&cluster, "share_read_bytes_total");
             for &value in &values {
                 read(&cluster, 0, value, 0..value.size).await;
             }
             let cost =
-                (served(&cluster, "share_read_bytes_total") - before) as f64 / (40.0 * 64_000.0);
+                (served(&cluster, "share_read_bytes_total") - before) as f64 / (200.0 * 64_000.0);
             assert!((least..most).contains(&cost), "{cost} bytes for each");
         },
     );
