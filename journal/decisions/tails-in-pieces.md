@@ -34,6 +34,8 @@ At level 12 it sends a tail whole, one copy at a time for each voter. So until `
 Nothing is sent again because of an election, and no queue grows with the tail. A failover therefore takes its usual time, at most one wait for a holder, and L/B.
 B is the rate of the leader's link. L is what its followers lack: at best those of a quorum and the client's server, and at worst all of them, once each.
 
+That assumes that the link carries any one record in about a second. [Slower links are an open bug](../bugs/availability/large-record-holds-up-pings.md).
+
 So 20 s still need a link that carries L in about 15. For a tail of T that one of 25 holds, L is 12 or 13 T. Ordinary traffic keeps T near 0.5 MB, and one DeleteObjects of the longest keys adds 1 MB.
 Only spreading entries among the followers could beat that, and it was not built. The pieces would allow it, since any voter can serve those that it has.
 
@@ -45,12 +47,27 @@ These are for `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`
 |---|---|---|---|---|---|
 | `502aa036`, with an unrelated commit | 10000 to 10599 | 0.76 | 4.7 | 8.4 | 16.9 |
 | pieces | the same | 0.15 | 1.9 | 6.9 | 16.9 |
-| servers with clients are fed first | the same | 0.15 | 1.9 | 6.9 | 14.6 |
+| servers with clients are fed first, unless their last append took 0.6 s | the same | 0.15 | 1.9 | 6.9 | 14.6 |
+| the same | 1,950 more | 0.15 | 2.0 | under 9 | 19.4 |
+| **unless it was lost**; a large entry gets more time; [votes overlap their syncs](../bugs/data-loss/slow-disks-elect-nobody.md#overlapping-the-syncs) | 10000 to 10599 | 0.15 | 2.0 | 5.6 | 9.2 |
+
+In none of the runs with pieces did a voter lose contact. The slowest ones sent about 1.05 MB for each second, so they were the leader's link and nothing else.
+
+`benchmarks/large-tail` has nine real servers, of which three hold one record of 1 MB when the leader and its gateway die. The machine was busy, and the new build is not optimized. These are all the runs.
+
+| links | `502aa036` | pieces | the last row above |
+|---|---|---|---|
+| 8 Mbit/s | 4.3, 5.8, 6.1, 23.0 | 4.2, 4.9, 5.7, 11.6 | 1.0, 1.1, 5.8, 7.9 |
+| 4 Mbit/s | 18.8, 19.4, 23.5 | 18.5, 18.6, 24.7 | 4.8, 4.9, 8.0, 19.0 |
+
+So real servers do lose contact behind a tail, though their lanes are separate connections. A leader's appends share the connection of its pings.
 
 ## Wrong guesses
 
 - We expected the pieces to cure the slowest seeds. In the first 600 they removed every loss of contact, and left the five slowest runs unchanged to the millisecond. Those were the leader's link, feeding three followers in turn while the client's server waited.
   A leader that has committed now feeds first the servers that have passed on a client's request.
+- That preference first spared a follower whose last append had been slow. But one large entry makes an append slow, and a follower that is not fed is never measured again. Seed 21406 took 19.4 s so.
+- On real servers at 4 Mbit/s the pieces gained nothing by themselves. The leader was sending one record to several followers at once, having presumed each copy lost after a second.
 - A leader whose link is full still hands over as slow, every five seconds. We meant to stop that. But the slowest run sent 18.2 MB in 16.9 s, so its leaders' links were never idle for long, and it was left alone.
 
 ## Tests

@@ -25,7 +25,7 @@ const DOUBTS: &str = "server: this voter has been out of contact, and recovers a
 /// The leader dies with up to 4 MB of entries that only one follower has.
 #[test]
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
-    also_on(&[401, 530, 1168, 1296, 1546]);
+    also_on(&[401, 530, 1168, 1296, 1546, 10383, 21406]);
     run_on_sizes(&[(9, 300)], Settings::default(), fail_over_with_megabytes);
 }
 
@@ -88,13 +88,39 @@ fn a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links() {
     });
 }
 
+/// Three followers lack one record of 1 MB, which their new leader's link takes 2.5 s to carry.
+#[test]
+fn a_record_that_takes_seconds_on_the_link_holds_up_no_failover() {
+    super::expect_failure("large-record-holds-up-pings", "took no write for 20s", || {
+        run_on_sizes(&[(9, 8)], Settings::default(), async |cluster: Arc<Cluster>| {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            let leader = cluster.leader().expect("a leader");
+            let behind = Vec::from_iter(cluster.ids().filter(|&id| id != leader).take(3));
+            cluster.network.cut(&one_way(&Vec::from_iter(cluster.ids()), &behind));
+            let mut rng = cluster.world.with_rng(SimRng::fork);
+            let deletes = Vec::from_iter((0..1000).map(|_| delete_of_a_long_key(&mut rng)));
+            let node = cluster.process(leader).expect("it runs").1;
+            node.execute_all(deletes).await.expect("six voters are a quorum");
+            cluster.stop(leader, End::Kill);
+            cluster.network.heal(&one_way(&Vec::from_iter(cluster.ids()), &behind));
+            cluster.network.limit_links(400_000);
+            check::writes_within(&cluster, &behind, MAJORITY_LIMIT).await;
+        })
+    });
+}
+
+fn delete_of_a_long_key(rng: &mut SimRng) -> Command {
+    // Random letters keep the entries from being compressed to nothing.
+    let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key };
+    Command::Delete { key, condition: Condition::Always }
+}
+
 pub(super) async fn delete_long_keys(cluster: &Arc<Cluster>, gateway: usize, keys: usize) {
     let mut rng = cluster.world.with_rng(SimRng::fork);
     join_all((0..keys).map(|_| {
-        // Random letters keep the entries from being compressed to nothing.
-        let key = (0..1000).map(|_| char::from(b'a' + rng.below(26) as u8)).collect();
-        let key = Key { bucket: PERMANENT_BUCKET.into(), key };
-        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        let delete = Request::Write(delete_of_a_long_key(&mut rng));
         let mut client = Client::prompt(cluster);
         async move { client.ask(gateway, delete, Duration::from_millis(400)).await }
     }))

@@ -34,7 +34,8 @@ const RECENT_BYTES: u64 = 1 << 20;
 const SERVING_DELAY: Duration = Duration::from_millis(20);
 /// One flight raises the limit by at most this factor.
 const MOST_GROWTH: u64 = 2;
-/// An append that takes longer is presumed lost.
+/// An append that takes longer is presumed lost. An entry that is larger than the limit gets longer in
+/// proportion, or its copies would share the link, and every follower would miss its pings.
 const LONGEST_FLIGHT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -50,7 +51,7 @@ pub(super) struct Rationing {
     took: BTreeMap<ServerId, Duration>,
     /// When each follower last answered.
     answered_at: BTreeMap<ServerId, Moment>,
-    /// When each last passed on a client's read or write.
+    /// When each last passed on a client's read or write, unless an append to it has been lost since.
     asked_at: BTreeMap<ServerId, Moment>,
 }
 
@@ -105,9 +106,7 @@ impl Rationing {
         let quickest = waiting.iter().map(took).min().unwrap_or_default();
         // Once there is one, a client should not wait for followers that have none.
         let is_awaited = |it: &Replica| {
-            raft.has_committed_in_term()
-                && took(it) < ELECTION_TIMEOUT
-                && self.has_client(shared, server_of(it.id))
+            raft.has_committed_in_term() && self.has_client(shared, server_of(it.id))
         };
         waiting.sort_by_key(|it| (!is_awaited(it), took(it) > 2 * quickest, Reverse(it.next)));
         waiting.into_iter().for_each(|follower| raft.send_append(follower.id));
@@ -131,10 +130,12 @@ impl Rationing {
             (shared.clone(), self.flying_bytes, shared.context.env.now());
         self.departures.push(sent_at);
         let queued_at = self.departures[0];
+        let longest = LONGEST_FLIGHT
+            .mul_f64((bytes as f64 / self.limit_bytes.max(LEAST_BYTES) as f64).max(1.0));
         shared.crew.spawn_urgent(async move {
             let (env, peers) = (&task.context.env, &task.context.peers);
             let has_arrived =
-                env.timeout(LONGEST_FLIGHT, peers.flush(to, Lane::Order)).await == Some(true);
+                env.timeout(longest, peers.flush(to, Lane::Order)).await == Some(true);
             let flight = Flight {
                 to,
                 bytes,
@@ -153,6 +154,9 @@ impl Rationing {
         let departure = self.departures.iter().position(|&at| at == flight.sent_at);
         self.departures.remove(departure.expect("each flight lands once"));
         self.took.insert(flight.to, flight.took);
+        if !flight.has_arrived {
+            self.asked_at.remove(&flight.to);
+        }
         // If the follower was away for part of that time, the flight has not measured the link.
         if shared.context.peers.heard_for(flight.to, |_| true) < Some(flight.took) {
             return;
