@@ -10,4 +10,24 @@ It has not been shown with real servers. A paused process notices the pause, so 
 **Why it stays.** Those three have the same memory, disks and messages as if nothing had been written and the other two had died, when they must go on.
 [Waiting for the others at each such election](../../../docs/design/elections.md#a-voter-that-goes-back-with-its-memory) would only move the bound, and does not fit into promise 4. Nothing was built.
 
+## What any fix must pay
+
+Say that a write is acknowledged once q of N voters have it, and that r voters may elect without waiting out the silence limit. The two groups may share just q+r−N.
+If that is F or fewer, all of those may have gone back. The electors are then in the same state as if nothing had been written and the rest had died, unless a sound elector *knows* that it was left out of the write.
+It can know that only if the write waited for it to be told, or for its lease of 0.7 s to end. Nothing else can reach it in time, since a sound voter may be 5 s late. So every design does one of three things.
+
+| design | while all are up | five of 25 freeze | promise 4 |
+|---|---|---|---|
+| 1. Every election waits 5 s for the silent. | no change | 5 s, if the leader is among them | Twelve leaders that freeze in turn take a minute. |
+| 2. q+r > N+F, so 19 of 25 for both. Fewer must name themselves, and the first such naming waits 5 s. | A commit waits for the 19th voter's memory, and a round of reads asks 19, not 14. | no longer than now, but then at the pace of the second slowest of 20 | The seventh failure stalls for 5 s, and each later one for a notice. After a restart the sum of `timers.rs` is about 27 s. |
+| 3. Every quorum is named, and has all the voters that keep up. | Every commit and every read waits for the slowest of 25. | 1.1 to 1.5 s, and likewise whenever any one voter is 0.24 s late | Each failover takes a notice, so the sum is about 28 s. A voter that was left out and is named again may cost 5 s. |
+
+These figures are by arithmetic. On a set of five, 19 becomes 4, so the second design stalls for 5 s at the second frozen server.
+
+**So no design is free, but we have not proved that none keeps promise 4.** The second is the nearest. It lets five of 25 fail with no longer a stall than today's.
+It misses the 20 s only in the worst schedule, where a restart beside a hung disk has already taken 10 s and each new leader then freezes. To fit that too, the restart's wait would have to count as the 5 s, and each notice would have to overlap its election timeout, which leaves under a second to spare.
+It would also add a third to the messages of every round of reads, and with five down it would have one voter to spare. On machines that their hosts starve, that sets the latency of every request. We chose not to pay that for a loss which needs two virtual machines to go back together, within 2 s, with their connections intact.
+
+A hypervisor's generation counter would tell a machine that it has been resumed, and so avoid the argument above. It was not tried. Not every hypervisor has one, so it would narrow the bug and not close it.
+
 **Test.** `a_leader_and_a_follower_that_are_resumed_together_unnoticed` is expected to fail.
