@@ -34,8 +34,7 @@ const RECENT_BYTES: u64 = 1 << 20;
 const SERVING_DELAY: Duration = Duration::from_millis(20);
 /// One flight raises the limit by at most this factor.
 const MOST_GROWTH: u64 = 2;
-/// An append that takes longer is presumed lost. An entry that is larger than the limit gets longer in
-/// proportion, or its copies would share the link, and every follower would miss its pings.
+/// An append that takes longer is presumed lost.
 const LONGEST_FLIGHT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -130,12 +129,10 @@ impl Rationing {
             (shared.clone(), self.flying_bytes, shared.context.env.now());
         self.departures.push(sent_at);
         let queued_at = self.departures[0];
-        let longest = LONGEST_FLIGHT
-            .mul_f64((bytes as f64 / self.limit_bytes.max(LEAST_BYTES) as f64).max(1.0));
         shared.crew.spawn_urgent(async move {
             let (env, peers) = (&task.context.env, &task.context.peers);
             let has_arrived =
-                env.timeout(longest, peers.flush(to, Lane::Order)).await == Some(true);
+                env.timeout(LONGEST_FLIGHT, peers.flush(to, Lane::Order)).await == Some(true);
             let flight = Flight {
                 to,
                 bytes,
