@@ -1,7 +1,7 @@
 # With megabytes uncommitted on slow links, a failover could take over a minute
 
-**What holds now.** It is fixed. From level 13 a large tail [travels in pieces](../../decisions/tails-in-pieces.md), which fill no link and reach each voter once. That entry has the bound and the figures. [One record that takes seconds on the link](large-record-holds-up-pings.md) is still open.
-A leader still limits what it has uncommitted, and rations its older entries. The other patches below have been removed. The bug broke the 20 s of promise 4, and lost nothing.
+**What holds now.** It is fixed from level 13, where a large tail [travels in pieces](../../decisions/tails-in-pieces.md), which fill no link and reach each voter once. That entry has the bound and the figures. [One record that takes seconds on the link](large-record-holds-up-pings.md) is still open.
+A leader still limits what it has uncommitted, and rations its older entries. The other patches below act only at level 12, where the bug remains as rare as it was. The bug broke the 20 s of promise 4, and lost nothing.
 
 **How it shows.** In the simulator, the leader of nine dies during a burst of deletes with keys of 1,000 bytes, which reach only one follower. Each server's link then carries 1 MB/s.
 The table has the seconds until the next write, for six seeds. A run was ended after a minute.

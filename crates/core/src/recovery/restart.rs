@@ -100,7 +100,7 @@ pub enum Message {
     Agrees(Bid, Option<RaftId>),
     /// The sender does not agree, since it had heard of this other bid, in that term or a later one.
     Rival(Bid),
-    /// A short form of [`Message::Tail`], which the last release sends. The caller turns it back.
+    /// A short form of [`Message::Tail`], for level 12. The caller turns it back.
     Rest(Rest),
     /// From level 13, this stands for a large [`Message::Tail`]. The caller [collects](super::pieces)
     /// that with the next two.

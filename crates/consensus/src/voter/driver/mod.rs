@@ -492,7 +492,9 @@ impl Driver {
         self.recovery.set_needs_spare(self.shared.needs_spare());
         self.recovery.set_origin(self.shared.origin());
         let is_by_leader = matches!(message, restart::Message::FromLeader(..));
-        let actions = self.recovery.receive(self.raft.recovery_state(), from, message);
+        let held = if let restart::Message::Fetch(held) = message { Some(held) } else { None };
+        let mut actions = self.recovery.receive(self.raft.recovery_state(), from, message);
+        held.into_iter().for_each(|held| self.shorten_tails(&mut actions, held));
         self.carry_out(actions);
         if self.recovery.is_recovered() && !was_recovered {
             tracing::info!(term = self.raft.term(), "this voter takes part in Raft again");

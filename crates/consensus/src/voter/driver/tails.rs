@@ -1,17 +1,21 @@
 //! Turning the [pieces](shardwright_core::recovery::pieces) of other voters' tails, and the rests that
-//! the last release sends, back into whole tails.
+//! level 12 has in their place, back into whole tails.
 
 use std::collections::BTreeMap;
 
 use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::lineage::Lineage;
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::choice::Choice;
 use shardwright_core::recovery::pieces::Collector;
-use shardwright_core::recovery::restart::Message;
+use shardwright_core::recovery::restart::{Action, Message};
 use shardwright_core::recovery::tail::{LogEnd, Rest, Tail};
 use shardwright_core::voting::raft::RaftView;
 
 use super::{Driver, recovery};
+
+/// A whole tail is of use whatever its asker has fetched meanwhile, so a smaller saving is not worth it.
+const LEAST_SAVED_BYTES: usize = 128 << 10;
 
 #[derive(Default)]
 pub(super) struct Tails {
@@ -67,6 +71,21 @@ impl Driver {
         self.tails.collector.forget(held, self.raft.recovery_state().leader.is_some(), now);
         for (holder, request) in self.tails.collector.requests(now) {
             self.send_recovery(holder, request);
+        }
+    }
+
+    /// At level 12, shortens the answer to a voter whose log or tail ends at `held`. Each leader adds an
+    /// entry, and if it falls before it commits, every voter fetches the tail for the sake of that one.
+    pub(super) fn shorten_tails(&self, actions: &mut [Action], held: LogEnd) {
+        for action in actions {
+            if let Action::SendOwnTail(to) | Action::Send(to, Message::Tail(_)) = *action
+                && self.shared.context.peers.level() < Format::V13
+                && let tail = self.fullest_tail()
+                && let Some(rest) = tail.rest(held)
+                && tail.bytes() - rest.bytes() >= LEAST_SAVED_BYTES
+            {
+                *action = Action::Send(to, Message::Rest(rest));
+            }
         }
     }
 

@@ -35,8 +35,9 @@ mod restarts;
 mod seat;
 mod sets;
 mod time;
+mod whole_tails;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
@@ -72,6 +73,7 @@ use self::pings::LastPing;
 pub use self::pings::Presence;
 use self::restarts::Outlined;
 use self::seat::Seating;
+use self::whole_tails::WholeTails;
 use crate::identity::Identity;
 use crate::rpc::message::{
     Body, Envelope, LevelMark, Moves, Notice, Reply, Report, Request, Signpost,
@@ -132,8 +134,7 @@ pub struct Peers {
     /// While a voter is loading, the end of its Raft log and its committed history.
     loaded_tail: Mutex<Option<(Tail, Lineage)>>,
     outlined: Mutex<BTreeMap<ServerId, Outlined>>,
-    /// The links on which a large tail is on its way whole.
-    flying_tails: Mutex<BTreeSet<(ServerId, Lane)>>,
+    whole_tails: WholeTails,
     /// Why this server has halted, if it has.
     divergence: Watch<Option<Arc<Divergence>>>,
     /// What this voter says in its pings of an operator's choice between two histories.
@@ -212,7 +213,7 @@ impl Peers {
             errands: Errands::default(),
             handler: OnceLock::new(),
             loaded_tail: Mutex::new(None),
-            flying_tails: Mutex::default(),
+            whole_tails: WholeTails::new(),
             outlined: Mutex::default(),
             divergence: Watch::new(None),
             choice: Mutex::new(None),
@@ -324,6 +325,9 @@ impl Peers {
     }
 
     fn dispatch(self: &Arc<Self>, from: ServerId, lane: Lane, body: Body) {
+        if let Body::Notice(Notice::Recovery(message, _)) = &body {
+            self.note_question(from, message);
+        }
         match body {
             Body::Request(id, request) => self.request(from, lane, id, request),
             Body::Notice(Notice::Recovery(Message::FetchPieces(number, names), _)) => {

@@ -12,14 +12,9 @@ use shardwright_core::recovery::restart::{self, Message};
 use shardwright_core::recovery::tail::Tail;
 use shardwright_core::recovery::timers::PROMISE;
 use shardwright_env::{Lane, Moment};
-use tokio::sync::oneshot;
 
 use super::Peers;
-use crate::rpc::message::{Body, Notice, Reply, Request};
-
-/// A whole tail larger than this is kept off the ordering lane. There it would delay the pings and
-/// answers by which the other voters judge its sender to be healthy.
-const LARGE_TAIL_BYTES: usize = 256 << 10;
+use crate::rpc::message::{Notice, Reply, Request};
 
 /// The last tail that has been outlined to a voter. It is kept, since a leader's own moves on.
 pub(super) struct Outlined {
@@ -31,17 +26,15 @@ pub(super) struct Outlined {
 impl Peers {
     /// Sends a message about a restart, with as much of this voter's history as the receiver needs.
     pub fn send_recovery(self: &Arc<Self>, to: ServerId, message: Message, history: Lineage) {
+        let bytes = match &message {
+            Message::Tail(tail) => tail.bytes(),
+            Message::Rest(rest) => rest.bytes(),
+            _ => 0,
+        };
         let message = match &message {
-            Message::Tail(tail) if tail.bytes() <= WHOLE_BYTES => message,
+            _ if bytes <= WHOLE_BYTES => message,
             Message::Tail(tail) if self.level() >= Format::V13 => self.outline(to, tail, &history),
-            Message::Tail(tail) => {
-                // Only the ordering lane has detours.
-                let is_large = tail.bytes() > LARGE_TAIL_BYTES && self.detour(to).is_none();
-                let lane = if is_large { Lane::Read } else { Lane::Order };
-                let body = Body::Notice(Notice::Recovery(message, history));
-                return self.env.spawn_urgent(Box::pin(self.clone().send_whole(to, lane, body)));
-            }
-            _ => message,
+            _ => return self.send_whole(to, message, history, bytes),
         };
         self.notify(to, Notice::Recovery(message, history));
     }
@@ -66,20 +59,6 @@ impl Peers {
 
     pub(super) fn forget_old_outlines(&self) {
         self.outlined.lock().retain(|_, outlined| self.env.since(outlined.asked_at) < PROMISE);
-    }
-
-    /// At level 12 there are no pieces. A voter asks for a tail every second, since it cannot tell a
-    /// lost one from a slow one, so its request is ignored while the last copy is on its way.
-    async fn send_whole(self: Arc<Self>, to: ServerId, lane: Lane, tail: Body) {
-        if !self.flying_tails.lock().insert((to, lane)) {
-            return;
-        }
-        // The link queue drops this when it is done with the tail.
-        let (queued, dequeued) = oneshot::channel::<()>();
-        self.send_ranked(to, lane, None, tail, move || drop(queued));
-        let _ = dequeued.await;
-        self.env.timeout(PROMISE, self.flush(to, lane)).await;
-        self.flying_tails.lock().remove(&(to, lane));
     }
 
     /// Waits until all that has been handed to a connection has arrived, or may be lost. Says
