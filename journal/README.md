@@ -728,6 +728,7 @@ the [known issues](../docs/known-issues.md).
 - [A sound majority never served, because a large tail took no detour](bugs/availability/large-tail-without-detour.md)
 - [HAProxy drops a read whose server freezes and then dies](bugs/availability/haproxy-drops-a-read.md)
 - [Returning voters stalled every write](bugs/availability/returning-voters-stall-writes.md)
+- [A holder that dripped its tail kept a sound majority from electing](bugs/availability/dripping-holder-has-a-veto.md)
 - [A record that takes seconds on the link can stretch a failover past 20 s](bugs/availability/large-record-holds-up-pings.md)
 - [A lookup waited for a stalled disk, since it asked only one other voter](bugs/availability/lookup-hedged-once.md)
 - [With megabytes uncommitted on slow links, a failover could take over a minute](bugs/availability/large-tail-slows-failover.md)

@@ -26,8 +26,16 @@ Hashes, and not positions, name them, since beyond the fault bound two entries m
 The size of a request follows its delay beyond that holder's own shortest round trip. A fixed target would have kept a sound but late holder at 16 KiB a round trip, and so have brought back [the loss](../bugs/data-loss/tail-put-off-loses-a-write.md).
 The round trips that pieces add could do that too, hence the 7.5 s. An inquiry needed no change, as it gives 10 s to a voter that pings.
 
-**What went.** A holder no longer takes turns for clear links, spares the members of wide elections, or cuts a tail down to its rest. It still accepts a rest, which the last release sends.
-At level 12 it sends a tail whole, one copy at a time for each voter. So until `cluster upgrade` such a failover is about as slow as after the second fix.
+The 7.5 s [once outlasted the patience of a voter's fellows](../bugs/availability/dripping-holder-has-a-veto.md).
+Until a holder has answered a request for pieces, that is repeated every second. The only round trip known by then may include an outage, and one of 2 s made the asker wait 8 s before it asked again.
+
+**What went.** From level 13 a holder no longer takes turns for clear links, spares the members of wide elections, or cuts a tail down to its rest.
+Level 12 has no pieces, and keeps all three (`runtime/src/rpc/peers/whole_tails.rs`). They can go with that level. We first removed them there too, which broke promise 4 for a cluster that is being upgraded:
+
+| the scenario below, at level 12 | seeds | over 20 s | median, s | 90th percentile | runs with a loss of contact |
+|---|---|---|---|---|---|
+| whole tails, one copy at a time for each voter | 158 | 2 | 5.5 | 11.6 | 123 |
+| **with the three patches** | 200 | 0 | 0.76 | 3.8 | 4 |
 
 ## The bound
 
@@ -49,7 +57,7 @@ These are for `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`
 | pieces | the same | 0.15 | 1.9 | 6.9 | 16.9 |
 | servers with clients are fed first, unless their last append took 0.6 s | the same | 0.15 | 1.9 | 6.9 | 14.6 |
 | the same | 1,950 more | 0.15 | 2.0 | under 9 | 19.4 |
-| **unless it was lost**; a large entry gets more time; [votes overlap their syncs](../bugs/data-loss/slow-disks-elect-nobody.md#overlapping-the-syncs) | 10000 to 10599 | 0.15 | 2.0 | 5.6 | 9.2 |
+| **unless it was lost**; a large entry gets more time, which [was not kept](../bugs/availability/large-record-holds-up-pings.md); [votes overlap their syncs](../bugs/data-loss/slow-disks-elect-nobody.md#overlapping-the-syncs) | 10000 to 10599 | 0.15 | 2.0 | 5.6 | 9.2 |
 
 In none of the runs with pieces did a voter lose contact. The slowest ones sent about 1.05 MB for each second, so they were the leader's link and nothing else.
 
@@ -74,3 +82,6 @@ So real servers do lose contact behind a tail, though their lanes are separate c
 
 The model's searches take a tail for one message that may be late, and a longer wait only removes runs from them. `core/tests/model/pieces.rs` checks that the real collector is no more than that.
 `the_round_trips_for_pieces_do_not_count_against_a_late_holder` is for the longer wait, and catches the flaw `RushPieces`.
+
+The two scenarios that cut a leader off from most followers seldom leave a tail, since it can then confirm no round. Of three seeds that we traced, none fetched a piece.
+`a_record_that_three_followers_hold_is_fetched_without_a_loss_of_contact` slows those links instead, and checks that pieces were collected.

@@ -80,6 +80,8 @@ struct State {
     /// carried the frames that it has been given: first on the way out, then on the way in.
     bytes_per_s: Option<u64>,
     busy_until: Vec<[Duration; 2]>,
+    /// The links that are slow by themselves, each with its rate and when it will be idle.
+    throttled: Vec<(Link, u64, Duration)>,
     /// The bytes that have been sent on any link.
     sent_bytes: usize,
     first_set_bytes: usize,
@@ -103,6 +105,10 @@ impl State {
 
     /// How long a frame queues for the links at both ends, which serve frames in the order of sending.
     fn queueing(&mut self, link: Link, bytes: usize, now: Duration) -> Duration {
+        if let Some((_, rate, idle_at)) = self.throttled.iter_mut().find(|it| it.0 == link) {
+            *idle_at = now.max(*idle_at) + Duration::from_secs_f64(bytes as f64 / *rate as f64);
+            return *idle_at - now;
+        }
         let Some(rate) = self.bytes_per_s else { return Duration::ZERO };
         let mut carry = |server: usize, way: usize| {
             let busy_until = &mut self.busy_until[server][way];
@@ -143,6 +149,7 @@ impl SimNetwork {
             held: Vec::new(),
             bytes_per_s: None,
             busy_until: vec![[Duration::ZERO; 2]; servers],
+            throttled: Vec::new(),
             sent_bytes: 0,
             first_set_bytes: 0,
             recording: None,
@@ -255,6 +262,13 @@ impl SimNetwork {
     #[cfg(test)]
     pub fn limit_links(&self, bytes_per_s: u64) {
         self.state.lock().bytes_per_s = Some(bytes_per_s);
+    }
+
+    /// Gives each of these links this rate, whatever its server's other links carry.
+    #[cfg(test)]
+    pub fn throttle(&self, links: &[Link], bytes_per_s: u64) {
+        let throttled = links.iter().map(|&link| (link, bytes_per_s, Duration::ZERO));
+        self.state.lock().throttled.extend(throttled);
     }
 
     /// Whether any lane between two servers is cut, in either direction.

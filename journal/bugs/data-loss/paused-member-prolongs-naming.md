@@ -4,7 +4,7 @@
 
 **Cause.** The two were naming a quorum with one sound voter. A member ignores other candidates for as long as its fellows go on canvassing, and each counts its 5 s only while it runs.
 
-**Fix.** Once a voter has belonged to a naming for the silence limit and the notice, by its own clock, it drops the canvasses for that bid. The bid still needs this voter's own vote to stand, and any rival bid is still answered.
+**Fix.** Once a voter has belonged to a naming for [the longest wait of a canvass](../availability/dripping-holder-has-a-veto.md) and the notice, by its own clock, it drops the canvasses for that bid. The bid still needs this voter's own vote to stand, and any rival bid is still answered.
 
 **Cost.** Such a naming can then be interrupted by another candidate.
 

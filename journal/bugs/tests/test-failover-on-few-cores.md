@@ -12,3 +12,6 @@
 We also left out of the outage the longest time that one thread of a survivor had waited for a core. That loosens the limit, and still left 2.6 s of 6.3, so it was dropped.
 
 **Cost.** One setting, which is off by default. The test sets it on all servers, so it would no longer notice a successor that hands over within those 2 s.
+
+**On three busy cores** it failed four runs of five, with and without [the overlapped syncs](../data-loss/slow-disks-elect-nobody.md#overlapping-the-syncs). The outage followed the number of entries, which a starved leader batches less.
+Without that change, 3,200 entries passed and 4,080 took 2.9 s. With it, 3,440 took 2.3 s, 5,728 took 2.8 s and 7,457 took 4.0 s. A tail of 100 writes took 0.26 to 0.45 s either way.

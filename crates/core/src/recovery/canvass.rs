@@ -38,6 +38,11 @@ use crate::model::quorum::Quorum;
 /// Those who know of a canvass do not stand for this long.
 const RESPITE: Duration = ELECTION_TIMEOUT;
 
+/// The longest that a sound voter's canvass waits for anybody: for one whose pieces are coming.
+pub fn longest_wait(deadline: Duration) -> Duration {
+    deadline * 3 / 2
+}
+
 /// A candidacy for which a majority has voted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Bid {
@@ -144,7 +149,9 @@ impl Canvass {
             _ if quorum == Quorum::Wide => self.waited >= GRACE,
             Silence::Deaf if self.waited >= NOTICE => true,
             Silence::Harmless if self.notice >= NOTICE => true,
-            Silence::Sending if !Flaw::RushPieces.is_planted() => self.waited >= deadline * 3 / 2,
+            Silence::Sending if !Flaw::RushPieces.is_planted() => {
+                self.waited >= longest_wait(deadline)
+            }
             _ => self.waited >= deadline,
         };
         // Only voters that are absent at one and the same moment add up to F faults.

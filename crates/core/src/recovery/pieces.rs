@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::restart::Message;
+use super::restart::{FETCH_INTERVAL, Message};
 use super::tail::{LogEnd, Tail};
 use super::timers::{PROMISE, SILENCE_LIMIT};
 use crate::model::ids::ServerId;
@@ -133,6 +133,9 @@ struct Source {
     /// How often in a row it has not answered in time.
     misses: u32,
     request: Option<Request>,
+    /// When to repeat that, until it has answered one. The round trip is a guess until then, and may
+    /// include an outage.
+    repeat_at: Option<Duration>,
 }
 
 struct Request {
@@ -169,7 +172,10 @@ impl Collector {
         let (round_trip, count) = (took.saturating_sub(queueing), WHOLE_BYTES / PIECE_BYTES);
         let source = match self.sources.remove(&holder) {
             Some(source) => Source { outline, ..source },
-            None => Source { outline, round_trip, queueing, count, misses: 0, request: None },
+            None => {
+                let repeat_at = Some(now + FETCH_INTERVAL);
+                Source { outline, round_trip, queueing, count, misses: 0, request: None, repeat_at }
+            }
         };
         self.sources.insert(holder, source);
         self.pieces.append(&mut Cut::new(own).pieces);
@@ -184,7 +190,7 @@ impl Collector {
         let Some(request) = source.request.take_if(|it| it.number == number) else { return };
         let took = now - request.sent_at;
         source.round_trip = source.round_trip.min(took);
-        (source.queueing, source.misses) = (took - source.round_trip, 0);
+        (source.queueing, source.misses, source.repeat_at) = (took - source.round_trip, 0, None);
         let growth = (QUEUEING + source.round_trip).div_duration_f64(source.queueing);
         let count = request.names.len() as f64 * growth.min(MOST_GROWTH);
         source.count = (count as usize).clamp(1, MOST_PIECES);
@@ -229,7 +235,14 @@ impl Collector {
         let out = self.sources.values().flat_map(|it| &it.request).flat_map(|it| &it.names);
         let mut asked: BTreeSet<Name> = out.copied().collect();
         let mut requests = Vec::new();
-        for (&holder, source) in self.sources.iter_mut().filter(|(_, it)| it.request.is_none()) {
+        for (&holder, source) in &mut self.sources {
+            if let Some(Request { number, names, sent_at }) = &source.request {
+                if source.repeat_at.is_some_and(|at| now >= at.max(*sent_at + FETCH_INTERVAL)) {
+                    source.repeat_at = Some(now + FETCH_INTERVAL);
+                    requests.push((holder, Message::FetchPieces(*number, names.clone())));
+                }
+                continue;
+            }
             let mut names = source.outline.names.clone();
             names.retain(|name| !self.pieces.contains_key(name));
             names.sort_by_key(|name| asked.contains(name));

@@ -144,3 +144,14 @@ fn a_distant_holder_needs_few_round_trips() {
     let outcome = collect(tail(1, 1), &[holder], 100_000, 0);
     assert!(outcome.took < MS * 400 * 6, "{outcome:?}");
 }
+
+/// The holder was out of reach for two seconds, and then one more message is lost. A canvass would go on
+/// without its tail if the asker took that outage for the round trip.
+#[test]
+fn a_lost_request_is_repeated_within_a_second_however_late_the_outline_was() {
+    let (mut collector, holder) = (Collector::default(), ServerId(1));
+    collector.note_fetch(holder, Duration::ZERO);
+    collector.take_outline(holder, Cut::new(&tail(1, 100)).outline(), &tail(1, 1), MS * 2000);
+    let asks_at = |&ms: &u32| !collector.requests(MS * ms).is_empty();
+    assert_eq!(Vec::from_iter((2000..4500).filter(asks_at)), [2000, 3000, 4000]);
+}

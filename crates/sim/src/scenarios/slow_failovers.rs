@@ -2,15 +2,17 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures::future::{join, join_all, pending, select};
 use shardwright_api::{Command, Condition, Key, Service};
+use shardwright_core::model::stored::Format;
 use shardwright_node::Settings;
 use shardwright_store::births;
 
-use super::lasting::{end_disk_stalls, follower, run_on_sizes};
-use super::seeds::also_on;
+use super::lasting::{end_disk_stalls, follower, play_from_level, run_on_sizes};
+use super::seeds::{also_on, each_seed};
 use super::until;
 use crate::check::{self, MAJORITY_LIMIT};
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -20,6 +22,7 @@ use crate::network::one_way;
 use crate::rng::SimRng;
 use crate::trace::counted;
 
+const COLLECTIONS: &str = "server: has collected the pieces of a tail";
 const DOUBTS: &str = "server: this voter has been out of contact, and recovers as after a restart";
 
 /// The leader dies with up to 4 MB of entries that only one follower has.
@@ -27,6 +30,14 @@ const DOUBTS: &str = "server: this voter has been out of contact, and recovers a
 fn megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links() {
     also_on(&[401, 530, 1168, 1296, 1546, 10383, 21406]);
     run_on_sizes(&[(9, 300)], Settings::default(), fail_over_with_megabytes);
+}
+
+#[test]
+fn megabytes_that_are_uncommitted_hold_up_no_failover_before_the_upgrade() {
+    also_on(&[27, 46]);
+    each_seed(20, |seed| {
+        play_from_level(Format::BASE, seed, &[9], Settings::default(), fail_over_with_megabytes)
+    });
 }
 
 #[test]
@@ -49,6 +60,24 @@ fn voters_that_need_a_large_tail_fetch_it_once_and_keep_their_contact() {
         fail_over_from_holders(cluster, 3, 3000).await;
         assert_eq!(counted(DOUBTS), 0, "voters have lost contact");
     });
+}
+
+/// In most runs above, the cut leader confirms no round, and so leaves no tail. Here its rounds pass,
+/// and only three followers get the record.
+#[test]
+fn a_record_that_three_followers_hold_is_fetched_without_a_loss_of_contact() {
+    static COLLECTED: AtomicBool = AtomicBool::new(false);
+    run_on_sizes(&[(9, 10)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let behind = Vec::from_iter((4..9).map(|step| (leader + step) % 9));
+        leave_a_megabyte(&cluster, leader, &behind).await;
+        fail_over_on_slow_links(&cluster, leader, behind[0]).await;
+        assert_eq!(counted(DOUBTS), 0, "voters have lost contact");
+        COLLECTED.fetch_or(counted(COLLECTIONS) > 0, Relaxed);
+    });
+    assert!(COLLECTED.load(Relaxed), "no run has fetched a tail");
 }
 
 fn wide_open() -> Settings {
@@ -98,16 +127,65 @@ fn a_record_that_takes_seconds_on_the_link_holds_up_no_failover() {
             let leader = cluster.leader().expect("a leader");
             let behind = Vec::from_iter(cluster.ids().filter(|&id| id != leader).take(3));
             cluster.network.cut(&one_way(&Vec::from_iter(cluster.ids()), &behind));
-            let mut rng = cluster.world.with_rng(SimRng::fork);
-            let deletes = Vec::from_iter((0..1000).map(|_| delete_of_a_long_key(&mut rng)));
-            let node = cluster.process(leader).expect("it runs").1;
-            node.execute_all(deletes).await.expect("six voters are a quorum");
+            assert!(write_a_megabyte(&cluster, leader).await, "six voters are a quorum");
             cluster.stop(leader, End::Kill);
             cluster.network.heal(&one_way(&Vec::from_iter(cluster.ids()), &behind));
             cluster.network.limit_links(400_000);
             check::writes_within(&cluster, &behind, MAJORITY_LIMIT).await;
         })
     });
+}
+
+/// Two of the three sound voters were left out of the last quorum, so they wait for the holder for as
+/// long as pieces allow. The third, their candidate, has no reason of its own to wait.
+#[test]
+fn a_holder_that_drips_its_tail_has_no_veto() {
+    run_on_sizes(&[(5, 6)], Settings::default(), |cluster| drip_a_tail(cluster, false));
+}
+
+#[test]
+fn a_holder_that_drips_its_tail_holds_up_no_restart() {
+    run_on_sizes(&[(5, 4)], Settings::default(), |cluster| drip_a_tail(cluster, true));
+}
+
+async fn drip_a_tail(cluster: Arc<Cluster>, restarts: bool) {
+    end_disk_stalls(&cluster);
+    check::recovers(&cluster).await;
+    let first = cluster.leader().expect("a leader");
+    let roles @ [leader, holder, member, ..] = [0, 1, 2, 3, 4].map(|step| (first + step) % 5);
+    let (sound, left_out) = (&roles[2..], &roles[3..]);
+    cluster.network.cut(&one_way(&[leader], left_out));
+    cluster.network.stall(&one_way(&roles[..3], left_out));
+    let key = Key { bucket: PERMANENT_BUCKET.into(), key: "k".into() };
+    let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+    Client::prompt(&cluster).retry(leader, || delete.clone()).await;
+    leave_a_megabyte(&cluster, leader, &[member]).await;
+    cluster.stop(leader, End::Kill);
+    cluster.server(holder).timing.lock().disk_delay = Duration::from_secs(600);
+    cluster.network.throttle(&one_way(&[holder], sound), 20_000);
+    cluster.network.stall(&[]);
+    for &id in sound.iter().filter(|_| restarts) {
+        cluster.stop(id, End::Kill);
+        cluster.start(id);
+    }
+    let began = cluster.world.now();
+    check::writes_within(&cluster, sound, MAJORITY_LIMIT).await;
+    println!("the failover took {} ms", (cluster.world.now() - began).as_millis());
+}
+
+/// Has a leader append a record that will not reach those `behind` for a minute.
+async fn leave_a_megabyte(cluster: &Cluster, leader: usize, behind: &[usize]) {
+    cluster.network.throttle(&one_way(&[leader], behind), 10_000);
+    let write = write_a_megabyte(cluster, leader);
+    select(pin!(write), pin!(cluster.sleep(Duration::from_millis(300)))).await;
+}
+
+/// Deletes 1,000 long keys in one record, and says whether that was acknowledged.
+async fn write_a_megabyte(cluster: &Cluster, gateway: usize) -> bool {
+    let mut rng = cluster.world.with_rng(SimRng::fork);
+    let deletes = Vec::from_iter((0..1000).map(|_| delete_of_a_long_key(&mut rng)));
+    let node = cluster.process(gateway).expect("it runs").1;
+    node.execute_all(deletes).await.is_ok()
 }
 
 fn delete_of_a_long_key(rng: &mut SimRng) -> Command {

@@ -7,7 +7,7 @@ use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::model::quorum::Quorum;
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::attendance::Silence;
-use shardwright_core::recovery::canvass::Bid;
+use shardwright_core::recovery::canvass::{Bid, longest_wait};
 use shardwright_core::recovery::election::VoteCheck;
 use shardwright_core::recovery::restart::Message;
 use shardwright_core::recovery::timers::NOTICE;
@@ -30,7 +30,7 @@ impl Driver {
     /// Whether to drop a fellow member's canvass, which would keep this voter from other elections. A
     /// sound member has finished by now. One that is often paused counts its time too slowly.
     pub(super) fn is_naming_overdue(&mut self, bid: Bid) -> bool {
-        let longest = self.shared.context.settings.silence_limit() + NOTICE;
+        let longest = longest_wait(self.shared.context.settings.silence_limit()) + NOTICE;
         bid.term == self.pledge.term
             && bid.quorum.names(self.shared.context.identity.me)
             && *self.pledge.bid.get_or_insert(bid) == bid
