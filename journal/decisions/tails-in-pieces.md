@@ -59,6 +59,8 @@ These are for `megabytes_that_are_uncommitted_hold_up_no_failover_on_slow_links`
 | the same | 1,950 more | 0.15 | 2.0 | under 9 | 19.4 |
 | **unless it was lost**; a large entry gets more time, which [was not kept](../bugs/availability/large-record-holds-up-pings.md); [votes overlap their syncs](../bugs/data-loss/slow-disks-elect-nobody.md#overlapping-the-syncs) | 10000 to 10599 | 0.15 | 2.0 | 5.6 | 9.2 |
 
+Of that last row, only the first change is in the product. The figures for level 12 above were also taken with the overlap.
+
 In none of the runs with pieces did a voter lose contact. The slowest ones sent about 1.05 MB for each second, so they were the leader's link and nothing else.
 
 `benchmarks/large-tail` has nine real servers, of which three hold one record of 1 MB when the leader and its gateway die. The machine was busy, and the new build is not optimized. These are all the runs.

@@ -12,4 +12,6 @@ The candidate thereby lost its bid a second before the last vote stood, and the 
 **Cost.** A member that is often paused can draw a naming out for 2.5 s more. The slowest of the 60 seeds of `f_servers_that_are_mostly_paused_do_not_prolong_a_naming` takes 12.3 s, and took 12.7 before.
 Allowing the extra time only at a voter that collects pieces itself would spare that. But a holder may drip to one member and be cut off from another, so it was not built.
 
+These times were taken with [a patch for slow disks](../data-loss/slow-disks-elect-nobody.md#overlapping-the-syncs) applied.
+
 **Tests.** `a_holder_that_drips_its_tail_has_no_veto` and `a_holder_that_drips_its_tail_holds_up_no_restart`.

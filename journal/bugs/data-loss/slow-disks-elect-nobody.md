@@ -29,5 +29,29 @@ On real servers, a write and a read after the freeze take up to 8 s with syncs o
 With 400 ms for every disk operation, a read that begins as F followers freeze took 3.1 to 3.9 s in six seeds, where the manual says 1.5. By reading, a bare majority first [names its quorum](../../decisions/quorums.md) in a new term.
 Votes and an entry are synced one after another before a read is confirmed. `16c6663` named no quorum, and so could lose writes to one old disk. We know no safe way around those syncs, and tried none.
 A trace of run 3:0 has 0.3 s until the leader stands again, 1.6 s for the votes and the notice, and 1.2 s from then to the answer.
-To fit 1.5 s, the two votes' syncs would have to overlap each other and the notice, and a leader would have to confirm reads before it has committed in its term. Each changes a rule that safety rests on, and none was built.
+To fit 1.5 s, the two votes' syncs would have to overlap each other and the notice, and a leader would have to confirm reads before it has committed in its term. Each changes a rule that safety rests on, and none was built at first.
 `reads_go_on_when_followers_freeze_beside_slow_disks` is expected to fail.
+
+## Overlapping the syncs
+
+[A patch](../../patches/overlapped-election-syncs.patch) has both changes. It is not applied.
+
+A vote counts only when its voter has said that it stands, after the canvass. So in the patch the request and the vote leave at once, and that last answer waits for the disk.
+A candidate takes office only once its own vote is there too. No message changes. A new leader also confirms reads as soon as all that it has inherited is committed.
+
+| a read that begins as F followers freeze, with 400 ms for every disk operation | seeds | wait |
+|---|---|---|
+| without the patch | 6 | 3.1 to 3.9 s |
+| with it, after a second without entries | 57 | 1.14 s at most |
+| with it, and a write under way | 3 | 1.92 s |
+| both again, after unrelated changes to the servers: a quiet second | 24 | 1.13 s at most in 21, and 1.9 s in 3 |
+| a write under way | 12 | 2.3 to 3.1 s |
+
+An independent reading found no flaw in its safety, and the model's runs that lose such votes in crashes pass. But its own test failed in those three seeds, and we have not found why the last row grew.
+A quiet second probably does not show that no record of the servers' own begins in the next. No planted flaw shows that the model needs the wait for the disk.
+
+The first version let a candidate take office only while it had no write pending. With syncs of 800 ms nobody was elected for 17 s, probably since the log drops old entries in writes of its own.
+
+**Its cost.** A voter whose disk hangs at that very moment still grants its vote. If the quorum needs it, the others then wait out a notice before another stands.
+
+**What it leaves.** A leader that has gone back in time cannot know whether its later self committed the write that was under way. So reads wait until the new term has committed it.
