@@ -55,8 +55,26 @@ Such a write is now dropped a second after its client has left. To drop it at on
 
 ## Figures
 
-All are single runs of `benchmarks/slow-machines`, on five cores of a crowded machine, with no wrong answer or failed request. They show that the mechanisms work, and settle no target.
-**Nothing has been measured on an idle machine, and no constant has been tuned.**
+These are three runs of `benchmarks/slow-machines`, in turn with `ef3e5266`, of 9 s each. 25 servers and four fronts shared an idle machine of 32 processors. No request failed, and no answer was wrong. No constant has been tuned.
+
+| `live` at 200 MB/s, 2 ms apart; the worst class's p99, ms | healthy | three servers stall | of that, while the leader is not among them |
+|---|---|---|---|
+| `ef3e5266` | 119, 65, 130 | 340, 249, 256 | 326, 230, 241 |
+| now, directly | 80, 76, 66 | 251, 295, 287 | 250, 260, 285 |
+| now, through fronts | 187, 80, 97 | 266, 336, 250 | 120, 91, 171 |
+
+Fronts hide stalling gateways. **They do not hide a stalling leader,** which hands over only after its first stall. Without fronts, the clients of other servers still had a p99 of 241 to 243 ms over the whole run.
+
+| behind 1 Gbit/s | the worst class's p99, ms | bytes sent for each | the fronts' cores |
+|---|---|---|---|
+| `ef3e5266`, directly, 230 MB/s | 253, 264, 238 | 8.4 to 8.5 | |
+| through fronts, 300 MB/s | 313, 203, 207 | 6.0 to 6.2 | 3.3 |
+| through fronts, 370 MB/s | 369, 259, 352 | 6.0 to 6.1 | 4.0 |
+
+That is 1.3 times the rate in two runs of three, where 1.6 was wanted. Of the requests, 12 to 15% passed their server by and 3% were hedged. Each such read is relayed, which may be most of the distance from 5.3 bytes. A front took 2.7 core-seconds for each GB that it relayed.
+[Separate machines](../runs/one-set-through-failures.md#live) did worse through fronts than without.
+
+The first runs were single, on five cores of a crowded machine.
 
 | nine servers, 30 MB/s, two fronts; p99 in ms | worst of all | GET | PUT |
 |---|---|---|---|
