@@ -15,6 +15,9 @@ use shardwright_env::Moment;
 
 /// Values are kept for this long even if no memory is spare.
 pub(crate) const RECENT: Duration = Duration::from_millis(2500);
+/// It takes some hundred bytes to list a run, even an empty one. So the spare memory has room for only
+/// as many as if each were this long.
+const LEAST_RUN_BYTES: u64 = 2048;
 
 pub(crate) struct Recent {
     /// What runs may take until they have been `kept_for`.
@@ -105,10 +108,30 @@ impl Recent {
 
     fn evict(&self, runs: &mut Runs, now: Moment) {
         while let Some((&(at, _), &oldest)) = runs.by_age.first_key_value()
-            && runs.bytes > runs.spare_bytes
+            && runs.bytes.max(runs.by_age.len() as u64 * LEAST_RUN_BYTES) > runs.spare_bytes
             && (runs.bytes > self.limit_bytes || at + self.kept_for < now)
         {
             runs.remove(oldest);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tiny_and_empty_values_cannot_outgrow_the_spare_memory_by_their_number() {
+        for value in ["", "x"].map(Bytes::from) {
+            let (recent, later) = (Recent::new(1 << 20), Moment::ZERO + RECENT * 2);
+            recent.set_spare(100_000, Moment::ZERO);
+            (0..10_000).for_each(|at| recent.add(PackId::FIRST, at, value.clone(), Moment::ZERO));
+            let kept = || recent.runs.lock().by_address.len();
+            assert_eq!(kept(), 10_000, "they are new");
+            recent.set_spare(100_000, later);
+            assert!((1..100).contains(&kept()), "{} are kept", kept());
+            recent.set_spare(0, later);
+            assert_eq!(kept(), 0);
         }
     }
 }
