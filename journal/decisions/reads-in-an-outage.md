@@ -41,6 +41,8 @@ That was not enough. On 25 separate machines a server had 467 MB of values and 9
 
 New pages are costly for the same reason, so a value is dropped as soon as its pack dies. `live` and `mix` then keep only their last six seconds.
 
+Only the values' bytes were counted at first. But each takes some hundred more to list, so the floor of 3/8 would have let tiny values take many GB, and empty ones never left. A value now counts for 2 KiB against the spare memory, where their number is the tighter bound.
+
 A `recent_bytes` that is given means what it always did, so no configuration that was sized by hand grows. The harness of `tests/cluster` gives it, since a gateway's memory would otherwise hide lost shares from the tests' reads.
 
 **Whom to ask.** The trial took other gateways to be like the reader's own, which is wrong for a server that takes no writes, or has just restarted. A reader could also infer the horizon from refusals. But a bulk value is never kept, and one refusal for that would hide all older values.
