@@ -150,3 +150,26 @@ fn recording_a_number_before_the_drive_has_it_is_caught() {
     let scenario = no_power_cut_during_a_start_outdates_a_drive_that_has_no_copy;
     super::fails_with(crate::Flaw::RecordDriveNumberFirst, "is called old", scenario);
 }
+
+/// One flipped bit raises the number in the data directory's record of a drive.
+fn rot_the_record_of_a_drives_number() {
+    run_on_sizes(&[(3, 1)], settings(), async |cluster| {
+        add_drives(&cluster).await;
+        let (disk, mut rotten) = (cluster.disk(0), 0);
+        cluster.stop(0, End::Kill);
+        for (path, _) in disk.files().iter().filter(|it| it.0.starts_with("number-of-drive-")) {
+            let digit = disk.contents(path).expect("it is listed")[0];
+            disk.flip_bit(path, 0, digit.trailing_ones() as u8);
+            rotten += 1;
+        }
+        assert_eq!(rotten, 1);
+        restart(&cluster, |_| {}).await;
+        assert!(!is_called_old(&cluster, 0), "the real drive is called an old copy");
+    });
+}
+
+#[test]
+fn a_drive_whose_record_has_rotted_is_not_taken_for_an_old_copy() {
+    let scenario = rot_the_record_of_a_drives_number;
+    super::expect_failure("rotten-number-outdates-a-drive", "is called an old copy", scenario);
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use shardwright_api::{Key, Name, Service, Span};
+use shardwright_api::{Command, Condition, Key, Name, Service, Span};
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::stored::Format;
 use shardwright_node::Settings;
@@ -177,6 +177,58 @@ fn a_change_to_a_value_that_its_pack_does_not_list_spreads_to_no_other_share(is_
         }
         panic!("the share has not been replaced");
     });
+}
+
+/// Changes five bytes of a deleted value, and has a parity share repaired. When its server says that
+/// the set has settled, the changed share's holder and one other fail.
+fn repair_beside_changed_dead_bytes(level: Format) {
+    each_seed(2, |seed| {
+        play_from_level(level, seed, &[5], settings(), |cluster| async move {
+            let values = Vec::from_iter((0..8).map(|seed| Value { seed, size: 300 }));
+            write(&cluster, &values).await;
+            let placed = Vec::from_iter(values.iter().map(|&it| (it, extents_of(&cluster, it)[0])));
+            let &(dead, extent) =
+                placed.iter().max_by_key(|it| it.1.offset).expect("there are some");
+            let (shape, pack) = (cluster.shape, extent.pack);
+            let holder = |row| usize::from(pack.place(shape, shape.rows().nth(row).unwrap()).0);
+            let Name::Key(key) = name(dead) else { unreachable!() };
+            let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+            Client::new(&cluster).retry(0, || delete.clone()).await;
+            let forged = forge(&cluster, &extent, 200);
+            assert_ne!(forged, holder(0), "the scenario does not go as scripted");
+
+            let repaired = holder(4);
+            wipe(&cluster, repaired);
+            until(&cluster, || {
+                open_shares(cluster.disk(repaired).copy(), repaired).level(pack).is_some()
+            })
+            .await;
+            cluster.sleep(Duration::from_secs(20)).await;
+            assert!(cluster.process(repaired).expect("it runs").1.status().settled);
+            for id in [forged, holder(0)] {
+                cluster.stop(id, End::Kill);
+                cluster.server(id).holds += 1;
+            }
+            cluster.sleep(Duration::from_secs(10)).await;
+            for &(value, _) in placed.iter().filter(|it| it.0 != dead) {
+                let get = Request::Get(name(value), None);
+                let answer =
+                    Client::new(&cluster).ask(repaired, get, Duration::from_secs(20)).await;
+                assert!(answer.is_definite(), "a value cannot be read with F faults: {answer:?}");
+            }
+        });
+    });
+}
+
+#[test]
+fn a_repair_does_not_spread_a_change_to_dead_bytes() {
+    let scenarios: [fn(); 2] = [
+        || repair_beside_changed_dead_bytes(Format::V12),
+        || repair_beside_changed_dead_bytes(Format::CURRENT),
+    ];
+    for scenario in scenarios {
+        super::expect_failure("repair-spreads-changed-dead-bytes", "cannot be read", scenario);
+    }
 }
 
 /// Values of every kind are written before the raise and after it, and then merged into volumes.
