@@ -11,6 +11,7 @@
 So the runs do not show that the last change is needed. It stays since the hole was real: `a_period_begins_with_the_audio_that_covers_its_first_frame`. A player that begins while its encoder is far behind the clock still waits for the media to get there.
 
 What is left: one later run of the test gave up at its start or its first change, and its output was lost. Of 32 runs of just those steps, one stalled, and in **hls.js**. The first run had 2.00 s of video and 2.58 s of audio. After the discontinuity hls.js buffered all the video and no more audio, and reported only `bufferStalledError`. So the expected failure covers either player.
+Three of about 30 more runs stalled in the same way. In the one whose log was read, the audio's playlist went from segments 0 to 2 to segments 3 to 7 at once, since a young stream's window is short. With no segment in common, hls.js placed the new audio 0.42 s past the old, and loaded none of it.
 
 ## How dash.js's stall showed
 
