@@ -32,7 +32,22 @@ It is the messages. Before this change, values that were alone in their packs to
 The profile is flat: switching threads and waking them take 14%, and no other function 4%. One small part could go. BLAKE3 hashed pieces of 5 KB mostly block by block, and an interleaved value is now joined first.
 
 Any K fragments rebuild a pack, so nothing short of another code lets a value lie in few rows and be rebuilt from few bytes. And at 3,000 such reads a second, a link carries one request in 15 ms, so there is nothing to batch. The cost is therefore avoided where it buys nothing: in packs of one value or of small ones, and in sets of up to seven.
-New values are read from memory, so `live` and `mix` pay only a copy of the pack when it is coded. **Their rates have not been measured with this change,** nor has the CPU of an interleaved read itself.
+New values are read from memory, so `live` and `mix` pay only a copy of the pack when it is coded.
+
+## On an idle machine
+
+These are three runs of `578a7889`, in turn with `ef3e5266`, on 32 processors of Zen 3 and tmpfs. The commands were `failures shared --duration 2 --read-rate 8000` and `bursts --duration 6 mix:7000 live:650`. The build has all the other changes of this release too, and no profile.
+
+| | `ef3e5266` | now |
+|---|---|---|
+| bytes for each, five down, written before | 3.59, 3.67, 3.60 | 1.60, 1.60, 1.59 |
+| the same, written since | 3.60, 3.67, 3.62 | 1.06, 1.06, 1.06 |
+| the servers' µs for a read from shares: healthy | 1,061, 1,085, 1,095 | 2,052, 1,992, 2,002 |
+| five down | 1,586, 1,671, 1,642 | 2,034, 1,979, 1,980 |
+| `mix` at 7,000: core-seconds a GB; held | 63.3, 50.8, 51.8; 2 of 3 | 47.0, 46.0, 45.3; 3 of 3 |
+| `live` at 650: likewise | 39.6, 30.8, 31.0; 0 of 3 | 28.8, 28.3, 28.7; 3 of 3 |
+
+The first run of `ef3e5266` was also the machine's first. So a healthy read from shares costs 1.85 times the processor time, and `live` and `mix` hold no less.
 
 ## Where the order is known
 
