@@ -58,7 +58,23 @@ A probe used to keep 1.5 MB in flight, which is 250 ms of such a link. It now ke
 
 ## Figures
 
-These are single runs of `SERVERS=13 benchmarks/returns CASE --mbit 40`, with three servers away for 20 s. They had five cores of a crowded machine, on which 25 servers could not carry the load.
+These are three runs of `benchmarks/returns killed` with `278a313e`, in turn with `ef3e5266`. 25 servers had links of 50 Mbit/s and no `link_mbit`, on an idle machine of 32 processors. The host was busy in both third runs. No answer was wrong.
+
+| | `ef3e5266` | now |
+|---|---|---|
+| the worst second's p99 of puts, ms: healthy | 168, 103, 144 | 164, 119, 154 |
+| while away | 1,589, 1,712, 1,335 | 1,794, 1,237, 1,311 |
+| after the return | 12,190, 13,238, 13,894 | 1,270, 979, 1,737 |
+| requests failed | 25, 365, 1,640 | 0, 0, 0 |
+| seconds until the five count again | 40, 38, 38 | 6, 6, 5 |
+| seconds in which one then did not | 0, 0, 0 | 0, 5, 3 |
+| seconds until they are repaired | 40, 38, 38 at most | 31, 35, 55 |
+| a healthy link's Mbit/s | 26.6 to 26.8 | 22.0 to 22.7 |
+
+**The aim of 250 ms is missed.** In the first two runs only the first 3 and 5 s after the return were over it, and the rest under 215. In the third, 53 of 59 were, for no cause that we have shown.
+The outage itself has a p99 of about a second with either build, so its backlog may be what those first seconds see. The new build also begins with emptier links, for a reason that we did not trace.
+
+The first trials were single runs of `SERVERS=13 benchmarks/returns CASE --mbit 40`, with three servers away for 20 s. They had five cores of a crowded machine, on which 25 servers could not carry the load.
 That machine's pressure on its processors was other programs', so the builds with the pace were made to leave it out of the strain. Cells are the worst second's p99 of puts, in ms.
 
 | build | case | healthy | away | after the return | counts again, s | repaired, s | failed |

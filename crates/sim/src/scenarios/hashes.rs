@@ -223,7 +223,7 @@ fn repair_beside_changed_dead_bytes(level: Format) {
 #[test]
 fn a_repair_does_not_spread_a_change_to_dead_bytes() {
     let scenarios: [fn(); 2] = [
-        || repair_beside_changed_dead_bytes(Format::V12),
+        || repair_beside_changed_dead_bytes(Format::BASE),
         || repair_beside_changed_dead_bytes(Format::CURRENT),
     ];
     for scenario in scenarios {
