@@ -885,6 +885,7 @@ the [known issues](../docs/known-issues.md).
 
 - [The new data plane and order on separate machines](runs/separate-machines.md)
 - [One set of separate machines, through failures and beside slow ones](runs/one-set-through-failures.md)
+- [Where the time goes, at the customer's size](runs/where-the-time-goes.md)
 - [One set behind paced links](runs/paced-links.md)
 - [Many sets, and a year of data](runs/scaling-runs.md)
 - [The main job, measured against `16c6663`](runs/main-job.md), and [a fair comparison with SeaweedFS and the roofline](runs/seaweedfs.md)

@@ -9,3 +9,82 @@ One machine cannot carry the customer's load, and has no links and no slow hosts
 3. What ends first at 30,000 writes and 100,000 reads a second, when the leader and four servers of each set are away?
 
 The design's size for that load is four sets, so no smaller cluster answers them.
+
+## The machines, and the limit
+
+There were 25 dedicated voters, four sets of 25 and 56 clients. Each was a virtual machine of 4 cores and 16 GB, 2 ms from the others, behind tunnels that use its cores.
+That is the full size for 1.9 GB/s and for 100,000 reads a second. The 1,000 machines for 30,000 real segments a second were not run.
+The hosts were calm: they took under 1% from nine machines in ten, and 10 to 46% from three. Every figure is a single run, of a plain release build, with each request sent to its key's server. No answer was wrong.
+
+`benchmarks/record-machine` ran on every machine, and `benchmarks/time-table` made the tables.
+
+**The rate's limit.** When they only streamed bytes to each other and synced them, the 100 servers moved 235 to 339 MB/s each, and 29,800 in all. A byte of `live` must be sent 1.92 times to holders and 3.05 times to readers, and bursts are 1.75 times the mean. So the limit is 3,400 MB/s.
+
+**A request's limit** counts 2 ms for each round trip, 1 ms for each sync, and bytes at the median server's 299 MB/s.
+
+| | what it needs | ms |
+|---|---|---|
+| a PUT of 0.5 MB | the client's trip and body; the shares' trip, bytes and sync; a trip to the leader, and its round with a sync | 15 |
+| a GET of it | the client's trip and body; a trip to the leader, and its round | 8 |
+| a delete | the client's trip; a trip to the leader, and its round with a sync | 7 |
+
+## The main job, at `5e84dde6`
+
+`live` held 1,900 MB/s for 20 s within its limits, which is 56% of the rate's limit. So did `ef3e5266`. No higher rate was tried.
+
+| median; p99, in ms | the limit | `ef3e5266` | `5e84dde6` | at 600 MB/s, through random servers |
+|---|---|---|---|---|
+| PUT | 15 | 60; 133 | 62; 151 | 35; 89 |
+| GET | 8 | 32; 91 | 32; 87 | 23; 70 |
+| delete | 7 | 38; 81 | 39; 80 | 19; 47 |
+| PUT of 4 MiB | 51 | 87; 236 | 94; 232 | 64; 154 |
+
+A server has finished a phase of a burst when its slowest request of that class has been answered. The first three rows are the median burst's, from when that request was due. The others are each server's mean.
+
+| ms | half of the servers | 90% | the last | the long tail |
+|---|---|---|---|---|
+| a burst's segments are stored | 119 | 172 | 297 | 125 |
+| its playlists are stored | 94 | 128 | 192 | 64 |
+| its segments are read | 88 | 139 | 302 | 163 |
+| a PUT, once its headers have come | 56 | 64 | 82 | 18 |
+| of that, its pack's cover | 12 | 14 | 21 | 7 |
+| of that, its record's order | 25 | 27 | 34 | 7 |
+| a holder's sync | 1.0 | 1.3 | 1.8 | 0.5 |
+| a GET, until its first byte | 25 | 28 | 37 | 9 |
+
+| % of a machine's processor time | the quickest 90% of servers | the last 10% | the leader | voters | clients |
+|---|---|---|---|---|---|
+| computing | 7.5 | 8.0 | 11 | 7.2 | 2.5 |
+| sending: the program's calls of the kernel | 7.5 | 7.8 | 6.2 | 3.2 | 2.2 |
+| sending: tunnels and interrupts | 23 | 24 | 32 | 8.1 | 20 |
+| idle | 62 | 58 | 50 | 81 | 74 |
+| taken by the host | 0.4 | 2.3 | 0.9 | 0.2 | 0.4 |
+| its disk was busy, % of the time | 31 | 31 | 4 | 3 | 0 |
+| MB/s sent | 100 | 101 | 24 | 1.5 | 34 |
+
+**They mostly waited, and for each other.** A typical request took four times its limit on machines that were 62% idle. A GET found its bytes in memory 99.97% of the time, so its 25 ms are the wait for its relay and the leader's round, where 4 would do.
+A PUT waited 25 ms for the order, where 5 would do, and 19 for its body and a fuller pack. Only its cover was within twice its limit.
+The last servers had the same work as the others, on machines whose hosts took a little more.
+
+## Through failures, at `5e84dde6`
+
+`mix` wrote 30,000 values of 64 KB a second and read 99,000, an eighth of them old, for 90 s. After 45 s the leader and four servers of each set were killed, and they were started 20 s later.
+Every five seconds stored over 29,600 a second. **One request failed,** 19,413 were refused and repeated, and the slowest write took 8 s. The median and p99 were 83 and 541 ms for writes, and 38 and 295 for new reads.
+
+| half of the servers; 90%; the last, in ms | before the kill | while they were away |
+|---|---|---|
+| a PUT, once its headers have come | 63; 74; 413 | 107; 141; 453 |
+| of that, its pack's cover | 18; 21; 236 | 41; 56; 265 |
+| of that, its record's order | 21; 24; 45 | 27; 31; 71 |
+| a GET, until its first byte | 27; 33; 93 | 42; 55; 176 |
+| the quickest 90%: computing; sending; idle, in % | 10; 37; 52 | 14; 48; 37 |
+| MB/s that each sent | 111 | 161 |
+
+**The tail was one machine.** Its host took 46% of its time. It measured its link at 103 MB/s, paced itself to that, and refused 145 of its 300 writes a second, and 304 of 360 during the outage. A second one, which lost 30 to 36%, refused up to 126.
+The 97 others refused almost none. A refused write was sent again after a pause, so the slowest write of a typical two seconds took 650 ms even on sound servers, which had got it second.
+
+## What that tells us to do
+
+1. They wait: shorten the rounds between subscribers, relays and the leader, and the wait for a pack.
+2. The tail is one or two slow gateways: clients must leave those at once, and need no pause when another server has room.
+3. The tunnels cost three times the program, mostly by the packet: the leader's 24 MB/s cost as much as a server's 100. Fewer messages gain more here than cheaper bytes.
