@@ -10,6 +10,7 @@
 
 mod authority;
 mod cert_versions;
+mod cipher;
 mod connection;
 mod delay;
 mod expiry;
