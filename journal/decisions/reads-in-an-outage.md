@@ -37,7 +37,14 @@ So both the time limit and the size had to go. The options for the size:
 - **What is free, by feedback.** This was chosen. Written values grow while the process has under 3/4 of `memory_bytes`, and while a quarter of both the machine and the control group is available. All the servers of a machine see the same figure, so they stop together. The cache of repeated reads comes first.
 
 They shrink only above 7/8 of `memory_bytes`. The allocator [keeps freed memory for 30 s](cold-memory.md), so with a single threshold a burst would have had a server drop every value without getting any smaller, and an outage begins with a burst. 
-That was not enough. On 25 separate machines a server had 467 MB of values and 937 MB in all. During the outage its values fell to under 90 MB while it stayed at over 900, and they never grew again. So the process's size now takes them no lower than 3/8 of `memory_bytes`. That has not been run on those machines, and it still leaves most of a large machine unused.
+That was not enough. On 25 separate machines a server had 467 MB of values and 937 MB in all. During the outage its values fell to under 90 MB while it stayed at over 900, and they never grew again. So the process's size now takes them no lower than 3/8 of `memory_bytes`. That rule still holds if `memory_bytes` is given.
+
+**Without `memory_bytes`, the machine alone decides.** [With 8 GiB](../runs/one-set-through-failures.md), 25,661 requests failed in place of 93,530, on machines that had 14 GB free in both runs.
+What is available beyond a quarter of the machine is *unclaimed*, and a server may hold twice what is still unclaimed. That is the dynamic threshold of a switch's shared buffer.
+One server thus takes half of an empty machine, and leaves the rest to the page cache. Many come to equal parts without knowing of each other, and the limit is reached smoothly, so that new values reuse the pages of the oldest.
+Such values, and half as much again for the allocator, do not count against `memory_bytes`. Otherwise they would shrink the cache, and have the allocator give back its free pages four times a second.
+
+The library that read the control group took only the process's own anonymous pages from the tightest limit above it. So servers in sibling groups would each have taken all of a shared limit, and files on tmpfs seemed free. We now read every group above the process.
 
 New pages are costly for the same reason, so a value is dropped as soon as its pack dies. `live` and `mix` then keep only their last six seconds.
 

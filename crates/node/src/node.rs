@@ -86,10 +86,10 @@ impl Node {
 
     /// Gives the caches as much of `memory_bytes` as a process of this size has to spare.
     /// `unclaimed_bytes` says how much more memory its machine or container can spare.
-    pub fn fit_memory(&self, resident_bytes: u64, unclaimed_bytes: impl FnOnce() -> u64) {
-        if let Some(server) = self.server.get() {
-            server.reader.fit_memory(resident_bytes, unclaimed_bytes);
-        }
+    /// Returns the part of the process that counts against `memory_bytes`.
+    pub fn fit_memory(&self, resident_bytes: u64, unclaimed_bytes: impl FnOnce() -> u64) -> u64 {
+        let Some(server) = self.server.get() else { return resident_bytes };
+        server.reader.fit_memory(resident_bytes, unclaimed_bytes)
     }
 
     /// This server's metrics, read from memory without contacting any peer.

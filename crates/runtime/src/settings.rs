@@ -151,9 +151,12 @@ pub struct Settings {
     pub interleave_bytes: u64,
     /// Smaller sets interleave nothing. With a fifth down, their reads take at most 1.6 times their bytes.
     pub interleave_from_servers: u64,
-    /// While memory is free, the values that this server has written stay until they take this many
+    /// Within `memory_bytes`, the values that this server has written stay until they take this many
     /// times `recent_bytes`. With 0, none stays for over 2.5 s.
     pub recent_growth: u64,
+    /// Whether they stay beyond both, in the memory that its machine has free. Giving `memory_bytes`
+    /// turns this off, unless it is given too.
+    pub recent_in_free_memory: bool,
     /// The shortest wait for a fragment before a hedged read asks other servers too.
     pub hedge_ms: u64,
 
@@ -279,6 +282,7 @@ impl Default for Settings {
             interleave_bytes: BLOCK_BYTES as u64,
             interleave_from_servers: 9,
             recent_growth: 8,
+            recent_in_free_memory: true,
             hedge_ms: 20,
             other_set_connections: 1024,
             other_set_idle_ms: 600_000,
@@ -449,6 +453,11 @@ impl Settings {
     /// How long a request may take before it gets a 503.
     pub fn request_timeout(&self) -> Duration {
         Duration::from_millis(self.request_timeout_ms)
+    }
+
+    /// Whether written values may take more than `memory_bytes`.
+    pub fn uses_free_memory(&self) -> bool {
+        self.recent_in_free_memory && self.recent_bytes * self.recent_growth > 0
     }
 
     /// The queueing delay at which admission control makes new requests wait.

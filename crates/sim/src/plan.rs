@@ -285,7 +285,7 @@ pub async fn keep_auditing(cluster: &Cluster) {
         cluster.ids().for_each(|id| cluster.look_for_repair(id));
         // Those with even numbers have memory to spare, and keep the values that they have written.
         let spacious = cluster.ids().step_by(2).filter_map(|id| cluster.process(id));
-        spacious.for_each(|(_, node)| node.fit_memory(0, || u64::MAX));
+        spacious.for_each(|(_, node)| _ = node.fit_memory(0, || 4 * cluster.settings.recent_bytes));
         let harmed = cluster.ids().filter(|&id| cluster.is_harmed(id)).count();
         // Skip the audit while a sound disk is unmounted, since it would look empty.
         if cluster.ids().any(|id| cluster.server(id).is_out_of_sight) {

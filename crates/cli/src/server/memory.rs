@@ -9,14 +9,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_node::{Node, Settings};
-use sysinfo::{Pid, Process, ProcessRefreshKind, ProcessesToUpdate, System};
 use toml::Table;
+
+use super::free_memory;
 
 const GIB: u64 = 1 << 30;
 const INTERVAL: Duration = Duration::from_millis(250);
 
 /// Sets the budgets that `given` leaves out. If it leaves out `memory_bytes`, that grows by whatever
-/// it adds to the budgets. A `recent_bytes` that is given does not grow.
+/// it adds to the budgets, and written values may go beyond it. A `recent_bytes` that is given does not grow.
 pub fn divide(settings: &mut Settings, given: &Table) {
     let mut usual = Settings::default();
     let (total_bytes, mut added_bytes) = (settings.memory_bytes, 0_u64);
@@ -42,6 +43,8 @@ pub fn divide(settings: &mut Settings, given: &Table) {
     }
     if !given.contains_key("memory_bytes") {
         settings.memory_bytes += added_bytes;
+    } else if !given.contains_key("recent_in_free_memory") {
+        settings.recent_in_free_memory = false;
     }
 }
 
@@ -66,58 +69,30 @@ fn scaled(usual_bytes: u64, total_bytes: u64) -> u64 {
 
 /// Keeps telling a server how much memory its process has, and warns whenever that has become too much.
 pub async fn watch(node: Arc<Node>, memory_bytes: u64) {
-    let mut worst_bytes = memory_bytes;
+    let (mut worst_bytes, mut uncounted_bytes, mut is_machine_short) = (memory_bytes, 0, false);
     loop {
-        if resident_bytes().is_some_and(|bytes| bytes > memory_bytes / 8 * 7) {
+        let counted_bytes = resident_bytes().saturating_sub(uncounted_bytes);
+        if std::mem::take(&mut is_machine_short) || counted_bytes > memory_bytes / 8 * 7 {
             _ = tokio::task::spawn_blocking(|| mimalloc::collect(true)).await;
         }
-        let resident_bytes = resident_bytes().unwrap_or(0);
-        node.fit_memory(resident_bytes, || Memory::now().map_or(0, |it| it.unclaimed_bytes()));
-        if resident_bytes > worst_bytes {
+        let resident_bytes = resident_bytes();
+        let counted_bytes = node.fit_memory(resident_bytes, || {
+            let bytes = free_memory::unclaimed_bytes();
+            is_machine_short = bytes == 0;
+            bytes
+        });
+        uncounted_bytes = resident_bytes - counted_bytes;
+        if counted_bytes > worst_bytes {
             tracing::warn!(resident_bytes, "this server needs more memory than memory_bytes");
-            worst_bytes = resident_bytes + resident_bytes / 4;
+            worst_bytes = counted_bytes + counted_bytes / 4;
         }
         tokio::time::sleep(INTERVAL).await;
     }
 }
 
-/// The memory of this machine, and that of this process's control group, such as a container.
-struct Memory([Pool; 2]);
-
-#[derive(Clone, Copy)]
-struct Pool {
-    total_bytes: u64,
-    /// This includes the page cache, which the kernel gives up when it must.
-    available_bytes: u64,
-}
-
-impl Memory {
-    fn now() -> Option<Memory> {
-        let (mut system, me) = (System::new().ok()?, Pid::from_u32(std::process::id()));
-        system.refresh_memory();
-        let nothing = ProcessRefreshKind::nothing().without_tasks();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[me]), false, nothing);
-        let machine =
-            Pool { total_bytes: system.total_memory(), available_bytes: system.available_memory() };
-        let group = system.process(me).and_then(Process::cgroup_limits).map(|it| Pool {
-            total_bytes: it.total_memory,
-            available_bytes: it.total_memory.saturating_sub(it.rss),
-        });
-        Some(Memory([machine, group.unwrap_or(machine)]))
-    }
-
-    /// How much more may be taken for caches. All the servers of a machine together leave a quarter.
-    fn unclaimed_bytes(&self) -> u64 {
-        let [machine, group] =
-            self.0.map(|it| it.available_bytes.saturating_sub(it.total_bytes / 4));
-        machine.min(group)
-    }
-}
-
-fn resident_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.split_once("VmRSS:")?.1.split_whitespace().next()?;
-    Some(kib.parse::<u64>().ok()? << 10)
+fn resident_bytes() -> u64 {
+    let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
+    free_memory::field(&status, "VmRSS:").unwrap_or(0) << 10
 }
 
 #[cfg(test)]
@@ -155,18 +130,12 @@ mod tests {
     }
 
     #[test]
-    fn a_quarter_of_the_machine_and_of_the_container_is_left_alone() {
-        let pool = |total_bytes, available_bytes| Pool { total_bytes, available_bytes };
-        let unclaimed =
-            |machine, group| Memory([pool(800, machine), pool(100, group)]).unclaimed_bytes();
-        assert_eq!([unclaimed(700, 60), unclaimed(210, 60), unclaimed(700, 20)], [35, 10, 0]);
-        assert!(
-            Memory::now()
-                .unwrap()
-                .0
-                .iter()
-                .all(|it| (1..it.total_bytes).contains(&it.available_bytes))
-        );
+    fn written_values_use_the_machines_memory_unless_a_size_is_given() {
+        let uses =
+            |text: &str| tuning::settings(&text.parse().unwrap()).unwrap().uses_free_memory();
+        let both = "memory_bytes = '1 GiB'\nrecent_in_free_memory = true";
+        assert_eq!(["", "cache_bytes = 9", both].map(uses), [true; 3]);
+        assert_eq!(["memory_bytes = '1 GiB'", "recent_bytes = 9"].map(uses), [false; 2]);
     }
 
     #[test]

@@ -9,6 +9,7 @@ pub mod data_dir;
 mod descriptors;
 pub mod drives;
 mod file_system;
+mod free_memory;
 pub mod front;
 mod logging;
 mod memory;

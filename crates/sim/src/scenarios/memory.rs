@@ -111,14 +111,37 @@ fn old_values_are_read_from_their_gateway_while_they_live_and_memory_is_spare() 
         until(&cluster, || memory_bytes(&gateway, "recent") == others_bytes + 36_000).await;
 
         // Dropping values might not make a large process any smaller.
-        (0..20).for_each(|_| gateway.fit_memory(cluster.settings.memory_bytes, || u64::MAX));
+        (0..20).for_each(|_| _ = gateway.fit_memory(cluster.settings.memory_bytes, || u64::MAX));
         assert!(memory_bytes(&gateway, "recent") >= 36_000);
 
         // The machine runs short. The reader is told once, and then asks the two holders for the
         // seven values that are gone. By its own clock, it may take the other two for gone as well.
-        (0..20).for_each(|_| gateway.fit_memory(0, || 0));
+        (0..20).for_each(|_| _ = gateway.fit_memory(0, || 0));
         assert_eq!(memory_bytes(&gateway, "recent"), 8000);
         let requests = read_all().await.1;
         assert!((1 + 7 * 2 + 2..=1 + 9 * 2).contains(&requests), "{requests}");
     });
+}
+
+#[test]
+fn written_values_outgrow_memory_bytes_only_if_they_may_use_the_machines() {
+    for recent_in_free_memory in [true, false] {
+        let settings =
+            Settings { recent_bytes: 6000, recent_in_free_memory, ..Settings::default() };
+        run(3, settings, |cluster| async move {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            let gateway = cluster.process(0).expect("it runs").1;
+            let Settings { memory_bytes: resident_bytes, recent_in_free_memory, .. } =
+                cluster.settings;
+            for seed in 0..30 {
+                gateway.fit_memory(resident_bytes, || 1 << 20);
+                put(&cluster, 0, Value { seed, size: 4000 }, false).await.unwrap();
+            }
+            let counted_bytes = gateway.fit_memory(resident_bytes, || 1 << 20);
+            assert_eq!(counted_bytes < resident_bytes, recent_in_free_memory);
+            let kept = if recent_in_free_memory { 120_000..u64::MAX } else { 1..48_001 };
+            assert!(kept.contains(&memory_bytes(&gateway, "recent")));
+        });
+    }
 }
