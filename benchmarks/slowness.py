@@ -59,7 +59,7 @@ class Slowness:
 
     def run_spell(self) -> None:
         leader = self.cluster.leader()
-        servers = self.random.sample([id for id in self.cluster.ids if id != leader], self.count)
+        servers = self.random.sample([id for id in self.cluster.running() if id != leader], self.count)
         if self.leader_every and (len(self.spells) + 1) % self.leader_every == 0:
             servers[0] = leader
         began, until = time.time(), time.monotonic() + self.spell_s
