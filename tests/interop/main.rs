@@ -26,4 +26,5 @@ mod presign;
 mod s3fs;
 mod shells;
 mod sync;
+mod tenants;
 mod versions;

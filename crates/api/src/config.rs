@@ -160,6 +160,16 @@ pub enum PrefixPattern {
     StartsWith(String),
 }
 
+impl PrefixPattern {
+    /// Whether it allows a listing of this prefix.
+    pub fn matches(&self, prefix: &str) -> bool {
+        match self {
+            PrefixPattern::Equals(allowed) => prefix == allowed,
+            PrefixPattern::StartsWith(allowed) => prefix.starts_with(allowed),
+        }
+    }
+}
+
 impl BucketConfig {
     /// The longest that a read may wait for a put, in seconds.
     pub const MAX_WAIT_S: u32 = 300;
@@ -232,11 +242,7 @@ impl BucketConfig {
     /// Whether anyone may list the keys under a prefix.
     pub fn is_listable(&self, prefix: &str) -> bool {
         let mut patterns = self.policy.iter().flat_map(|policy| &policy.listings);
-        self.acl.is_public()
-            || patterns.any(|pattern| match pattern {
-                PrefixPattern::Equals(allowed) => prefix == allowed,
-                PrefixPattern::StartsWith(allowed) => prefix.starts_with(allowed),
-            })
+        self.acl.is_public() || patterns.any(|pattern| pattern.matches(prefix))
     }
 
     /// The lifecycle rules that are in force for a key.

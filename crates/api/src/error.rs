@@ -91,7 +91,9 @@ pub enum Refusal {
     NoSuchCredential,
     #[error("that is the last admin key: create another first")]
     LastAdmin,
-    #[error("a cluster may have 20,000 access keys and 200,000 tokens: revoke some")]
+    #[error(
+        "a cluster may have 20,000 access keys and 200,000 tokens, and a bucket's admin 1,000 for that bucket: revoke some"
+    )]
     TooManyCredentials,
     #[error("a bucket may have 64 KiB of configuration, and all buckets together 24 MiB")]
     TooMuchConfig,
@@ -174,7 +176,7 @@ pub enum Refusal {
     CalledOff,
     #[error("the cluster is full")]
     Full,
-    #[error("a token cannot name a version, except to read the current one")]
+    #[error("a token or a temporary key cannot name a version, except to read the current one")]
     TokenNamesVersion,
     #[error("a retention must end in the future")]
     RetentionPassed,

@@ -45,6 +45,7 @@ impl Command {
         let Command::Limited { by, .. } = self else { return Writer::Unknown };
         match by {
             Grantee::Key(author) => Writer::Key(author.id()),
+            Grantee::Temporary(delegate) => Writer::Key(delegate.parent.id()),
             Grantee::Unlimited(id) => Writer::Key(id),
             Grantee::Restore(id, _) | Grantee::RestoreOld(id, _) => Writer::Key(id),
             Grantee::RestoreOver(over) => Writer::Key(&over.0),

@@ -29,9 +29,35 @@ pub enum Grantee {
     RestoreOver(Box<(Box<str>, crate::AttemptId, crate::Digest)>),
     /// Like `Restore`, for an [old version](Fence::is_old).
     RestoreOld(Box<str>, crate::AttemptId),
+    /// A temporary key, from level 13.
+    Temporary(Box<Delegate>),
+}
+
+/// What the voters need to know of a temporary key.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegate {
+    /// The key that it is derived from.
+    pub parent: Author,
+    /// If it is for one bucket, where that was created.
+    pub bucket_created_at: Option<Position>,
 }
 
 impl Grantee {
+    /// The access key whose rights it uses.
+    pub fn key(&self) -> Option<&Author> {
+        match self {
+            Grantee::Key(author) => Some(author),
+            Grantee::Temporary(delegate) => Some(&delegate.parent),
+            _ => None,
+        }
+    }
+
+    /// Whether it is for an earlier bucket of some name than the one created here, or for one that is gone.
+    pub fn has_outlived(&self, created_at: impl FnOnce() -> Option<Position>) -> bool {
+        let Grantee::Temporary(delegate) = self else { return false };
+        delegate.bucket_created_at.is_some_and(|own| created_at() != Some(own))
+    }
+
     /// A restore that signs with this key.
     pub fn restorer(key: &str, Fence { attempt, seen, is_old }: Fence) -> Grantee {
         match seen {
@@ -68,6 +94,7 @@ impl Keyring {
             | Grantee::RestoreOver(_)
             | Grantee::RestoreOld(..) => true,
             Grantee::Key(author) => self.still_grants_key(author, bucket),
+            Grantee::Temporary(delegate) => self.still_grants_key(&delegate.parent, bucket),
         }
     }
 

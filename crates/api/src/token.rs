@@ -12,6 +12,8 @@ use crate::{Grant, Secret, WriteClass};
 
 /// The most tokens that may exist at once. This bounds [`RevokedTokens`], which every server holds.
 pub const MAX_TOKENS: u64 = 200_000;
+/// A key that is limited to some buckets issues no token for one that has this many.
+pub const MAX_BUCKET_TOKENS: usize = 1000;
 /// The most tokens in one page of a listing.
 pub const TOKENS_PER_PAGE: usize = 1000;
 const ID_PREFIX: &str = "TOKEN";

@@ -95,7 +95,11 @@ impl Order {
     /// A bucket's configuration, as far as this server knows. Every request calls this, so it does
     /// not copy the catalog.
     pub fn config_of(&self, bucket: &str) -> Option<Arc<BucketConfig>> {
-        let find = |catalog: &Catalog| catalog.configs.get(bucket).cloned();
+        self.peek_catalog(|catalog| catalog.configs.get(bucket).cloned())
+    }
+
+    /// Looks something up in this server's copy of the catalog.
+    pub fn peek_catalog<T>(&self, find: impl Fn(&Catalog) -> T + Copy) -> T {
         self.0.peek(|role| match role {
             Role::Voter(voter) => voter.peek_catalog(find),
             Role::Subscriber(subscriber) => subscriber.peek_catalog(find),

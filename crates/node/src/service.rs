@@ -21,7 +21,7 @@ use shardwright_core::model::record::Action;
 use shardwright_core::model::rows::new_reader;
 use shardwright_core::model::stored::Format;
 use shardwright_core::policy::upgrade;
-use shardwright_core::state::query::{HistoryFrom, TokensAfter, UsageOf};
+use shardwright_core::state::query::{HistoryFrom, TokensAfter, TokensFor, UsageOf};
 use shardwright_core::state::trimmed::SkipTrimmed;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::errors;
@@ -171,6 +171,14 @@ impl Service for Node {
         self.serve(async |server| server.order.ask(TokensAfter(serial)).await).await
     }
 
+    async fn tokens_for(
+        &self,
+        buckets: Vec<String>,
+        after: TokenSerial,
+    ) -> Result<Vec<(TokenSerial, TokenRecord)>> {
+        self.serve(async |server| server.order.ask(TokensFor(buckets.clone(), after)).await).await
+    }
+
     fn keyring(&self) -> HeldKeyring {
         self.keyring_cache.held()
     }
@@ -238,6 +246,10 @@ impl Service for Node {
 
     fn bucket(&self, name: &str) -> Option<Arc<BucketConfig>> {
         self.server.peek(|server| server.as_ref()?.order.config_of(name))
+    }
+
+    fn bucket_created_at(&self, name: &str) -> Option<Position> {
+        self.server.peek(|server| server.as_ref()?.order.peek_catalog(|it| it.created_at(name)))
     }
 
     async fn current_bucket(&self, name: &str) -> Result<Option<Arc<BucketConfig>>> {

@@ -111,11 +111,15 @@ async fn a_key_can_do_nothing_beyond_its_limits() {
             refusal(client.append("v").await),
             refusal(client.trim(2).await),
             refusal(client.status().await),
-            refusal(client.credentials().await),
+            refusal(client.suspended_buckets().await),
             refusal(client.create_credential(&key_for(Grant::everywhere(Right::Admin))).await),
             refusal(client.revoke_credential(&key.access_key).await),
         ];
         assert_eq!(refusals, [403; 13], "{right}");
+        match right {
+            "admin" => assert_eq!(client.credentials().await.unwrap(), [], "it sees only tokens"),
+            _ => assert_eq!(refusal(client.credentials().await), 403),
+        }
         let copy = up.request("PUT", id, &format!("/{BUCKET}/stolen"));
         let copy = copy.header("x-amz-copy-source: other/k").header("content-length: 0");
         let (_, answer) = copy.signed(&key).send().await;

@@ -113,7 +113,7 @@ enum RightName {
     Put,
     /// Put, delete and append.
     Write,
-    /// Create, configure and delete buckets. Over all buckets, also manage keys and the cluster.
+    /// Create, configure and delete buckets, and manage their tokens. Over all buckets, also manage keys and the cluster.
     Admin,
 }
 

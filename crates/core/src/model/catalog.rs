@@ -168,6 +168,17 @@ impl Catalog {
             .collect()
     }
 
+    /// Where the bucket of this name was created.
+    pub fn created_at(&self, bucket: &str) -> Option<Position> {
+        self.buckets.get(bucket).map(|entry| entry.created_at)
+    }
+
+    /// Whether one who once had a right to a bucket of this name still has.
+    pub fn still_grants(&self, grantee: &shardwright_api::Grantee, bucket: &str) -> bool {
+        self.keyring.still_grants(grantee, bucket)
+            && !grantee.has_outlived(|| self.created_at(bucket))
+    }
+
     /// A bucket's configuration as it would be with this setting, or `None` if that changes
     /// nothing. The size limits refuse only a setting that makes the configuration larger.
     pub fn configured(

@@ -113,6 +113,10 @@ pub struct UsageOf(pub String);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct TokensAfter(pub TokenSerial);
 
+/// The same, of the tokens for these buckets. It is asked from level 13.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TokensFor(pub Vec<String>, pub TokenSerial);
+
 /// The end of the history, and whether it continues from this mark.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HistoryFrom(pub Option<Mark>);
@@ -203,4 +207,5 @@ queries! {
     HistoryFrom -> History, Row: |state, asked| state.history(asked.0).map(Ok);
     BackupQuery -> BackupAnswer, Upkeep: State::answer_backup;
     VersionsRequest -> VersionListing, Listing: State::versions, dated by |dater, asked, page| dater.date_listed(&asked.keys.bucket, &mut page.versions);
+    TokensFor -> Vec<(TokenSerial, TokenRecord)>, Upkeep: |state, asked| state.tokens_for(&asked.0, asked.1).map(Ok);
 }

@@ -215,6 +215,28 @@ impl State {
         self.view.scan(&from, &to).take(TOKENS_PER_PAGE).map(|row| decode(row?)).collect()
     }
 
+    /// The same, of the tokens for these buckets.
+    pub fn tokens_for(
+        &self,
+        buckets: &[String],
+        after: TokenSerial,
+    ) -> Result<Vec<(TokenSerial, TokenRecord)>> {
+        let mut serials = std::collections::BTreeSet::new();
+        for bucket in buckets {
+            let [from, to] = [after.saturating_add(1), TokenSerial::MAX]
+                .map(|serial| rows::bucket_token(bucket, serial));
+            for row in self.view.scan(&from, &to).take(TOKENS_PER_PAGE) {
+                serials.insert(rows::token_in(&row?.0)?);
+            }
+        }
+        let read = |serial| {
+            let row = self.view.get(&rows::token(serial))?;
+            let row = row.ok_or_else(|| IndexError::Invalid("a listed token has no row".into()))?;
+            Ok((serial, rows::decode(&row)?))
+        };
+        serials.into_iter().take(TOKENS_PER_PAGE).map(read).collect()
+    }
+
     /// One set's whole pack table. A server uses [`State::pack_page`], since there may be millions
     /// of packs.
     pub fn packs(&self, set: SetId) -> Result<Vec<(PackId, Pack)>> {

@@ -6,6 +6,7 @@ pub(crate) mod catalog;
 pub(crate) mod contents;
 pub(crate) mod contests;
 pub(crate) mod dates;
+pub(crate) mod delegation;
 pub(crate) mod doubts;
 pub(crate) mod end_of_contests;
 pub(crate) mod expiry_rounds;

@@ -3,23 +3,29 @@
 //! The right that a request needs follows from its method and its target, not from its operation.
 //! So an operation that is added later is guarded from the start, and a request that matches no
 //! rule here needs an admin of the whole cluster. The list of buckets and the lines of the log are
-//! filtered by [`tenure`].
+//! filtered by [`tenure`]. A temporary key needs its parent's right, and [`delegates`] besides.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use hyper::Method;
+use hyper::header::AUTHORIZATION;
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    BucketConfig, Error, Grant, Info, Key, Keyring, LogRequest, Name, Position, PrefixPattern,
-    Refusal, Right, Service, Versioning,
+    BucketConfig, CredentialKind, Error, Grant, Info, Key, Keyring, LogRequest, Name,
+    NewCredential, Position, PrefixPattern, Refusal, Right, Service, Versioning, WriteClass,
+    token_serial,
 };
 
 use super::caller::{Authenticated, Caller};
+use super::scope::Action;
 use super::sigv4::UrlExpiry;
+use super::temporary::{DELEGATION_LEVEL, Temporary};
 use super::tenure;
+use crate::object::lock;
 use crate::reply::error::from_service;
 use crate::reply::{Finding, Reply};
-use crate::request::head::RESERVED;
+use crate::request::head::{RESERVED, is_sts};
 use crate::request::query::Query;
 use crate::request::{Request, aliases, copy_source};
 
@@ -40,6 +46,10 @@ enum Need<'a> {
     /// The same right as `Cluster`. The key routes check for revocation themselves, so that is
     /// skipped here.
     Keys,
+    /// The right to administer some bucket. The routes keep its holder to that bucket's tokens.
+    Tokens,
+    /// Any access key, and not its presigned URL, whose holder would choose the terms.
+    OwnKey,
     Cluster,
 }
 
@@ -50,12 +60,18 @@ impl<'a> Need<'a> {
         let posts = head.method == Method::POST;
         match (bucket, key) {
             ("", "") if reads => Need::Filtered,
+            _ if is_sts(head, request.path) && head.headers.contains_key(AUTHORIZATION) => {
+                Need::OwnKey
+            }
             ("", _) => Need::Cluster,
             (RESERVED, "status" | "metrics" | "") if reads => Need::Watch,
             (RESERVED, "log" | "history") if reads => Need::Filtered,
             (RESERVED, "history") if posts => Need::ReadAll,
             (RESERVED, "log") if posts => Need::Bucket(Right::Put, RESERVED),
-            (RESERVED, route) if route == "keys" || route.starts_with("keys/") => Need::Keys,
+            (RESERVED, "keys") => Need::Tokens,
+            (RESERVED, route) if let Some(id) = route.strip_prefix("keys/") => {
+                token_serial(id).map_or(Need::Keys, |_| Need::Tokens)
+            }
             (RESERVED, route) => match route.strip_prefix("log/").map(str::parse) {
                 Some(Ok(position)) if reads => Need::ValueAt(position),
                 _ => Need::Cluster,
@@ -92,21 +108,90 @@ impl<'a> Need<'a> {
         }
     }
 
-    async fn is_met(self, service: &dyn Service, caller: &Caller) -> S3Result<bool> {
-        let Some(grant) = caller.grant() else { return Ok(false) };
+    async fn is_met(
+        self,
+        service: &dyn Service,
+        caller: &Caller,
+        request: &Request<'_>,
+    ) -> S3Result<bool> {
+        let grant = match (caller, caller.grant()) {
+            (Caller::Temporary(key), _) if delegates(service, key, request) => &key.ceiling,
+            (Caller::Temporary(_), _) | (_, None) => return Ok(false),
+            (_, Some(grant)) => grant,
+        };
         Ok(match self {
             Need::Object(right, bucket, key) => grant.allows_object(right, bucket, key),
             Need::Bucket(right, bucket) => grant.allows_bucket(right, bucket),
             Need::Filtered => reads_buckets(grant),
-            Need::ValueAt(_) if caller.may_read_all() => true,
+            Need::ValueAt(_) if caller.may_read_all() && !caller.has_no_versions() => true,
             Need::ValueAt(position) => {
                 reads_buckets(grant) && Box::pin(may_read_at(service, caller, position)).await?
             }
             Need::ReadAll => caller.may_read_all(),
             Need::Watch => grant.allows_everywhere(Right::Watch),
-            Need::Keys | Need::Cluster => grant.allows_everywhere(Right::Admin),
+            Need::Tokens if service.level() >= DELEGATION_LEVEL => grant.right == Right::Admin,
+            Need::OwnKey => matches!(caller, Caller::FoundingKey(_) | Caller::Key(_)),
+            Need::Keys | Need::Tokens | Need::Cluster => grant.allows_everywhere(Right::Admin),
         })
     }
+}
+
+/// Whether a temporary key may make a request that its parent may.
+fn delegates(service: &dyn Service, key: &Temporary, request: &Request) -> bool {
+    let Request { head, query, bucket, .. } = request;
+    let locks = !request.reads() && (query.has("retention") || query.has("legal-hold"))
+        || lock::HEADERS.iter().any(|name| head.headers.contains_key(*name));
+    // This server may not have heard of the key's own bucket yet. `tenure` and the voters judge exactly.
+    let is_replaced = |own| service.bucket_created_at(bucket).is_some_and(|known| known > own);
+    !locks
+        && !query.has("versions")
+        && key
+            .terms
+            .scope
+            .as_ref()
+            .is_none_or(|it| it.allows(request) && !is_replaced(it.created_at))
+}
+
+/// Whether a caller's credential allows this to an object that the request's path need not name.
+fn may(caller: &Caller, (right, action): (Right, Action), bucket: &str, key: &str) -> bool {
+    let is_in_scope = match caller {
+        Caller::Temporary(it) if let Some(scope) = &it.terms.scope => {
+            scope.allows_object(action, bucket, key)
+        }
+        _ => true,
+    };
+    is_in_scope && caller.grant().is_some_and(|grant| grant.allows_object(right, bucket, key))
+}
+
+pub fn may_get(caller: &Caller, bucket: &str, key: &str) -> bool {
+    may(caller, (Right::Read, Action::GetObject), bucket, key)
+}
+
+/// Judges one key of DeleteObjects. The voters judge its version.
+pub fn authorise_delete(caller: &Caller, bucket: &str, key: &str, has_tag: bool) -> S3Result<()> {
+    let is_allowed = may(caller, (Right::Write, Action::DeleteObject), bucket, key)
+        && (!has_tag || may_get(caller, bucket, key));
+    is_allowed.then_some(()).ok_or_else(|| denied(caller))
+}
+
+/// Judges a request for a credential. A bucket's admin issues only that bucket's tokens, and their writes
+/// yield to others if its own do. The voters check the bucket again.
+pub fn authorise_issue(caller: &Caller, asked: &mut NewCredential) -> S3Result<()> {
+    let grant = caller.grant().ok_or_else(|| denied(caller))?;
+    if grant.allows_everywhere(Right::Admin) {
+        return Ok(());
+    }
+    let is_own = |buckets: &BTreeSet<String>| buckets.iter().all(|it| grant.names(it));
+    if asked.kind != CredentialKind::Token || !asked.grant.buckets.as_ref().is_some_and(is_own) {
+        return Err(s3_error!(AccessDenied, "a bucket's admin issues only tokens for that bucket"));
+    }
+    if caller.class() == Some(WriteClass::Bulk)
+        && asked.grant.right >= Right::Put
+        && *asked.class.get_or_insert(WriteClass::Bulk) != WriteClass::Bulk
+    {
+        return Err(s3_error!(AccessDenied, "this key's writes are bulk, and so are its tokens'"));
+    }
+    Ok(())
 }
 
 /// Whether a write to a key is a put, a copy, a step of an upload, or a lock. The state machine sees to
@@ -117,7 +202,7 @@ fn only_adds(Request { head, query, .. }: &Request) -> bool {
 }
 
 /// Ids are easy to guess. A viewer must not read what has been deleted or overwritten, nor an encoder
-/// destroy it. So tokens and the public may name only the current version, and only to read it, as `mc` does.
+/// destroy it. So tokens, temporary keys and the public may name only the current version, and only to read it, as `mc` does.
 /// That can change at any moment, so a read is checked again afterwards, and a write in the log.
 pub async fn check_versions(
     service: &dyn Service,
@@ -128,7 +213,7 @@ pub async fn check_versions(
         Basis::Credential => from_service(Refusal::TokenNamesVersion.into()),
         Basis::OpenBucket => denied(caller),
     };
-    if basis == Basis::Credential && !matches!(caller, Caller::Token(_)) {
+    if basis == Basis::Credential && !caller.has_no_versions() {
         return Ok(());
     }
     let has_versions = async |bucket| {
@@ -198,7 +283,7 @@ pub async fn authorise(
 ) -> S3Result<Basis> {
     let Request { head, query, .. } = request;
     let need = Need::of(request);
-    if !need.is_met(service, caller).await? {
+    if !need.is_met(service, caller, request).await? {
         // The keyring and the bucket configurations are replicated together. So confirming the
         // keyring also reveals a bucket that has been closed, or one that a starting server has yet to hear of.
         if matches!(need, Need::Object(Right::Read, ..) | Need::Bucket(Right::Read, _)) {
@@ -222,6 +307,7 @@ pub async fn authorise(
     // Such a key may still be read and deleted, since an older release let tokens write it.
     if let Some(prefix) = caller.grant().and_then(|grant| grant.prefix.as_ref())
         && matches!(head.method, Method::PUT | Method::POST)
+        && !request.key.is_empty()
         && !aliases::stays_under(request.key, prefix)
     {
         return Err(s3_error!(
@@ -232,7 +318,7 @@ pub async fn authorise(
     let source = copy_source(&head.headers)?;
     check_versions(service, (caller, Basis::Credential), request).await?;
     if let Some((source, _)) = &source
-        && !Need::Object(Right::Read, &source.bucket, &source.key).is_met(service, caller).await?
+        && !may_get(caller, &source.bucket, &source.key)
     {
         return Err(denied(caller));
     }
@@ -277,8 +363,7 @@ pub fn authorise_read_again(
 ) -> S3Result<()> {
     caller.check_in(keyring, service.time())?;
     UrlExpiry::of(request).check(service.time())?;
-    let is_granted = |grant: &Grant| grant.allows_object(Right::Read, request.bucket, request.key);
-    let is_allowed = caller.grant().is_some_and(is_granted)
+    let is_allowed = may_get(caller, request.bucket, request.key)
         || Need::of(request).is_public(service, &request.query);
     is_allowed.then_some(()).ok_or_else(|| denied(caller))
 }
@@ -290,6 +375,10 @@ fn reads_buckets(grant: &Grant) -> bool {
 async fn may_read_at(service: &dyn Service, caller: &Caller, shown: Position) -> S3Result<bool> {
     let from = service.stored_position(shown).await.map_err(from_service)?;
     match service.log(LogRequest { from, limit: 1, appends_only: false }).await.as_deref() {
+        // A put's position would name a version.
+        Ok([line]) if line.position == from && caller.has_no_versions() => {
+            Ok(line.op.bucket() == Some(RESERVED) && caller.may_read(RESERVED))
+        }
         Ok([line]) if line.position == from => {
             let mut lines = vec![line.clone()];
             tenure::hide_lines(service, caller, &mut lines).await?;

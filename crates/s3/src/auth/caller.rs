@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use hyper::HeaderMap;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
     Author, Credential, Fence, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service, Time,
@@ -10,7 +11,8 @@ use shardwright_api::{
 };
 
 use super::expiry;
-use super::sigv4::{Claim, Signature, Verifier};
+use super::sigv4::{Claim, Signature, SigningKey, Verifier};
+use super::temporary::{self, Temporary, Terms};
 use super::token::{
     Token, {self},
 };
@@ -31,6 +33,8 @@ pub enum Caller {
     Key(Arc<Credential>),
     /// The request presents a token.
     Token(Arc<Token>),
+    /// The request is signed with a temporary key. It goes by its parent's id.
+    Temporary(Arc<Temporary>),
     /// The request is part of an attempt at a restore, by this admin.
     Restore(Box<Caller>, Fence),
 }
@@ -41,6 +45,7 @@ impl Caller {
             Caller::Anonymous => None,
             Caller::FoundingKey(credential) | Caller::Key(credential) => Some(&credential.grant),
             Caller::Token(token) => Some(&token.terms.grant),
+            Caller::Temporary(key) => Some(&key.grant),
             Caller::Restore(admin, _) => admin.grant(),
         }
     }
@@ -51,14 +56,23 @@ impl Caller {
             Caller::Anonymous | Caller::Token(_) => {
                 Err(s3_error!(AccessDenied, "the request must be signed"))
             }
+            Caller::Temporary(_) => Err(s3_error!(AccessDenied, "a temporary key cannot do that")),
             Caller::Restore(admin, _) => admin.author(),
             Caller::FoundingKey(founder) => Ok(Author::FoundingKey(founder.id.clone())),
             Caller::Key(key) => Ok(Author::Key { id: key.id.clone(), created_ms: key.created_ms }),
         }
     }
 
-    /// The caller, if it is limited to some buckets.
+    /// Whether it is kept from the versions that are not current.
+    pub fn has_no_versions(&self) -> bool {
+        matches!(self, Caller::Token(_) | Caller::Temporary(_))
+    }
+
+    /// The caller, if the voters must check its right.
     pub fn grantee(&self) -> Option<Grantee> {
+        if let Caller::Temporary(key) = self {
+            return Some(Grantee::Temporary(key.delegate().into()));
+        }
         self.grant().filter(|grant| grant.buckets.is_some() || grant.right == Right::Put)?;
         match self {
             Caller::Token(token) => Some(Grantee::Token(token.serial)),
@@ -88,6 +102,7 @@ impl Caller {
             Caller::Anonymous => None,
             Caller::FoundingKey(credential) | Caller::Key(credential) => Some(&credential.id),
             Caller::Token(token) => Some(&token.id),
+            Caller::Temporary(key) => key.parent.id(),
             Caller::Restore(admin, _) => admin.id(),
         }
     }
@@ -98,6 +113,7 @@ impl Caller {
             Caller::Anonymous => None,
             Caller::FoundingKey(credential) | Caller::Key(credential) => credential.class,
             Caller::Token(token) => token.terms.class,
+            Caller::Temporary(key) => key.parent.class(),
             Caller::Restore(admin, _) => admin.class(),
         }
     }
@@ -114,13 +130,17 @@ impl Caller {
     pub fn check_in(&self, keyring: &Keyring, now: Time) -> S3Result<()> {
         let stands = match self {
             Caller::Restore(admin, _) => return admin.check_in(keyring, now),
+            Caller::Temporary(key) => {
+                key.parent.check_in(keyring, now)?;
+                return expiry::check("temporary key", key.terms.expires_ms, now);
+            }
             Caller::Anonymous => true,
             Caller::FoundingKey(founder) => !keyring.retired.contains(&founder.id),
             Caller::Key(key) => keyring.holds(&key.id, key.created_ms),
             Caller::Token(token) => token.stands_in(keyring),
         };
         let is_suspended = match self {
-            Caller::Anonymous | Caller::Restore(..) => false,
+            Caller::Anonymous | Caller::Temporary(_) | Caller::Restore(..) => false,
             Caller::FoundingKey(key) | Caller::Key(key) => keyring.suspended.keys.contains(&key.id),
             Caller::Token(token) => keyring.suspended.tokens.contains(token.serial),
         };
@@ -201,17 +221,47 @@ impl Authenticator {
             let claim = Claim::unsigned(head)?;
             return Ok(Authenticated { caller, claim, is_confirmed: true });
         };
-        let (credential, held) = self.find(service, signature.access_key).await?;
-        let key = self.verifier.key(&signature, &credential.secret, held.keyring.revision);
+        let (caller, key, held) = self.signer(service, &signature, &head.headers).await?;
         let claim =
             self.verifier.verify(&signature, key, service.time(), request, raw_body).await?;
-        let caller = match Arc::ptr_eq(&credential, &self.founder) {
-            true => Caller::FoundingKey(credential),
-            false => Caller::Key(credential),
-        };
         caller.check_in(&held.keyring, service.time())?;
         // If the signature check had to wait for the body, the keyring may have aged meanwhile.
         Ok(Authenticated { caller, claim, is_confirmed: held.is_recent && !raw_body.was_awaited() })
+    }
+
+    /// Who claims to have signed, and the key to check that with.
+    async fn signer(
+        &self,
+        service: &dyn Service,
+        signature: &Signature<'_>,
+        headers: &HeaderMap,
+    ) -> S3Result<(Caller, SigningKey, HeldKeyring)> {
+        let Some(session_token) = temporary::presented(headers)? else {
+            let (credential, held) = self.find(service, signature.access_key).await?;
+            let key = self.verifier.key(signature, &credential.secret, held.keyring.revision);
+            return Ok((self.caller(credential), key, held));
+        };
+        // A parent can derive one by itself, and the older servers could not read its records.
+        if service.level() < temporary::DELEGATION_LEVEL {
+            return Err(temporary::needs_upgrade("a temporary key"));
+        }
+        let terms = Terms::decode(session_token, signature.access_key)?;
+        let (credential, held) = self.find(service, terms.parent.id()).await?;
+        let parent = self.caller(credential.clone());
+        // The parent may have been revoked, and its id imported again.
+        if parent.author()? != terms.parent {
+            return Err(unknown());
+        }
+        // The verifier's cache goes by the id, which does not settle a temporary key's secret.
+        let key = signature.key(&temporary::secret(&credential.secret, session_token));
+        Ok((Caller::Temporary(Temporary::new(terms, parent, &credential)), key, held))
+    }
+
+    fn caller(&self, credential: Arc<Credential>) -> Caller {
+        match Arc::ptr_eq(&credential, &self.founder) {
+            true => Caller::FoundingKey(credential),
+            false => Caller::Key(credential),
+        }
     }
 
     /// Looks up an access key. It may have just been issued or confirmed through another server, so

@@ -13,7 +13,8 @@ use shardwright_api::{
     token_serial,
 };
 
-use super::{expiry, issuers, token};
+use super::caller::Caller;
+use super::{access, expiry, issuers, token};
 use crate::options::BeforeRevoking;
 use crate::reply::error::from_service;
 use crate::reply::{
@@ -49,14 +50,15 @@ pub async fn answer(
     service: &dyn Service,
     founder: &Credential,
     before_revoking: &BeforeRevoking,
-    author: Author,
+    caller: &Caller,
     operation: KeyOperation,
     request: &Request<'_>,
     document: &[u8],
 ) -> S3Result<Reply> {
+    let author = caller.author()?;
     match operation {
-        KeyOperation::Create => create(service, founder, author, document).await,
-        KeyOperation::List => list(service, founder, &author, request.query.get("after")).await,
+        KeyOperation::Create => create(service, founder, caller, document).await,
+        KeyOperation::List => list(service, founder, caller, request.query.get("after")).await,
         KeyOperation::ListSuspended => {
             let keyring = service.current_keyring().await.map_err(from_service)?;
             keyring.check(&author).map_err(|refusal| from_service(refusal.into()))?;
@@ -85,11 +87,13 @@ pub async fn answer(
 async fn create(
     service: &dyn Service,
     founder: &Credential,
-    author: Author,
+    caller: &Caller,
     document: &[u8],
 ) -> S3Result<Reply> {
     let asked = serde_json::from_slice(document);
-    let asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
+    let mut asked: NewCredential = asked.map_err(|error| s3_error!(InvalidArgument, "{error}"))?;
+    access::authorise_issue(caller, &mut asked)?;
+    let author = caller.author()?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
     let now = service.time();
     let created_ms = now.latest_ms;
@@ -143,7 +147,7 @@ async fn issue_token(
     Ok(IssuedCredential { id: token_id(serial), secret: Secret(token::sign(serial, &terms, key)) })
 }
 
-fn random_text(characters: usize) -> String {
+pub fn random_text(characters: usize) -> String {
     Alphanumeric.sample_string(&mut rand::rng(), characters)
 }
 
@@ -213,25 +217,39 @@ fn check(
     }
 }
 
-/// The first page has all keys and the oldest tokens. Later pages have only tokens.
+/// The first page has all keys and the oldest tokens. Later pages have only tokens. A bucket's admin is
+/// shown only its buckets' tokens.
 async fn list(
     service: &dyn Service,
     founder: &Credential,
-    author: &Author,
+    caller: &Caller,
     after: Option<&str>,
 ) -> S3Result<Reply> {
     let after = after.map(|id| {
         token_serial(id).ok_or_else(|| s3_error!(InvalidArgument, "`after` must be a token's id"))
     });
     let after = after.transpose()?;
-    let tokens = service.tokens_after(after.unwrap_or(0)).await.map_err(from_service)?;
+    let (author, from) = (&caller.author()?, after.unwrap_or(0));
+    let buckets = caller.grant().and_then(|grant| grant.buckets.as_ref());
+    let tokens = match buckets {
+        Some(buckets) => service.tokens_for(Vec::from_iter(buckets.iter().cloned()), from).await,
+        None => service.tokens_after(from).await,
+    };
+    let tokens = tokens.map_err(from_service)?;
     // Check for revocation after reading the tokens, so that a revoked key never sees one that was
     // issued after its revocation.
     let keyring = service.current_keyring().await.map_err(from_service)?;
     keyring.check(author).map_err(|refusal| from_service(refusal.into()))?;
+    // One of its buckets may have given way to somebody else's since it was authorised.
+    if !buckets.into_iter().flatten().all(|it| keyring.still_grants_key(author, it)) {
+        return Err(s3_error!(
+            ServiceUnavailable,
+            "one of this key's buckets has just been deleted"
+        ));
+    }
 
     let mut listed = Vec::new();
-    if after.is_none() {
+    if after.is_none() && buckets.is_none() {
         listed.extend((!keyring.retired.contains(&founder.id)).then(|| listed_key(founder)));
         listed.extend(keyring.credentials.values().map(|key| listed_key(key)));
         listed.sort_by_key(|key| key.created_ms);

@@ -26,7 +26,7 @@ use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 use super::{expiry, hops};
 use crate::body::raw::RawBody;
 use crate::reply;
-use crate::request::head::{SESSION_TOKEN, header};
+use crate::request::head::{SESSION_TOKEN, header, is_sts};
 use crate::request::query::{ESCAPED, ESCAPED_IN_PATH, Query};
 use crate::request::virtual_hosts::as_sent;
 use crate::request::{Request, hoisted};
@@ -93,7 +93,7 @@ impl Verifier {
         raw_body: &mut RawBody,
     ) -> S3Result<Claim> {
         let Request { head, query, .. } = request;
-        signature.check_time(now)?;
+        signature.check_time(now, is_sts(head, request.path))?;
         signature.check_coverage(head)?;
         let check = |payload: &str| signature.covers(&key, request, payload);
 
@@ -126,11 +126,7 @@ impl Verifier {
         {
             return key.clone();
         }
-        let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
-        let root = keyed(format!("AWS4{}", secret.0).as_bytes());
-        let key = scope
-            .split('/')
-            .fold(root, |key, part| keyed(&key.chain_update(part).finalize().into_bytes()));
+        let key = signature.key(secret);
         let mut derived = self.derived.write();
         if derived.revision != revision {
             *derived = Derived { revision, keys: HashMap::new() };
@@ -202,6 +198,14 @@ impl<'a> Signature<'a> {
         })
     }
 
+    /// The signing key to check it with, made anew.
+    pub fn key(&self, secret: &Secret) -> SigningKey {
+        let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
+        let root = keyed(format!("AWS4{}", secret.0).as_bytes());
+        let parts = self.scope.split('/');
+        parts.fold(root, |key, part| keyed(&key.chain_update(part).finalize().into_bytes()))
+    }
+
     /// The first moment at which a presigned URL is no longer good.
     fn end_ms(&self) -> Option<u64> {
         let lifetime_s = self.lifetime?.whole_seconds();
@@ -209,11 +213,13 @@ impl<'a> Signature<'a> {
         Some(u64::try_from(signed.unix_timestamp() + lifetime_s).unwrap_or(0) * 1000 + 1)
     }
 
-    fn check_time(&self, now: Time) -> S3Result<()> {
+    fn check_time(&self, now: Time, is_sts: bool) -> S3Result<()> {
         let signed = PrimitiveDateTime::parse(&self.time, TIME_FORMAT)
             .map_err(|_| malformed("x-amz-date must look like 20270131T235959Z"))?;
         let day = self.scope.split('/').next();
-        if day != self.time.get(..8) || !self.scope.ends_with("/s3/aws4_request") {
+        let has_service = self.scope.ends_with("/s3/aws4_request")
+            || is_sts && self.scope.ends_with("/sts/aws4_request");
+        if day != self.time.get(..8) || !has_service {
             return Err(malformed("the scope must be DAY/REGION/s3/aws4_request"));
         }
         if self.lifetime.is_some_and(|lifetime| lifetime > MAX_LIFETIME) {

@@ -28,8 +28,8 @@ pub async fn confirm(
         Finding::Other => Position(u64::MAX),
     };
     let keyring = service.keyring_at(position).await.map_err(from_service)?;
-    keyring
-        .still_grants(grantee, bucket)
+    let has_outlived = grantee.has_outlived(|| service.bucket_created_at(bucket));
+    (keyring.still_grants(grantee, bucket) && !has_outlived)
         .then_some(())
         .ok_or_else(|| from_service(Refusal::Revoked.into()))
 }

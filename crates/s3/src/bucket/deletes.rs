@@ -7,6 +7,8 @@ use s3s::dto::{
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Condition, Key, Position, Refusal, Service};
 
+use crate::auth::access;
+use crate::auth::caller::Caller;
 use crate::object::deletion::Deletion;
 use crate::object::{conditions, version};
 use crate::reply::error::from_service;
@@ -18,7 +20,7 @@ const MAX_KEY_BYTES: usize = 1024;
 /// The answer, and the position of the last delete that took effect.
 pub async fn delete_objects(
     service: &dyn Service,
-    writer: Writer,
+    (caller, writer): (&Caller, Writer),
     may_bypass: bool,
     input: DeleteObjectsInput,
 ) -> S3Result<(DeleteObjectsOutput, Option<Position>)> {
@@ -30,6 +32,10 @@ pub async fn delete_objects(
     let (mut prepared, mut asked) = (Vec::new(), Vec::new());
     for object in objects {
         match condition(&object)
+            .and_then(|it| {
+                access::authorise_delete(caller, &bucket, &object.key, object.e_tag.is_some())?;
+                Ok(it)
+            })
             .and_then(|it| Ok((it, version::parse(object.version_id.as_deref())?)))
         {
             Ok((condition, id)) => {

@@ -176,7 +176,7 @@ impl S3 for Buckets {
         Ok(
             match deletes::delete_objects(
                 &*self.service,
-                Writer::of(&request),
+                (&Caller::of(&request).clone(), Writer::of(&request)),
                 lock::may_bypass(Caller::of(&request), &request.input.bucket, &request.headers),
                 request.input,
             )

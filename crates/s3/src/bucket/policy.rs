@@ -21,14 +21,19 @@ pub fn parse(bucket: &str, document: String) -> S3Result<Policy> {
     if document.len() > MAX_POLICY_BYTES {
         return Err(s3_error!(MalformedPolicy, "the limit is {MAX_POLICY_BYTES} bytes"));
     }
-    let json = serde_json::from_str(&document)
-        .and_then(|DistinctFields| serde_json::from_str(&document))
-        .map_err(|error| s3_error!(MalformedPolicy, "it is not valid JSON: {error}"))?;
+    let statements = statements(&document)?;
     let mut policy = Policy { document, ..Policy::default() };
-    for statement in list(fields(&json, &["Version", "Id", "Statement"])?, "Statement")? {
+    for statement in &statements {
         add_statement(&mut policy, bucket, statement)?;
     }
     Ok(policy)
+}
+
+pub fn statements(document: &str) -> S3Result<Vec<Value>> {
+    let json = serde_json::from_str(document)
+        .and_then(|DistinctFields| serde_json::from_str(document))
+        .map_err(|error| s3_error!(MalformedPolicy, "it is not valid JSON: {error}"))?;
+    Ok(list(fields(&json, &["Version", "Id", "Statement"])?, "Statement")?.to_vec())
 }
 
 fn add_statement(policy: &mut Policy, bucket: &str, statement: &Value) -> S3Result<()> {
@@ -73,7 +78,7 @@ fn add_statement(policy: &mut Policy, bucket: &str, statement: &Value) -> S3Resu
 }
 
 /// The listings that a statement allows. Its condition, if any, must be one test of `s3:prefix`.
-fn listings_of(condition: Option<&Value>) -> S3Result<Vec<PrefixPattern>> {
+pub fn listings_of(condition: Option<&Value>) -> S3Result<Vec<PrefixPattern>> {
     let Some(condition) = condition else {
         return Ok(vec![PrefixPattern::StartsWith(String::new())]);
     };
@@ -133,14 +138,14 @@ impl<'de> Visitor<'de> for DistinctFields {
     }
 }
 
-fn fields<'a>(value: &'a Value, known: &[&str]) -> S3Result<&'a Map<String, Value>> {
+pub fn fields<'a>(value: &'a Value, known: &[&str]) -> S3Result<&'a Map<String, Value>> {
     let fields = value.as_object().ok_or_else(|| s3_error!(MalformedPolicy, "expected {{…}}"))?;
     let is_known = fields.keys().all(|name| known.contains(&name.as_str()));
     if is_known { Ok(fields) } else { Err(unsupported()) }
 }
 
 /// A field that holds one value, or a list of them.
-fn list<'a>(fields: &'a Map<String, Value>, name: &str) -> S3Result<&'a [Value]> {
+pub fn list<'a>(fields: &'a Map<String, Value>, name: &str) -> S3Result<&'a [Value]> {
     match fields.get(name) {
         Some(Value::Array(values)) if !values.is_empty() => Ok(values),
         None | Some(Value::Array(_)) => Err(s3_error!(MalformedPolicy, "{name} is missing")),
@@ -157,7 +162,7 @@ fn prefix_of(bucket_arn: &str, resource: &Value) -> S3Result<String> {
 }
 
 /// The `PREFIX` of a pattern of the form `PREFIX*`.
-fn before_wildcard(pattern: &str) -> Option<String> {
+pub fn before_wildcard(pattern: &str) -> Option<String> {
     pattern.strip_suffix('*').filter(|prefix| is_literal(prefix)).map(str::to_owned)
 }
 

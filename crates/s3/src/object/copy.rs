@@ -100,10 +100,7 @@ impl Copy {
             tenure::confirm(&*service, &grantee, &self.source.bucket, found).await?;
         }
         let download = download?;
-        if matches!(caller, Caller::Token(_))
-            && self.version.is_some()
-            && download.info.version.is_some()
-        {
+        if caller.has_no_versions() && self.version.is_some() && download.info.version.is_some() {
             return Err(from_service(Refusal::TokenNamesVersion.into()));
         }
         let (source, key) = (source.lasting(&download.info), self.target.clone());

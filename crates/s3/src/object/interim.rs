@@ -21,6 +21,7 @@ pub fn instead(
 ) -> Option<Name> {
     let is_shown = failure.source()?.downcast_ref() == Some(&Refusal::Restoring)
         && caller.may_read(bucket)
+        && !caller.has_no_versions()
         && head.headers.contains_key(AUTHORIZATION)
         && !head.headers.contains_key(AS_STORED_HEADER);
     is_shown

@@ -16,7 +16,7 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use s3s::{S3ErrorCode, S3Result, s3_error};
 use shardwright_api::{
-    Client, Condition, Key, Name, Provisional, Right, Service, Span, StreamedPut, Streams, Wanted,
+    Client, Condition, Key, Name, Provisional, Service, Span, StreamedPut, Streams, Wanted,
 };
 use tokio::time::sleep;
 
@@ -224,7 +224,7 @@ impl Viewer {
     async fn confirm(&self) -> S3Result<()> {
         let Viewer { service, caller, key: Key { bucket, key } } = self;
         caller.confirm(&**service).await?;
-        let may_read = caller.grant().is_some_and(|it| it.allows_object(Right::Read, bucket, key))
+        let may_read = crate::auth::access::may_get(caller, bucket, key)
             || service.bucket(bucket).is_some_and(|config| config.is_open(key));
         if may_read { Ok(()) } else { Err(s3_error!(AccessDenied, "the bucket has been closed")) }
     }

@@ -12,6 +12,7 @@ use crate::reply::{self};
 pub const DECLARATION: &str = r#"<?xml version="1.0" encoding="UTF-8"?>"#;
 pub const CONTENT_TYPE: &str = "application/xml";
 const NAMESPACE: &str = "http://s3.amazonaws.com/doc/2006-03-01/";
+pub const STS_NAMESPACE: &str = "https://sts.amazonaws.com/doc/2011-06-15/";
 
 /// The content of an element.
 #[derive(Default)]
@@ -51,7 +52,11 @@ impl Document {
 
     /// The root element, without a declaration.
     pub fn root(self, name: &str) -> Vec<u8> {
-        let start = format!("<{name} xmlns=\"{NAMESPACE}\">");
+        self.root_in(NAMESPACE, name)
+    }
+
+    fn root_in(self, namespace: &str, name: &str) -> Vec<u8> {
+        let start = format!("<{name} xmlns=\"{namespace}\">");
         let end = format!("</{name}>");
         let root = [start.as_bytes(), &self.0, end.as_bytes()].concat();
         with_controls_escaped(&root).unwrap_or(root)
@@ -64,7 +69,12 @@ impl Document {
     }
 
     pub fn reply(self, root: &str) -> Reply {
-        reply::typed(CONTENT_TYPE, [DECLARATION.as_bytes(), &self.root(root)].concat().into())
+        self.reply_in(NAMESPACE, root)
+    }
+
+    pub fn reply_in(self, namespace: &str, root: &str) -> Reply {
+        let root = self.root_in(namespace, root);
+        reply::typed(CONTENT_TYPE, [DECLARATION.as_bytes(), &root].concat().into())
     }
 }
 

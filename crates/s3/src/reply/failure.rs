@@ -8,7 +8,7 @@ use serde_json::json;
 use shardwright_api::Refusal;
 
 use super::Reply;
-use super::document::{Document, xml_carries};
+use super::document::{Document, STS_NAMESPACE, xml_carries};
 use crate::object::version;
 use crate::reply::{self};
 use crate::request::COPY_SOURCE;
@@ -43,6 +43,7 @@ pub fn answer(request: &Parts, path: &str, mut failure: S3Error) -> Reply {
     let refusal = refusal(&failure);
     let mut reply = match head::split(path) {
         (RESERVED, route) if !route.is_empty() => as_json(&failure, refusal),
+        _ if head::is_sts(request, path) => as_sts(&failure),
         target => as_xml(&failure, refusal, request, target),
     };
     *reply.status_mut() = failure.status_code().unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
@@ -96,6 +97,16 @@ fn as_xml(
         _ => document,
     };
     document.text_if("RequestId", error.request_id()).error()
+}
+
+fn as_sts(error: &S3Error) -> Reply {
+    let is_ours = error.status_code().is_none_or(|status| status.is_server_error());
+    let fields = Document::default()
+        .text("Type", if is_ours { "Receiver" } else { "Sender" })
+        .text("Code", error.code().as_str())
+        .text_if("Message", error.message());
+    let document = Document::default().each("Error", [fields]);
+    document.text_if("RequestId", error.request_id()).reply_in(STS_NAMESPACE, "ErrorResponse")
 }
 
 fn as_json(error: &S3Error, refusal: Option<Refusal>) -> Reply {

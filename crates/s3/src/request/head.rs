@@ -9,6 +9,8 @@ use s3s::{S3Result, s3_error};
 pub const RESERVED: &str = "shardwright";
 /// Temporary credentials have this header. Some clients send it empty with any other key.
 pub const SESSION_TOKEN: &str = "x-amz-security-token";
+/// What our own begin with.
+pub const SESSION_TOKEN_PREFIX: &str = "sws_";
 /// The headers that are read here, and whose values are lists.
 const LISTS: &[&str] = &[
     "access-control-request-headers",
@@ -41,6 +43,11 @@ const SINGLES: &[&str] = &[
 /// Whether a request is a GET or a HEAD.
 pub fn reads(head: &Parts) -> bool {
     matches!(head.method, Method::GET | Method::HEAD)
+}
+
+/// Whether a request for this decoded path is for STS.
+pub fn is_sts(head: &Parts, path: &str) -> bool {
+    head.method == Method::POST && path == "/"
 }
 
 /// The bucket and the key in a path. Either may be empty.

@@ -11,7 +11,7 @@ use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position, TAGS_HEADER, VersionId};
 
-use super::head::{RESERVED, SESSION_TOKEN};
+use super::head::{RESERVED, SESSION_TOKEN, SESSION_TOKEN_PREFIX};
 use super::query::Query;
 use super::{COPY_SOURCE, Request, copy_source};
 use crate::auth::keys::KeyOperation;
@@ -83,6 +83,7 @@ pub enum Operation {
     /// One page of the values that cannot be rebuilt.
     ListLost,
     Keys(KeyOperation),
+    AssumeRole,
     Change(Change),
     /// Gets or sets the settings of a bucket that S3 lacks.
     GetModes(String),
@@ -192,6 +193,7 @@ impl Operation {
                 matches!(self, Operation::Xml) || value.eq_ignore_ascii_case(b"false")
             }
             TAGS_HEADER | SESSION_TOKEN if value.is_empty() => true,
+            SESSION_TOKEN => value.starts_with(SESSION_TOKEN_PREFIX.as_bytes()),
             _ if lock::HEADERS.contains(&header) || header == TAGS_HEADER => match self {
                 Operation::Copy(copy) => !copy.is_part,
                 _ => matches!(self, Put(_) | Multipart(Verb::Begin, _)),
@@ -279,6 +281,7 @@ fn route(method: &Method, path: S3Path, query: &Query) -> S3Result<Route> {
         }
         (S3Path::Bucket { bucket }, method) => bucket_route(method, bucket.into(), query),
         (S3Path::Root, "GET") => Ok((Operation::Xml, &[])),
+        (S3Path::Root, "POST") => Ok((Operation::AssumeRole, &[])),
         (S3Path::Root, _) => Err(unknown()),
     }
 }

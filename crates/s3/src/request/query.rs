@@ -226,10 +226,14 @@ impl<'a> Query<'a> {
         self.get(name).is_some()
     }
 
-    /// A parameter that changes what the request means, and that is not one of `known`.
+    /// The names of the parameters that change what the request means.
+    pub fn selectors(&self) -> impl Iterator<Item = &str> {
+        self.0.iter().filter(|p| p.role == Role::Selector).map(|p| &*p.name)
+    }
+
+    /// One of those that is not `known`.
     pub fn beyond(&self, known: &[&str]) -> Option<&str> {
-        let selectors = self.0.iter().filter(|p| p.role == Role::Selector);
-        selectors.map(|p| &*p.name).find(|name| !known.contains(name))
+        self.selectors().find(|name| !known.contains(name))
     }
 
     pub fn parsed<T: FromStr>(&self, name: &str) -> S3Result<Option<T>> {

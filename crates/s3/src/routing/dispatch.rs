@@ -16,6 +16,7 @@ use crate::auth::keys::{
     KeyOperation, {self},
 };
 use crate::auth::sigv4::UrlExpiry;
+use crate::auth::sts;
 use crate::body::payload::Payload;
 use crate::bucket::config::Configs;
 use crate::bucket::{Buckets, modes, quota, version_listing};
@@ -285,13 +286,15 @@ impl Dispatcher {
                     .map_err(from_service)?;
                 Ok(reply::empty(StatusCode::NO_CONTENT))
             }
+            Operation::AssumeRole => {
+                Box::pin(sts::answer(service, &caller, request, &document)).await
+            }
             Operation::Keys(operation) => {
-                let author = caller.author()?;
                 Box::pin(keys::answer(
                     service,
                     &self.founder,
                     &self.before_revoking,
-                    author,
+                    &caller,
                     operation,
                     request,
                     &document,
@@ -331,7 +334,9 @@ fn max_body_bytes(operation: &Operation) -> u64 {
     match operation {
         Operation::Multipart(Verb::Complete, _) | Operation::Xml => MAX_DOCUMENT_BYTES,
         Operation::Config | Operation::ChangeForBackup => MAX_CONFIG_BYTES,
-        Operation::Keys(_) | Operation::AskForBackup => MAX_CREDENTIAL_BYTES,
+        Operation::Keys(_) | Operation::AssumeRole | Operation::AskForBackup => {
+            MAX_CREDENTIAL_BYTES
+        }
         _ => MAX_STRAY_BYTES,
     }
 }

@@ -492,7 +492,12 @@ impl Router {
         let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
         let url_signature = request.query.get("X-Amz-Signature").filter(|_| is_presigned);
         let id = authenticated.caller.id();
-        raw_body.connection.attribute(id, id.and(url_signature));
+        // A key can make any number of temporary ones, so they share what its presigned URLs do.
+        let temporary = match &authenticated.caller {
+            Caller::Temporary(key) => Some(&*key.terms.id),
+            _ => None,
+        };
+        raw_body.connection.attribute(id, temporary.or(id.and(url_signature)));
         let basis = access::authorise(&*self.service, &authenticated, request).await?;
         // A client that sent a body slowly could delay its read until after its right to read had
         // ended.

@@ -64,6 +64,7 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
     let serial = match caller {
         Caller::Anonymous => return Ok(None),
         Caller::Restore(admin, _) => return of(request, admin, service),
+        Caller::Temporary(key) => return of(request, &key.parent, service),
         Caller::Token(token) => token.serial,
         Caller::FoundingKey(key) | Caller::Key(key) => FIRST_KEY_SERIAL | short_hash(&key.id),
     };

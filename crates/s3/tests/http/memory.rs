@@ -437,6 +437,20 @@ impl Service for Memory {
         self.with(|state| Ok((1..).zip(state.tokens.clone()).skip(serial as usize).collect()))
     }
 
+    async fn tokens_for(
+        &self,
+        buckets: Vec<String>,
+        after: TokenSerial,
+    ) -> Result<Vec<(TokenSerial, TokenRecord)>> {
+        let mut tokens = self.tokens_after(after).await?;
+        tokens.retain(|(_, token)| buckets.iter().any(|it| token.terms.grant.names(it)));
+        Ok(tokens)
+    }
+
+    fn bucket_created_at(&self, name: &str) -> Option<Position> {
+        self.state.lock().buckets.contains_key(name).then_some(Position(0))
+    }
+
     async fn health(&self) -> Result<()> {
         self.with(|_| Ok(()))
     }

@@ -130,9 +130,12 @@ impl Machine {
             }
             Change::Configure { bucket, setting } => self.configure(bucket, setting, Some(author)),
             Change::IssueToken { token, signing_key } => {
-                self.issue_token(&token, &signing_key)?.map(|()| true)
+                self.issue_token(author, &token, &signing_key)?.map(|()| true)
             }
             Change::Backup { change, founder } => self.change_for_backup(*change, &founder)?,
+            Change::RevokeToken(serial) if !self.may_revoke(author, serial)? => {
+                Err(Refusal::NoSuchCredential)
+            }
             Change::RevokeToken(serial) => self.revoke_token(serial)?.map(|()| true),
         })
     }

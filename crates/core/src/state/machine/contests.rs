@@ -18,6 +18,7 @@ impl Machine {
     pub(super) fn bid_of(&self, by: &Grantee, command: &Command) -> Option<Bid> {
         let (input, content) = match by {
             Grantee::Key(_)
+            | Grantee::Temporary(_)
             | Grantee::Unlimited(_)
             | Grantee::Restore(..)
             | Grantee::RestoreOver(_)

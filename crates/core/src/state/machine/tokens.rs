@@ -11,12 +11,16 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use shardwright_api::{Keyring, MAX_TOKENS, Refusal, Secret, TokenRecord, TokenSerial};
+use shardwright_api::{
+    Author, Grant, Keyring, MAX_BUCKET_TOKENS, MAX_TOKENS, Refusal, Secret, TokenRecord,
+    TokenSerial,
+};
 
 use super::Machine;
 use crate::model::index::Result;
 use crate::model::migration::Old;
 use crate::model::rows;
+use crate::model::stored::Format;
 use crate::recovery::disaster::skip_ahead;
 use crate::state::read::Answer;
 
@@ -26,13 +30,53 @@ const FORGOTTEN_PER_ISSUE: usize = 16;
 const ROWS_PER_REVOCATION: u64 = 100;
 /// Beyond this many signing keys, those that have no token left are dropped.
 const IDLE_KEYS: usize = 64;
+/// Buckets' admins leave the rest to the cluster's.
+const MAX_TOKENS_FOR_BUCKET_ADMINS: u64 = MAX_TOKENS / 10 * 9;
 
 impl Machine {
+    /// What an author may do, if it is limited to some buckets.
+    fn limits_of(&self, author: &Author) -> Option<&Grant> {
+        let Author::Key { id, .. } = author else { return None };
+        let grant = &self.meta.catalog.keyring.credentials.get(id)?.grant;
+        (self.meta.format >= Format::V13 && grant.buckets.is_some()).then_some(grant)
+    }
+
+    /// A bucket's admin issues tokens only while the bucket exists. They would otherwise be for the next of
+    /// its name, which may be somebody else's.
+    fn check_issuer(&mut self, author: &Author, token: &TokenRecord) -> Answer<()> {
+        let Some(limits) = self.limits_of(author) else { return Ok(Ok(())) };
+        let bucket = only_bucket(token).filter(|bucket| limits.names(bucket));
+        let Some(bucket) = bucket else { return Ok(Err(Refusal::Revoked)) };
+        if !self.meta.catalog.buckets.contains_key(bucket) {
+            return Ok(Err(Refusal::NoSuchBucket));
+        }
+        let [from, to] = [0, TokenSerial::MAX].map(|serial| rows::bucket_token(bucket, serial));
+        let view = self.view();
+        let held = view.scan(&from, &to).take(MAX_BUCKET_TOKENS).collect::<Result<Vec<_>>>()?;
+        let has_room =
+            held.len() < MAX_BUCKET_TOKENS && self.meta.tokens.count < MAX_TOKENS_FOR_BUCKET_ADMINS;
+        Ok(has_room.then_some(()).ok_or(Refusal::TooManyCredentials))
+    }
+
+    pub(super) fn may_revoke(&self, author: &Author, serial: TokenSerial) -> Result<bool> {
+        let Some(limits) = self.limits_of(author) else { return Ok(true) };
+        let token = self.buffer.get::<TokenRecord>(&rows::token(serial))?;
+        Ok(token.as_ref().and_then(only_bucket).is_some_and(|bucket| limits.names(bucket)))
+    }
+
     /// Gives a token the next serial number. `signing_key` is used only if this term has none.
-    pub(super) fn issue_token(&mut self, token: &TokenRecord, signing_key: &Secret) -> Answer<()> {
+    pub(super) fn issue_token(
+        &mut self,
+        author: &Author,
+        token: &TokenRecord,
+        signing_key: &Secret,
+    ) -> Answer<()> {
         let passed_ms = self.meta.passed_ms;
         let now_ms = if self.is_batch_timed { passed_ms } else { token.created_ms };
         self.forget_tokens_expired_before(now_ms)?;
+        if let Err(refusal) = self.check_issuer(author, token)? {
+            return Ok(Err(refusal));
+        }
         let tokens = &mut self.meta.tokens;
         if tokens.count >= MAX_TOKENS {
             return Ok(Err(Refusal::TooManyCredentials));
@@ -240,4 +284,8 @@ impl Machine {
         keyring.revision += 1;
         keyring
     }
+}
+
+fn only_bucket(token: &TokenRecord) -> Option<&String> {
+    token.terms.grant.buckets.as_ref().filter(|buckets| buckets.len() == 1)?.first()
 }

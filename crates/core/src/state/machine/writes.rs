@@ -250,14 +250,15 @@ impl Machine {
             }
             Command::Limited { by, command } => {
                 incoming.is_limited = true;
-                incoming.has_token = matches!(by, Grantee::Token(_) | Grantee::Encoder(..));
+                incoming.has_token =
+                    matches!(by, Grantee::Token(_) | Grantee::Encoder(..) | Grantee::Temporary(_));
                 incoming.bid = self.bid_of(&by, &command);
                 let keyring = &self.meta.catalog.keyring;
-                if let Grantee::Key(author) = &by {
+                if let Some(author) = by.key() {
                     let key = keyring.credentials.get(author.id());
                     incoming.may_only_add = key.is_some_and(|key| key.grant.right == Right::Put);
                 }
-                match command.bucket().is_some_and(|bucket| keyring.still_grants(&by, bucket)) {
+                match command.bucket().is_some_and(|it| self.meta.catalog.still_grants(&by, it)) {
                     true => self.apply_command(*command, incoming),
                     false => Ok(Verdict::Refused(Refusal::Revoked)),
                 }
