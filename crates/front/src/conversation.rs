@@ -6,7 +6,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
@@ -46,8 +46,8 @@ impl Host for Conversations {
         &self.0.order.arrivals
     }
 
-    fn is_holding_back(&self) -> bool {
-        self.0.spool.holds_back_proven()
+    fn spares_unread(&self) -> bool {
+        true
     }
 
     fn begin_closing(&self) {
@@ -65,8 +65,9 @@ impl Host for Conversations {
     {
         let (input, mut output) = tokio::io::split(stream);
         let (owe, owed) = mpsc::channel(MAX_UNANSWERED);
-        let (unanswered, presence) = Default::default();
-        let conversation = Conversation { gateway: &self.0, link, unanswered, presence };
+        let (unanswered, presence, is_strangers) = Default::default();
+        let conversation =
+            Conversation { gateway: &self.0, link, unanswered, presence, is_strangers };
         let (mut input, mut challenge) = (Input::new(input), None);
         let read = async {
             challenge = conversation.read(&mut input, owe, close).await?;
@@ -92,6 +93,8 @@ struct Conversation<'a> {
     link: Link<'a>,
     unanswered: AtomicUsize,
     presence: Presence,
+    /// It has had a write refused whose credential no server had accepted.
+    is_strangers: AtomicBool,
 }
 
 /// An answer that the client is owed.
@@ -238,7 +241,7 @@ impl Conversation<'_> {
         predecessors: &mut Predecessors,
         crossing: &mut Option<oneshot::Sender<()>>,
     ) -> (Recorder, Owed, oneshot::Receiver<()>) {
-        let Conversation { gateway, link, unanswered, presence } = self;
+        let Conversation { gateway, link, unanswered, presence, is_strangers } = self;
         let write = gateway.write_in(&parts);
         let is_spooled = write.is_some();
         let turn = link.note_request(write.as_ref());
@@ -250,6 +253,8 @@ impl Conversation<'_> {
             // It may be a stranger's, so it must not hold its key's place while it waits.
             if !credentials::is_checkable(&parts) {
                 predecessors.settled().await;
+            } else if credentials::is_encoders(&parts) && !is_strangers.load(Ordering::Relaxed) {
+                link.note_encoders_write(true);
             }
             let placed = link.place(&write, &parts.headers, turn, follows_unanswered).await;
             let (turn, must_be_last) = (placed.turn, placed.must_be_last.is_some());
@@ -326,6 +331,11 @@ impl Conversation<'_> {
             }
             let Reply { status, mut headers, mut body } = owed.reply.await;
             let is_followed = unanswered.fetch_sub(1, Ordering::Relaxed) > 1;
+            let is_strangers = owed.is_spooled && !owed.tape.is_proven() && !status.is_success();
+            self.is_strangers.fetch_or(is_strangers, Ordering::Relaxed);
+            if is_strangers || !is_followed || !owed.is_spooled {
+                link.note_encoders_write(false);
+            }
             let framing = Framing::of(status, &headers, &owed.method, owed.version);
             let latest = match (owed.is_spooled, framing) {
                 (true, _) if is_followed => Latest::Followed,

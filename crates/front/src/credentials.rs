@@ -9,7 +9,7 @@ use http::header::AUTHORIZATION;
 use http::request::Parts;
 use parking_lot::Mutex;
 use percent_encoding::percent_decode_str;
-use shardwright_s3::proxying::presented_token;
+use shardwright_s3::proxying::{is_ffmpeg, presented_token};
 
 use crate::http1;
 
@@ -40,6 +40,11 @@ impl ProvenTokens {
 
 pub fn has_token(head: &Parts) -> bool {
     presented_token(&head.headers).is_some()
+}
+
+/// Whether a write's client may hang up at once, and never sends it again.
+pub fn is_encoders(head: &Parts) -> bool {
+    has_token(head) || is_ffmpeg(&head.headers)
 }
 
 /// Whether a server verifies a request's credential before it asks for the body. It cannot if a

@@ -67,8 +67,6 @@ pub struct Delivery<'a> {
     failed: Vec<Arc<Server>>,
     /// Whether the errand has yet to hear that the write is whole, and has its turn.
     awaits_tape: bool,
-    /// Whether an attempt that has ended may have had the whole request.
-    was_sent: bool,
     /// Its leave to be sent again after a `SlowDown`.
     ticket: Option<Ticket>,
 }
@@ -84,7 +82,6 @@ impl<'a> Delivery<'a> {
             attempts: Vec::new(),
             failed: Vec::new(),
             awaits_tape: repeat == Repeat::UntilJudged,
-            was_sent: false,
             ticket: None,
         }
     }
@@ -121,7 +118,6 @@ impl<'a> Delivery<'a> {
                     if is_slow_down(&reply) {
                         self.servers.budget.note_strain();
                     }
-                    self.was_sent |= self.tape.can_end();
                     refusals += 1;
                     let outcome = match self.repeat {
                         Repeat::IfUnsent => Outcome::Final,
@@ -211,8 +207,7 @@ impl<'a> Delivery<'a> {
 
     /// Whether it is a signed write that has had no effect, and is not to be sent now that its client has left.
     fn is_forsaken(&self) -> bool {
-        !self.is_in_doubt()
-            && departed_signer(self.head).is_some_and(|it| self.was_sent || it.is_long_gone())
+        !self.is_in_doubt() && departed_signer(self.head).is_some()
     }
 
     /// Returns whether a refused request may be sent again. An encoder's write waits for that as long as it takes.
@@ -355,7 +350,7 @@ impl<'a> Delivery<'a> {
 
     /// Begins another attempt beside those under way, if their servers seem to have failed.
     fn stand_in(&mut self) {
-        if self.repeat == Repeat::IfUnsent || !self.tape.has_start() {
+        if self.repeat == Repeat::IfUnsent || !self.tape.has_start() || self.is_forsaken() {
             return;
         }
         let are_unhealthy = self.attempts.iter().all(|it| it.server.health() != Health::Good);

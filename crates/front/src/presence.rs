@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use http::request::Parts;
 use shardwright_api::ONCE_HEADER;
-use shardwright_s3::proxying::{WRITE_ID_HEADER, is_ffmpeg};
+use shardwright_s3::proxying::WRITE_ID_HEADER;
 use tokio::time::Instant;
 
 use crate::credentials;
 
-/// A client that hangs up at once may mean its write to be stored, so that has this long to reach a server.
+/// A client that hangs up at once may mean its write to be stored, so that has this long to get its turn, and its one attempt.
 const GRACE: Duration = Duration::from_secs(1);
 
 /// A connection's client. It has left once this is dropped.
@@ -38,7 +38,7 @@ impl Signer {
 impl Presence {
     /// Gives a write its [`Signer`], unless it is an encoder's.
     pub fn attend(&self, head: &mut Parts) {
-        if !credentials::has_token(head) && !is_ffmpeg(&head.headers) {
+        if !credentials::is_encoders(head) {
             let has_own_id =
                 [ONCE_HEADER, WRITE_ID_HEADER].iter().any(|&it| head.headers.contains_key(it));
             head.extensions.insert(Signer { left_at: self.0.clone(), has_own_id });

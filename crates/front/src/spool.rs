@@ -27,9 +27,6 @@ const MAX_PLAYLIST_BYTES: usize = 16 << 20;
 const MAX_UNPROVEN_BYTES: usize = 64 << 20;
 /// A full spool is jammed once nothing has moved in it for this long.
 const JAM: Duration = Duration::from_millis(500);
-/// While a backlog drains, there are moments at which no write waits for room, although whole ones lie
-/// unread in their connections. So the spool counts as holding writes back for this much longer.
-const DRAINING: Duration = Duration::from_secs(5);
 const WARNING_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct Spool {
@@ -54,8 +51,6 @@ struct Ledger {
     held_back: usize,
     /// How many of those are unproven. They cause no jam.
     unproven_held_back: usize,
-    /// When a proven write was last held back.
-    held_back_at: Option<Instant>,
     /// When room for segments was last freed, or their reserve taken.
     moved_at: Instant,
     warned_at: Option<Instant>,
@@ -110,7 +105,6 @@ impl Spool {
                 used_bytes: 0,
                 held_back: 0,
                 unproven_held_back: 0,
-                held_back_at: None,
                 moved_at: Instant::now(),
                 warned_at: None,
             }),
@@ -139,13 +133,6 @@ impl Spool {
     pub fn is_catching_up(&self, period: Duration) -> bool {
         let ledger = self.ledger.lock();
         ledger.held_back > 0 && ledger.is_moving(period)
-    }
-
-    /// Whether any proven write is waiting for room, or has just been.
-    pub fn holds_back_proven(&self) -> bool {
-        let ledger = self.ledger.lock();
-        ledger.held_back > ledger.unproven_held_back
-            || ledger.held_back_at.is_some_and(|at| at.elapsed() < DRAINING)
     }
 }
 
@@ -304,10 +291,7 @@ impl Drop for HeldBack<'_> {
     fn drop(&mut self) {
         let mut ledger = self.0.ledger.lock();
         ledger.held_back -= 1;
-        match self.1 {
-            Standing::Unproven => ledger.unproven_held_back -= 1,
-            _ => ledger.held_back_at = Some(Instant::now()),
-        }
+        ledger.unproven_held_back -= usize::from(self.1 == Standing::Unproven);
     }
 }
 

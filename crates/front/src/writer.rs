@@ -139,7 +139,7 @@ impl Writer {
                 Body::Whole(bytes) => bytes,
                 Body::Arriving(_) => unreachable!("the answer to a write is read whole"),
             });
-            if delivery.is_in_doubt() {
+            if delivery.is_in_doubt() || departed_signer(&head).is_some() {
                 return reply;
             }
             let is_too_old = reply.status.is_server_error() && is_refusal(&reply, Refusal::TooLate);

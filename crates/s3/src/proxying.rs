@@ -111,6 +111,11 @@ impl Link<'_> {
         *self.latest.lock() = latest;
     }
 
+    /// Notes whether an encoder's write is under way. The connection then makes way for no other.
+    pub fn note_encoders_write(&self, is_under_way: bool) {
+        self.connection.note_encoders_write(is_under_way);
+    }
+
     /// Notes that every request has been answered.
     pub fn note_idle(&self) {
         self.connection.note_answered();

@@ -6,4 +6,6 @@ mod alloc;
 mod receipt;
 
 pub use self::alloc::Allocator;
-pub use self::receipt::{has_hung_up, next_receipt, note_receipts};
+pub use self::receipt::{
+    has_hung_up, has_unread_bytes, next_receipt, note_receipts, time_since_data,
+};

@@ -1,7 +1,7 @@
 //! When the kernel received the bytes that wait in a TCP socket.
 
 use std::io;
-use std::os::fd::{AsRawFd, BorrowedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::time::{Duration, SystemTime};
 
 /// Has the kernel note when it receives bytes for this socket, and for those that it accepts.
@@ -53,4 +53,30 @@ pub fn has_hung_up(socket: BorrowedFd) -> bool {
     let mut watched = libc::pollfd { fd: socket.as_raw_fd(), events: HANG_UP, revents: 0 };
     // SAFETY: the pointer is to one `pollfd`.
     unsafe { libc::poll(&mut watched, 1, 0) != 0 }
+}
+
+/// Whether bytes wait to be read. If the socket has been closed, the answer means nothing.
+pub fn has_unread_bytes(socket: RawFd) -> bool {
+    let mut count: libc::c_int = 0;
+    // SAFETY: whatever the descriptor is, this request only writes one `int`.
+    unsafe { libc::ioctl(socket, libc::FIONREAD, &raw mut count) == 0 && count > 0 }
+}
+
+/// How long ago the last bytes came, whether or not a close has followed them. It goes by the kernel's ticks.
+#[cfg(target_os = "linux")]
+pub fn time_since_data(socket: BorrowedFd) -> Option<Duration> {
+    // SAFETY: zeros are a valid `tcp_info`, of which the call writes at most `bytes` bytes.
+    unsafe {
+        let mut info: libc::tcp_info = std::mem::zeroed();
+        let (value, mut bytes) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
+        let result =
+            libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, value, &mut bytes);
+        (result == 0).then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
+    }
+}
+
+/// Only Linux tells it.
+#[cfg(not(target_os = "linux"))]
+pub fn time_since_data(_: BorrowedFd) -> Option<Duration> {
+    None
 }

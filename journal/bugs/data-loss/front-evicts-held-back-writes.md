@@ -6,10 +6,12 @@
 
 **Cause.** ffmpeg leaves each segment to its kernel and opens the next connection. At its limit, the front closed the oldest to make room, with their segments unread.
 
-**Fix.** While it holds back a write whose credential a server has accepted, a front at its limit takes no new connection. The kernel queues 4,096 more, and after that the encoder cannot connect.
+**Two fixes that were guesses.** First the front took no new connection while it held a proven write back. As the backlog drained there were moments at which it held none back, and on a starved machine the test lost a segment or two in one run of three.
+It then went on so for 5 s after the last wait. Both looked at the spool, so both still closed an encoder's unfinished uploads when the spool had room.
 
-The first fix left a gap. As the backlog drained, there were moments at which no write waited for room, and the front then closed connections whose segments it had yet to read. On a starved machine the test lost a segment or two in one run of three. So the front now goes on so for 5 s after the last wait.
+**Fix.** A front asks about the connection itself. It spares one that has an encoder's write under way, or a request that lies unread in its socket. The connection's own task judges that, so it is never caught between reading a head and understanding it.
+While most connections are spared it closes none, since the others may be the same encoders'. The kernel queues 4,096 more, and after that an encoder cannot connect. A connection that has had a stranger's write refused is spared no more.
 
-**Cost.** New connections for reads wait too, but only while the spool and the connections are both used up, and for 5 s after that.
+**Cost.** New connections for reads wait too, while encoders' writes use up the connections. So a valid token can keep a front's other clients out, as it can by filling the spool.
 
-**Test.** `a_full_spool_loses_no_segment_though_more_wait_than_the_front_has_connections`.
+**Tests.** `a_full_spool_loses_no_segment_though_more_wait_than_the_front_has_connections`, `no_segment_is_lost_at_the_limit_on_connections_though_the_spool_has_room` and `unfinished_writes_with_a_wrong_token_keep_no_connection_from_others`.

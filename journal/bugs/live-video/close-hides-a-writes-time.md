@@ -7,4 +7,6 @@
 **Cause.** The kernel keeps [one time for a connection's unread bytes and its close](../../decisions/two-queues.md). So both the order of opening and the times say that the second connection's put is the last.
 
 **Why it is open.** A client that opens, writes and closes one connection after another leaves just the same, and must not be refused: it reads no answers.
-`TCP_INFO` has the time of the last data without the close, but only to a few milliseconds. That would narrow the case to a close that follows at once, and has not been tried.
+
+**What has narrowed it.** `TCP_INFO` has the time of the last data without the close. It counts the kernel's ticks, which a stalled processor can hold up for 50 ms, and a wrong time would misorder the common client. So it is trusted to 0.1 s.
+Writes that are over 0.2 s apart now keep their order (`puts_that_are_well_apart_keep_their_order_though_their_connections_close_in_another`). The case that is left is of writes that are closer.

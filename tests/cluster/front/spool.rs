@@ -235,6 +235,46 @@ async fn a_full_spool_loses_no_segment_though_more_wait_than_the_front_has_conne
     origin.front.until("stored_writes", SEGMENTS + 1).await;
 }
 
+#[tokio::test]
+async fn no_segment_is_lost_at_the_limit_on_connections_though_the_spool_has_room() {
+    const SEGMENTS: usize = 200;
+    let mut origin = Origin::new("").await;
+    origin.run_front_under(Command::new("prlimit").arg("--nofile=400"), "").await;
+    let mut open = Vec::new();
+    for number in 0..SEGMENTS {
+        let mut start = origin.put(&format!("{number}.ts"), &[7; KIB]);
+        let end = start.split_off(KIB);
+        open.push((origin.send(&start).await, end));
+    }
+    // A connection that had to make way would be gone by then.
+    sleep(Duration::from_secs(2)).await;
+    for (mut stream, end) in open {
+        stream.write_all(&end).await.unwrap();
+    }
+    origin.front.until("stored_writes", SEGMENTS).await;
+
+    // Nor is one that nobody has read yet.
+    origin.front.process.pause();
+    for number in 0..SEGMENTS {
+        drop(origin.send(&origin.put(&format!("{number}.ts"), &[8; KIB])).await);
+    }
+    origin.front.process.signal(Signal::CONT);
+    origin.front.until("stored_writes", 2 * SEGMENTS).await;
+}
+
+#[tokio::test]
+async fn unfinished_writes_with_a_wrong_token_keep_no_connection_from_others() {
+    let mut origin = Origin::new("").await;
+    origin.run_front_under(Command::new("prlimit").arg("--nofile=400"), "").await;
+    let (token, mut open) = (std::mem::replace(&mut origin.token, "wrong".into()), Vec::new());
+    for number in 0..200 {
+        open.push(origin.send(&origin.put(&format!("{number}.ts"), &[7; KIB])[..KIB]).await);
+    }
+    origin.token = token;
+    drop(origin.send(&origin.put("last.ts", b"x")).await);
+    origin.front.until("stored_writes", 1).await;
+}
+
 /// The client pipelines its segments on one connection, and sends its deletes on another.
 #[tokio::test]
 async fn a_put_that_a_full_spool_has_left_unread_does_not_undo_its_delete() {

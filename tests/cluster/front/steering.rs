@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use shardwright_client::{Client, LogQuery, Route, SingleClient};
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpListener;
 use tokio::time::sleep;
 
 use super::Origin;
@@ -194,6 +195,32 @@ async fn a_signed_write_whose_client_has_left_is_not_sent_after_a_long_wait() {
     origin.cluster.kill(&origin.cluster.all());
     drop(origin.send(format!("{head}value").as_bytes()).await);
     origin.front.until("failed_writes", 2).await;
+}
+
+#[tokio::test]
+async fn a_signed_write_is_not_sent_to_a_server_that_returns_just_after_its_client_has_left() {
+    let mut origin = Origin::new("").await;
+    let put = Request::new("PUT", &origin.front.url(&format!("/{BUCKET}/live/a")));
+    let head = put.signed_with_all_headers(&origin.cluster.credentials()).head(5);
+    origin.cluster.kill(&origin.cluster.all());
+    let client = origin.send(format!("{head}value").as_bytes()).await;
+    origin.front.until("spooled_writes", 1).await;
+    drop(client);
+    origin.front.figure("spooled_writes").await;
+    sleep(Duration::from_millis(300)).await;
+
+    let stand_in = async |id| {
+        let listener = TcpListener::bind(origin.cluster.endpoint(id)).await.unwrap();
+        loop {
+            let mut method = [0; 3];
+            _ = listener.accept().await.unwrap().0.read_exact(&mut method).await;
+            assert_ne!(&method, b"PUT");
+        }
+    };
+    tokio::select! {
+        _ = futures::future::join_all([0, 1, 2].map(stand_in)) => {}
+        () = origin.front.until("failed_writes", 1) => {}
+    }
 }
 
 #[tokio::test]

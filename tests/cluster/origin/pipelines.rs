@@ -1,11 +1,13 @@
 //! An encoder's writes that lie behind one another on a connection never undo a later one on another connection.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use rustix::process::Signal;
 use shardwright_client::LogQuery;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::run;
 use crate::harness::front::{Front, ffmpegs_put, send_to};
@@ -245,6 +247,26 @@ async fn a_frozen_front_keeps_the_last_put_whatever_connections_carry_the_puts()
     let cluster = Cluster::new(1).await;
     let front = Front::start(&cluster.site, "").await;
     assert_last_puts_stay(cluster, Some(front)).await;
+}
+
+#[tokio::test]
+async fn puts_that_are_well_apart_keep_their_order_though_their_connections_close_in_another() {
+    let mut cluster = Cluster::new(1).await;
+    let token = run(&cluster, &format!("token create --bucket {BUCKET} --prefix live/")).await;
+    for (name, closes_both) in [("1.ts", false), ("2.ts", true)] {
+        cluster.pause(&[0]);
+        let mut unused = send_to(cluster.endpoint(0), b"").await;
+        let first = send_to(cluster.endpoint(0), &ffmpegs_put(&token, name, b"first")).await;
+        sleep(Duration::from_millis(400)).await;
+        unused.write_all(&ffmpegs_put(&token, name, b"last")).await.unwrap();
+        let _open = (!closes_both).then_some(unused);
+        drop(first);
+        cluster.resume(&[0]);
+
+        let key = format!("live/{name}");
+        until_written(&cluster, &key, 2).await;
+        assert_eq!(cluster.client().get(BUCKET, &key).await.unwrap().unwrap().bytes, "last");
+    }
 }
 
 /// The first put's time of receipt becomes that of its close.

@@ -20,6 +20,9 @@ pub const UNORDERED: &str = "its key was written on another connection at the sa
      which write was sent last: wait for each answer, or keep a key's writes to one connection";
 /// Two readings of the clocks differ by less, unless one has been set.
 const CLOCK_NOISE: Duration = Duration::from_micros(100);
+/// A time that is counted in the kernel's ticks is off by less. A tick has up to 10 ms, and a stalled processor
+/// can hold the count up for five.
+const TICK_NOISE: Duration = Duration::from_millis(100);
 
 /// When a request's first bytes reached the kernel, or any that came before they were read.
 #[derive(Clone, Copy, Default)]
@@ -27,6 +30,8 @@ pub struct Receipt {
     pub at: Option<SystemTime>,
     /// That may be the time of something that followed the request.
     pub may_be_late: bool,
+    /// If so, those bytes came after this.
+    pub not_before: Option<SystemTime>,
     /// It is the first request on its connection.
     pub is_first: bool,
 }
@@ -34,7 +39,23 @@ pub struct Receipt {
 impl Receipt {
     pub fn of_next(stream: &TcpStream, is_first: bool) -> io::Result<Receipt> {
         let at = shardwright_sys::next_receipt(stream.as_fd())?;
-        Ok(Receipt { at, is_first, may_be_late: shardwright_sys::has_hung_up(stream.as_fd()) })
+        let may_be_late = shardwright_sys::has_hung_up(stream.as_fd());
+        let receipt = Receipt { at, is_first, may_be_late, not_before: None };
+        Ok(if may_be_late { receipt.without_close(stream).unwrap_or(receipt) } else { receipt })
+    }
+
+    /// Narrows a time that may be a close's, by the coarser one of the last data.
+    fn without_close(self, stream: &TcpStream) -> Option<Receipt> {
+        let (at, before) = (self.at?, SystemTime::now());
+        let age = shardwright_sys::time_since_data(stream.as_fd())?;
+        let latest = SystemTime::now().checked_sub(age)? + TICK_NOISE;
+        let earliest = before.checked_sub(age + TICK_NOISE)?;
+        Some(Receipt { at: Some(at.min(latest)), not_before: Some(at.min(earliest)), ..self })
+    }
+
+    /// Whether its later time is not only that of a close.
+    fn surely_follows(&self, earlier: &Receipt) -> bool {
+        !self.may_be_late || earlier.at.is_some() && self.not_before > earlier.at
     }
 }
 
@@ -76,8 +97,9 @@ impl Claim {
         self.round.is_some()
     }
 
-    fn has_sure_time(&self) -> bool {
-        !self.receipt.may_be_late && self.round.is_none_or(|round| round.clock.still_holds())
+    fn surely_follows(&self, earlier: &Claim) -> bool {
+        self.receipt.surely_follows(&earlier.receipt)
+            && self.round.is_none_or(|round| round.clock.still_holds())
     }
 }
 
@@ -140,7 +162,9 @@ impl Claims {
         let first = new.clone().min_by_key(|it| (it.receipt.at.filter(|_| has_times), it.number));
         let opened_before = first.map_or(0, |it| it.number);
         let is_passed = |claim: &Claim| claim.is_new() && claim.number < opened_before;
-        if let Some(doubtful) = new.clone().find(|it| is_passed(it) && !it.has_sure_time()) {
+        let is_doubtful =
+            |claim: &&Claim| is_passed(claim) && first.is_some_and(|it| !claim.surely_follows(it));
+        if let Some(doubtful) = new.clone().find(is_doubtful) {
             return if doubtful.connection == connection { Verdict::Refuse } else { Verdict::Wait };
         }
         let (next, proof) = match (first, kept.min_by_key(|it| it.number)) {
@@ -177,7 +201,8 @@ fn earlier<'a>(new: &'a Claim, kept: &'a Claim) -> (&'a Claim, Option<Proof>) {
     }
     let (first, last) = if new.receipt.at < kept.receipt.at { (new, kept) } else { (kept, new) };
     let are_apart = first.receipt.at.is_some() && first.receipt.at != last.receipt.at;
-    let is_proven = are_apart && !last.receipt.may_be_late && round.clock.still_holds();
+    let is_proven =
+        are_apart && last.receipt.surely_follows(&first.receipt) && round.clock.still_holds();
     if kept.receipt.is_first && !is_proven {
         // Its bytes have merely come after the accept, so it counts as any new connection does.
         let opened_first = if kept.connection < new.connection { kept } else { new };
@@ -203,7 +228,7 @@ mod tests {
             for (number, second, round) in [(1, 20, None), (2, 10, Some(Round { after: 0, clock }))]
             {
                 let at = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(second));
-                let receipt = Receipt { at, may_be_late, is_first: false };
+                let receipt = Receipt { at, may_be_late, ..Receipt::default() };
                 claims.open(
                     7,
                     Claim {
@@ -225,7 +250,7 @@ mod tests {
         let mut claims = Claims::default();
         for (number, round) in [(1, None), (2, Some(Round::default()))] {
             let at = Some(SystemTime::UNIX_EPOCH + Duration::from_secs(number));
-            let receipt = Receipt { at, may_be_late: true, is_first: true };
+            let receipt = Receipt { at, may_be_late: true, is_first: true, not_before: None };
             let (connection, settled, rests_on_time) = (number, None, false);
             claims.open(7, Claim { connection, number, round, receipt, settled, rests_on_time });
         }

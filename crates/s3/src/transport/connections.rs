@@ -4,24 +4,29 @@
 //! At the limit a new connection is still accepted, or idle ones could lock everybody out. The
 //! client that has the most connections loses some, the idle ones first (see [`crate::transport::eviction`]).
 //!
+//! An encoder sends nothing twice. So a front *spares* a connection that has an encoder's write under way, or a
+//! request that nobody has read yet. While most are spared, new connections wait in the kernel's queue.
+//!
 //! If an idle connection is closed just as a request is sent on it, the client cannot tell whether
 //! the request was carried out. So at a stop every answer says `Connection: close`, which ends the
 //! connections that are in use without any doubt. The server itself closes only those that have been
 //! silent for [`Limits::last_request_wait`].
 
 use std::collections::HashMap;
+use std::future::poll_fn;
 use std::net::IpAddr;
+use std::os::fd::RawFd;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use parking_lot::Mutex;
 use shardwright_api::Client;
 use shardwright_loops::hosted;
 use tokio::sync::oneshot;
-use tokio::task::{
-    AbortHandle, JoinError, JoinSet, {self},
-};
+use tokio::task::{self, JoinError, JoinSet};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::eviction::{Candidate, eviction_order};
@@ -67,8 +72,12 @@ pub struct Connection {
     /// Who sent its latest request, and when that was first authenticated.
     latest: Mutex<(Client, Option<Instant>)>,
     phase: AtomicU8,
-    task: OnceLock<AbortHandle>,
+    task: OnceLock<task::Id>,
+    waker: AtomicWaker,
     is_evicted: AtomicBool,
+    /// Its socket, if bytes that lie unread there spare it.
+    watched: OnceLock<RawFd>,
+    has_encoders_write: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -103,7 +112,8 @@ impl Connections {
     /// Closes connections until there are no more than the limit. The newest is never chosen.
     pub async fn enforce_limit(&mut self) {
         while self.are_too_many() {
-            if self.leaving.len() <= self.limit / BATCH_DIVISOR / 2 {
+            let leaving = self.leaving.values().filter(|one| !one.is_spared()).count();
+            if leaving <= self.limit / BATCH_DIVISOR / 2 {
                 self.signal_close(1 + self.limit / BATCH_DIVISOR);
             }
             self.leaving.values().filter(|one| !one.has_grace()).for_each(|one| one.evict());
@@ -129,12 +139,17 @@ impl Connections {
     fn signal_close(&mut self, count: usize) {
         let staying = self.staying.values().map(|(connection, _)| connection);
         let newest = staying.clone().map(|connection| connection.opened_at).max();
-        let older = staying.filter(|connection| Some(connection.opened_at) != newest);
+        let (spared, others): (Vec<_>, Vec<_>) = staying.partition(|one| one.is_spared());
+        // The others may be the same encoders', with a write about to arrive.
+        if spared.len() > others.len() {
+            return;
+        }
+        let older = others.into_iter().filter(|one| Some(one.opened_at) != newest);
         let candidates = older.filter_map(|one| one.candidate(one.client(), 1)).collect();
         let mut chosen = Vec::new();
         for Candidate { item: connection, .. } in eviction_order(candidates).into_iter().take(count)
         {
-            let id = connection.task.get().expect("it is set when it is opened").id();
+            let id = *connection.task.get().expect("it is set when it is opened");
             self.staying.remove(&id);
             chosen.push(Arc::downgrade(&connection));
             self.leaving.insert(id, connection);
@@ -171,12 +186,16 @@ impl Connections {
             latest: Mutex::new((Client::anonymous(peer), None)),
             phase: AtomicU8::new(Phase::New as u8),
             task: OnceLock::new(),
+            waker: AtomicWaker::new(),
             is_evicted: AtomicBool::new(false),
+            watched: OnceLock::new(),
+            has_encoders_write: AtomicBool::new(false),
         });
         let (sender, receiver) = oneshot::channel();
         let signal = CloseSignal { receiver: Some(receiver), silence: Duration::ZERO };
-        let task = self.tasks.spawn(hosted(confine(serve_connection(connection.clone(), signal))));
-        let id = connection.task.get_or_init(|| task).id();
+        let served = connection.clone().until_evicted(serve_connection(connection.clone(), signal));
+        let task = self.tasks.spawn(hosted(confine(served)));
+        let id = *connection.task.get_or_init(|| task.id());
         self.staying.insert(id, (connection, sender));
     }
 
@@ -271,14 +290,42 @@ impl Connection {
         (!is_evicted).then(|| Candidate { client, amount, active_at, is_idle, item: self.clone() })
     }
 
-    /// Closes the connection at once, and abandons its request.
+    /// Closes the connection as soon as it is not spared, and abandons its request.
     pub fn evict(&self) {
-        if let Some(task) = self.task.get()
-            && !self.is_evicted.swap(true, Ordering::Relaxed)
-        {
+        if !self.is_evicted.swap(true, Ordering::Relaxed) {
             tracing::debug!(client = %self.client_address(), "closed a connection to make room for others");
-            task.abort();
+            self.waker.wake();
         }
+    }
+
+    /// Runs the connection's task. That itself sees whether it is spared, so it is never caught between reading
+    /// a request and noting what kind it is.
+    fn until_evicted(self: Arc<Self>, work: impl Future<Output = ()>) -> impl Future<Output = ()> {
+        let mut work = Box::pin(work);
+        poll_fn(move |cx| {
+            self.waker.register(cx.waker());
+            let must_end = || self.is_evicted.load(Ordering::Relaxed) && !self.is_spared();
+            let has_ended = must_end() || work.as_mut().poll(cx).is_ready() || must_end();
+            if has_ended { Poll::Ready(()) } else { Poll::Pending }
+        })
+    }
+
+    /// From now on it is spared while a request lies unread in this socket, which is its own.
+    pub fn spare_while_unread(&self, socket: RawFd) {
+        self.watched.get_or_init(|| socket);
+    }
+
+    pub fn note_encoders_write(&self, is_under_way: bool) {
+        self.has_encoders_write.store(is_under_way, Ordering::Relaxed);
+    }
+
+    fn is_spared(&self) -> bool {
+        self.has_encoders_write.load(Ordering::Relaxed) || self.has_unread_request()
+    }
+
+    fn has_unread_request(&self) -> bool {
+        let has_bytes = |&socket| shardwright_sys::has_unread_bytes(socket);
+        (self.is_unused() || self.is_idle()) && self.watched.get().is_some_and(has_bytes)
     }
 
     fn has_grace(&self) -> bool {
@@ -301,6 +348,10 @@ impl CloseSignal {
         self.wait().await;
         while connection.active_at().elapsed() < self.silence {
             Box::pin(sleep_until(connection.active_at() + self.silence)).await;
+        }
+        // The runtime may not have reported those bytes yet.
+        while connection.has_unread_request() {
+            task::yield_now().await;
         }
     }
 }

@@ -27,8 +27,8 @@ pub trait Host: Send + Sync + 'static {
         Box::new(())
     }
 
-    /// Whether it is leaving writes unread that it will store. None of its connections then makes way for a new one.
-    fn is_holding_back(&self) -> bool {
+    /// Whether a connection keeps its place at the limit while a request that may be a write lies unread in it.
+    fn spares_unread(&self) -> bool {
         false
     }
 

@@ -2,6 +2,7 @@
 
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
+use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Context;
@@ -49,10 +50,12 @@ pub async fn accept(
     let mut stop = pin!(stop);
     let mut newcomers = Newcomers::default();
     let mut door = Door::new(&listener, host.arrivals().clone())?;
-    let mut open = |connections: &mut Connections, stream, peer, round| {
+    let mut open = |connections: &mut Connections, stream: TcpStream, peer, round| {
+        let watched = host.spares_unread().then(|| stream.as_raw_fd());
         let (host, https, counted) = (host.clone(), https.clone(), host.count_connection());
         let newcomer = newcomers.admit(stream, host.arrivals(), round);
         connections.open(peer, |connection, close_signal| {
+            watched.inspect(|&socket| connection.spare_while_unread(socket));
             newcomer.arrival.clone().run(async move {
                 serve_connection(&newcomer, &connection, host, https, limits, close_signal).await;
                 drop(counted);
@@ -63,9 +66,6 @@ pub async fn accept(
         let next = async {
             if connections.are_too_many() {
                 door.shut();
-            }
-            while connections.are_too_many() && host.is_holding_back() {
-                sleep(ACCEPT_PAUSE).await;
             }
             connections.enforce_limit().await;
             door.accept(&listener).await
