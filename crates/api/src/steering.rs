@@ -43,6 +43,8 @@ pub struct Report {
     pub per_mib: Duration,
     /// Whether it can name a value's keeper.
     pub refers: bool,
+    /// It has found that it is far slower than its peers.
+    pub is_slow: bool,
 }
 
 /// The facts from which a server's [`Report`] is made.
@@ -52,8 +54,6 @@ pub struct Station {
     pub id: u16,
     /// The rate at which it paces its link, if it does.
     pub link_bytes_per_s: Option<u64>,
-    /// Whether it has an index of its own, in which to find a value's keeper.
-    pub knows_keepers: bool,
 }
 
 impl Ask {
@@ -98,9 +98,10 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Report { server, backlog, per_mib, refers } = *self;
+        let Report { server, backlog, per_mib, refers, is_slow } = *self;
         let us = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
-        write!(f, "{server} {} {} {}", us(backlog), us(per_mib), u8::from(refers))
+        write!(f, "{server} {} {} {}", us(backlog), us(per_mib), u8::from(refers))?;
+        f.write_str(if is_slow { " slow" } else { "" })
     }
 }
 
@@ -114,7 +115,7 @@ impl FromStr for Report {
         let server = word().parse()?;
         let mut time = || word().parse().map(|us: u32| Duration::from_micros(us.into()));
         let (backlog, per_mib) = (time()?, time()?);
-        Ok(Report { server, backlog, per_mib, refers: word() == "1" })
+        Ok(Report { server, backlog, per_mib, refers: word() == "1", is_slow: word() == "slow" })
     }
 }
 
@@ -125,9 +126,11 @@ mod tests {
     #[test]
     fn the_texts_are_pinned_and_leave_room_for_later_releases() {
         let [backlog, per_mib] = [1500, 44_000].map(Duration::from_micros);
-        let report = Report { server: 7, backlog, per_mib, refers: true };
+        let report = Report { server: 7, backlog, per_mib, refers: true, is_slow: false };
         assert_eq!(report.to_string(), "7 1500 44000 1");
         assert_eq!("7 1500 44000 1 more".parse(), Ok(report));
+        assert_eq!("7 1500 44000 1 slow".parse(), Ok(Report { is_slow: true, ..report }));
+        assert_eq!(Report { is_slow: true, ..report }.to_string(), "7 1500 44000 1 slow");
         assert!("7 1500".parse::<Report>().is_err());
         for (referral, text) in [(Referral::Keeper(7), "7"), (Referral::NotPrompt, "not-prompt")] {
             assert_eq!((referral.to_string().as_str(), Referral::parse(text)), (text, referral));

@@ -4,8 +4,9 @@
 //! only the requests that were sent to it before the first of them timed out.
 //!
 //! With many servers, they are divided into groups, and each thread uses one group. Otherwise there
-//! would be a connection for every thread and server, each too seldom used to stay warm. With
-//! `--route-by-key` there are no groups, since every thread must reach each key's server.
+//! would be a connection for every thread and server, each too seldom used to stay warm.
+//!
+//! With `--route-by-key` none of that is done. The library's client chooses, hedges and repeats, as it does for users.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use std::time::Duration;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
-use shardwright_client::{Config, Endpoint, KeyRouter, RepeatBudget, Result, Routed, SingleClient};
+use shardwright_client::{Config, Endpoint, RepeatBudget, Result, SingleClient};
 
 use crate::options::Part;
 
@@ -27,7 +28,6 @@ pub struct Balancer {
     servers: Vec<(SingleClient, Arc<AtomicBool>)>,
     bucket: String,
     cursor: Cell<usize>,
-    router: Option<KeyRouter>,
 }
 
 impl Balancer {
@@ -44,20 +44,6 @@ impl Balancer {
             servers: endpoints.iter().map(server).collect::<Result<_>>()?,
             bucket: bucket.to_owned(),
             cursor: Cell::new(rand::random_range(0..endpoints.len())),
-            router: None,
-        })
-    }
-
-    pub fn by_key(self) -> Balancer {
-        let router = KeyRouter::new(self.servers.iter().map(|(client, _)| client.address()));
-        Balancer { router: Some(router), ..self }
-    }
-
-    /// The server for a key, other than one at which the request has `failed`. There is none if
-    /// requests are not routed by key, or if no server is usable.
-    pub fn route(&self, key: &str, failed: Option<usize>) -> Option<Routed> {
-        self.router.as_ref()?.route(key, |server| {
-            Some(server) != failed && !self.servers[server].1.load(Ordering::Relaxed)
         })
     }
 

@@ -16,6 +16,7 @@ mod requests;
 mod stage;
 mod tally;
 mod untimed;
+mod way;
 mod worker;
 mod workload;
 

@@ -204,7 +204,7 @@ pub struct Common {
     /// Give up on a request that is answered with 503 SlowDown.
     #[arg(long)]
     pub no_retry_slowdown: bool,
-    /// Choose each request's server by its key, as `cluster balancer` does, and not at random.
+    /// Choose servers by key and by load, and hedge late requests, as a front does. Otherwise they take turns.
     #[arg(long)]
     pub route_by_key: bool,
     /// Sign the SHA-256 of each body instead of UNSIGNED-PAYLOAD.

@@ -15,7 +15,7 @@ use std::{mem, panic, thread};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use shardwright_client::RepeatBudget;
+use shardwright_client::{Client, RepeatBudget};
 use tokio::task::LocalSet;
 use tokio::time::Instant;
 
@@ -186,6 +186,10 @@ impl Bench {
         let timeline = self.common.timeline.as_deref().filter(|_| plan.timeline);
         let mut progress = Progress::new(self.common.quiet, timeline)?;
 
+        let config = self.target.config.clone().with_timeout(plan.attempt_timeout);
+        let steered = || Client::new(&self.target.endpoints, &config).map(Client::routing_by_key);
+        let steered = self.common.route_by_key.then(steered).transpose()?;
+
         let results = thread::scope(|scope| {
             let (running, finished) = mpsc::channel();
             let spawn = |(index, tallies): (usize, &Arc<Mutex<Tallies>>)| {
@@ -193,10 +197,10 @@ impl Bench {
                 let plan = plan.clone();
                 let tallies = tallies.clone();
                 let running = running.clone();
-                let job = &job;
+                let (job, steered) = (&job, steered.as_ref());
                 scope.spawn(move || {
                     let _running = running;
-                    work(Worker::new(bench, plan, Part { index, count }, tallies)?, job)
+                    work(Worker::new(bench, plan, Part { index, count }, tallies, steered)?, job)
                 })
             };
             let threads: Vec<_> = tallies.iter().enumerate().map(spawn).collect();

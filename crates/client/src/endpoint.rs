@@ -44,9 +44,9 @@ const BULK_EXTENSIONS: usize = 2;
 /// Any attempt gets up to this many while its client is strained. To leave a server that is only busy
 /// would waste its work, and bring the same work to another.
 const STRAINED_EXTENSIONS: usize = 3;
-/// The last part of a timeout, up to this much, is used to find out whether the server is serving.
 /// By itself, `rustls` asks the kernel for 4 KiB at a time.
 const TLS_READ_BYTES: usize = 64 << 10;
+/// The last part of a timeout, up to this much, is used to find out whether the server is serving.
 const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The route to one server.
@@ -83,12 +83,16 @@ impl Drop for Connection {
 
 impl Route for Endpoint {
     async fn exchange(&self, request: &Request) -> Result<Answer> {
-        self.interpret(request, self.send(request, None).await?).await
+        let result = self.interpret(request, self.send(request, None).await?).await;
+        if let (Err(Error::Overloaded(_)), Some(budget)) = (&result, &self.0.budget) {
+            budget.note_strain();
+        }
+        result
     }
 }
 
 impl Endpoint {
-    /// Makes one of a steered request's attempts.
+    /// Makes one of a steered request's attempts. Its caller judges whether a `SlowDown` strains the budget.
     pub(crate) async fn travel(&self, request: &Request, trip: Trip) -> (Outcome, Result<Answer>) {
         let mut is_final = request.effect == Effect::Read;
         let result = match self.send(request, Some(trip.ask())).await {
@@ -97,6 +101,9 @@ impl Endpoint {
                     _ = answer.buffer().await;
                     let why = format!("{} has referred the request", self.address());
                     return (Outcome::Referred(referral), Err(Error::NotSent(why)));
+                }
+                if trip.has_lost() {
+                    return (Outcome::Declined, Err(Error::NotSent("its hedge has won".into())));
                 }
                 is_final |= answer.headers.contains_key(SETTLED_HEADER);
                 answer.trip = Some(trip);
@@ -126,9 +133,6 @@ impl Endpoint {
             if let Error::Refused(refusal) = &mut error {
                 refusal.is_marker = answer.header("x-amz-delete-marker") == Some(true);
             }
-            if let (Error::Overloaded(_), Some(budget)) = (&error, &self.0.budget) {
-                budget.note_strain();
-            }
             let reads_object = request.is_for_object && request.method == hyper::Method::GET;
             return Err(match answer.cluster() {
                 Some(_) => error,
@@ -136,7 +140,13 @@ impl Endpoint {
             });
         }
         if !request.streamed {
+            let timed = answer.trip.clone().filter(|_| request.method == hyper::Method::GET);
+            timed
+                .as_ref()
+                .zip(answer.header("content-length"))
+                .inspect(|(trip, bytes)| trip.expect_body(*bytes));
             answer.buffer().await?;
+            timed.inspect(Trip::hear_body);
         }
         if !request.method.is_safe()
             && let Some(error) = Error::after_200(self.address(), &answer.bytes)

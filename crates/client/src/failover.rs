@@ -1,7 +1,9 @@
 //! Tries one server after another, but never repeats a write if that could make it happen twice.
 
+mod pace;
 mod steered;
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
@@ -15,17 +17,14 @@ use shardwright_api::{CALL_OFF_HEADER, ONCE_HEADER};
 use shardwright_steering::{Gauge, Steering};
 use tokio::time::{Instant, sleep, timeout};
 
+use self::pace::{MAX_ROUND, Pace};
 use self::steered::Steered;
 use crate::answer::Answer;
 use crate::error::unsent;
 use crate::request::{Effect, Request, Route};
 use crate::write_ids::WriteId;
-use crate::{Config, Endpoint, Error, RepeatBudget, Result, Ticket, routing};
+use crate::{Config, Endpoint, Error, RepeatBudget, Result, routing};
 
-const FIRST_BACKOFF: Duration = Duration::from_millis(20);
-const MAX_BACKOFF: Duration = Duration::from_secs(1);
-/// The client backs off once all servers have failed, or this many.
-const MAX_ROUND: usize = 25;
 /// How long a server counts as healthy after it has answered. This is also the timeout of a health
 /// check.
 const HEALTHY_FOR: Duration = Duration::from_secs(1);
@@ -67,7 +66,11 @@ pub struct Failover {
     /// How soon its signatures are to end.
     pub(crate) lifetime: Option<Duration>,
     retries: Retries,
+    pub(crate) on_repeat: Option<OnRepeat>,
 }
+
+/// It is told why an attempt has failed, and after how long, if another is to follow.
+pub(crate) type OnRepeat = Arc<dyn Fn(&Error, Duration) + Send + Sync>;
 
 struct Servers {
     addresses: Arc<[String]>,
@@ -103,7 +106,8 @@ struct Server {
 
 impl Route for Failover {
     async fn exchange(&self, plain: &Request) -> Result<Answer> {
-        let mut pace = Pace::new(self);
+        let mut pace =
+            Pace::new(self.retries.give_up_after, self.servers.read().all.len(), &self.budget);
         let mut identified: Option<(WriteId, Request)> = None;
         let mut unknown_outcome = None;
         let mut impatient = None;
@@ -151,57 +155,15 @@ impl Route for Failover {
                     (unknown, _) => unknown.unwrap_or(error),
                 });
             }
+            self.on_repeat.iter().for_each(|tell| tell(&error, took));
+            let is_steered = self.steering.is_some() && plain.is_for_object;
             if took >= self.config.timeout {
                 impatient = plain.without_waiting().or(impatient);
             }
-            if took >= HEALTHY_FOR {
+            if took >= HEALTHY_FOR && !is_steered {
                 Box::pin(self.turn_to_healthy()).await;
             }
         }
-    }
-}
-
-/// When a request is tried again.
-struct Pace {
-    began: Instant,
-    give_up_after: Duration,
-    backoff: Duration,
-    failures: usize,
-    round: usize,
-    budget: RepeatBudget,
-    ticket: Option<Ticket>,
-}
-
-impl Pace {
-    fn new(route: &Failover) -> Pace {
-        let round = route.servers.read().all.len().min(MAX_ROUND);
-        Pace {
-            began: Instant::now(),
-            give_up_after: route.retries.give_up_after,
-            backoff: FIRST_BACKOFF,
-            failures: 0,
-            round,
-            budget: route.budget.clone(),
-            ticket: None,
-        }
-    }
-
-    /// Waits until the next attempt is due, unless it is time to give up.
-    async fn go_on(&mut self, error: &Error) -> bool {
-        if self.began.elapsed() >= self.give_up_after {
-            return false;
-        }
-        self.failures += 1;
-        if matches!(error, Error::Overloaded(_)) || self.failures.is_multiple_of(self.round) {
-            sleep(self.backoff.mul_f64(rand::random_range(0.5..1.0))).await;
-            self.backoff = MAX_BACKOFF.min(self.backoff * 2);
-        }
-        if matches!(error, Error::Overloaded(_)) {
-            let time_left = self.give_up_after.saturating_sub(self.began.elapsed());
-            self.ticket = timeout(time_left, Box::pin(self.budget.ticket())).await.ok();
-            return self.ticket.is_some();
-        }
-        true
     }
 }
 
@@ -220,7 +182,7 @@ impl Failover {
     ) -> Result<Failover> {
         let budget = RepeatBudget::default();
         let addresses = addresses.iter().map(|it| it.as_ref().into()).collect();
-        let servers = Servers::new(addresses, config, &budget)?;
+        let servers = Servers::new(addresses, config, &budget, &[])?;
         let (servers, config) = (Arc::new(servers.into()), Arc::new(config.clone()));
         Ok(Failover {
             servers,
@@ -231,11 +193,19 @@ impl Failover {
             restore: None,
             lifetime: None,
             retries,
+            on_repeat: None,
         })
     }
 
     pub(crate) fn by_key(self) -> Failover {
         Failover { steering: self.steering.or_else(|| Some(routing::new_steering())), ..self }
+    }
+
+    pub(crate) fn with_own_connections(&self) -> Result<Failover> {
+        let known = self.servers()?;
+        let servers =
+            Servers::new(known.addresses.clone(), &self.config, &self.budget, &known.all)?;
+        Ok(Failover { servers: Arc::new(servers.into()), ..self.clone() })
     }
 
     pub(crate) fn giving_up_after(&self, give_up_after: Duration) -> Failover {
@@ -254,7 +224,7 @@ impl Failover {
         let Some(roster) = &self.config.roster else { return Ok(self.servers.read().clone()) };
         let (mut servers, addresses) = (self.servers.write(), roster.addresses());
         if !Arc::ptr_eq(&servers.addresses, &addresses) {
-            *servers = Servers::new(addresses, &self.config, &self.budget)?;
+            *servers = Servers::new(addresses, &self.config, &self.budget, &servers.all)?;
         }
         Ok(servers.clone())
     }
@@ -373,13 +343,16 @@ impl Servers {
         addresses: Arc<[String]>,
         config: &Config,
         budget: &RepeatBudget,
+        known: &[Server],
     ) -> Result<Arc<Servers>> {
         if addresses.is_empty() {
             return Err(Error::Invalid("no endpoints were given".into()));
         }
+        let gauges = BTreeMap::from_iter(known.iter().map(|it| (it.endpoint.address(), &it.gauge)));
         let server = |address: &String| {
             let endpoint = Endpoint::sharing(address, config, budget)?;
-            let gauge = Gauge::new(endpoint.address()).into();
+            let gauge = gauges.get(endpoint.address()).map(|&known| known.clone());
+            let gauge = gauge.unwrap_or_else(|| Gauge::new(endpoint.address()).into());
             Ok(Server { endpoint, gauge, answered: None.into(), is_suspected: false.into() })
         };
         let mut all = addresses.iter().map(server).collect::<Result<Vec<_>>>()?;

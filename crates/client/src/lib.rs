@@ -88,7 +88,6 @@ pub use repeats::{RepeatBudget, Ticket};
 pub use request::Route;
 pub use resume::{Reader, Tail};
 pub use roster::Roster;
-pub use routing::{KeyRouter, Routed};
 pub use trust::Trust;
 pub use version_listing::{ListedVersion, VersionListing, VersionsOptions};
 
@@ -116,6 +115,18 @@ impl Client {
     /// value in memory, and a request that is late goes to a second server too.
     pub fn routing_by_key(self) -> Client {
         Client { route: self.route.by_key() }
+    }
+
+    /// A client that shares what this one knows of the servers, and its budget for repeats, but no
+    /// connection. Give one to each thread that has a runtime of its own.
+    pub fn with_own_connections(&self) -> Result<Client> {
+        Ok(Client { route: self.route.with_own_connections()? })
+    }
+
+    /// The same client, which says why an attempt has failed, and after how long, before it makes another.
+    pub fn on_repeat(mut self, tell: impl Fn(&Error, Duration) + Send + Sync + 'static) -> Client {
+        self.route.on_repeat = Some(std::sync::Arc::new(tell));
+        self
     }
 
     /// A client that shares this one's connections, with another [`Retries::give_up_after`].

@@ -20,6 +20,8 @@ const HEDGES_PER_SUCCESS: f64 = 0.05;
 const TICKET_PERIOD: Duration = Duration::from_millis(100);
 const RESERVE: f64 = 100.0;
 const FIRST_HEDGES: f64 = 10.0;
+/// It earns hedges likewise, up to [`FIRST_HEDGES`]. A client whose only request is stuck has no successes.
+const HEDGE_PERIOD: Duration = Duration::from_secs(1);
 /// Savings fade over about this time. So a client can repeat a second's worth of its requests at once.
 const MEMORY: Duration = Duration::from_secs(10);
 const STRAIN: Duration = Duration::from_secs(2);
@@ -117,7 +119,8 @@ impl Account {
         let fade = |saved: f64, floor: f64| saved.min(floor + (saved - floor) * kept);
         let earned = RESERVE.min(self.tickets + elapsed.div_duration_f64(TICKET_PERIOD));
         self.tickets = fade(self.tickets, RESERVE).max(earned);
-        self.hedges = fade(self.hedges, FIRST_HEDGES);
+        let earned = FIRST_HEDGES.min(self.hedges + elapsed.div_duration_f64(HEDGE_PERIOD));
+        self.hedges = fade(self.hedges, FIRST_HEDGES).max(earned);
     }
 }
 

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use http::header::EXPECT;
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
-use shardwright_api::{CALL_OFF_HEADER, REPEATS_HEADER, Referral, STEERING_HEADER};
+use shardwright_api::{CALL_OFF_HEADER, REPEATS_HEADER, Referral, Report, STEERING_HEADER};
 use shardwright_client::{Error, Forwarded, routing};
 use shardwright_steering::Trip;
 use tokio::sync::SemaphorePermit;
@@ -84,7 +84,8 @@ impl Attempt {
         let mut request = message.request(&player);
         let ask = HeaderValue::from_static(trip.ask().as_str());
         request.headers_mut().insert(STEERING_HEADER, ask);
-        let Message { repeat, calls_off, .. } = message;
+        let Message { repeat, calls_off, head, .. } = message;
+        let wants_report = head.headers.contains_key(STEERING_HEADER);
         let (asked, _trip, _player) = (server.clone(), trip.clone(), player.clone());
         let end = async move {
             if repeat == Repeat::IfUnsent && !asked.is_alive().await {
@@ -93,9 +94,14 @@ impl Attempt {
             let mut answer = asked.endpoint.forward(request).await?;
             asked.note_answer();
             let (status, mut headers) = (answer.status(), answer.take_headers());
+            // A server that gives none would not say when a request cannot be prompt.
+            let has_report = headers.contains_key(STEERING_HEADER);
             if let Some(referral) = routing::hear(&_trip, status.as_u16(), &mut headers) {
                 _ = answer.bytes().await;
                 return Ok(End::Referred(referral));
+            }
+            if wants_report && has_report {
+                headers.insert(STEERING_HEADER, own_report());
             }
             let body = match repeat == Repeat::UntilJudged || status.is_server_error() {
                 true => Body::Whole(answer.bytes().await?),
@@ -109,6 +115,12 @@ impl Attempt {
         let end = end.map(|end| end.unwrap_or_else(End::Failed)).boxed();
         Attempt { server, trip, began: Instant::now(), player, end, copy: None }
     }
+}
+
+/// What a front says of itself to a client that steers among several. No referral has its id.
+pub fn own_report() -> HeaderValue {
+    let report = Report { server: u16::MAX, ..Report::default() };
+    report.to_string().try_into().expect("it has only numbers")
 }
 
 impl Message<'_> {

@@ -14,14 +14,15 @@ use std::time::Duration;
 use futures::FutureExt;
 use http::StatusCode;
 use http::request::Parts;
+use shardwright_api::Referral;
 use shardwright_client::{Error, Ticket};
 use shardwright_s3::proxying::is_playlist;
 use shardwright_steering::{Errand, Outcome, Trip, Verdict};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::attempt::{Attempt, Body, End, Message, Repeat};
-use crate::jobs::{is_slow_down, job_of, lacks_room, outcome_of};
+use crate::attempt::{Attempt, Body, End, Message, Repeat, own_report};
+use crate::jobs::{errand_of, is_slow_down, lacks_room, outcome_of};
 use crate::presence::departed_signer;
 use crate::reply::Reply;
 use crate::servers::{Health, Server, Servers};
@@ -78,7 +79,7 @@ impl<'a> Delivery<'a> {
             head,
             tape,
             repeat,
-            errand: Errand::new(&servers.steering, job_of(head, repeat)),
+            errand: errand_of(&servers.steering, head, repeat),
             attempts: Vec::new(),
             failed: Vec::new(),
             awaits_tape: repeat == Repeat::UntilJudged,
@@ -116,7 +117,7 @@ impl<'a> Delivery<'a> {
                 End::Answered(Reply { status, headers, body: Body::Whole(body) }) => {
                     let reply = Reply { status, headers, body };
                     if is_slow_down(&reply) {
-                        self.servers.budget.note_strain();
+                        self.servers.note_slow_down();
                     }
                     refusals += 1;
                     let outcome = match self.repeat {
@@ -128,6 +129,9 @@ impl<'a> Delivery<'a> {
                 End::Answered(reply) => {
                     self.judge(&trip, Outcome::Final);
                     return reply;
+                }
+                End::Referred(referral @ Referral::NotPrompt) if self.errand.must_be_prompt() => {
+                    (Reply::not_prompt(own_report()), Outcome::Referred(referral))
                 }
                 End::Referred(referral) => {
                     (Reply::unavailable("no server has taken it"), Outcome::Referred(referral))

@@ -198,7 +198,10 @@ impl Gateway {
     fn count(&self, path: &str, reply: &Reply) {
         if reply.status.is_success() {
             self.metrics.stored_writes.inc();
-        } else if reply.status != StatusCode::PRECONDITION_FAILED {
+        } else if !matches!(
+            reply.status,
+            StatusCode::PRECONDITION_FAILED | StatusCode::MISDIRECTED_REQUEST
+        ) {
             self.metrics.failed_writes.inc();
             let mut warnings = self.warnings.lock();
             if warnings.0.elapsed() >= Duration::from_secs(1) {

@@ -3,14 +3,23 @@
 use http::header::CONTENT_LENGTH;
 use http::request::Parts;
 use http::{Method, StatusCode};
-use shardwright_api::Refusal;
+use shardwright_api::{Ask, Refusal, STEERING_HEADER};
 use shardwright_s3::proxying::asks_to_wait;
-use shardwright_steering::{Job, Kind, Outcome};
+use shardwright_steering::{Errand, Job, Kind, Outcome, Steering};
 
 use crate::attempt::Repeat;
 use crate::reply::Reply;
 
-pub fn job_of(head: &Parts, repeat: Repeat) -> Job {
+pub fn errand_of(steering: &Steering, head: &Parts, repeat: Repeat) -> Errand {
+    let mut errand = Errand::new(steering, job_of(head, repeat));
+    // Its client is timing it, and may send it to another front too.
+    if head.headers.get(STEERING_HEADER).is_some_and(|it| Ask::parse(it.as_bytes()) != Ask::Plain) {
+        errand.insist_on_prompt();
+    }
+    errand
+}
+
+fn job_of(head: &Parts, repeat: Repeat) -> Job {
     let (path, query) = (head.uri.path(), head.uri.query());
     let declared = || head.headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
     // A path of one name is a bucket's, or a key's if the host names the bucket.

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use http::header::{CACHE_CONTROL, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderValue, StatusCode};
 use quick_xml::escape::escape;
-use shardwright_api::{Refusal, SETTLED_HEADER};
+use shardwright_api::{REFERRAL_HEADER, Referral, Refusal, SETTLED_HEADER, STEERING_HEADER};
 
 pub struct Reply<B = Bytes> {
     pub status: StatusCode,
@@ -48,6 +48,16 @@ impl Reply {
     pub fn called_off() -> Reply {
         let mut reply = Reply::unavailable(&Refusal::CalledOff.to_string());
         reply.headers.insert(SETTLED_HEADER, HeaderValue::from_static("true"));
+        reply
+    }
+
+    /// A server has not begun a request that its client wanted to be prompt.
+    pub fn not_prompt(report: HeaderValue) -> Reply {
+        let why = "ask again as the header Shardwright-Referral says";
+        let mut reply = Reply::error(StatusCode::MISDIRECTED_REQUEST, "Referred", why);
+        let referral = Referral::NotPrompt.to_string().try_into().expect("it is one word");
+        reply.headers.insert(REFERRAL_HEADER, referral);
+        reply.headers.insert(STEERING_HEADER, report);
         reply
     }
 

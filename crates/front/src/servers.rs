@@ -12,7 +12,7 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use shardwright_client::membership::{self, Reported};
 use shardwright_client::{Config, Endpoint, Error, RepeatBudget, routing};
-use shardwright_steering::{Errand, Gauge, Job, Kind, Steering, Trip};
+use shardwright_steering::{Errand, Gauge, Job, Kind, Steering, Trip, are_overloaded};
 use tokio::time::{Instant, sleep, timeout};
 
 /// A server that has not answered a health check for this long is silent.
@@ -128,6 +128,15 @@ impl Servers {
     fn any(&self, word: &str, worst: Health) -> Option<Arc<Server>> {
         let mut errand = Errand::new(&self.steering, Job::new(word, Kind::Other));
         Some(self.choose(worst, |_| true, |offers| errand.begin(offers))?.0)
+    }
+
+    /// Strains the budget, unless most servers still have room.
+    pub fn note_slow_down(&self) {
+        let Members { servers, preferred } = &*self.members.read();
+        let usable = servers[..*preferred].iter().filter(|(_, it)| it.health() == Health::Good);
+        if are_overloaded(&self.steering, usable.map(|(_, server)| &server.gauge)) {
+            self.budget.note_strain();
+        }
     }
 
     pub fn count(&self, health: Health) -> usize {

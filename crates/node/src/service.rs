@@ -210,10 +210,21 @@ impl Service for Node {
         name: &Name,
         select: Select<'_>,
     ) -> Result<Download> {
+        let download = self.get_or_refer(client, name, select, &|_| false).await?;
+        Ok(download.expect("no referral is wanted"))
+    }
+
+    async fn get_or_refer(
+        &self,
+        client: Client,
+        name: &Name,
+        select: Select<'_>,
+        is_wanted: &(dyn for<'a> Fn(&'a Info) -> bool + Sync),
+    ) -> Result<Result<Download, u16>> {
         let fell_short = &AtomicBool::new(false);
         match self
             .serve(async |server| {
-                server.reader.clone().download(client, name, select, fell_short).await
+                server.reader.download_or_refer(client, name, select, is_wanted, fell_short).await
             })
             .await
         {
@@ -401,12 +412,9 @@ impl Service for Node {
     }
 
     fn station(&self) -> Station {
-        let is_voter =
-            self.serving.peek(|it| it.as_ref().is_some_and(|it| it.order.voter().is_some()));
         Station {
             id: self.context.identity.me.0,
             link_bytes_per_s: self.context.peers.outbound.bytes_per_s(),
-            knows_keepers: is_voter,
         }
     }
 

@@ -5,8 +5,8 @@
 //! requests go to the first, unless:
 //!
 //! - the value's *keeper* is known, which then comes first;
-//! - it is a segment, and the second has less to do;
-//! - the first is late, and the next is not;
+//! - it is a segment, and another has less to do;
+//! - the first is late, slow or refusing, and the next is not;
 //! - the key is hot, and its reads take turns among more servers the hotter it is;
 //! - the first has far more requests than the others (Mirrokni, Thorup and Zadimoghaddam, 2016).
 
@@ -28,8 +28,12 @@ const BOUND_PERCENT: usize = 150;
 const MIN_BOUND: usize = 8;
 /// A key's reads go to one more server for each so many that it has had lately.
 const HEAT_PER_SERVER: u32 = 8;
-/// A lag counts for nothing up to this, or up to the time at which a read is late.
+/// A lag counts for nothing up to this.
 const LEAST_MARGIN: Duration = Duration::from_millis(10);
+/// A read that passes its keeper by has its value relayed. So it bears as much more lag as placing this costs.
+const RELAYED_BYTES: u64 = 2 << 20;
+/// In an overload, a server that is refusing is taken to be this late.
+const REFUSAL_LAG: Duration = Duration::from_millis(100);
 /// A segment leaves its first server only to gain this much, since its readers must then be referred.
 const LEAST_GAIN: Duration = Duration::from_millis(3);
 
@@ -44,6 +48,16 @@ pub(crate) struct Choice<'a> {
     pub is_detour: bool,
 }
 
+/// Whether half of these servers have just turned a request away. If fewer have, the others have room.
+pub fn are_overloaded<'a>(
+    steering: &Steering,
+    gauges: impl Iterator<Item = &'a Arc<Gauge>>,
+) -> bool {
+    let now = steering.now();
+    let refuses = |gauge: &Gauge| gauge.refuses(true, now) || gauge.refuses(false, now);
+    gauges.map(|gauge| if refuses(gauge) { 1 } else { -1 }).sum::<isize>() >= 0
+}
+
 pub(crate) fn choose<'a>(
     steering: &Steering,
     (job, slot): (&Job, Slot),
@@ -54,6 +68,12 @@ pub(crate) fn choose<'a>(
     let rank = |gauge: &Gauge| Reverse((Some(gauge.address_hash) == keeper, gauge.score(job.key)));
     let mut ranked = Vec::from_iter(offers.map(|offer| (rank(offer.1), offer)));
     let home = ranked.iter().min_by_key(|(rank, _)| *rank)?.1;
+    let refuses = |(_, gauge): &Offer| gauge.refuses(job.is_put(), now);
+    if ranked.iter().any(|(_, offer)| refuses(offer))
+        && !are_overloaded(steering, ranked.iter().map(|(_, offer)| offer.1))
+    {
+        ranked.retain(|(_, offer)| !refuses(offer));
+    }
     let count = ranked.len();
 
     // The others are judged by their waits, which say more than a count does.
@@ -71,23 +91,42 @@ pub(crate) fn choose<'a>(
     ranked.select_nth_unstable_by_key(wanted - 1, |(rank, _)| *rank);
     ranked[..wanted].sort_unstable_by_key(|(rank, _)| *rank);
     let in_turn = ranked[..wanted].iter().cycle().skip(turn).take(wanted.min(COMPARED));
-    let compared = Vec::from_iter(in_turn.map(|&(_, offer)| (offer, offer.1.read(now))));
+    let read = |offer: Offer| {
+        let reading = offer.1.read(now);
+        let refusal = if refuses(&offer) { REFUSAL_LAG } else { Duration::ZERO };
+        Reading { lag: reading.lag.max(refusal) + reading.drag, ..reading }
+    };
+    let compared = Vec::from_iter(in_turn.map(|&(_, offer)| (offer, read(offer))));
 
     // While the leader stalls, all servers are late, and none is to blame.
     let least_lag = compared.iter().map(|(_, reading)| reading.lag).min()?;
-    let margin = steering.0.usual[0].late_after().unwrap_or_default().max(LEAST_MARGIN);
+    let margin = margin_for(steering, job, &compared[0].1);
     let mut prompt = compared.iter().filter(|(_, reading)| reading.lag <= 2 * least_lag + margin);
     let mut chosen = prompt.next()?;
-    let is_detour = chosen.0.0 != compared[0].0.0;
+    let is_detour =
+        chosen.0.0 != compared[0].0.0 || turn == 0 && refuses(&home) && chosen.0.0 != home.0;
     let cost = |reading: &Reading| reading.backlog + reading.lag;
-    if job.placed_bytes().is_some()
+    // No reader of a small value is referred, so that leaves only a server which is far behind.
+    let price = |other| if job.placed_bytes().is_some() { LEAST_GAIN } else { other + margin };
+    if job.makes_keeper()
         && chosen.1.report.is_some_and(|report| report.refers)
-        && let Some(second) = prompt.next()
-        && second.1.report.is_some()
-        && cost(&second.1) + LEAST_GAIN < cost(&chosen.1)
+        && let Some(other) =
+            prompt.filter(|(_, it)| it.report.is_some()).min_by_key(|(_, it)| cost(it))
+        && cost(&other.1) + price(cost(&other.1)) < cost(&chosen.1)
     {
-        chosen = second;
+        chosen = other;
     }
     let &(offer, reading) = chosen;
     Some(Choice { offer, reading, is_home: offer.0 == home.0, is_detour })
+}
+
+/// The lag that a request bears at its first server. It is the larger, the more it costs to go elsewhere.
+fn margin_for(steering: &Steering, job: &Job, first: &Reading) -> Duration {
+    let reads = &steering.0.usual[0];
+    let relaying = first.report.unwrap_or_default().cost_of(RELAYED_BYTES);
+    LEAST_MARGIN.max(match job.kind {
+        _ if job.may_have_keeper() => reads.late_after().unwrap_or_default() + relaying,
+        Kind::Read | Kind::Delete => reads.median(),
+        Kind::Put(_) | Kind::Other => reads.late_after().unwrap_or_default(),
+    })
 }

@@ -33,18 +33,12 @@ pub struct Errand {
     doubt: Doubt,
     /// Whether an attempt waits for nothing but its server.
     is_whole: bool,
-    lateness: Option<Lateness>,
-    may_hedge: bool,
-    referral: Option<Referral>,
-}
-
-#[derive(Clone, Copy)]
-struct Lateness {
-    /// When the attempt is late, and how long it will have waited by then.
-    due: Moment,
-    wait: Duration,
     /// When to consider a hedge next.
-    hedge_at: Moment,
+    hedge_at: Option<Moment>,
+    may_hedge: bool,
+    /// It is itself another client's timed attempt.
+    must_be_prompt: bool,
+    referral: Option<Referral>,
 }
 
 impl Errand {
@@ -63,10 +57,21 @@ impl Errand {
             running: Vec::new(),
             doubt: Doubt::default(),
             is_whole: !matches!(job.kind, Kind::Put(_) | Kind::Delete),
-            lateness: None,
+            hedge_at: None,
             may_hedge: true,
+            must_be_prompt: false,
             referral: None,
         }
+    }
+
+    /// For a proxy whose own client wants a prompt answer. A server's [`Referral::NotPrompt`] then stands.
+    pub fn insist_on_prompt(&mut self) {
+        self.must_be_prompt = true;
+    }
+
+    /// Whether it [insists on that](Errand::insist_on_prompt).
+    pub fn must_be_prompt(&self) -> bool {
+        self.must_be_prompt
     }
 
     /// Notes that a write has all of its body, of this size, and waits for no other.
@@ -102,18 +107,22 @@ impl Errand {
         if is_detour {
             count(&self.steering.counts().detours);
         }
+        // One that passes the keeper by, or is spread, would only be sent back there.
+        let seeks_keeper = is_home || is_detour && self.slot.keeper.is_none();
         let ask = match self.job.kind {
-            // One that passes the key's server by would only be sent back there.
-            _ if self.job.may_have_keeper() && is_home && self.referral.is_none() => Ask::Nearest,
+            _ if self.job.may_have_keeper() && seeks_keeper && self.referral.is_none() => {
+                Ask::Nearest
+            }
             Kind::Read => Ask::Prompt,
+            _ if self.must_be_prompt => Ask::Prompt,
             _ => Ask::Plain,
         };
-        Some(self.send(Trip::new(&self.steering, offer, ask, false)))
+        Some(self.send(Trip::new(&self.steering, offer, ask, self.job.is_put(), false)))
     }
 
     /// When to call [`Errand::hedge`], if at all.
     pub fn hedge_at(&self) -> Option<Moment> {
-        self.lateness.map(|it| it.hedge_at).filter(|_| self.may_hedge && self.running.len() == 1)
+        self.hedge_at.filter(|_| self.may_hedge && self.running.len() == 1)
     }
 
     /// Begins a second attempt beside one that is late, if a server looks better and `pay` agrees.
@@ -124,11 +133,14 @@ impl Errand {
     ) -> Option<Trip> {
         let now = self.steering.now();
         self.hedge_at().filter(|&at| at <= now)?;
-        let Lateness { due, wait, hedge_at } = self.lateness.as_mut()?;
-        *hedge_at = now + LEAST_PAUSE.max((now - *due) / 2);
+        // It may have gone on from its head to its body.
+        let due = self.running[0].due();
+        self.hedge_at = due.map(|(due, _)| due);
+        let (due, wait) = due.filter(|&(due, _)| due <= now)?;
+        self.hedge_at = Some(now + LEAST_PAUSE.max((now - due) / 2));
         let late = self.running[0].gauge();
         // A server that answers others is only busy. A hedge would seldom win, unless it waits twice as long.
-        if now < *due + *wait && now < late.heard_at() + *wait / 2 {
+        if now < due + wait && now < late.heard_at() + wait / 2 {
             return None;
         }
         // Only a server that has given a report declines to stream a second copy to readers.
@@ -140,7 +152,13 @@ impl Errand {
         }
         self.may_hedge = false;
         count(&self.steering.counts().hedges);
-        Some(self.send(Trip::new(&self.steering, choice.offer, Ask::Prompt, true)))
+        Some(self.send(Trip::new(
+            &self.steering,
+            choice.offer,
+            Ask::Prompt,
+            self.job.is_put(),
+            true,
+        )))
     }
 
     /// From now on it sends no hedge.
@@ -163,13 +181,17 @@ impl Errand {
             }
             _ => {}
         }
-        if outcome == Outcome::Final && self.job.placed_bytes().is_some() {
+        if outcome == Outcome::Final && self.job.makes_keeper() {
             self.steering.0.keys.set_keeper(self.job.key, trip.gauge().address_hash);
         }
         // A server that is asked plainly refers nobody, so something else has answered.
         let is_senseless =
             matches!(outcome, Outcome::Referred(referral) if !fits(referral, trip.ask()));
-        let outcome = if is_senseless { Outcome::Unknown } else { outcome };
+        let outcome = match outcome {
+            _ if is_senseless => Outcome::Unknown,
+            Outcome::Referred(Referral::NotPrompt) if self.must_be_prompt => Outcome::Refused,
+            _ => outcome,
+        };
         self.doubt.judge(outcome, !self.running.is_empty())
     }
 
@@ -205,11 +227,9 @@ impl Errand {
         // A server that gives no report may be holding a read until its key is put.
         let has_report = trip.gauge().id().is_some();
         let class = self.job.class().filter(|_| has_report || self.job.kind != Kind::Read);
-        let due = class.and_then(|class| trip.start_clock(class));
-        let now = self.steering.now();
-        let lateness =
-            due.map(|due| Lateness { due, wait: due.saturating_sub(now), hedge_at: due });
-        self.lateness = lateness.filter(|it| has_report && it.wait <= LONGEST_USUAL_WAIT);
+        class.inspect(|&class| trip.start_clock(class));
+        let due = trip.due().filter(|&(_, wait)| has_report && wait <= LONGEST_USUAL_WAIT);
+        self.hedge_at = due.map(|(due, _)| due);
     }
 }
 

@@ -1,12 +1,12 @@
 //! What one client knows of one server's load.
 //!
-//! Two things are kept apart. Its *lag* is how late its answers have lately been, and shows a stall
-//! or a weak machine. Its *backlog* is the work that it has taken on from all clients, and shows a
-//! queue before anybody has waited in it.
+//! Its *lag* is how late its answers have just been, and shows a stall. Its *drag* is by how much they have
+//! been slower than usual over some seconds, and shows a weak machine. Its *backlog* is the work that it has
+//! taken on from all clients, and shows a queue before anybody has waited in it.
 
 use std::collections::BTreeSet;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -19,11 +19,19 @@ use crate::Moment;
 const FADING: u32 = 8;
 /// A longer lag counts as this much, so that a server which was away is not shunned for long.
 const LONGEST_LAG: Duration = Duration::from_millis(400);
+/// Each wait makes up this part of the drag.
+const DRAG_WEIGHT: f64 = 0.125;
+/// A drag halves in this time, so that a server which is passed by is tried again.
+const DRAG_HALF_LIFE: Duration = Duration::from_secs(4);
+/// A server that has turned a request away is taken to refuse its like for this long.
+const REFUSING: Duration = Duration::from_millis(500);
 
 /// One server's load. It outlasts changes to the list of servers.
 pub struct Gauge {
     pub(crate) address_hash: u64,
     pub(crate) in_flight: AtomicUsize,
+    /// For other requests, and for puts. A server that has no room for those may well serve reads.
+    refuses_until_us: [AtomicU64; 2],
     state: Mutex<State>,
 }
 
@@ -35,6 +43,8 @@ struct State {
     busy_until: Moment,
     /// When the worst recent lag will have faded.
     lags_until: Moment,
+    /// The drag, and when it was that.
+    drag: (Duration, Moment),
     /// When each timed trip will be late, and its number.
     awaited: BTreeSet<(Moment, u64)>,
 }
@@ -45,6 +55,7 @@ pub(crate) struct Reading {
     pub lag: Duration,
     /// The part of the lag that is not over yet.
     pub overdue: Duration,
+    pub drag: Duration,
     pub backlog: Duration,
     pub report: Option<Report>,
 }
@@ -52,8 +63,8 @@ pub(crate) struct Reading {
 impl Gauge {
     /// For the server at this `host:port`. All clients that know the same addresses rank them alike.
     pub fn new(address: &str) -> Gauge {
-        let (in_flight, state) = Default::default();
-        Gauge { address_hash: xxh3_64(address.as_bytes()), in_flight, state }
+        let (in_flight, refuses_until_us, state) = Default::default();
+        Gauge { address_hash: xxh3_64(address.as_bytes()), in_flight, refuses_until_us, state }
     }
 
     /// How late its answers have lately been.
@@ -72,6 +83,9 @@ impl Gauge {
         (state.report, state.heard_at) = (report, now);
         // What this client has placed there may still be on its way.
         state.busy_until = state.busy_until.max(now + report.unwrap_or_default().backlog);
+        if report.is_some_and(|it| it.is_slow) {
+            state.lags_until = state.lags_until.max(now + LONGEST_LAG * FADING);
+        }
     }
 
     /// A key's servers are ranked by this, the highest first: rendezvous hashing.
@@ -89,10 +103,27 @@ impl Gauge {
     }
 
     pub(crate) fn read(&self, now: Moment) -> Reading {
-        let State { report, busy_until, lags_until, awaited, .. } = &*self.state.lock();
+        let State { report, busy_until, lags_until, drag, awaited, .. } = &*self.state.lock();
         let overdue = awaited.first().map_or(Duration::ZERO, |&(due, _)| now.saturating_sub(due));
         let lag = overdue.max(lags_until.saturating_sub(now) / FADING);
-        Reading { lag, overdue, backlog: busy_until.saturating_sub(now), report: *report }
+        let (drag, backlog) = (faded(*drag, now), busy_until.saturating_sub(now));
+        Reading { lag, overdue, drag, backlog, report: *report }
+    }
+
+    pub(crate) fn note_refusal(&self, is_put: bool, now: Moment) {
+        let until_us = (now + REFUSING).as_micros() as u64;
+        self.refuses_until_us[usize::from(is_put)].store(until_us, Relaxed);
+    }
+
+    pub(crate) fn refuses(&self, is_put: bool, now: Moment) -> bool {
+        now.as_micros() < self.refuses_until_us[usize::from(is_put)].load(Relaxed).into()
+    }
+
+    /// Notes by how much a wait was longer than the median of its like.
+    pub(crate) fn note_excess(&self, excess: Duration, now: Moment) {
+        let drag = &mut self.state.lock().drag;
+        let kept = faded(*drag, now).mul_f64(1.0 - DRAG_WEIGHT);
+        *drag = (kept + excess.min(LONGEST_LAG).mul_f64(DRAG_WEIGHT), now);
     }
 
     pub(crate) fn place(&self, bytes: u64, now: Moment) {
@@ -117,4 +148,10 @@ impl Gauge {
             state.lags_until = state.lags_until.max(now + lag.min(LONGEST_LAG) * FADING);
         }
     }
+}
+
+fn faded((drag, at): (Duration, Moment), now: Moment) -> Duration {
+    // This is plain arithmetic, so that a simulation has the same course on any machine.
+    let halvings = now.saturating_sub(at).div_duration_f64(DRAG_HALF_LIFE).min(31.0);
+    (drag / (1 << halvings as u32)).mul_f64(1.0 - halvings.fract() / 2.0)
 }

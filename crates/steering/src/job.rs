@@ -7,8 +7,9 @@ use xxhash_rust::xxh3::xxh3_64;
 const LARGEST_TIMED_BYTES: u64 = 16 << 20;
 /// An upload that declares no length is taken for a typical segment.
 const TYPICAL_BYTES: u64 = 512 << 10;
-/// The waits of reads, of deletes, and of puts by each doubling of their size, are kept apart.
-pub(crate) const CLASSES: usize = 3 + (LARGEST_TIMED_BYTES / SMALL_VALUE_BYTES).ilog2() as usize;
+const SIZES: usize = 1 + (LARGEST_TIMED_BYTES / SMALL_VALUE_BYTES).ilog2() as usize;
+/// The waits of reads and of deletes are kept apart, and those of puts and of bodies by each doubling of their size.
+pub(crate) const CLASSES: usize = 2 + 2 * SIZES;
 
 /// What a request does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,17 +49,33 @@ impl Job {
         self.kind == Kind::Read && !self.is_playlist
     }
 
+    /// Whether the server that takes it is the best for its key's readers.
+    pub(crate) fn makes_keeper(&self) -> bool {
+        matches!(self.kind, Kind::Put(_)) && !self.is_playlist
+    }
+
+    pub(crate) fn is_put(&self) -> bool {
+        matches!(self.kind, Kind::Put(_))
+    }
+
     /// The requests with whose waits its own is compared, if it is timed.
     pub(crate) fn class(&self) -> Option<usize> {
         match self.kind {
             Kind::Read => Some(0),
             Kind::Delete => Some(1),
-            Kind::Put(Some(bytes @ ..=LARGEST_TIMED_BYTES)) => {
-                // Each class has a power of two in its middle, since segments often have such a size.
-                let units = (bytes + bytes / 2) / SMALL_VALUE_BYTES;
-                Some(2 + units.max(1).ilog2() as usize)
-            }
-            Kind::Put(_) | Kind::Other => None,
+            Kind::Put(bytes) => Some(2 + size_class(bytes?)?),
+            Kind::Other => None,
         }
     }
+}
+
+/// The class of the wait from a download's head to its end.
+pub(crate) fn body_class(bytes: u64) -> Option<usize> {
+    Some(2 + SIZES + size_class(bytes)?)
+}
+
+/// Each has a power of two in its middle, since segments often have such a size.
+fn size_class(bytes: u64) -> Option<usize> {
+    let units = || (bytes + bytes / 2) / SMALL_VALUE_BYTES;
+    (bytes <= LARGEST_TIMED_BYTES).then(|| units().max(1).ilog2() as usize)
 }

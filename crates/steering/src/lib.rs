@@ -24,6 +24,7 @@ mod tests;
 mod trip;
 mod usual;
 
+pub use choice::are_overloaded;
 pub use doubt::{Outcome, Verdict};
 pub use errand::Errand;
 pub use gauge::Gauge;

@@ -71,7 +71,8 @@ pub async fn race<C: Carrier>(errand: &mut Errand, first: Trip, carrier: &C) -> 
                 Verdict::Follow if let Some(trip) = errand.begin(carrier.offers()) => Some(trip),
                 Verdict::Follow => return Finish { verdict: Verdict::Failed, answer, loser: None },
                 verdict => {
-                    let loser = running.pop().filter(|_| errand.hears_losers_out());
+                    let loser =
+                        running.pop().filter(|(trip, _)| trip.lose() && errand.hears_losers_out());
                     return Finish { verdict, answer, loser: loser.map(|(_, attempt)| attempt) };
                 }
             },

@@ -59,7 +59,8 @@ impl Client {
 
     fn hear(&self, trip: &Trip, status: u16, backlog_ms: u64) {
         let [backlog, per_mib] = [backlog_ms, 1].map(Duration::from_millis);
-        let report = Report { server: trip.server() as u16, backlog, per_mib, refers: true };
+        let report =
+            Report { server: trip.server() as u16, backlog, per_mib, refers: true, is_slow: false };
         trip.hear(status, self.are_new.then_some(report));
     }
 
@@ -194,5 +195,125 @@ fn a_server_that_answers_others_gets_twice_as_long() {
         client.pass(2 * USUAL_MS);
         client.gauges[first.server()].note_report(Some(Report::default()), client.steering.now());
         assert_eq!(errand.hedge(client.offers(), || true).is_some(), is_hedged);
+    }
+}
+
+/// Servers of which nothing is known, such as another store's.
+fn strangers(ids: impl Iterator<Item = usize>) -> (Steering, Vec<Arc<Gauge>>) {
+    let gauges = ids.map(|id| Gauge::new(&format!("10.0.0.{id}:9000")).into());
+    (Steering::new(Moment::default), gauges.collect())
+}
+
+fn route(
+    (steering, gauges): &(Steering, Vec<Arc<Gauge>>),
+    key: &str,
+    is_usable: fn(usize) -> bool,
+) -> Option<Trip> {
+    let offers = gauges.iter().enumerate().filter(|&(index, _)| is_usable(index));
+    Errand::new(steering, Job::new(key, Kind::Other)).begin(offers)
+}
+
+#[test]
+fn keys_spread_evenly_and_only_those_of_a_failed_server_move() {
+    let (router, reversed) = (strangers(0..25), strangers((0..25).rev()));
+    let mut counts = [0; 25];
+    for key in (0..25_000).map(|number| format!("live/{number}.ts")) {
+        let server = route(&router, &key, |_| true).unwrap().server();
+        counts[server] += 1;
+        assert_eq!(route(&reversed, &key, |_| true).unwrap().server(), 24 - server);
+        let without_7 = route(&router, &key, |server| server != 7).unwrap().server();
+        assert_eq!(without_7 == server, server != 7);
+    }
+    assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
+    assert!(route(&router, "key", |_| false).is_none());
+}
+
+#[test]
+fn a_crowd_on_one_key_is_spread_and_the_key_returns_afterwards() {
+    let router = strangers(0..25);
+    let route = || route(&router, "final.m3u8", |_| true).unwrap();
+    let usual = route().server();
+    let crowd: Vec<_> = (0..1000).map(|_| route()).collect();
+    let load = |server| crowd.iter().filter(|trip| trip.server() == server).count();
+    assert_eq!((0..25).map(load).max(), Some(60));
+    drop(crowd);
+    assert_eq!(route().server(), usual);
+}
+
+#[test]
+fn a_server_that_refuses_puts_loses_them_at_once_keeps_its_reads_and_is_no_overload() {
+    let client = Client::new(true);
+    let (put, is_overload) =
+        (Kind::Put(Some(1000)), || are_overloaded(&client.steering, client.gauges.iter()));
+    let (_, refused) = client.begin("/b/key", put);
+    client.hear(&refused, 503, 0);
+    assert_ne!(client.server_for("/b/key", put), refused.server());
+    assert_eq!(client.server_for("/b/key", Kind::Read), refused.server());
+    for _ in 0..4 {
+        assert!(!is_overload());
+        client.hear(&client.begin("/b/key", put).1, 503, 0);
+    }
+    assert!(is_overload());
+    client.pass(1000);
+    assert!(!is_overload() && client.server_for("/b/key", put) == refused.server());
+}
+
+#[test]
+fn a_server_that_is_always_slow_loses_its_segments_for_longer_than_one_that_was_late_once() {
+    for (times, is_left) in [(1, false), (20, true)] {
+        let client = Client::new(true);
+        let slow = [(0, &client.gauges[client.server_for("/b/key", Kind::Delete)])];
+        for _ in 0..times {
+            let mut errand = Errand::new(&client.steering, Job::new("/b/other", Kind::Read));
+            let trip = errand.begin(slow.into_iter()).unwrap();
+            client.pass(2 * USUAL_MS);
+            client.hear(&trip, 200, 0);
+        }
+        client.pass(2000);
+        let chosen = || &client.gauges[client.server_for("/b/key", Kind::Put(Some(MIB)))];
+        assert_eq!(!Arc::ptr_eq(chosen(), slow[0].1), is_left);
+        client.pass(20_000);
+        assert!(Arc::ptr_eq(chosen(), slow[0].1));
+    }
+}
+
+#[test]
+fn a_body_is_late_by_the_waits_of_its_own_size() {
+    let client = Client::new(true);
+    let download = |key: &str, bytes| {
+        let (errand, trip) = client.begin(key, Kind::Read);
+        client.pass(USUAL_MS);
+        client.hear(&trip, 200, 0);
+        trip.expect_body(bytes);
+        (errand, trip)
+    };
+    for number in 0..8 {
+        let (_, trip) = download(&format!("/b/{number}"), 4 * MIB);
+        client.pass(100);
+        trip.hear_body();
+    }
+    for (bytes, is_timed) in [(4 * MIB, true), (100 * MIB, false)] {
+        let (mut errand, _trip) = download("/b/key", bytes);
+        client.pass(100);
+        assert!(errand.hedge(client.offers(), || true).is_none());
+        client.pass(100);
+        assert_eq!(errand.hedge(client.offers(), || true).is_some(), is_timed);
+    }
+}
+
+#[test]
+fn small_values_leave_a_server_that_says_it_is_slow_or_far_behind() {
+    let sound = Report { refers: true, ..Report::default() };
+    let behind = |ms| Report { backlog: Duration::from_millis(ms), ..sound };
+    for (report, is_left) in
+        [(behind(10), false), (behind(500), true), (Report { is_slow: true, ..sound }, true)]
+    {
+        let client = Client::new(true);
+        let chosen = || client.server_for("/b/key", Kind::Put(Some(1000)));
+        let home = chosen();
+        client.gauges[home].note_report(Some(report), client.steering.now());
+        assert_eq!(chosen() != home, is_left);
+        client.pass(5000);
+        assert_eq!(chosen(), home);
     }
 }

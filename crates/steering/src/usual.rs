@@ -22,6 +22,7 @@ pub(crate) struct Usual {
     waits: Mutex<Waits>,
     /// It is 0 while it is not known.
     late_us: AtomicU64,
+    median_us: AtomicU64,
 }
 
 #[derive(Default)]
@@ -33,6 +34,11 @@ struct Waits {
 impl Usual {
     pub fn late_after(&self) -> Option<Duration> {
         Some(Duration::from_micros(self.late_us.load(Relaxed))).filter(|it| !it.is_zero())
+    }
+
+    /// It is zero while it is not known.
+    pub fn median(&self) -> Duration {
+        Duration::from_micros(self.median_us.load(Relaxed))
     }
 
     pub fn add(&self, wait: Duration) {
@@ -52,6 +58,7 @@ impl Usual {
         let [median, high] = [50, 80].map(|percent| sorted[sorted.len() * percent / 100]);
         // If the tail is exponential, 97% of the waits are shorter than this.
         let late = median + (3 * (high - median)).max(median / 4 + LEAST_EXCESS);
+        self.median_us.store(median.as_micros() as u64, Relaxed);
         self.late_us.store(late.as_micros() as u64, Relaxed);
     }
 }

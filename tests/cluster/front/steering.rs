@@ -5,16 +5,17 @@ use std::process::Command;
 use std::time::Duration;
 
 use anyhow::ensure;
+use rustix::process::Signal;
 use shardwright_client::{Client, LogQuery, Route, SingleClient};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Origin;
 use crate::harness::front::Front;
 use crate::harness::monitoring::total;
 use crate::harness::{
-    BUCKET, Cluster, Request, Value, eventually, last_release, shardwright, succeeds,
+    BUCKET, Cluster, PATIENCE, Request, Value, eventually, last_release, shardwright, succeeds,
 };
 
 const SEGMENT_BYTES: usize = 100_000;
@@ -87,6 +88,57 @@ async fn a_front_finds_the_server_that_took_a_segment_without_it() {
         origin.cluster.at(number % 3).put(BUCKET, &key, value.clone()).await?;
         assert!(reader.get(BUCKET, &key).await.unwrap().unwrap().bytes == value);
         ensure!(origin.front.metric("referrals_total").await >= 3);
+        Ok(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_server_that_does_not_vote_refers_too() {
+    let mut cluster = Cluster::formatted_sets(2, 3).await;
+    cluster.open().await;
+    let value = Value::fresh(SEGMENT_BYTES).bytes();
+    eventually("a referral", async || {
+        cluster.at(4).put(BUCKET, "a.ts", value.clone()).await?;
+        ensure!(ask(&cluster, 3, "GET", "a.ts", "nearest").await == (421, "4".into()));
+        Ok(())
+    })
+    .await;
+    for (id, word) in [(4, "nearest"), (3, "prompt")] {
+        assert_eq!(ask(&cluster, id, "GET", "a.ts", word).await.0, 200);
+    }
+}
+
+#[tokio::test]
+async fn a_client_hedges_between_fronts_and_a_frozen_ones_copies_undo_nothing() {
+    let cluster = Cluster::new(3).await;
+    let mut fronts = Vec::new();
+    for _ in 0..2 {
+        fronts.push(Front::start(&cluster.site, "").await);
+        std::fs::remove_file(cluster.site.path("front.log")).unwrap();
+    }
+    // Only a hedge can end a request at the frozen front.
+    let config = cluster.credentials().with_timeout(Duration::from_secs(3600));
+    let client = Client::new(&[&fronts[0].address, &fronts[1].address], &config).unwrap();
+    let (client, mut wanted) = (client.routing_by_key(), BTreeMap::new());
+    for number in 0..60 {
+        if number == 54 {
+            fronts[0].process.pause();
+        }
+        timeout(PATIENCE, churn(&client, number.to_string(), &mut wanted)).await.unwrap();
+    }
+    fronts[0].process.signal(Signal::CONT);
+    fronts[0].until("spooled_writes", 0).await;
+    assert_left_as(&cluster, &wanted).await;
+
+    // A read that would wait is declined as at a server, so it is not taken for a late one.
+    let mut wait = shardwright(&format!("bucket wait {BUCKET} 300s --prefix waits/"));
+    succeeds(wait.arg("--cluster").arg(cluster.site.dir())).await;
+    eventually("the setting", async || {
+        let get = Request::get(&fronts[1].url(&format!("/{BUCKET}/waits/a.ts")));
+        let get = get.signed(&cluster.credentials()).header("shardwright-steering: nearest");
+        let answer = get.begin().await;
+        ensure!(answer.status() == 421 && answer.headers()["shardwright-referral"] == "not-prompt");
         Ok(())
     })
     .await;

@@ -5,7 +5,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shardwright_steering::{
-    Attempt, Carrier, Errand, Finish, Gauge, Job, Kind, Moment, Steering, Trip, Verdict, race,
+    Attempt, Carrier, Errand, Finish, Gauge, Job, Kind, Moment, Steering, Trip, Verdict,
+    are_overloaded, race,
 };
 use tokio::time::timeout;
 
@@ -80,11 +81,22 @@ impl Carrier for Round<'_> {
 
     fn send(&self, trip: Trip) -> Attempt<Result<Answer>> {
         let (route, servers) = (self.route.clone(), self.servers.clone());
-        let (request, index) = (self.request.clone(), trip.server());
+        let (request, steering, index) =
+            (self.request.clone(), self.steering.clone(), trip.server());
         Box::pin(async move {
-            let (outcome, result) = servers.all[index].endpoint.travel(&request, trip).await;
+            let (outcome, result) =
+                servers.all[index].endpoint.travel(&request, trip.clone()).await;
             let is_referred = matches!(outcome, shardwright_steering::Outcome::Referred(_));
-            route.note_attempt(&servers, index, result.as_ref().err().filter(|_| !is_referred));
+            match result.as_ref().err().filter(|_| !is_referred) {
+                _ if trip.has_lost() => {}
+                // Steering leaves it, for as short a time as it takes to have room again.
+                Some(Error::Overloaded(_)) => {
+                    if are_overloaded(&steering, offers(&servers).map(|(_, gauge)| gauge)) {
+                        route.budget.note_strain();
+                    }
+                }
+                error => route.note_attempt(&servers, index, error),
+            }
             (outcome, result)
         })
     }

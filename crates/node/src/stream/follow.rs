@@ -14,10 +14,11 @@ use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use shardwright_api::{
-    Checksummed, Client, Error, Info, Key, Name, Position, Provisional, Refusal, Result, Wanted,
+    Checksummed, Client, Error, Key, Name, Position, Provisional, Refusal, Result, Wanted,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::flaws::Flaw;
+use shardwright_core::model::rows::Value;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{StreamEnd, StreamId, StreamKey};
 
@@ -182,7 +183,7 @@ impl Player {
         if start >= end.min(size) {
             return Ok(stream::empty().boxed());
         }
-        let select = |info: &Info| start.min(info.size)..end.min(info.size);
+        let select = |it: &Value| start.min(it.info.size)..end.min(it.info.size);
         let (name, fell_short) = (Name::Position(position), AtomicBool::new(false));
         let download = streaming.reader.clone().download(self.client, &name, &select, &fell_short);
         Ok(streaming.in_time(download).await??.body)

@@ -32,6 +32,7 @@ use crate::body::checksum;
 use crate::body::payload::Payload;
 use crate::encoder;
 use crate::reply::error::from_service;
+use crate::reply::referral::{refer, wish_for_keeper};
 use crate::reply::{
     Reply, {self},
 };
@@ -131,12 +132,15 @@ pub async fn fetch(
     request: &Parts,
 ) -> S3Result<Download> {
     let read = Read::of(&request.headers)?;
+    let select = |info: &Info| read.select(info);
+    let wish = wish_for_keeper(request, name, &select);
+    let is_wanted = |info: &Info| wish.as_ref().is_some_and(|wish| wish(info));
     let download = match request.method {
-        Method::HEAD => service.head(name).await.map(without_bytes),
-        _ => service.get_selected(client, name, &|info| read.select(info)).await,
+        Method::HEAD => service.head(name).await.map(without_bytes).map(Ok),
+        _ => service.get_or_refer(client, name, &select, &is_wanted).await,
     };
     match download {
-        Ok(download) => Ok(download),
+        Ok(found) => found.map_err(|keeper| refer(shardwright_api::Referral::Keeper(keeper))),
         Err(error) => Err(version::failed_read(service, name, error).await),
     }
 }

@@ -1,8 +1,12 @@
 //! The answer that sends a steered request elsewhere, or has it made in another way.
 
-use hyper::{HeaderMap, StatusCode};
+use hyper::http::request::Parts;
+use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Error, S3Result};
-use shardwright_api::{Ask, REFERRAL_HEADER, Referral, STEERING_HEADER};
+use shardwright_api::{
+    Ask, Info, Name, REFERRAL_HEADER, Referral, SMALL_VALUE_BYTES, STEERING_HEADER, Select,
+    is_playlist,
+};
 
 use super::error::custom;
 
@@ -16,6 +20,19 @@ pub fn allow_waiting(headers: &HeaderMap) -> S3Result<()> {
         Some(Ask::Prompt | Ask::Nearest) => Err(refer(Referral::NotPrompt)),
         _ => Ok(()),
     }
+}
+
+/// Says of each value whether a GET of this name is better made at its keeper, unless it is of none.
+pub fn wish_for_keeper<'a>(
+    head: &Parts,
+    name: &Name,
+    select: Select<'a>,
+) -> Option<impl Fn(&Info) -> bool + Sync + use<'a>> {
+    let is_segment = matches!(name, Name::Key(key) if !is_playlist(&key.key));
+    (is_segment && head.method == Method::GET && ask_of(&head.headers) == Some(Ask::Nearest))
+        .then_some(move |info: &Info| {
+            info.size > SMALL_VALUE_BYTES && select(info) == (0..info.size)
+        })
 }
 
 pub fn refer(referral: Referral) -> S3Error {

@@ -3,18 +3,15 @@
 
 use std::time::Duration;
 
-use hyper::Method;
 use hyper::header::CONTENT_LENGTH;
 use hyper::http::request::Parts;
 use parking_lot::Mutex;
 use s3s::S3Result;
-use shardwright_api::{
-    Ask, Info, Name, Referral, Report, SMALL_VALUE_BYTES, STEERING_HEADER, Service, is_playlist,
-};
+use shardwright_api::{Ask, Referral, Report, SMALL_VALUE_BYTES, STEERING_HEADER, Service};
 use tokio::time::Instant;
 
 use crate::object::conditions::Read;
-use crate::reply::referral::{ask_of, refer};
+use crate::reply::referral::{ask_of, refer, wish_for_keeper};
 use crate::reply::{self, Reply};
 use crate::request::operation::Operation;
 
@@ -26,13 +23,19 @@ const UNPACED_BYTES_PER_S: u64 = 1_250_000_000;
 const LARGEST_COUNTED_BYTES: u64 = 16 << 20;
 /// Values that nobody reads cost less than they are counted at, and must not add up without end.
 const LONGEST_BACKLOG: Duration = Duration::from_secs(2);
+/// To ask whether the server is slow costs too much for every answer.
+const SLOWNESS_PERIOD: Duration = Duration::from_millis(100);
 
 /// When this server's link will have sent all that its new values bring, from whichever client.
-pub struct Backlog(Mutex<Instant>);
+pub struct Backlog {
+    until: Mutex<Instant>,
+    /// Whether the server was slow when it was last asked, and when that was.
+    slowness: Mutex<(bool, Instant)>,
+}
 
 impl Backlog {
     pub fn new() -> Backlog {
-        Backlog(Mutex::new(Instant::now()))
+        Backlog { until: Instant::now().into(), slowness: (false, Instant::now()).into() }
     }
 
     /// Lets a request that has been authorised begin, unless it is referred.
@@ -51,18 +54,15 @@ impl Backlog {
                 }
                 declared_bytes(head).inspect(|&bytes| self.add(service, bytes));
             }
-            Operation::Read(name @ Name::Key(key))
-                if ask_of(&head.headers) == Some(Ask::Nearest)
-                    && head.method == Method::GET
-                    && !is_playlist(&key.key)
-                    && let Ok(read) = Read::of(&head.headers) =>
+            // A voter can tell without a round. Any other server refers the request once it has looked it up.
+            Operation::Read(name)
+                if head.headers.contains_key(STEERING_HEADER)
+                    && let Ok(read) = Read::of(&head.headers)
+                    && let Some(is_wanted) =
+                        wish_for_keeper(head, name, &|info| read.select(info))
+                    && let Some(keeper) = service.keeper_of(name, &is_wanted) =>
             {
-                let is_worth_it = |info: &Info| {
-                    info.size > SMALL_VALUE_BYTES && read.select(info) == (0..info.size)
-                };
-                if let Some(keeper) = service.keeper_of(name, &is_worth_it) {
-                    return Err(refer(Referral::Keeper(keeper)));
-                }
+                return Err(refer(Referral::Keeper(keeper)));
             }
             _ => {}
         }
@@ -81,16 +81,24 @@ impl Backlog {
             self.add(service, body_bytes);
         }
         if head.headers.contains_key(STEERING_HEADER) {
-            let backlog = self.0.lock().saturating_duration_since(Instant::now());
-            let report = Report { backlog, ..idle_report(service) };
+            let backlog = self.until.lock().saturating_duration_since(Instant::now());
+            let report = Report { backlog, is_slow: self.is_slow(service), ..idle_report(service) };
             reply.headers_mut().insert(STEERING_HEADER, reply::text(report.to_string()));
         }
+    }
+
+    fn is_slow(&self, service: &dyn Service) -> bool {
+        let mut slowness = self.slowness.lock();
+        if slowness.1.elapsed() >= SLOWNESS_PERIOD {
+            *slowness = (service.is_slow(), Instant::now());
+        }
+        slowness.0
     }
 
     fn add(&self, service: &dyn Service, bytes: u64) {
         if (SMALL_VALUE_BYTES..=LARGEST_COUNTED_BYTES).contains(&bytes) {
             let (now, cost) = (Instant::now(), idle_report(service).cost_of(bytes));
-            let mut until = self.0.lock();
+            let mut until = self.until.lock();
             *until = (now.max(*until) + cost).min(now + LONGEST_BACKLOG);
         }
     }
@@ -104,5 +112,5 @@ fn idle_report(service: &dyn Service) -> Report {
     let station = service.station();
     let bytes_per_s = station.link_bytes_per_s.unwrap_or(UNPACED_BYTES_PER_S).max(1);
     let per_mib = Duration::from_secs_f64(SENT_PER_BYTE * f64::from(1 << 20) / bytes_per_s as f64);
-    Report { server: station.id, backlog: Duration::ZERO, per_mib, refers: station.knows_keepers }
+    Report { server: station.id, per_mib, refers: true, ..Report::default() }
 }
