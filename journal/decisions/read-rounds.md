@@ -39,6 +39,12 @@ The real servers were 2 ms apart, and all machines were short of processor time,
 
 So where processors are scarce, the extra messages seem to cost the writes a tenth. In the last setting, `pack_wait_ms` of 16 with `round_interval_ms` of 8 took 18.7 cores, and reads still took 44 and 27 ms. The defaults stay.
 
+## Subscribers' lookups
+
+[At the customer's size](../runs/where-the-time-goes.md) a GET that found its bytes in memory took 25 ms on idle machines. A subscriber had one message of lookups in flight, so a lookup waited for half of another's time, and then for its own.
+Now up to three overlap, a third of the usual wait apart, as a voter's requests do. A relay gets at most three times the messages, and the leader no more.
+In the simulator, where a lone lookup takes 13.4 ms, one among many took 20.3 and now takes 16.1.
+
 ## Waking proposers
 
 Every published state woke every proposal that was waiting. A prototype had the applier name its batches, and rechecked on a timer for those that a fence or a snapshot decides. With 2,000 records in flight and applying stubbed out, it raised a relay from under 93,000 to 213,000 a second.

@@ -1,12 +1,14 @@
 //! Looking keys up through the relay, with one message for all the lookups that are waiting.
 //!
 //! The relay gets a read index after the message arrives, and so after each of its reads began.
-//! Only one message is in flight. Under load an answer takes one or two rounds of Raft, and the
-//! lookups that arrive meanwhile share the next message.
+//! Under load an answer takes one or two rounds of Raft. So that the lookups which arrive meanwhile
+//! need not wait for it too, a few messages overlap, evenly spaced.
 
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use shardwright_core::state::query::AnyQuery;
 use shardwright_env::Lane;
@@ -16,6 +18,7 @@ use tokio::sync::{Notify, oneshot};
 use super::Subscriber;
 
 const MAX_LOOKUPS: usize = 1024;
+const MAX_IN_FLIGHT: u32 = 3;
 
 /// A queue of callers that one task serves in batches.
 pub(super) struct Waiting<T> {
@@ -86,10 +89,19 @@ impl Subscriber {
 }
 
 pub(super) async fn run(subscriber: Arc<Subscriber>) {
-    loop {
+    // Its holder sends the next message, and keeps it until the one after that may follow.
+    let baton = tokio::sync::Mutex::new(());
+    let keep_asking = async |_: u32| loop {
+        let held = baton.lock().await;
         subscriber.lookups.arrived.notified().await;
-        subscriber.ask_together(subscriber.lookups.take()).await;
-    }
+        let mut asking = pin!(subscriber.ask_together(subscriber.lookups.take()));
+        let gap = subscriber.uplink.usual_wait() / MAX_IN_FLIGHT;
+        if subscriber.context.env.timeout(gap, &mut asking).await.is_none() {
+            drop(held);
+            asking.await;
+        }
+    };
+    join_all((0..MAX_IN_FLIGHT).map(keep_asking)).await;
 }
 
 #[cfg(test)]

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join, join_all};
-use shardwright_api::{Command, Condition, Name};
+use shardwright_api::{Command, Condition, Name, Service};
 use shardwright_node::Settings;
 
-use super::lasting::{end_disk_stalls, run_on_sizes};
+use super::lasting::{end_disk_stalls, follower, run_on_sets, run_on_sizes};
 use super::old_disks::{key, last_answer, write};
 use super::quorums::{LIVE_LIMIT, set_frozen};
 use crate::check;
@@ -70,6 +70,31 @@ fn a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes()
 fn keeping_reads_for_the_rounds_of_writes_is_caught() {
     let scenario = a_followers_read_takes_one_round_when_idle_and_waits_for_no_round_of_writes;
     super::fails_with(crate::Flaw::ReadWithWrites, "a busy read takes", scenario);
+}
+
+/// With one message in flight, a lookup would wait for half of another's time too.
+#[test]
+fn a_subscribers_lookup_does_not_wait_for_the_answer_to_an_earlier_one() {
+    run_on_sets(2, 3, Settings::default(), |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        cluster.network.set_conditions(Conditions { latency_us: 5000, ..Conditions::FAIR });
+        let (ms, subscriber) = (Duration::from_millis, 3 + follower(&cluster));
+        let node = cluster.process(subscriber).expect("it runs").1;
+        let median = async |pause: Duration| {
+            let mut times = join_all((0..100).map(async |turn| {
+                cluster.sleep(pause * turn).await;
+                let began = cluster.world.now();
+                node.head(&Name::Key(key("key"))).await.expect_err("there is no such key");
+                cluster.world.now() - began
+            }))
+            .await;
+            *times.select_nth_unstable(50).1
+        };
+        let (alone, busy) = (median(ms(50)).await, median(ms(3)).await);
+        println!("alone {alone:?}, busy {busy:?}");
+        assert!(busy < alone * 4 / 3, "a lookup takes {alone:?} alone, and {busy:?} among others");
+    });
 }
 
 /// The leader and one follower are frozen while the others elect and write, and wake up together.
