@@ -41,18 +41,20 @@ impl Answer {
 
     /// The next bytes of the body. At its end, the connection goes back to the pool.
     pub(crate) async fn chunk(&mut self) -> Result<Option<Bytes>> {
-        loop {
-            let frame = timeout(self.endpoint.timeout(), self.body.frame()).await;
+        while let Some(connection) = &self.connection {
+            let frame = connection.driver.fetch(self.body.frame());
+            let frame = timeout(self.endpoint.timeout(), frame).await;
             let Some(frame) = frame.map_err(|_| self.endpoint.stalled())? else {
-                if let Some(connection) = self.connection.take() {
-                    self.endpoint.release(connection);
-                }
-                return Ok(None);
+                break;
             };
             if let Ok(bytes) = frame.map_err(|error| self.endpoint.broke(&error))?.into_data() {
                 return Ok(Some(bytes));
             }
         }
+        if let Some(connection) = self.connection.take() {
+            self.endpoint.release(connection);
+        }
+        Ok(None)
     }
 
     pub(crate) async fn buffer(&mut self) -> Result<()> {

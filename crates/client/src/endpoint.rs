@@ -22,10 +22,10 @@ use shardwright_api::{Ask, MAX_STORED_HEADERS, SETTLED_HEADER, STEERING_HEADER};
 use shardwright_steering::{Outcome, Trip};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
-use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout};
 
 use crate::answer::Answer;
+use crate::driver::Driver;
 use crate::invitation::Invitation;
 use crate::payload::Body;
 use crate::request::{Effect, HEALTH_PATH, Request, Route};
@@ -70,15 +70,9 @@ struct Shared {
 
 pub(crate) struct Connection {
     sender: http1::SendRequest<Body>,
-    driver: AbortHandle,
+    pub driver: Driver,
     /// It was answered before its request's body had begun to leave.
     is_spent: bool,
-}
-
-impl Drop for Connection {
-    fn drop(&mut self) {
-        self.driver.abort();
-    }
 }
 
 impl Route for Endpoint {
@@ -410,7 +404,7 @@ impl Endpoint {
             .handshake(TokioIo::new(stream))
             .await
             .map_err(|error| self.unreachable(&error))?;
-        Ok(Connection { sender, driver: tokio::spawn(driver).abort_handle(), is_spent: false })
+        Ok(Connection { sender, driver: Driver::spawn(driver), is_spent: false })
     }
 
     pub(crate) fn release(&self, connection: Connection) {

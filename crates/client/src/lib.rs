@@ -27,6 +27,7 @@ mod backup;
 mod buckets;
 mod cluster_file;
 mod config;
+mod driver;
 mod endpoint;
 mod error;
 mod failover;
