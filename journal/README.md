@@ -46,7 +46,7 @@ In this order, they explain why the system is as it is.
 - [Reads while servers are down: memory, rows and admission](decisions/reads-in-an-outage.md), and [interleaving](decisions/interleaving.md)
 - [Reads in fewer rounds](decisions/read-rounds.md), and [where a write's time goes](decisions/write-rounds.md)
 - [A request's own path, quick refusals, and one setting for memory](decisions/request-path.md)
-- [Batching rounds of Raft](decisions/beat.md), and [what limits the rate of mutations](decisions/order-rate.md)
+- [One rule for batches](decisions/batching.md), [batching rounds of Raft](decisions/beat.md), and [what limits the rate of mutations](decisions/order-rate.md)
 - [A slow server steps aside](decisions/stepping-aside.md)
 - [Avoiding a slow server](decisions/strain.md), [giving up on stragglers sooner](decisions/stragglers.md), and [a budget for hedged requests](decisions/hedge-budget.md)
 - [Writing with twelve servers down](decisions/lending.md)

@@ -1,8 +1,8 @@
 # Packers, and why they went
 
 **What holds now.** Packers are gone, and each gateway packs its own clients' values. Values that arrive while its previous pack
-is being committed share the next one. They wait for that at most 15 ms, or up to 60 ms while the machine is
-[short of CPU](beat.md).
+is being committed share the next one. They wait for that at most 6 ms, or up to 60 ms while the server is
+[loaded](batching.md).
 
 For a time, gateways under load forwarded small values to a few *packers* of their set. `80c4248` is the version that we measured with
 them, and `b87a6af` is the last commit that has them.

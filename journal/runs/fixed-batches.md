@@ -1,7 +1,7 @@
 # Batches of a fixed length
 
 **The question.** A gateway waits up to `pack_wait_ms` for a fuller pack, and the leader up to `round_interval_ms` for a fuller round. Both wait for a quarter of that while the machine's CPU pressure is under 0.2, and for all of it from 0.4.
-Can a lower floor take a quarter off the median PUT, and does the pressure tell when the batches must grow again? Nothing has been changed yet.
+Can a lower floor take a quarter off the median PUT, and does the pressure tell when the batches must grow again? [One rule](../decisions/batching.md) has since replaced that.
 
 [The patch](../patches/fixed-batches.patch) fixes the part of those times that is used (B), the leader's uncommitted rounds (R, by default 2) and the thrift (T), and lets a record without a pack leave at once (F).
 These are single runs of 4 s on an idle machine of 32 processors, with 25 servers 2 ms apart. The pressure and the idle processors were sampled every 250 ms.

@@ -14,20 +14,13 @@ const MEMORY: Duration = Duration::from_secs(2);
 const PLENTIFUL: f64 = 0.2;
 /// From this pressure on they count as scarce. Requests begin to miss their limits a little above it.
 const SCARCE: f64 = 0.4;
-/// With plentiful processors, requests are batched for a quarter of the longest batching time.
-const SHORTEST_BATCHING: f64 = 0.25;
-/// Thrift hides pressure. Full thrift counts as this scarcity, or smaller batches would spend what it saves.
-const THRIFTY_SCARCITY: f64 = 0.6;
 
 /// The fraction of the recent past in which some task on this machine was waiting for a processor.
-///
-/// Batching saves processor time and costs latency. This tells a server which of the two is scarce.
 #[derive(Default)]
 pub struct CpuPressure {
     last: Mutex<Option<Reading>>,
     /// The time for which some task waited, in each second.
     wait_per_second: MovingAverage,
-    thrift: Mutex<f64>,
 }
 
 #[derive(Clone, Copy)]
@@ -53,22 +46,10 @@ impl CpuPressure {
         self.last.lock().map(|_| self.wait_per_second.get().as_secs_f64())
     }
 
-    /// How long to gather requests into a batch: from a quarter of `longest` while processors are
-    /// plentiful, to all of it while they are scarce. An unknown pressure counts as none.
-    pub fn batching_time(&self, longest: Duration) -> Duration {
-        let scarcity = self.between(PLENTIFUL, SCARCE).max(*self.thrift.lock() * THRIFTY_SCARCITY);
-        longest.mul_f64(SHORTEST_BATCHING + (1.0 - SHORTEST_BATCHING) * scarcity)
-    }
-
-    /// How far to save threads and wake-ups, from 0 to 3. Up to 1 that costs less latency than batching does,
-    /// so it begins at a lower pressure. The rest comes as batches grow.
+    /// How far to save threads and wake-ups, from 0 to 3. Up to 1 that costs little latency, so it
+    /// begins while processors are still plentiful.
     pub fn shortage(&self) -> f64 {
         self.between(PLENTIFUL / 2.0, PLENTIFUL) + 2.0 * self.between(PLENTIFUL, SCARCE)
-    }
-
-    /// Takes in the result of [`Runtime::set_thrift`](crate::Runtime::set_thrift).
-    pub fn note_thrift(&self, degree: f64) {
-        *self.thrift.lock() = degree.min(1.0);
     }
 
     fn between(&self, low: f64, high: f64) -> f64 {
@@ -97,20 +78,6 @@ mod tests {
     }
 
     #[test]
-    fn batches_are_gathered_longer_as_processors_grow_scarce() {
-        let (longest, hour) = (Duration::from_millis(20), Duration::from_secs(3600));
-        let micros_at = |percent| {
-            let pressure = CpuPressure::default();
-            pressure.note(Moment::ZERO, Duration::ZERO);
-            pressure.note(hour, hour * percent / 100);
-            pressure.batching_time(longest).as_micros()
-        };
-        assert_eq!([0, 20, 41, 100].map(micros_at), [5000, 5000, 20_000, 20_000]);
-        assert!((12_400..=12_500).contains(&micros_at(30)));
-        assert_eq!(CpuPressure::default().batching_time(longest), longest / 4);
-    }
-
-    #[test]
     fn thrift_goes_beyond_its_first_degree_only_as_processors_grow_scarce() {
         let shortage_at = |percent| {
             let (pressure, day) = (CpuPressure::default(), Duration::from_secs(86_400));
@@ -119,13 +86,6 @@ mod tests {
             (pressure.shortage() * 10.0).round() / 10.0
         };
         assert_eq!([10, 20, 30, 40, 100].map(shortage_at), [0.0, 1.0, 2.0, 3.0, 3.0]);
-    }
-
-    #[test]
-    fn a_thrifty_server_batches_longer_than_its_pressure_calls_for() {
-        let pressure = CpuPressure::default();
-        pressure.note_thrift(0.5);
-        assert_eq!(pressure.batching_time(Duration::from_millis(20)).as_millis(), 9);
     }
 
     #[test]

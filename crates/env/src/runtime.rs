@@ -57,9 +57,11 @@ pub trait Runtime: Send + Sync + 'static {
     fn cpu_wait(&self) -> Option<Duration>;
 
     /// Makes do with fewer threads and wake-ups, by a degree from 0 to 3. Tasks may wait 3 ms for each.
-    /// Returns the degree that now holds, which may be lower.
-    fn set_thrift(&self, _degree: f64) -> f64 {
-        0.0
+    fn set_thrift(&self, _degree: f64) {}
+
+    /// How late this server's timers have been in the last seconds, on average.
+    fn lateness(&self) -> Duration {
+        Duration::ZERO
     }
 }
 
@@ -79,6 +81,12 @@ impl Env {
     /// Wraps a runtime.
     pub fn new(runtime: impl Runtime) -> Env {
         Env(Arc::new(runtime))
+    }
+
+    /// How long to gather requests into a batch: from a tenth of `longest` while this server keeps up
+    /// with ease, to all of it while its tasks wait for their turn.
+    pub fn batching_time(&self, longest: Duration) -> Duration {
+        crate::batching::batching_time(longest, self.lateness())
     }
 
     /// Runs a task until it ends or the process does.

@@ -84,8 +84,12 @@ impl Runtime for TokioRuntime {
         rand::random()
     }
 
-    fn set_thrift(&self, degree: f64) -> f64 {
-        self.loops.as_ref().map_or(0.0, |loops| loops.set_thrift(degree))
+    fn set_thrift(&self, degree: f64) {
+        self.loops.iter().for_each(|loops| loops.set_thrift(degree));
+    }
+
+    fn lateness(&self) -> Duration {
+        self.loops.as_ref().map_or(Duration::ZERO, Loops::lateness)
     }
 
     fn cpu_wait(&self) -> Option<Duration> {

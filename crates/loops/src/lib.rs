@@ -10,11 +10,12 @@
 //! - `queue` orders the jobs, and `crew` has the rules for waking threads.
 //! - `worker` is the loop, and `watchdog` calls for another thread when it is stuck.
 //! - `forecast` tells which disk work is so short that a loop had better do it itself.
-//! - `appetite` tells whether the server can do with fewer threads.
+//! - `appetite` tells whether the server can do with fewer threads, and `lateness` how long its tasks wait.
 
 mod appetite;
 mod crew;
 mod forecast;
+mod lateness;
 mod queue;
 #[cfg(test)]
 mod tests;
@@ -26,9 +27,9 @@ use std::cell::{Cell, RefCell};
 use std::io;
 use std::num::NonZero;
 use std::pin::Pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use async_task::Task;
 use parking_lot::Mutex;
@@ -38,6 +39,7 @@ use tokio::runtime::{Builder, Runtime};
 use self::appetite::{Appetite, cpu_time};
 use self::crew::{Crew, Job};
 use self::forecast::Forecast;
+use self::lateness::Lateness;
 use self::queue::Urgency;
 
 type Hosted<T> = Pin<Box<dyn Future<Output = T> + Send>>;
@@ -58,6 +60,7 @@ struct Shared {
     reactor: Runtime,
     forecast: Forecast,
     appetite: Mutex<Appetite>,
+    lateness: OnceLock<Arc<Lateness>>,
 }
 
 impl Loops {
@@ -70,8 +73,8 @@ impl Loops {
         };
         let mut reactor = Builder::new_current_thread();
         reactor.enable_all().thread_name("disk").on_thread_park(hook()).on_thread_unpark(hook());
-        let (reactor, (forecast, appetite)) = (reactor.build()?, Default::default());
-        let loops = Loops(Arc::new(Shared { crew, reactor, forecast, appetite }));
+        let (reactor, (forecast, appetite, lateness)) = (reactor.build()?, Default::default());
+        let loops = Loops(Arc::new(Shared { crew, reactor, forecast, appetite, lateness }));
         let start = |name: &str, run: fn(&Shared) -> !| {
             let loops = loops.clone();
             thread::Builder::new().name(name.into()).spawn(move || {
@@ -101,13 +104,22 @@ impl Loops {
     }
 
     /// Saves threads and wake-ups, by a degree from 0 to 3. While the machine is short of processors, a
-    /// further thread mostly adds switches, locking and cold caches. Returns the degree that now holds.
-    pub fn set_thrift(&self, degree: f64) -> f64 {
+    /// further thread mostly adds switches, locking and cold caches.
+    pub fn set_thrift(&self, degree: f64) {
         let used = cpu_time(ClockId::ProcessCPUTime);
         let most = self.0.appetite.lock().most_thrift(Instant::now(), used);
         let degree = degree.min(most * degree.max(1.0));
         self.0.crew.state.lock().set_thrift(degree);
-        degree
+    }
+
+    /// How late timers have been in the last seconds, on average. The first call begins to measure that.
+    pub fn lateness(&self) -> Duration {
+        let begin = || {
+            let lateness = Arc::<Lateness>::default();
+            self.spawn(lateness.clone().watch());
+            lateness
+        };
+        self.0.lateness.get_or_init(begin).get()
     }
 
     /// Runs a task until it ends.

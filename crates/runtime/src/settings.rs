@@ -131,7 +131,7 @@ pub struct Settings {
     /// The size of a full pack. Larger values are cut into packs of this size, 20,480 at most.
     pub pack_bytes: u64,
     /// The longest that values wait for the gateway's previous pack to commit, so that they can
-    /// share the next. It falls to a quarter while the machine has idle processors.
+    /// share the next. It falls to a tenth while the server keeps up with ease.
     pub pack_wait_ms: u64,
     /// The most bytes of shares that a gateway has in flight.
     pub dispersal_bytes: u64,
@@ -200,7 +200,7 @@ pub struct Settings {
     pub volume_share_bytes: u64,
 
     /// Under load, the shortest time between two Raft rounds among 25 voters, so that each round
-    /// batches more. It falls to a quarter while the leader has idle processors, and is shorter
+    /// batches more. It falls to a tenth while the leader keeps up with ease, and is shorter
     /// with fewer voters. 0 turns it off.
     pub round_interval_ms: u64,
     /// A round with this many writes, or with reads from this many servers, counts as load.

@@ -40,8 +40,7 @@ pub(crate) async fn run(server: Arc<Server>) {
         let mut report = server.holder.report();
         let SetView { applied, position, .. } = server.order.set_view();
         let part = thrift.judge(context.env.now(), position, context.identity.shape.servers());
-        let degree = context.env.set_thrift(part * context.cpu_pressure.shortage());
-        context.cpu_pressure.note_thrift(degree);
+        context.env.set_thrift(part * context.cpu_pressure.shortage());
         report.progress = behind.advance(context.env.now(), applied);
         report.is_lagging =
             behind.judge(applied, &context.peers.of_serving_peers(|peer| peer.progress));

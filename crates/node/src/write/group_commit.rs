@@ -3,7 +3,7 @@
 //! A pack costs two messages and a sync for every server of the set, whatever it holds. So the
 //! writes that arrive while one pack is being stored and ordered share the next. The next pack is
 //! sent when the first is done, when it is full, or after the *pack delay*, which grows with the
-//! machine's CPU pressure up to `pack_wait_ms`. A lone write never waits.
+//! server's own load up to `pack_wait_ms`. A lone write never waits.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -154,7 +154,7 @@ pub(super) async fn run(gateway: Arc<Gateway>, which: fn(&Gateway) -> &GroupComm
                 () = group.filled(&gateway) => {}
             }
         };
-        env.timeout(gateway.context.cpu_pressure.batching_time(longest_wait), next_is_due).await;
+        env.timeout(env.batching_time(longest_wait), next_is_due).await;
     }
 }
 

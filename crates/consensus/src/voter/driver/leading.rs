@@ -36,7 +36,7 @@ use crate::voter::watches::COMMIT_LEASE;
 
 /// While this many rounds of proposals are uncommitted, the next waits for one of them or for a
 /// tick.
-const ROUNDS_IN_FLIGHT: usize = 2;
+const ROUNDS_IN_FLIGHT: usize = 4;
 /// While there are few writes, the interval between rounds of reads is a tenth as long.
 const READ_INTERVAL_DIVISOR: u32 = 10;
 /// A round with this many writes is already cheap for each, so it does not wait for the interval.

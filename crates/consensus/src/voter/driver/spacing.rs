@@ -2,8 +2,8 @@
 //!
 //! A round costs the same messages and wake-ups whatever it carries, and on a fast network rounds
 //! would follow each other as quickly as the processors allow. So after a round that served 8
-//! requests or more, the next one waits for the *round interval*. By default that is 5 ms, and it
-//! grows to 20 ms as the leader runs short of processor time. Under a light load no request waits.
+//! requests or more, the next one waits for the *round interval*. By default that is 2 ms, and it
+//! grows to 20 ms as the leader's tasks come to wait for their turn. Under a light load no request waits.
 //!
 //! Reads do not wait for those rounds. They have their own, which write nothing and ask fewer voters.
 
@@ -20,7 +20,7 @@ const FULL_VOTERS: usize = 25;
 pub(super) fn period(context: &Context) -> Duration {
     let voters = context.identity.shape.servers().min(FULL_VOTERS);
     let longest = Duration::from_millis(context.settings.round_interval_ms);
-    context.cpu_pressure.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
+    context.env.batching_time(longest * voters as u32 / FULL_VOTERS as u32)
 }
 
 /// The least time between two rounds of reads while there are many writes, and between two of one
