@@ -3,8 +3,8 @@
 //! A busy link looks like a slow peer. If every late answer caused a hedged read or extra layers,
 //! the servers would add to their load just when they had the least capacity to spare. So hedges
 //! may add only 3% to what the server moves anyway, much as gRPC and Finagle limit retries. That is
-//! enough to work around one slow server. Once the budget is spent, a late answer is awaited for
-//! 400 ms.
+//! enough to work around one slow server. Once the budget is spent, a late answer is awaited for up
+//! to 400 ms.
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;

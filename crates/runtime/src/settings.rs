@@ -139,8 +139,8 @@ pub struct Settings {
     /// come to this many bytes, the gateway sends each server only a part, and they exchange the
     /// rest.
     pub fan_out_bytes: u64,
-    /// How many stragglers a write can do without, beyond the servers known to be down. Each costs
-    /// more bytes that are sent and later pruned.
+    /// How many stragglers a write can always do without, beyond the servers known to be down. Each costs
+    /// more bytes that are sent and later pruned. A gateway allows for more while holders are late.
     pub slack: u8,
     /// The shortest wait for stragglers beyond the `slack`, before the other servers are sent more
     /// layers.
@@ -277,7 +277,7 @@ impl Default for Settings {
             pack_wait_ms: 60,
             dispersal_bytes: 80 * MIB,
             fan_out_bytes: 4 * MIB,
-            slack: 2,
+            slack: 1,
             straggler_wait_ms: 15,
             interleave_bytes: BLOCK_BYTES as u64,
             interleave_from_servers: 9,

@@ -2,7 +2,8 @@
 //!
 //! Level L is a cover once N−L servers have it on disk. So a pack starts at a level that allows for
 //! the servers that seem to be absent, plus some slack for stragglers. The level rises only if more
-//! servers turn out to be absent or late. Safety rests on the acknowledgements alone, and the
+//! servers are [likely to be late](super::stragglers), or turn out to be absent or late.
+//! Safety rests on the acknowledgements alone, and the
 //! choice of level affects only cost and latency.
 
 use std::ops::RangeInclusive;
@@ -81,6 +82,16 @@ impl Dispersal {
         self.share_bytes_at(level, pack_bytes) - self.share_bytes(pack_bytes)
     }
 
+    /// The part by which the shares would grow at a higher level.
+    pub(super) fn growth_to(&self, level: Level) -> f64 {
+        f64::from(level - self.level) / (self.shape.threshold() - usize::from(level)) as f64
+    }
+
+    /// The part by which [`Dispersal::give_up_on_silent`] would make them grow.
+    pub fn growth_of_giving_up(&self) -> f64 {
+        self.growth_to(self.level.max(self.silent().min(self.shape.faults())))
+    }
+
     /// About how many bytes another attempt would send.
     pub fn cost_of_repeating(&self, pack_bytes: u64) -> u64 {
         self.bytes_per_share(pack_bytes) * u64::from(self.silent() - self.absent())
@@ -99,6 +110,16 @@ impl Dispersal {
     /// The places of the others.
     pub fn left_out(&self) -> impl Iterator<Item = Place> {
         Place::all(self.shape).filter(|&place| self.absent[place])
+    }
+
+    /// The places of the present servers that have acknowledged nothing.
+    pub(super) fn unheard(&self) -> impl Iterator<Item = Place> {
+        self.present().filter(|&place| self.held[place].is_none())
+    }
+
+    /// Whether more than half of the servers have the level that is being sent.
+    pub fn has_majority(&self) -> bool {
+        self.silent() <= self.shape.faults()
     }
 
     /// The layers to send now, and to whom.
@@ -158,7 +179,7 @@ impl Dispersal {
         self.raise(self.silent());
     }
 
-    fn raise(&mut self, level: Level) {
+    pub(super) fn raise(&mut self, level: Level) {
         self.level = self.level.max(level.min(self.shape.faults()));
     }
 

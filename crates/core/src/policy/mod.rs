@@ -3,7 +3,8 @@
 //! - [`placement`] chooses the set that a gateway writes to.
 //! - [`health`] says which servers of that set can take shares. It uses each one's free space
 //!   ([`room`]), and whether it has found itself far slower than its peers ([`slowness`]).
-//! - [`dispersal`] tracks one pack's shares until the acknowledgements cover it.
+//! - [`dispersal`] tracks one pack's shares until the acknowledgements cover it. [`stragglers`] raises
+//!   its level for the holders that have lately been late.
 //! - [`domains`] spreads sets over hosts, racks and zones, and says which of those may be lost.
 //! - [`faults`] counts the faulty servers of a set in which links are broken.
 //!
@@ -18,4 +19,5 @@ pub mod health;
 pub mod placement;
 pub mod room;
 pub mod slowness;
+pub mod stragglers;
 pub mod upgrade;

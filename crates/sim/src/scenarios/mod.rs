@@ -65,6 +65,7 @@ mod slow_servers;
 mod slow_sources;
 mod snapshots;
 mod stalls;
+mod starved_holders;
 mod streams;
 mod succession;
 mod unequal_disks;

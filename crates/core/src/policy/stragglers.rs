@@ -1,0 +1,181 @@
+//! What one gateway has lately seen of its set's holders, and so how long each level would make a pack wait.
+//!
+//! Waits count from the moment when a majority has answered. So a set that is slow all over has no
+//! stragglers, and nor has a gateway whose own link is full. Further layers buy time with bytes. Their
+//! price follows the time that the majority takes, so it rises as links, disks or processors fill.
+//! See `journal/decisions/levels-by-lateness.md`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shardwright_erasure::Shape;
+
+use super::dispersal::Dispersal;
+use crate::model::ids::Place;
+
+/// The averages reflect about this many packs.
+const MEMORY_PACKS: u32 = 32;
+/// Twice the bytes must save this many times what the majority takes.
+const PRICE_IN_MAJORITIES: u32 = 8;
+/// And this many times the shortest wait for stragglers.
+const LEAST_PRICE_IN_WAITS: u32 = 3;
+
+/// A gateway's record of its holders' answers.
+#[derive(Debug)]
+pub struct Stragglers {
+    shape: Shape,
+    least_price: Duration,
+    /// The packs that a majority has answered, and others have not.
+    awaited: BTreeMap<Watch, Awaited>,
+    last_watch: Watch,
+    /// By level, the average wait until no more than that many servers lacked a pack.
+    usual_waits: Vec<Duration>,
+    /// The average time from sending a pack until a majority had answered.
+    usual_majority: Duration,
+}
+
+/// Names the wait for one pack's last answers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Watch(u64);
+
+#[derive(Debug)]
+struct Awaited {
+    since: Duration,
+    /// How many servers were sent nothing.
+    absent: usize,
+    silent: Vec<Place>,
+}
+
+impl Stragglers {
+    /// A record in which nobody has been late. Nobody counts as a straggler before `shortest_wait`.
+    pub fn new(shape: Shape, shortest_wait: Duration) -> Stragglers {
+        Stragglers {
+            shape,
+            least_price: shortest_wait * LEAST_PRICE_IN_WAITS,
+            awaited: BTreeMap::new(),
+            last_watch: Watch::default(),
+            usual_waits: vec![Duration::ZERO; shape.threshold()],
+            usual_majority: Duration::ZERO,
+        }
+    }
+
+    /// Notes that a majority has just answered a pack that was sent at `sent_at`.
+    pub fn begin(&mut self, now: Duration, sent_at: Duration, dispersal: &Dispersal) -> Watch {
+        assert!(dispersal.has_majority(), "at most F servers lack the pack");
+        let averages = self.usual_waits.iter_mut().chain([&mut self.usual_majority]);
+        averages.for_each(|average| *average -= *average / MEMORY_PACKS);
+        self.usual_majority += now.saturating_sub(sent_at) / MEMORY_PACKS;
+        self.last_watch.0 += 1;
+        let (absent, silent) = (dispersal.left_out().count(), dispersal.unheard().collect());
+        self.awaited.insert(self.last_watch, Awaited { since: now, absent, silent });
+        self.last_watch
+    }
+
+    /// Notes a holder's answer.
+    pub fn answered(&mut self, now: Duration, watch: Watch, place: Place) {
+        let Some(Awaited { since, absent, silent }) = self.awaited.get_mut(&watch) else { return };
+        if silent.extract_if(.., |it| *it == place).next().is_some() {
+            self.usual_waits[*absent + silent.len()] += now.saturating_sub(*since) / MEMORY_PACKS;
+        }
+    }
+
+    /// Whether any holder has yet to answer.
+    pub fn awaits(&self, watch: Watch) -> bool {
+        self.awaited.get(&watch).is_some_and(|it| !it.silent.is_empty())
+    }
+
+    /// Stops waiting. Those who have not answered count as having done so now.
+    pub fn end(&mut self, now: Duration, watch: Watch) {
+        let Some(Awaited { since, absent, silent }) = self.awaited.remove(&watch) else { return };
+        let waits = self.usual_waits[absent..][..silent.len()].iter_mut();
+        waits.for_each(|wait| *wait += now.saturating_sub(since) / MEMORY_PACKS);
+    }
+
+    /// The wait that is as bad as sending twice the bytes.
+    pub fn price(&self) -> Duration {
+        self.least_price.max(self.usual_majority * PRICE_IN_MAJORITIES)
+    }
+
+    /// Raises a new pack's level, as far as that saves more time than its bytes cost. A level is expected to
+    /// wait as long as it usually does, or as long as its holders are already late with earlier packs.
+    pub fn allow_for(&self, now: Duration, dispersal: &mut Dispersal) {
+        let mut owed = vec![Duration::ZERO; self.shape.servers()];
+        for Awaited { since, silent, .. } in self.awaited.values().rev() {
+            silent.iter().for_each(|&place| owed[place] = now.saturating_sub(*since));
+        }
+        dispersal.left_out().for_each(|place| owed[place] = Duration::MAX);
+        owed.sort_unstable_by(|one, other| other.cmp(one));
+        let cost = |&level: &_| {
+            let wait = owed[usize::from(level)].max(self.usual_waits[usize::from(level)]);
+            wait.saturating_add(self.price().mul_f64(dispersal.growth_to(level)))
+        };
+        let best = (dispersal.level()..=self.shape.faults()).min_by_key(cost);
+        dispersal.raise(best.unwrap_or_default());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn ms(ms: u64) -> Duration {
+        Duration::from_millis(ms)
+    }
+
+    fn calm() -> Stragglers {
+        Stragglers::new(Shape::new(25).unwrap(), ms(15))
+    }
+
+    /// The first servers are absent.
+    fn new_pack(absent: u8) -> Dispersal {
+        Dispersal::new(Shape::new(25).unwrap(), (0..25).map(|at| at < absent).collect(), 1)
+    }
+
+    /// Sends a pack at 0, which all but the `silent` after the absent answer at `took_ms`.
+    fn send(stragglers: &mut Stragglers, absent: u8, silent: u8, took_ms: u64) -> Watch {
+        let mut pack = new_pack(absent);
+        let level = Some(pack.level());
+        (absent + silent..25).for_each(|at| pack.acknowledged(Place(at), level));
+        stragglers.begin(ms(took_ms), ms(0), &pack)
+    }
+
+    fn level(stragglers: &Stragglers, absent: u8, at_ms: u64) -> u8 {
+        let mut pack = new_pack(absent);
+        stragglers.allow_for(ms(at_ms), &mut pack);
+        pack.level()
+    }
+
+    /// After many packs whose majority took `took_ms`, and for which `late` servers took 100 ms more.
+    fn used_to(absent: u8, late: u8, took_ms: u64) -> Stragglers {
+        let mut stragglers = calm();
+        for _ in 0..100 {
+            let watch = send(&mut stragglers, absent, late, took_ms);
+            stragglers.end(ms(took_ms + 100), watch);
+        }
+        stragglers
+    }
+
+    #[test]
+    fn holders_are_allowed_for_while_they_owe_an_answer_for_long_enough() {
+        let mut stragglers = calm();
+        let watch = send(&mut stragglers, 0, 5, 2);
+        assert_eq!([3, 20, 30, 900].map(|at_ms| level(&stragglers, 0, at_ms)), [1, 1, 5, 5]);
+        (0..2).for_each(|at| stragglers.answered(ms(40), watch, Place(at)));
+        assert_eq!(level(&stragglers, 0, 40), 3);
+        (2..5).for_each(|at| stragglers.answered(ms(40), watch, Place(at)));
+        assert!(!stragglers.awaits(watch) && level(&stragglers, 0, 40) == 1);
+    }
+
+    #[test]
+    fn usual_stragglers_are_allowed_for_unless_bytes_are_dear() {
+        assert_eq!(level(&used_to(5, 3, 2), 5, 0), 8);
+        assert_eq!(level(&used_to(5, 3, 50), 5, 0), 6, "the links or processors are full");
+        assert_eq!(level(&used_to(5, 6, 2), 5, 0), 6, "that would take 3.5 times the bytes");
+    }
+
+    #[test]
+    fn stragglers_that_turn_out_to_be_down_count_once() {
+        let stragglers = used_to(0, 5, 2);
+        assert_eq!([0, 5].map(|absent| level(&stragglers, absent, 0)), [5, 6]);
+    }
+}
