@@ -15,7 +15,7 @@ SAMPLE_S = 0.2
 # How long to wait after a load, so that a sample follows its measured window.
 LAST_SAMPLE_S = 0.3
 # The default of the setting `slack`.
-SLACK = 2
+SLACK = 1
 
 Usage = namedtuple("Usage", "user system switches sends syncs sent_bytes")
 

@@ -14,6 +14,7 @@ import time
 from pathlib import Path
 
 import costs
+import device
 from launcher import HERE, TARGET, DidNotStart, Up, run
 
 # For each name: the arguments of `shardwright bench`, and the field and the unit of the figure.
@@ -87,5 +88,7 @@ def _measure(cluster, name, generator, arguments, metered):
         die("the workload failed, so there is no figure")
     time.sleep(costs.LAST_SAMPLE_S)
     print()
+    if device.exists(cluster.dir):
+        print(f"the device then took {device.sustained_mb_per_s(cluster.dir):.0f} MB/s")
     samples = Path(metered["BENCH_SAMPLES"])
     costs.print_metered(costs.report_in(output), cluster.nodes, load.pid, samples, segments, field, unit)

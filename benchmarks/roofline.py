@@ -9,12 +9,13 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import device
 from launcher import LOOPBACK, run
 
 # A share of a mean segment.
 PIECE = os.urandom(48 << 10)
 # For each byte of a segment, on 25 servers (FIGURES.md#what-a-run-costs).
-STORED, BETWEEN_SERVERS, WITH_CLIENTS = 2.27, 2.18 + 2.93, 1 + 3.05
+STORED, BETWEEN_SERVERS, WITH_CLIENTS = 2.08, 2.0 + 2.93, 1 + 3.05
 BURST = 1.75
 
 
@@ -43,14 +44,6 @@ def cipher() -> float:
     return 1e9 / float(output.strip().rsplit(":", 1)[1])
 
 
-def disk_mb_per_s(directory: Path) -> float:
-    """One writer's direct, synced writes of 16 MiB."""
-    with tempfile.NamedTemporaryFile(dir=directory) as file:
-        began = time.monotonic()
-        run("dd", "if=/dev/zero", f"of={file.name}", "bs=16M", "count=128", "oflag=direct,dsync")
-        return (2 << 30) / 1e6 / (time.monotonic() - began)
-
-
 def measure(tmpfs: Path, disk: Path) -> dict[str, float]:
     """Every buffer here stays in the processor's cache, and there are no small messages, so no server can do as well."""
     with tempfile.TemporaryFile(dir=tmpfs, buffering=0) as file:
@@ -60,4 +53,4 @@ def measure(tmpfs: Path, disk: Path) -> dict[str, float]:
             "md5_s_per_gb": cpu_s_per_gb(lambda: hashlib.md5(PIECE)),
             "files_s_per_gb": cpu_s_per_gb(lambda: file.write(PIECE)) * STORED,
         }
-    return {"cpu_s_per_gb": sum(parts.values()), **parts, "disk_holds_mb_per_s": disk_mb_per_s(disk) / STORED / BURST}
+    return {"cpu_s_per_gb": sum(parts.values()), **parts, "disk_holds_mb_per_s": device.sustained_mb_per_s(disk) / STORED / BURST}

@@ -2,7 +2,7 @@
 
 **What holds now.** The settings that this entry chose are still the defaults. A gateway waits at least 15 ms for stragglers
 before it sends the others further layers, a reader waits at least 20 ms before it hedges, and 80 MiB of shares may be in flight.
-The adaptive slack is [gone](packers.md#what-went-and-what-stayed), and both kinds of extra traffic now have
+That adaptive slack is [gone](packers.md#what-went-and-what-stayed), and [another](levels-by-lateness.md) has come. Both kinds of extra traffic now have
 [a budget](hedge-budget.md).
 
 All figures are from one set of 25 servers and 12 clients, 4-core virtual machines with a ceiling of
