@@ -48,7 +48,7 @@ In this order, they explain why the system is as it is.
 - [A request's own path, quick refusals, and one setting for memory](decisions/request-path.md)
 - [One rule for batches](decisions/batching.md), [batching rounds of Raft](decisions/beat.md), and [what limits the rate of mutations](decisions/order-rate.md)
 - [A slow server steps aside](decisions/stepping-aside.md)
-- [Avoiding a slow server](decisions/strain.md), [giving up on stragglers sooner](decisions/stragglers.md), and [a budget for hedged requests](decisions/hedge-budget.md)
+- [Avoiding a slow server](decisions/strain.md), [giving up on stragglers sooner](decisions/stragglers.md), [levels by lateness](decisions/levels-by-lateness.md), and [a budget for hedged requests](decisions/hedge-budget.md)
 - [Writing with twelve servers down](decisions/lending.md)
 - [The network between servers](decisions/network.md), and [what ten sets cost beyond one](decisions/ten-sets.md)
 - [What grows with the number of sets](decisions/forty-sets.md), and [a write whose relay is late](decisions/late-relay.md)

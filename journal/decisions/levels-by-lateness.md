@@ -1,0 +1,36 @@
+# A pack's level follows its holders' lateness
+
+**What holds now.** A pack's slack is one, where it was two. A gateway times the answers that come after a pack's majority, and begins its next packs at the level for which the expected wait and the price of the bytes are least (`core/src/policy/stragglers.rs`).
+Once the [hedge budget](hedge-budget.md) is spent, a late pack waits for that price too, and no longer always for 400 ms.
+
+## The problem
+
+On [separate machines](../runs/one-set-through-failures.md), five servers were down and about six starved. A cover took 430 ms. That is the 400 ms for which a pack waits once the budget is spent, and one more round.
+The pack then sent its further layers anyway. So the budget saved no bytes there, and each pack found out again what the one before it had known.
+Servers that declare themselves slow did not help: they are left out only while at most six are out in all, and otherwise were not counted in the level either.
+
+At the same time a healthy set paid for two stragglers in every pack, which is 2.27 times its bytes, where one costs 2.08.
+
+## The rule
+
+- **The wait** at a level is the longer of two. One is the average over about 32 packs of the time from the majority's answer until only that many servers lacked the pack. The other is how late the holders are, at this moment, with earlier packs.
+- **The price** of twice the bytes is eight times what the majority usually takes, and at least three times `straggler_wait_ms`. Full links, disks or processors slow the majority, and so make bytes dear.
+
+Late holders are still sent their shares, so nothing has to be repaired. Fan-out keeps its own level. Safety rests on the acknowledgements, as before.
+
+[An earlier adaptive slack](stragglers.md#where-the-time-goes) counted late covers, went up to four, and knew neither who was late now nor what bytes cost.
+
+## What we tried
+
+In the simulator, five of 25 were down, two gateways took 100 values of 64 KB a second for 12 s, and six holders stalled for about two fifths of the time. Cells are the median and p99 in ms, and the bytes sent for each, for two seeds.
+
+| | stalls of 200 ms | stalls of 40 ms |
+|---|---|---|
+| a slack of 2 | 30, 174, 3.7; 20, 130, 3.7 | 10, 43, 3.4; 11, 41, 3.4 |
+| an average for each holder, and a least price of 120 ms | 41, 224, 3.8; 39, 230, 3.8 | 25, 67, 3.0; 26, 64, 3.0 |
+| the same, and no wait of 400 ms | 41, 168, 3.9; 39, 172, 3.8 | |
+| the same, with a least price of 48 ms | 9, 144, 4.5; 9, 131, 4.3 | |
+
+**An average for each holder was a wrong guess.** Six that stall by turns have equal averages, so no further level seems to gain anything. It is the averages by level that show the gain. They also stay true when late holders turn out to be down.
+
+That trial never went above level 10. With six holders that were always most of a second late, it gained nothing, and the median write took 1.3 s.
