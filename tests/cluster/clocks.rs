@@ -9,7 +9,9 @@ use shardwright_client::{
 };
 use tokio::time::sleep;
 
-use crate::harness::{BUCKET, Clocks, Cluster, Request, eventually, run, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Clocks, Cluster, Request, eventually, expect_failure, run, shardwright, succeeds,
+};
 
 const DAY_S: i64 = 86_400;
 
@@ -440,4 +442,18 @@ async fn an_overwrite_shows_a_later_date_beside_a_slow_clock() {
     let sent = SystemTime::now();
     let early = sent.duration_since(date_of_new_value(&cluster).await).unwrap_or_default();
     assert!(early < Duration::from_secs(3), "it is dated {early:?} early");
+}
+
+#[tokio::test]
+async fn no_date_is_early_beside_a_clock_that_is_slow_by_less_than_an_outage() {
+    let (mut cluster, clocks) = start(1).await;
+    date_of_new_value(&cluster).await;
+    tokio::join!(clocks.put_in_doubt(&mut cluster, -6), sleep(Duration::from_secs(6)));
+    let sent = SystemTime::now();
+    let early = sent.duration_since(date_of_new_value(&cluster).await).unwrap_or_default();
+    let verdict = async {
+        ensure!(early < Duration::from_secs(3), "it is dated early, by {early:?}");
+        Ok(())
+    };
+    expect_failure("slow-clock-after-an-outage", "it is dated early", verdict.await);
 }

@@ -28,6 +28,6 @@ If that write was the key's own, its `Last-Modified` does not change. A program 
 The clocks must have been as they are at one moment. If one is put right just as another goes wrong, their last readings would prove the wrong one right. Expiry still deletes only by what F+1 clocks have shown.
 
 **What no rule can do.** A clock that is slow by less than the time since the last write is not behind the log. Two clocks that differ so are the same whether one is slow or the other fast, and no date may lie in the future. So dates lag by that error.
-They advance, and an overwrite shows a later one than the value before it. A copy that goes by the time at which it was itself made can still skip such an overwrite.
+They advance, and an overwrite shows a later one than the value before it. A copy that goes by the time at which it was itself made can still skip such an overwrite. That is [a known issue](slow-clock-after-an-outage.md).
 
 **Tests.** `a_clock_that_is_behind_the_log_holds_no_date_back` judges dates by the simulator's true time, and `believing_a_clock_because_another_was_slow_before_is_caught` plants the flaw.
