@@ -6,16 +6,19 @@ import signal
 import threading
 import time
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
 from launcher import Cluster
 from links import LinkedCluster
 
-FAULTS = ("none", "stall", "core", "link")
+FAULTS = ("none", "stall", "core", "steal", "link")
 # A stall lasts between these times, and so does the run that follows it.
 STALL_S, RUN_S = (0.15, 0.25), (0.3, 0.5)
 # A server with a quarter of a core runs for a quarter of each such period, on one core.
 CORE_PERIOD_S = 0.02
+# A host takes the processors for some time, and gives them back for some: 60% from a slow server, and 10% from the rest.
+STOLEN_S, SLOW_RUN_S, SOUND_RUN_S = (0.005, 0.025), (0.005, 0.015), (0.07, 0.2)
 
 
 @dataclass
@@ -63,8 +66,10 @@ class Slowness:
         if self.leader_every and (len(self.spells) + 1) % self.leader_every == 0:
             servers[0] = leader
         began, until = time.time(), time.monotonic() + self.spell_s
-        slow = {"stall": self.stall, "core": self.ration_core, "link": self.narrow_link}[self.fault]
-        threads = [threading.Thread(target=slow, args=(id, until, random.Random(self.random.random()))) for id in servers]
+        steal = partial(self.steal, servers)
+        slow = {"stall": self.stall, "core": self.ration_core, "steal": steal, "link": self.narrow_link}[self.fault]
+        struck = self.cluster.ids if self.fault == "steal" else servers
+        threads = [threading.Thread(target=slow, args=(id, until, random.Random(self.random.random()))) for id in struck]
         for thread in threads:
             thread.start()
         for thread in threads:
@@ -89,6 +94,11 @@ class Slowness:
             self.freeze(id, CORE_PERIOD_S * 3 / 4)
             time.sleep(CORE_PERIOD_S / 4)
         self.pin(id, cores)
+
+    def steal(self, slow: list[int], id: int, until: float, draws: random.Random) -> None:
+        while time.monotonic() < until and not self.is_over.is_set():
+            time.sleep(draws.uniform(*SLOW_RUN_S if id in slow else SOUND_RUN_S))
+            self.freeze(id, draws.uniform(*STOLEN_S))
 
     def pin(self, id: int, cores: list[int]) -> None:
         for task in Path(f"/proc/{self.cluster.pid(id)}/task").iterdir():

@@ -11,6 +11,7 @@ use shardwright_core::model::lineage::Lineage;
 use shardwright_core::model::membership::RaftId;
 use shardwright_core::recovery::restart;
 use shardwright_core::voting::poll::Standing;
+use shardwright_core::voting::takeover;
 use shardwright_env::Moment;
 use shardwright_runtime::rpc::message::Commit;
 use shardwright_runtime::rpc::peers::Responder;
@@ -21,7 +22,8 @@ use tokio::sync::oneshot;
 use super::wire::Received;
 
 pub(super) enum Event {
-    Tick,
+    /// A tick, which was due at this moment.
+    Tick(Moment),
     Message(Box<Received>),
     /// A message by which voters recover from a restart.
     Recovery {
@@ -53,6 +55,12 @@ pub(super) enum Event {
         from: ServerId,
         number: u64,
         standing: Standing,
+    },
+    /// A message of this term about the leader's delays.
+    Takeover {
+        from: ServerId,
+        term: u64,
+        message: takeover::Message,
     },
     /// The ordering connection to this peer has broken.
     Lost(ServerId),

@@ -444,6 +444,12 @@ impl RaftNode {
         self.node.raft.msgs.push(heartbeat);
     }
 
+    /// The same for each incarnation of a server.
+    pub(super) fn send_heartbeats_to(&mut self, server: ServerId) {
+        let ids = self.replicas().map(|it| it.id).filter(|&id| server_of(id) == server);
+        Vec::from_iter(ids).into_iter().for_each(|id| self.send_heartbeat(id));
+    }
+
     /// Goes back to probing a follower, from the last entry that it has acknowledged.
     pub(super) fn restart_probe(&mut self, follower: RaftId) {
         self.change_progress(follower, Progress::become_probe);

@@ -63,6 +63,7 @@ use shardwright_core::state::query::{AnyQuery, Query, Reach};
 use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::may_use_last_room;
 use shardwright_core::voting::poll::Standing;
+use shardwright_core::voting::takeover;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::crew::Crew;
 use shardwright_runtime::rpc::message::{
@@ -295,6 +296,7 @@ impl Voter {
     }
 
     async fn keep_proposing(&self, record: &Record) -> std::convert::Infallible {
+        let _waiting = self.shared.count_as_waiting();
         let mut retry = FIRST_RETRY;
         loop {
             let (leader, deposed) = self.await_leader().await;
@@ -492,6 +494,11 @@ impl Voter {
     /// Takes a voter's answer to a poll.
     pub fn take_standing(&self, from: ServerId, number: u64, standing: Standing) {
         self.shared.offer(Event::Polled { from, number, standing });
+    }
+
+    /// Takes a message about the leader's delays.
+    pub fn take_over(&self, from: ServerId, term: u64, message: takeover::Message) {
+        self.shared.offer(Event::Takeover { from, term, message });
     }
 
     /// Takes a Raft message. It is dropped if it is malformed.

@@ -76,6 +76,7 @@ impl Reads {
     }
 
     async fn ask_leader(&self) -> Option<u64> {
+        let _waiting = self.shared.count_as_waiting();
         let (leader, deposed) = self.shared.await_leader().await;
         let reply = self.shared.context.peers.call(leader, Lane::Order, Request::ReadIndex);
         tokio::select! {

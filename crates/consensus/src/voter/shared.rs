@@ -47,6 +47,8 @@ pub(super) struct Shared {
     pub(super) comparing: Comparing,
     /// The driver's queue, to which every task adds.
     events: mpsc::Sender<Event>,
+    /// Each request that waits for a leader holds a copy.
+    waiting: Arc<()>,
 
     /// From the applier: the state after the last entry that it has applied.
     pub(super) state: Arc<Watch<State>>,
@@ -130,6 +132,7 @@ impl Shared {
             disk_budget: Arc::new(disk_budget),
             comparing: Comparing::default(),
             events,
+            waiting: Arc::default(),
             state,
             checkpoint,
             change_log: Mutex::new(change_log),
@@ -174,6 +177,15 @@ impl Shared {
     pub(super) async fn await_leader(&self) -> (ServerId, impl Future<Output = ()>) {
         let (leader, was) = self.leadership.wait(|now| Some((now.leader?, *now))).await;
         (leader, self.leadership.wait(move |now| (*now != was).then_some(())))
+    }
+
+    /// Until the result is dropped, a request waits for a leader.
+    pub(super) fn count_as_waiting(&self) -> Arc<()> {
+        self.waiting.clone()
+    }
+
+    pub(super) fn is_leader_awaited(&self) -> bool {
+        Arc::strong_count(&self.waiting) > 1
     }
 
     pub(super) fn leader(&self) -> Option<ServerId> {

@@ -14,7 +14,8 @@
 //! How long the silent are waited for depends on the [`Quorum`] that the candidate bids for.
 //!
 //! - A wide one is safe as soon as F+2 have agreed. The rest get a moment's [`GRACE`], which helps
-//!   if several voters have gone back at once.
+//!   if several voters have gone back at once. A large set
+//!   [does without the last few](Canvass::spare_the_last), or every stalled voter would cost that.
 //! - **A named one shares two voters with every earlier quorum that matters, or else has been agreed
 //!   to by every sound voter.** If it shares only one, all its other members were left out of that
 //!   quorum. One of them is sound, and [knows](super::attendance) that it must wait until the silence
@@ -158,6 +159,20 @@ impl Canvass {
         if self.awaited.iter().all(is_over) {
             self.awaited.clear();
             (self.waited, self.notice) = Default::default();
+        }
+    }
+
+    /// Stops waiting for the last few voters of a wide bid, none of which has objected.
+    ///
+    /// A wide quorum that has committed an entry has F+2 members. If one is passed over, the rest are more
+    /// than can be faulty. If F/4 are passed over or absent, 11 of 25 must have gone back together.
+    pub fn spare_the_last(&mut self, faults: usize, silence_of: impl Fn(ServerId) -> Silence) {
+        let (few, awaited) = (faults / 4, self.awaited.len());
+        let silent =
+            || self.awaited.iter().filter(|&&it| silence_of(it) != Silence::Absent).count();
+        let are_few = awaited <= few || few > 0 && awaited <= faults / 2 && silent() <= 1;
+        if self.is_open() && self.bid.quorum == Quorum::Wide && are_few {
+            self.awaited.clear();
         }
     }
 

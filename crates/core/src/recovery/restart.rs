@@ -558,6 +558,10 @@ impl Recovery {
         silence_of: impl Fn(ServerId) -> Silence,
     ) -> Vec<Action> {
         self.canvass.iter_mut().for_each(|it| it.tick(elapsed, self.deadline, &silence_of));
+        let (held, faults) = (self.held(raft), self.span.shape.faults().into());
+        if self.offers.iter().all(|offer| offer.end <= held) {
+            self.canvass.iter_mut().for_each(|it| it.spare_the_last(faults, &silence_of));
+        }
         Vec::from_iter(self.conclude_canvass(raft))
     }
 

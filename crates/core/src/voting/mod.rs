@@ -17,6 +17,8 @@
 //! | [`window`] | How much may the leader have uncommitted? |
 //! | [`backpressure`] | When must a follower drop entries, or a leader resign, for its own disk's sake? |
 //! | [`headway`] | When must a leader that commits nothing give way? |
+//! | [`takeover`] | When do the followers replace a leader that has stalled? |
+//! | [`lateness`] | When must a leader that is short of processor time hand over? |
 //! | [`renewal`] | When must a leader stand again, for another quorum? |
 //!
 //! `tests/transcripts/failover.txt` is an annotated run of a change of leader.
@@ -26,10 +28,12 @@ pub mod comparison;
 pub mod confirmation;
 pub mod disk_budget;
 pub mod headway;
+pub mod lateness;
 pub mod messages;
 pub mod pacing;
 pub mod poll;
 pub mod raft;
 pub mod reads;
 pub mod renewal;
+pub mod takeover;
 pub mod window;

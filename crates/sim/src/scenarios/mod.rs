@@ -68,6 +68,7 @@ mod stalls;
 mod starved_holders;
 mod streams;
 mod succession;
+mod takeovers;
 mod unequal_disks;
 #[cfg(feature = "flaws")]
 mod unhashed;

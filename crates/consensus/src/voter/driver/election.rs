@@ -15,6 +15,7 @@ use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::Stage;
 use shardwright_core::recovery::attendance::Silence;
 use shardwright_core::recovery::timers::{ELECTION_TIMEOUT, LAG, SILENCE_LIMIT, TURN};
+use shardwright_core::voting::lateness::Tenure;
 use shardwright_core::voting::raft::{RaftView, Replica, Replication};
 use shardwright_core::voting::renewal::ROUND_TRIPS;
 use shardwright_runtime::context::Context;
@@ -206,6 +207,11 @@ impl Election {
         raft.set_election_elapsed(raft.election_timeout());
     }
 
+    /// Whether this voter leaves the next election to others.
+    pub(super) fn holds_back(&self) -> bool {
+        self.hold_back > 0
+    }
+
     /// Gives up the lead, and lets the others stand first.
     pub(super) fn resign(&mut self, raft: &mut RaftNode) {
         raft.step_down();
@@ -215,11 +221,16 @@ impl Election {
     /// Every request waits for the leader, so a leader that is slow or stopping transfers
     /// leadership to the quickest voter. So does one whose index hangs, or whose state lags. It may
     /// still commit, but expiry, trimming and fencing are the leader's work too.
-    pub(super) fn hand_over_if_slow_or_leaving(&mut self, raft: &mut RaftNode) {
+    pub(super) fn hand_over_if_slow_or_leaving(
+        &mut self,
+        raft: &mut RaftNode,
+        tenure: Option<&Tenure>,
+    ) {
         let peers = &self.context.peers;
         let Context { env, identity, disk_watch, .. } = &*self.context;
         let report = peers.report_of(identity.me).0;
-        let is_slow = peers.has_declared_itself_slow() && !self.context.settings.slow_leader_stays;
+        let is_slow = peers.has_declared_itself_slow() && !self.context.settings.slow_leader_stays
+            || tenure.is_some_and(Tenure::is_too_late);
         // An election needs a majority's disks. If those hang too, it would only stop the reads.
         let is_stuck = (disk_watch.index_hangs(env) || report.is_lagging)
             && identity.peers().filter(|&peer| peers.can_do(peer, Work::UpToDate)).count()
@@ -239,9 +250,9 @@ impl Election {
                 && (is_leaving || peers.can_do(server_of(peer.id), Work::UpToDate))
         };
         let ready = raft.replicas().filter(is_ready).map(|peer| peer.id);
-        if let Some(successor) =
-            ready.min_by_key(|&id| (peers.report_of(server_of(id)).0.lag_us, id))
-        {
+        let lateness_of = |id| tenure.and_then(|it| it.lateness_of(id)).unwrap_or(Duration::MAX);
+        let delays_of = |id| (lateness_of(id), peers.report_of(id).0.lag_us);
+        if let Some(successor) = ready.min_by_key(|&id| (delays_of(server_of(id)), id)) {
             let why = match (is_leaving, is_stuck) {
                 (true, _) => "stopping",
                 (_, true) => "held up",

@@ -55,6 +55,11 @@ impl Driver {
         self.throttle.receive(&message);
         self.rationing.receive(&self.shared, &message);
         full_disk::probe_after_commit(&self.shared, &mut self.raft, &message);
+        let is_of_leader =
+            matches!(content, Content::Heartbeat(_) | Content::Append(_) | Content::Snapshot(_));
+        if is_of_leader && message.term >= self.raft.term() {
+            self.oversight.takeover.hear_leader(self.shared.context.env.now());
+        }
         if self.must_shed(&message) {
             return Ok(());
         }

@@ -22,12 +22,14 @@ mod retention;
 pub(super) mod spacing;
 mod staging;
 mod tails;
+mod takeover;
 mod unpersisted;
 mod votes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use itertools::Itertools;
 use raft::Ready;
@@ -63,6 +65,7 @@ use self::leading::Leading;
 use self::persistence::Persistence;
 use self::rationing::Rationing;
 use self::retention::Retention;
+use self::takeover::Oversight;
 use self::unpersisted::Held;
 use self::votes::Votes;
 use super::apply::Apply;
@@ -85,6 +88,7 @@ pub(super) struct Driver {
     shared: Arc<Shared>,
     raft: RaftNode,
     election: Election,
+    oversight: Oversight,
     recovery: Recovery,
     restart: overruling::Restart,
     /// How many of this run's doubts about its memory have been acted on.
@@ -147,6 +151,7 @@ impl Driver {
         Driver {
             raft,
             election: Election::new(context.clone()),
+            oversight: Oversight::default(),
             recovery: Recovery::new(
                 identity.span(),
                 identity.me,
@@ -195,7 +200,7 @@ impl Driver {
                 // At most one tick is queued. If ticks piled up behind a stalled thread, its peers
                 // would seem to have been silent.
                 if !is_tick_pending.swap(true, Ordering::Relaxed) {
-                    ticker.tell(Event::Tick).await;
+                    ticker.tell(Event::Tick(due)).await;
                 }
             }
         });
@@ -203,7 +208,7 @@ impl Driver {
         let mut events = Vec::new();
         loop {
             let arrival = inbox.recv_many(&mut events, EVENTS_PER_ROUND);
-            let count = match self.leading.due(&self.confirmation) {
+            let count = match self.leading.due(&self.confirmation).or_else(|| self.takeover_due()) {
                 Some(due) => env.timeout(due.saturating_sub(env.now()), arrival).await,
                 None => Some(arrival.await),
             };
@@ -214,6 +219,8 @@ impl Driver {
                 self.handle(event)?;
             }
             self.append_fetched_tail();
+            self.watch_leader();
+            self.continue_canvass(Duration::ZERO);
             self.check_votes();
             self.advance(None)?;
             self.finish_polls();
@@ -226,7 +233,10 @@ impl Driver {
     fn handle(&mut self, event: Event) -> Result<(), Stop> {
         self.recover_if_in_doubt();
         match event {
-            Event::Tick => self.tick()?,
+            Event::Tick(due) => {
+                self.tick_oversight(due);
+                self.tick()?
+            }
             Event::Message(received) => self.receive(*received)?,
             Event::Recovery { from, message, history } => {
                 self.admit_recovery(from, *message, history)
@@ -257,6 +267,7 @@ impl Driver {
                     responder.reply(Reply::Refused);
                 }
             }
+            Event::Takeover { from, term, message } => self.receive_takeover(from, term, message),
             Event::Lost(peer) => self.election.lost(&mut self.raft, peer),
             Event::Persisted(jobs) => {
                 self.backpressure.note_write();
@@ -360,10 +371,11 @@ impl Driver {
         if is_housekeeping_due {
             self.leading.housekeeping(&mut self.raft, &self.shared.state().meta);
             self.compact_log();
+            self.judge_tenure();
         }
         // A leader that has stalled may soon do so again.
         if is_housekeeping_due || self.shared.context.peers.has_declared_itself_slow() {
-            self.election.hand_over_if_slow_or_leaving(&mut self.raft);
+            self.election.hand_over_if_slow_or_leaving(&mut self.raft, self.oversight.tenure());
         }
         let context = &self.shared.context;
         let is_superseded = self.shared.is_superseded.load(Ordering::Relaxed);

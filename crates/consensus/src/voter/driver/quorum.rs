@@ -53,17 +53,26 @@ impl Driver {
         if self.recovery.is_being_named(state) {
             self.pledge.lasted += TICK;
         }
-        let peers = &self.shared.context.peers;
+        self.continue_canvass(TICK);
+        if self.ticks % RECOVERY_TICKS == 1 {
+            let checks = self.votes.unanswered(&self.raft);
+            self.send_checks(checks);
+            self.carry_out(self.recovery.repeat_canvass());
+        }
+    }
+
+    /// Lets this much time pass for the canvass. An answer may end it too, and no tick is waited for then.
+    pub(super) fn continue_canvass(&mut self, elapsed: Duration) {
+        let is_wide = self.recovery.canvassing().is_some_and(|bid| bid.quorum == Quorum::Wide);
+        if elapsed.is_zero() && !is_wide {
+            return;
+        }
+        let (state, peers) = (self.raft.recovery_state(), &self.shared.context.peers);
         let silence_of = |voter| match peers.silence_of(voter, state.committed.term) {
             Silence::Suspect if self.tails.collector.collects_from(voter) => Silence::Sending,
             silence => silence,
         };
-        let mut actions = self.recovery.tick_canvass(state, TICK, silence_of);
-        if self.ticks % RECOVERY_TICKS == 1 {
-            actions.extend(self.recovery.repeat_canvass());
-            let checks = self.votes.unanswered(&self.raft);
-            self.send_checks(checks);
-        }
+        let actions = self.recovery.tick_canvass(state, elapsed, silence_of);
         self.carry_out(actions);
     }
 

@@ -42,6 +42,7 @@ use shardwright_core::recovery::{Run, Stage, restart};
 use shardwright_core::voting::comparison::{Comparison, Copied, Copies, Digest, Question};
 use shardwright_core::voting::disk_budget::IndexRoom;
 use shardwright_core::voting::poll::Standing;
+use shardwright_core::voting::takeover;
 use shardwright_env::{Frame, MAX_FRAME_BYTES};
 use shardwright_erasure::{Fingerprint, Level};
 
@@ -271,6 +272,8 @@ pub enum Notice {
     /// From level 13, to a server that the sender helps to repair: how much of its scarcest resource is in
     /// use, in percent of what clients do not notice.
     Strain(u8),
+    /// From level 13, between the voters of this term, about their leader's delays.
+    Takeover(u64, takeover::Message),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].
