@@ -32,6 +32,8 @@ const PATIENCE: Duration = Duration::from_millis(15);
 /// Each new term doubles that for this long, so leaders that all seem slow are not changed for ever.
 const WARY_FOR: Duration = Duration::from_secs(3);
 const MOST_DOUBLINGS: u32 = 5;
+/// A leader that sends much is left alone for this long. Its successor would have to send the same.
+const EXCUSED_FOR: Duration = Duration::from_secs(1);
 
 /// What voters say to each other about a leader's delays, from level 13. Any may be lost or late.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +46,8 @@ pub enum Message {
     Alarm,
     /// From the arbiter: stand for election.
     Appoint,
+    /// From the leader: its messages may wait behind many entries for a while.
+    Excuse,
     /// From the leader: how late are you?
     HowLate,
     /// The answer, in microseconds.
@@ -85,6 +89,7 @@ pub struct Takeover {
     term: u64,
     /// When the last of the doublings ends.
     wary_until: Duration,
+    excused_until: Duration,
     silence: Silence,
 }
 
@@ -118,6 +123,7 @@ impl Takeover {
         if std::mem::replace(&mut self.term, term) != term {
             let longest = now + WARY_FOR * MOST_DOUBLINGS;
             self.wary_until = longest.min(self.wary_until.max(now) + WARY_FOR);
+            self.excused_until = now;
             self.hear_leader(now);
         }
     }
@@ -125,6 +131,16 @@ impl Takeover {
     /// Notes a message from this term's leader.
     pub fn hear_leader(&mut self, now: Duration) {
         self.silence = Silence { since: now, ..Silence::default() };
+    }
+
+    /// Notes the leader's [`Message::Excuse`].
+    pub fn excuse(&mut self, now: Duration) {
+        self.excused_until = now + EXCUSED_FOR;
+    }
+
+    /// Whether a leader that is about to send much must excuse itself first.
+    pub fn needs_excuse(&self, now: Duration) -> bool {
+        self.excused_until <= now + EXCUSED_FOR * 3 / 4
     }
 
     /// Notes that somebody waits for the leader at another voter.
@@ -138,7 +154,8 @@ impl Takeover {
             0 => QUIET + usual.round_interval + usual.round_trip * 2 + usual.added,
             _ => self.patience(usual),
         };
-        (is_waiting || self.silence.is_alarmed).then_some(self.silence.since + wait)
+        let due = self.excused_until.max(self.silence.since + wait);
+        (is_waiting || self.silence.is_alarmed).then_some(due)
     }
 
     /// Takes that step.
@@ -217,6 +234,8 @@ mod tests {
         (1..=3).for_each(|term| takeover.enter(term, ms(2000)));
         let waits = [2000, 5000, 8000, 11_000].map(|at| first_complaint(&mut takeover, ms(at)));
         assert_eq!(waits, [203, 111, 65, 42].map(ms));
+        takeover.excuse(ms(12_000));
+        assert_eq!(first_complaint(&mut takeover, ms(12_000)), ms(1023));
     }
 
     #[test]

@@ -731,8 +731,9 @@ impl Driver {
             let round = confirmation::round_for(&mut self.confirmation, &self.raft, &message);
             let preceding = contents::preceding(&self.raft, &message);
             let message = RaftMessage { preceding, ..wire::encode(message, round, history, run) };
-            let notice = Notice::Raft(self.compressor.compress(message));
-            if !self.shared.context.peers.notify(server_of(to), notice) {
+            let message = self.compressor.compress(message);
+            self.excuse_bulk(&message, rationed_bytes > 0);
+            if !self.shared.context.peers.notify(server_of(to), Notice::Raft(message)) {
                 self.raft.report_unreachable(to);
             }
             self.rationing.note_sent(&self.shared, server_of(to), rationed_bytes);

@@ -13,10 +13,13 @@ use shardwright_core::voting::raft::RaftView;
 use shardwright_core::voting::takeover::{self, Complaint, Message, Step, Takeover, Usual};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
-use shardwright_runtime::rpc::message::Notice;
+use shardwright_runtime::rpc::message::{Notice, RaftMessage};
 
 use super::election::{self, TICK};
 use super::{Driver, spacing};
+
+/// An append of this size takes 12 ms to reach 24 followers at 1 Gbit/s.
+const BULK_BYTES: usize = 64 << 10;
 
 #[derive(Default)]
 pub(super) struct Oversight {
@@ -71,6 +74,20 @@ impl Driver {
         }
     }
 
+    /// Call this before an append leaves, in case heartbeats will wait behind it.
+    pub(super) fn excuse_bulk(&mut self, append: &RaftMessage, is_rationed: bool) {
+        let Context { env, identity, .. } = &*self.shared.context;
+        let plain = append.entries.iter().map(|(.., data)| data);
+        let bytes: usize = plain.chain(&append.compressed).map(|it| it.len()).sum();
+        if (is_rationed || bytes >= BULK_BYTES)
+            && self.oversight.usual.is_some()
+            && self.oversight.takeover.needs_excuse(env.now())
+        {
+            self.oversight.takeover.excuse(env.now());
+            identity.peers().for_each(|peer| self.tell(peer, Message::Excuse));
+        }
+    }
+
     /// When [`Driver::watch_leader`] has its next step to take.
     pub(super) fn takeover_due(&self) -> Option<Moment> {
         let usual = self.oversight.usual.filter(|_| self.may_complain())?;
@@ -116,6 +133,7 @@ impl Driver {
                     self.tell(successor, Message::Appoint);
                 }
             }
+            Message::Excuse => self.oversight.takeover.excuse(env.now()),
             Message::Alarm => self.oversight.takeover.alarm(),
             Message::Appoint
                 if self.may_complain()
