@@ -28,6 +28,7 @@ mod handover;
 mod heir;
 mod library;
 mod log;
+mod parts;
 mod proposers;
 mod reads;
 mod replaced;
@@ -43,7 +44,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use shardwright_api::{Error, Name, SnapshotProgress, Time};
 use shardwright_core::flaws::Flaw;
 use shardwright_core::model::catalog::Catalog;
@@ -67,7 +68,7 @@ use shardwright_core::voting::takeover;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::crew::Crew;
 use shardwright_runtime::rpc::message::{
-    Commit, Notice, RaftMessage, Reply, SnapshotRequest, WatchRequest,
+    Commit, Notice, RaftMessage, RaftPart, Reply, SnapshotRequest, WatchRequest,
 };
 use shardwright_runtime::rpc::peers::Responder;
 
@@ -81,6 +82,7 @@ pub use self::estate::Estate;
 use self::event::{Event, Proposal};
 pub use self::go_on::{GO_ON, GoOnAnswer};
 pub use self::heir::Heir;
+use self::parts::Joiner;
 use self::proposers::Proposers;
 use self::reads::Reads;
 pub use self::replaced::{NOTE as REPLACED, Replaced};
@@ -108,6 +110,7 @@ pub struct Voter {
     watches: Arc<Watches>,
     snapshot_source: Arc<SnapshotSource>,
     threads: QueryThreads,
+    joiner: Mutex<Joiner>,
 }
 
 impl Voter {
@@ -141,7 +144,15 @@ impl Voter {
         crew.spawn_urgent(reads.clone().run());
         crew.spawn(watches.clone().run());
         let threads = QueryThreads::new(&context.env);
-        let voter = Arc::new(Voter { shared, proposers, reads, watches, snapshot_source, threads });
+        let voter = Arc::new(Voter {
+            shared,
+            proposers,
+            reads,
+            watches,
+            snapshot_source,
+            threads,
+            joiner: Mutex::default(),
+        });
         voter.crew().spawn(voter.clone().compare_states());
         voter
     }
@@ -506,6 +517,12 @@ impl Voter {
         if let Some(received) = wire::decode(message, from) {
             self.shared.offer(Event::Message(Box::new(received)));
         }
+    }
+
+    /// Takes a part of one.
+    pub fn take_part(&self, from: ServerId, part: RaftPart) {
+        let whole = self.joiner.lock().take(from, part);
+        whole.into_iter().for_each(|message| self.step(from, message));
     }
 
     /// Takes a message by which voters recover from a restart. It is dropped if it is malformed.

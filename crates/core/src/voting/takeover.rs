@@ -100,8 +100,6 @@ struct Silence {
     since: Duration,
     steps: usize,
     is_alarmed: bool,
-    /// The arbiter whose appointment this voter would take.
-    arbiter: Option<ServerId>,
     complaints: BTreeMap<ServerId, Complaint>,
     has_appointed: bool,
 }
@@ -160,14 +158,9 @@ impl Takeover {
 
     /// Takes that step.
     pub fn step(&mut self, now: Duration) -> Step {
-        let Silence { since, steps, arbiter, .. } = &mut self.silence;
-        (*since, *steps, *arbiter) = (now, *steps + 1, None);
+        let Silence { since, steps, .. } = &mut self.silence;
+        (*since, *steps) = (now, *steps + 1);
         steps.checked_sub(2).map_or(Step::Ask, Step::Complain)
-    }
-
-    /// Notes whom this voter has complained to.
-    pub fn complained_to(&mut self, arbiter: ServerId) {
-        self.silence.arbiter = Some(arbiter);
     }
 
     /// Takes a complaint. Returns whether it is the first, so that the others need an alarm.
@@ -191,11 +184,10 @@ impl Takeover {
         Some(voter)
     }
 
-    /// Whether to take an appointment. By a late one this voter would stand beside the next arbiter's
-    /// choice, or against a leader that has gone on.
-    pub fn accepts(&mut self, from: ServerId, usual: Usual, now: Duration) -> bool {
-        now < self.silence.since + self.patience(usual)
-            && self.silence.arbiter.take_if(|arbiter| *arbiter == from).is_some()
+    /// Whether to take an appointment. A voter that has stalled since it complained may not have read the
+    /// leader's messages yet.
+    pub fn accepts(&self, usual: Usual, now: Duration) -> bool {
+        self.silence.steps > 1 && now < self.silence.since + self.patience(usual) * 2
     }
 
     fn patience(&self, usual: Usual) -> Duration {
@@ -254,16 +246,14 @@ mod tests {
 
     #[test]
     fn an_appointment_is_refused_if_it_is_late_or_the_leader_has_been_heard_since() {
-        let accepts = |from, delay, is_heard| {
+        let accepts = |delay, is_heard| {
             let mut takeover = Takeover::default();
             let now = first_complaint(&mut takeover, ms(0));
-            takeover.complained_to(ServerId(4));
             if is_heard {
                 takeover.hear_leader(now);
             }
-            takeover.accepts(ServerId(from), USUAL, now + ms(delay))
+            takeover.accepts(USUAL, now + ms(delay))
         };
-        assert!(accepts(4, 10, false));
-        assert!(!accepts(5, 10, false) && !accepts(4, 30, false) && !accepts(4, 10, true));
+        assert!(accepts(10, false) && !accepts(50, false) && !accepts(10, true));
     }
 }

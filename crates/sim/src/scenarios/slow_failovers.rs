@@ -120,19 +120,17 @@ fn a_new_leader_is_still_heard_while_its_followers_catch_up_over_slow_links() {
 /// Three followers lack one record of 1 MB, which their new leader's link takes 2.5 s to carry.
 #[test]
 fn a_record_that_takes_seconds_on_the_link_holds_up_no_failover() {
-    super::expect_failure("large-record-holds-up-pings", "took no write for 20s", || {
-        run_on_sizes(&[(9, 8)], Settings::default(), async |cluster: Arc<Cluster>| {
-            end_disk_stalls(&cluster);
-            check::recovers(&cluster).await;
-            let leader = cluster.leader().expect("a leader");
-            let behind = Vec::from_iter(cluster.ids().filter(|&id| id != leader).take(3));
-            cluster.network.cut(&one_way(&Vec::from_iter(cluster.ids()), &behind));
-            assert!(write_a_megabyte(&cluster, leader).await, "six voters are a quorum");
-            cluster.stop(leader, End::Kill);
-            cluster.network.heal(&one_way(&Vec::from_iter(cluster.ids()), &behind));
-            cluster.network.limit_links(400_000);
-            check::writes_within(&cluster, &behind, MAJORITY_LIMIT).await;
-        })
+    run_on_sizes(&[(9, 8)], Settings::default(), async |cluster: Arc<Cluster>| {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let behind = Vec::from_iter(cluster.ids().filter(|&id| id != leader).take(3));
+        cluster.network.cut(&one_way(&Vec::from_iter(cluster.ids()), &behind));
+        assert!(write_a_megabyte(&cluster, leader).await, "six voters are a quorum");
+        cluster.stop(leader, End::Kill);
+        cluster.network.heal(&one_way(&Vec::from_iter(cluster.ids()), &behind));
+        cluster.network.limit_links(400_000);
+        check::writes_within(&cluster, &behind, MAJORITY_LIMIT).await;
     });
 }
 

@@ -221,10 +221,13 @@ impl Election {
     /// Every request waits for the leader, so a leader that is slow or stopping transfers
     /// leadership to the quickest voter. So does one whose index hangs, or whose state lags. It may
     /// still commit, but expiry, trimming and fencing are the leader's work too.
+    ///
+    /// One that `has_parts` to send is slow because of those, and its successor would begin them again.
     pub(super) fn hand_over_if_slow_or_leaving(
         &mut self,
         raft: &mut RaftNode,
         tenure: Option<&Tenure>,
+        has_parts: bool,
     ) {
         let peers = &self.context.peers;
         let Context { env, identity, disk_watch, .. } = &*self.context;
@@ -236,7 +239,7 @@ impl Election {
             && identity.peers().filter(|&peer| peers.can_do(peer, Work::UpToDate)).count()
                 >= identity.shape.threshold();
         let is_leaving = peers.is_leaving();
-        let is_due = is_leaving || (is_slow || is_stuck) && self.hand_over_delay == 0;
+        let is_due = is_leaving || (is_slow && !has_parts || is_stuck) && self.hand_over_delay == 0;
         if !raft.is_leader() || raft.is_transferring_leadership() || !is_due {
             return;
         }

@@ -375,7 +375,8 @@ impl Driver {
         }
         // A leader that has stalled may soon do so again.
         if is_housekeeping_due || self.shared.context.peers.has_declared_itself_slow() {
-            self.election.hand_over_if_slow_or_leaving(&mut self.raft, self.oversight.tenure());
+            let (tenure, is_feeding) = (self.oversight.tenure(), self.rationing.has_parts());
+            self.election.hand_over_if_slow_or_leaving(&mut self.raft, tenure, is_feeding);
         }
         let context = &self.shared.context;
         let is_superseded = self.shared.is_superseded.load(Ordering::Relaxed);
@@ -717,7 +718,10 @@ impl Driver {
         for message in messages {
             let is_behind = || self.handoff.is_applier_behind(&self.shared, self.raft.log());
             let Some(mut message) = self.throttle.pass(message, is_behind) else { continue };
-            if self.leading.is_needless(&self.raft, &message) || self.votes.is_needless(&message) {
+            if self.leading.is_needless(&self.raft, &message)
+                || self.votes.is_needless(&message)
+                || self.rationing.is_needless(&message)
+            {
                 continue;
             }
             self.election.sending(&self.raft, &message);
@@ -731,8 +735,18 @@ impl Driver {
             let round = confirmation::round_for(&mut self.confirmation, &self.raft, &message);
             let preceding = contents::preceding(&self.raft, &message);
             let message = RaftMessage { preceding, ..wire::encode(message, round, history, run) };
+            if rationed_bytes > 0 {
+                self.excuse_bulk();
+            }
+            let last_index = message.index + message.entries.len() as u64;
             let message = self.compressor.compress(message);
-            self.excuse_bulk(&message, rationed_bytes > 0);
+            if self.rationing.must_split(&self.shared, rationed_bytes) {
+                self.rationing.split(&self.shared, &message, last_index);
+                continue;
+            }
+            if takeover::is_bulk(&message) {
+                self.excuse_bulk();
+            }
             if !self.shared.context.peers.notify(server_of(to), Notice::Raft(message)) {
                 self.raft.report_unreachable(to);
             }

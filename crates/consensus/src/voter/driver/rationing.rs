@@ -7,6 +7,8 @@
 //!
 //! Once the leader commits, its clients' writes would wait behind those entries too, as when several
 //! voters return together. So from then on it keeps the link's queue far shorter.
+//!
+//! From level 13, an entry that is larger than the whole ration goes in [parts](crate::voter::parts).
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -15,15 +17,18 @@ use std::time::Duration;
 
 use raft::eraftpb::{Message, MessageType};
 use shardwright_core::model::ids::ServerId;
-use shardwright_core::model::membership::server_of;
+use shardwright_core::model::membership::{RaftId, server_of};
+use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::timers::ELECTION_TIMEOUT;
 use shardwright_core::voting::raft::{RaftView, Replica};
 use shardwright_env::{Lane, Moment};
 use shardwright_runtime::context::Context;
+use shardwright_runtime::rpc::message::{Notice, RaftMessage};
 
 use crate::voter::event::{Event, Flight};
 use crate::voter::library::RaftNode;
 use crate::voter::log::{Ration, cost};
+use crate::voter::parts::Split;
 use crate::voter::shared::Shared;
 
 /// The limit while nothing is known of the link. One entry may always be in flight, however large.
@@ -52,6 +57,8 @@ pub(super) struct Rationing {
     answered_at: BTreeMap<ServerId, Moment>,
     /// When each last passed on a client's read or write, unless an append to it has been lost since.
     asked_at: BTreeMap<ServerId, Moment>,
+    /// The appends that are being sent in parts.
+    splits: BTreeMap<RaftId, Split>,
 }
 
 impl Rationing {
@@ -60,6 +67,10 @@ impl Rationing {
         if matches!(message.msg_type, MsgAppendResponse | MsgHeartbeatResponse) {
             self.answered_at.insert(server_of(message.from), shared.context.env.now());
         }
+    }
+
+    pub(super) fn is_in_use(&self) -> bool {
+        self.flying_bytes > 0
     }
 
     /// Notes that a server has a client, which will wait until it has caught up.
@@ -80,7 +91,17 @@ impl Rationing {
     }
 
     /// Has a leader send what there is room for. Call this when all of Raft's messages have left.
-    pub(super) fn feed(&mut self, shared: &Shared, raft: &mut RaftNode) {
+    pub(super) fn feed(&mut self, shared: &Arc<Shared>, raft: &mut RaftNode) {
+        let is_wanted = |id, split: &Split| {
+            raft.is_leader()
+                && raft.term() == self.term
+                && raft.replica(id).is_some_and(|it| it.matched < split.last_index)
+                && self.is_alive(shared, server_of(id))
+        };
+        let unwanted = self.splits.iter().filter(|&(&id, split)| !is_wanted(id, split));
+        for id in Vec::from_iter(unwanted.map(|(&id, _)| id)) {
+            self.splits.remove(&id);
+        }
         if !raft.is_leader() {
             return;
         }
@@ -93,10 +114,10 @@ impl Rationing {
         let older = raft.log().last_of_oldest(|_, _, bytes| bytes > recent_bytes);
         let through = self.inherited.max(older.map_or(0, |last| last.index));
         raft.log().ration.set(Ration { through, room_bytes, is_whole: self.flying_bytes == 0 });
+        let is_split = |it: &Replica| self.splits.contains_key(&it.id);
         let waits = |it: &Replica| {
             it.id != raft.id()
-                && !it.is_paused
-                && raft.log().is_rationed(it.next)
+                && (is_split(it) || !it.is_paused && raft.log().is_rationed(it.next))
                 && self.is_alive(shared, server_of(it.id))
         };
         let mut waiting = Vec::from_iter(raft.replicas().filter(waits));
@@ -107,8 +128,50 @@ impl Rationing {
         let is_awaited = |it: &Replica| {
             raft.has_committed_in_term() && self.has_client(shared, server_of(it.id))
         };
-        waiting.sort_by_key(|it| (!is_awaited(it), took(it) > 2 * quickest, Reverse(it.next)));
-        waiting.into_iter().for_each(|follower| raft.send_append(follower.id));
+        let is_slow = |it: &Replica| took(it) > 2 * quickest;
+        waiting.sort_by_key(|it| (!is_awaited(it), is_slow(it), !is_split(it), Reverse(it.next)));
+        for Replica { id, .. } in waiting {
+            let ration = raft.log().ration.get();
+            if !self.splits.contains_key(&id) {
+                raft.send_append(id);
+            } else if ration.is_whole {
+                let room_bytes = ration.room_bytes.saturating_sub(self.send_part(shared, id));
+                raft.log().ration.set(Ration { room_bytes, is_whole: false, ..ration });
+            }
+        }
+    }
+
+    /// Whether to drop an outgoing message. The follower would refuse any other append before it has the
+    /// last part, and Raft would then begin again.
+    pub(super) fn is_needless(&self, message: &Message) -> bool {
+        message.msg_type == MessageType::MsgAppend && self.splits.contains_key(&message.to)
+    }
+
+    /// Whether an append of so many rationed bytes must go in parts.
+    pub(super) fn must_split(&self, shared: &Shared, bytes: u64) -> bool {
+        bytes > self.limit_bytes && shared.context.peers.level() >= Format::V13
+    }
+
+    pub(super) fn split(&mut self, shared: &Arc<Shared>, append: &RaftMessage, last_index: u64) {
+        self.splits.insert(append.to, Split::new(append, last_index));
+        self.send_part(shared, append.to);
+    }
+
+    pub(super) fn has_parts(&self) -> bool {
+        !self.splits.is_empty()
+    }
+
+    /// Returns the part's size.
+    fn send_part(&mut self, shared: &Arc<Shared>, to: RaftId) -> u64 {
+        let split = self.splits.get_mut(&to).expect("the follower has parts to come");
+        let part = split.next(self.limit_bytes.max(LEAST_BYTES) / 2);
+        if split.is_sent() {
+            self.splits.remove(&to);
+        }
+        let bytes = part.bytes.len() as u64;
+        shared.context.peers.notify(server_of(to), Notice::RaftPart(part));
+        self.note_sent(shared, server_of(to), bytes);
+        bytes
     }
 
     /// How much of an outgoing message is rationed.

@@ -21,6 +21,11 @@ use super::{Driver, spacing};
 /// An append of this size takes 12 ms to reach 24 followers at 1 Gbit/s.
 const BULK_BYTES: usize = 64 << 10;
 
+pub(super) fn is_bulk(append: &RaftMessage) -> bool {
+    let plain = append.entries.iter().map(|(.., data)| data);
+    plain.chain(&append.compressed).map(|it| it.len()).sum::<usize>() >= BULK_BYTES
+}
+
 #[derive(Default)]
 pub(super) struct Oversight {
     pub(super) takeover: Takeover,
@@ -61,6 +66,9 @@ impl Driver {
         if is_on && self.raft.is_leader() && tenure.is_none() {
             *tenure = Some((self.raft.term(), Tenure::new(env.now(), lateness.mean())));
         }
+        if self.raft.is_leader() && self.rationing.is_in_use() {
+            self.excuse_bulk();
+        }
     }
 
     /// Has a leader compare its lateness with its followers'.
@@ -74,15 +82,10 @@ impl Driver {
         }
     }
 
-    /// Call this before an append leaves, in case heartbeats will wait behind it.
-    pub(super) fn excuse_bulk(&mut self, append: &RaftMessage, is_rationed: bool) {
+    /// Call this while heartbeats may wait behind many entries, and before those leave.
+    pub(super) fn excuse_bulk(&mut self) {
         let Context { env, identity, .. } = &*self.shared.context;
-        let plain = append.entries.iter().map(|(.., data)| data);
-        let bytes: usize = plain.chain(&append.compressed).map(|it| it.len()).sum();
-        if (is_rationed || bytes >= BULK_BYTES)
-            && self.oversight.usual.is_some()
-            && self.oversight.takeover.needs_excuse(env.now())
-        {
+        if self.oversight.usual.is_some() && self.oversight.takeover.needs_excuse(env.now()) {
             self.oversight.takeover.excuse(env.now());
             identity.peers().for_each(|peer| self.tell(peer, Message::Excuse));
         }
@@ -114,7 +117,6 @@ impl Driver {
             };
             let end = self.recovery.held(self.raft.recovery_state());
             let complaint = Complaint { end, lateness_us: is_fit.then_some(lateness_us) };
-            self.oversight.takeover.complained_to(arbiter);
             self.tell(arbiter, Message::Complain(complaint));
         }
     }
@@ -138,7 +140,7 @@ impl Driver {
             Message::Appoint
                 if self.may_complain()
                     && self.can_take_over()
-                    && self.oversight.takeover.accepts(from, usual, env.now()) =>
+                    && self.oversight.takeover.accepts(usual, env.now()) =>
             {
                 tracing::info!("no leader has answered most voters, so this one stands");
                 self.raft.stand_again();

@@ -47,7 +47,7 @@ use shardwright_env::{Frame, MAX_FRAME_BYTES};
 use shardwright_erasure::{Fingerprint, Level};
 
 pub use self::kept::{KeptShare, KeptShares, KeptValue, KeptValues};
-pub use self::raft::RaftMessage;
+pub use self::raft::{RaftMessage, RaftPart};
 pub use self::relay::{
     CatalogUpdate, Changes, Follow, FollowReply, HeldPages, RelayReply, RelayRequest, RelayStatus,
     StaleRows, Update,
@@ -274,6 +274,8 @@ pub enum Notice {
     Strain(u8),
     /// From level 13, between the voters of this term, about their leader's delays.
     Takeover(u64, takeover::Message),
+    /// From level 13: a part of an append that would hold up the link for too long.
+    RaftPart(RaftPart),
 }
 
 /// A message that gets the [`Reply`] of the same name, or [`Reply::Refused`].

@@ -35,3 +35,12 @@ pub struct RaftMessage {
     /// The sender's run, which comes with a vote.
     pub run: Option<Run>,
 }
+
+/// Some bytes of an encoded [`RaftMessage`], which has this length and checksum.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RaftPart {
+    pub len: u32,
+    pub checksum: u32,
+    pub offset: u32,
+    pub bytes: Bytes,
+}
