@@ -47,7 +47,7 @@ In this order, they explain why the system is as it is.
 - [Reads in fewer rounds](decisions/read-rounds.md), and [where a write's time goes](decisions/write-rounds.md)
 - [A request's own path, quick refusals, and one setting for memory](decisions/request-path.md)
 - [One rule for batches](decisions/batching.md), [batching rounds of Raft](decisions/beat.md), and [what limits the rate of mutations](decisions/order-rate.md)
-- [A slow server steps aside](decisions/stepping-aside.md)
+- [A slow server steps aside](decisions/stepping-aside.md), and [a slow leader is replaced](decisions/takeover.md)
 - [Avoiding a slow server](decisions/strain.md), [giving up on stragglers sooner](decisions/stragglers.md), [levels by lateness](decisions/levels-by-lateness.md), and [a budget for hedged requests](decisions/hedge-budget.md)
 - [Writing with twelve servers down](decisions/lending.md)
 - [The network between servers](decisions/network.md), and [what ten sets cost beyond one](decisions/ten-sets.md)
@@ -644,7 +644,7 @@ the [known issues](../docs/known-issues.md).
 - [Commands took slips in a hosts file, and ignored the cluster's variable](bugs/wrong-answers/slips-in-hosts-file.md)
 - [Harmless requests got 403 or 501](bugs/wrong-answers/viewers-refused-too-much.md)
 - [A retry appended twice after a million other keys](bugs/wrong-answers/idempotency-keys-forgotten-by-count.md)
-- [A slow clock holds dates back](bugs/wrong-answers/slow-clock-holds-dates-back.md)
+- [A slow clock holds dates back](bugs/wrong-answers/slow-clock-holds-dates-back.md), and [still does after an outage](bugs/wrong-answers/slow-clock-after-an-outage.md)
 - [A new leader dated writes from before its own pause](bugs/wrong-answers/stale-ping-dates-writes-early.md)
 
 ### Security, and clients that harm others

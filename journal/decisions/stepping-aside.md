@@ -28,7 +28,7 @@ A reader needed no change. It does not ask a slow server for a value in its memo
 
 ## What is measured
 
-The simulator shows that a leader has handed over within 300 ms of the end of its first stall. That stall still delays every request, and only a far shorter election timeout could prevent it.
+The simulator shows that a leader has handed over within 300 ms of the end of its first stall. That stall still delays every request, unless [its followers replace it](takeover.md) meanwhile.
 
 Real servers have been timed only on four cores of a crowded machine, with the first version, in one run each of `benchmarks/slow-machines` at 15 MB/s. The worst p99 of the healthy servers' clients went from 270 ms to 465 with stalls before, and from 330 to 350 now.
 The healthy figures show how little that proves.

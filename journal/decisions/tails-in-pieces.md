@@ -42,7 +42,7 @@ Level 12 has no pieces, and keeps all three (`runtime/src/rpc/peers/whole_tails.
 Nothing is sent again because of an election, and no queue grows with the tail. A failover therefore takes its usual time, at most one wait for a holder, and L/B.
 B is the rate of the leader's link. L is what its followers lack: at best those of a quorum and the client's server, and at worst all of them, once each.
 
-That assumes that the link carries any one record in about a second. [Slower links are an open bug](../bugs/availability/large-record-holds-up-pings.md).
+That assumes that the link carries any one record in about a second. [On slower links it goes in parts](../bugs/availability/large-record-holds-up-pings.md).
 
 So 20 s still need a link that carries L in about 15. For a tail of T that one of 25 holds, L is 12 or 13 T. Ordinary traffic keeps T near 0.5 MB, and one DeleteObjects of the longest keys adds 1 MB.
 Only spreading entries among the followers could beat that, and it was not built. The pieces would allow it, since any voter can serve those that it has.

@@ -15,7 +15,7 @@
 //!
 //! - A wide one is safe as soon as F+2 have agreed. The rest get a moment's [`GRACE`], which helps
 //!   if several voters have gone back at once. A large set
-//!   [does without the last few](Canvass::spare_the_last), or every stalled voter would cost that.
+//!   [does without the last](Canvass::spare_the_last), which may be a leader that has stalled.
 //! - **A named one shares two voters with every earlier quorum that matters, or else has been agreed
 //!   to by every sound voter.** If it shares only one, all its other members were left out of that
 //!   quorum. One of them is sound, and [knows](super::attendance) that it must wait until the silence
@@ -38,6 +38,8 @@ use crate::model::quorum::Quorum;
 
 /// Those who know of a canvass do not stand for this long.
 const RESPITE: Duration = ELECTION_TIMEOUT;
+/// In a smaller set, a wide quorum has too few voters to spare.
+const LEAST_FAULTS_TO_SPARE: usize = 4;
 
 /// The longest that a sound voter's canvass waits for anybody: for one whose pieces are coming.
 pub fn longest_wait(deadline: Duration) -> Duration {
@@ -162,17 +164,19 @@ impl Canvass {
         }
     }
 
-    /// Stops waiting for the last few voters of a wide bid, none of which has objected.
+    /// Stops waiting for the last running voter of a wide bid, unless it has objected.
     ///
-    /// A wide quorum that has committed an entry has F+2 members. If one is passed over, the rest are more
-    /// than can be faulty. If F/4 are passed over or absent, 11 of 25 must have gone back together.
+    /// Its silence is harmless only if the quorums that matter were wide. Each had F+2 members, and those
+    /// beside this voter are more than can be faulty. With many absent, the bid may need it to stay wide.
     pub fn spare_the_last(&mut self, faults: usize, silence_of: impl Fn(ServerId) -> Silence) {
-        let (few, awaited) = (faults / 4, self.awaited.len());
-        let silent =
-            || self.awaited.iter().filter(|&&it| silence_of(it) != Silence::Absent).count();
-        let are_few = awaited <= few || few > 0 && awaited <= faults / 2 && silent() <= 1;
-        if self.is_open() && self.bid.quorum == Quorum::Wide && are_few {
-            self.awaited.clear();
+        let most = if faults < LEAST_FAULTS_TO_SPARE { 0 } else { faults / 2 };
+        if self.is_open() && self.bid.quorum == Quorum::Wide && self.awaited.len() <= most {
+            let silences = self.awaited.iter().map(|&voter| silence_of(voter));
+            if let [] | [Silence::Harmless] =
+                Vec::from_iter(silences.filter(|&it| it != Silence::Absent))[..]
+            {
+                self.awaited.clear();
+            }
         }
     }
 
@@ -204,4 +208,32 @@ impl Canvass {
 /// A canvass also stops most deposed leaders, and would hide a flaw in the confirmation of reads.
 fn is_switched_off() -> bool {
     Flaw::SkipCanvass.is_planted() || Flaw::TrustOldEchoes.is_planted()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::model::membership::Membership;
+    use crate::recovery::Run;
+    use crate::recovery::election::Tally;
+
+    /// Whether a voter of 25 ends its canvass at once, while peers with these silences have not answered.
+    fn goes_on_without(silences: &[Silence]) -> bool {
+        let end = LogEnd::default();
+        let bid = Bid { term: 1, candidate: ServerId(24), end, quorum: Quorum::Wide };
+        let alone = Membership { voters: vec![24], ..Membership::default() };
+        let (_, check) = Tally::new(24, Run(0), 1, Quorum::Wide).check(&alone, end)[0];
+        let mut canvass = Canvass::new(bid, end, (0..silences.len() as u16).map(ServerId));
+        canvass.begin(check);
+        canvass.spare_the_last(12, |voter| silences[usize::from(voter.0)]);
+        canvass.conclude(true).is_some()
+    }
+
+    #[test]
+    fn only_one_running_voter_is_passed_over_and_only_if_nobody_may_have_been_left_out() {
+        use Silence::{Absent, Harmless, Suspect};
+        assert!(goes_on_without(&[Harmless]) && goes_on_without(&[Absent, Harmless, Absent]));
+        assert!(!goes_on_without(&[Harmless, Harmless]) && !goes_on_without(&[Suspect]));
+        assert!(!goes_on_without(&[[Absent; 10].as_slice(), &[Harmless]].concat()));
+    }
 }

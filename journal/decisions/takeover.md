@@ -1,0 +1,50 @@
+# Replacing a slow leader
+
+**What holds now.** From level 13, in sets of nine or more, followers replace a leader that has been silent for some 40 ms while requests wait. A leader whose ticks are far later than its followers' hands over to the promptest.
+
+## The problem
+
+- [A leader stepped aside](stepping-aside.md) only after its first stall, so that stall of 200 ms was in the tail. Through fronts, the worst p99 rose 1.4 to 4.2 times while three servers stalled.
+- [On separate machines](../runs/one-set-through-failures.md) the lead stayed on a server that had lost half of its processor time. It was never 40 ms behind and three times the median, so it never counted as slow. But a write passes the leader three times.
+- A leader that was cut off held every request for the election timeout of 600 ms.
+
+## A stalled leader
+
+An election is safe at any time, since no read rests on a lease. So the only questions are when one pays, and how to hold it without splitting the vote.
+
+| option | verdict |
+|---|---|
+| A short election timeout, with heartbeats to match | Not built. An idle cluster would pay for it, and so would a busy one whose rounds are 20 ms apart. |
+| Followers end their timeout early, and take turns as usual | Not built. Turns are 40 ms apart. A follower that is itself slow would drop its leader, and ping everybody about it. |
+| A deputy that the leader names | Not built. Its log may be the shorter, and it may stall or die with the leader. |
+| Reads that poll the followers alone | Not built. Under load there are always entries that the stalled leader may have committed, and a read must wait for those or look at their keys. Writes would gain nothing. |
+| **Complaints to an arbiter, which appoints one candidate** | Chosen. It costs nothing until a request waits, and a false complaint changes no state. |
+
+- **It takes F+2 complaints.** With fewer the election might have to name its quorum, which takes 0.8 s.
+- **The leader may wake** and append, so that the candidate loses. The voters then complain of having no leader, in the same way. They do so only in the first half of the election timeout, so the ordinary election is never disturbed.
+- **Each term doubles the patience for 3 s.** If every leader seems to stall, there is about one election in 3 s at worst.
+- **A leader that sends many entries excuses itself** first. Its successor would have to send the same.
+
+**A wrong turn.** At first a voter took an appointment only from the last arbiter that it had complained to. With one client, that voter is always an arbiter ahead of the rest. It was appointed time after time, and refused, in 5 of 7 seeds.
+
+### The canvass's 60 ms
+
+A wide election waited 60 ms for any silent voter, and the stalled leader is one. That covers several voters that go back in time together.
+We first passed over the last three of 25. But the guarantees cover twelve such voters if the rest are prompt, and an entry may have only 14 holders. Passing over one loses nothing, unless an earlier quorum was named, which those whom it left out know.
+So an election still takes the 60 ms if a second voter has stalled. The canvass also ends at the last answer now, and not at the next tick.
+
+## A starved leader
+
+| measure | verdict |
+|---|---|
+| The median round trip of pings, as for slow servers | It misses whatever takes under half of the time. |
+| Their mean | Not built. Every other server's stalls are in it. |
+| **How late the driver's ticks are** | Chosen. The monotonic clock runs on while a host takes the processor, and the tick waits in the same queue as messages do. It does not see a slow link, which still makes a server slow. |
+
+Leading makes a busy machine late, so the lead could go round for ever. A leader therefore discounts what its lateness rose by in its first 2 s, and forgets that over some 20 s. It asks its followers for theirs only while its own is over 2 ms.
+
+## What else was weighed
+
+- **A commit by the quickest majority** is what we had: any F+1 disks and F+2 memories, of which the leader's disk need not be one.
+- **A higher priority for the leader's thread** does nothing against a host that takes the whole processor.
+- **A hand-over without an election** would need a new rule for voters that go back in time. The election is five round trips and three syncs.
