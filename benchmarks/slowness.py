@@ -6,7 +6,6 @@ import signal
 import threading
 import time
 from dataclasses import dataclass
-from functools import partial
 from pathlib import Path
 
 from launcher import Cluster
@@ -66,7 +65,10 @@ class Slowness:
         if self.leader_every and (len(self.spells) + 1) % self.leader_every == 0:
             servers[0] = leader
         began, until = time.time(), time.monotonic() + self.spell_s
-        steal = partial(self.steal, servers)
+
+        def steal(id: int, until: float, draws: random.Random) -> None:
+            self.steal(id, until, draws, SLOW_RUN_S if id in servers else SOUND_RUN_S)
+
         slow = {"stall": self.stall, "core": self.ration_core, "steal": steal, "link": self.narrow_link}[self.fault]
         struck = self.cluster.ids if self.fault == "steal" else servers
         threads = [threading.Thread(target=slow, args=(id, until, random.Random(self.random.random()))) for id in struck]
@@ -95,9 +97,9 @@ class Slowness:
             time.sleep(CORE_PERIOD_S / 4)
         self.pin(id, cores)
 
-    def steal(self, slow: list[int], id: int, until: float, draws: random.Random) -> None:
+    def steal(self, id: int, until: float, draws: random.Random, run_s: tuple[float, float]) -> None:
         while time.monotonic() < until and not self.is_over.is_set():
-            time.sleep(draws.uniform(*SLOW_RUN_S if id in slow else SOUND_RUN_S))
+            time.sleep(draws.uniform(*run_s))
             self.freeze(id, draws.uniform(*STOLEN_S))
 
     def pin(self, id: int, cores: list[int]) -> None:
