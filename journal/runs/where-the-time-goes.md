@@ -88,3 +88,9 @@ The 97 others refused almost none. A refused write was sent again after a pause,
 1. They wait: shorten the rounds between subscribers, relays and the leader, and the wait for a pack.
 2. The tail is one or two slow gateways: clients must leave those at once, and need no pause when another server has room.
 3. The tunnels cost three times the program, mostly by the packet: the leader's 24 MB/s cost as much as a server's 100. Fewer messages gain more here than cheaper bytes.
+
+## The next questions
+
+4. Do clients that leave a refusing server end that tail, and what do their write ids and hedges cost at this size?
+5. What do overlapping lookups take off a GET?
+6. What ends first at 2,700 MB/s, which is 80% of the rate's limit?
