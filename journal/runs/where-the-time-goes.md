@@ -94,3 +94,30 @@ The 97 others refused almost none. A refused write was sent again after a pause,
 4. Do clients that leave a refusing server end that tail, and what do their write ids and hedges cost at this size?
 5. What do overlapping lookups take off a GET?
 6. What ends first at 2,700 MB/s, which is 80% of the rate's limit?
+
+## With steering, on starved machines
+
+This was another cluster of the same size, 3 ms apart, whose hosts took 9% from the median server, 35% at the 90th percentile and 62% from the worst. Its servers streamed 118 to 321 MB/s each, and 24,000 in all, so the rate's limit was 2,760 MB/s.
+Build S is `b4f11f43`: its generator steers as our client does, values stay in free memory, and lookups overlap.
+
+Two or three clients lost over half of their time in each run, and fell behind by themselves. So each row gives all 56 clients, and then the 43 to 47 that lost under 30%. **No run met the limits.**
+
+| median; p99, in ms | all: PUT | failed | the others: PUT | GET | slowest write | refused | failed |
+|---|---|---|---|---|---|---|---|
+| `live` 1,900 MB/s, S | 160; 2,703 | 124 | 150; 362 | 55; 188 | 754 | 0 | 0 |
+| `live` 2,700, `5e84dde6` | 148; 8,716 | 1,429 | 136; 1,065 | 50; 668 | 8,716 | 4,553 | 5 |
+| `live` 2,700, S | 156; 7,307 | 915 | 144; 385 | 50; 206 | 819 | 0 | 0 |
+| `mix` through failures, S | 152; 9,372 | 37,274 | 145; 537 | 56; 281 | 4,850 | 0 | 0 |
+
+| a server's mean in ms, at 2,700 MB/s: half; 90%; the last | `5e84dde6` | S |
+|---|---|---|
+| a PUT, once its headers have come | 165; 265; 794 | 151; 200; 286 |
+| of that, its pack's cover | 50; 84; 300 | 46; 51; 70 |
+| of that, its record's order | 29; 47; 170 | 35; 45; 61 |
+| a GET, until its first byte | 33; 66; 384 | 38; 62; 107 |
+
+- **Steering ends the long tail of gateways.** The worst server sent 9 MB/s in place of 30, and none refused.
+- In `mix`, starved servers still got 30 to 70 writes a second, which took 460 to 630 ms there. That is the p99.
+- Beside starved holders, a sound gateway's cover took three to five times as long as on calm machines.
+- At 1,900 MB/s the leader had lost 27%, and kept the lead. The order took 46 ms and a GET 46, which is longer than at 2,700 under a sound leader.
+- Overlapping lookups show no gain here. The hosts' noise is larger than what they can save.
