@@ -67,7 +67,7 @@ Things that were once seen, or found by reading, and what became of each.
 |---|---|
 | A cluster whose values die every second never says `settled`. | True, and not a bug. `settled` promises that nothing is left to repair, prune or compact. A dead pack's shares are kept for a second, for its readers, and a new one's floor takes about as long to fall, so there is no such moment. The bound on disk use holds without it: `a_trickle_of_writes_does_not_keep_dead_space` overwrites a value five times a second. |
 | A full voter can be left behind after the others have filled. | Seen once, and not traced: seed 0 of `servers_with_drives_pass_and_meet_every_fault_of_drives`, on a build shortly before `578a7889`. One voter of three came to need a snapshot during the deletes, and had no room for it, so its clients got no answer. The check demands that the leader leave no further voter behind. |
-| A returned server counts as a failure again. | Seen on real servers, for 2 to 3 s, while one still had packs to repair. With two of five wiped, all five briefly showed `recovering`, though they served. That errs on the safe side, but can raise `MajorityLost`. |
+| A returned server counts as a failure again. | Seen on real servers, for 2 to 3 s, while one still had packs to repair. With two of five wiped, all five briefly showed `recovering`, though they served. That errs on the safe side, but can raise `MajorityLost`. By reading, a server divides its missing packs into gaps afresh at each announcement, and so withdraws claims that are still true. Whoever was forgiven on such a claim owes those packs again. A fix must keep old claims within 16 gaps; none was built. |
 | Empty values make a process grow. | Under `bench order` a server rose to 755 MB in 748,000 writes. Bounding the number of written values in memory did not change that, and `ef3e5266` was not compared. |
 | A set with a full server never settles. | The same: that server's shares are left to repair. |
 | That server stays `recovering` after a restart. | [A bug](availability/full-server-never-up.md), fixed. |

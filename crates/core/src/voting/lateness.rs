@@ -114,10 +114,16 @@ mod tests {
     fn lateness_is_the_mean_wait_whether_stalls_are_short_or_long() {
         for (stall_ms, cycle_ms) in [(7, 13), (30, 61), (200, 601)] {
             let (mut lateness, mut now_ms, mut sum) = (Lateness::default(), 0, Duration::ZERO);
+            let (mut stalls, mut began_ms) = (0, 0);
             for _ in 0..10_000 {
                 let due_ms = now_ms + 20;
-                now_ms = due_ms.max(due_ms - due_ms % cycle_ms + stall_ms);
-                now_ms += u64::from(now_ms % 3 == 0);
+                // The runs vary in length, or the ticks would fall into step with the stalls.
+                while began_ms + stall_ms <= due_ms {
+                    stalls += 1;
+                    let draw = stalls * stalls * 7919 % 1009;
+                    began_ms += stall_ms + draw * 2 * (cycle_ms - stall_ms) / 1008;
+                }
+                now_ms = if began_ms <= due_ms { began_ms + stall_ms } else { due_ms };
                 lateness.tick(ms(20), ms(due_ms), ms(now_ms));
                 sum += lateness.mean();
             }
