@@ -350,3 +350,72 @@ tests:
             exp_annotations:
               summary: "A server's https certificate has less than 60 days left."
               runbook: docs/runbooks/certificates.md#certificates-are-expiring
+
+  - name: an encoder moves to another server and later stops; another token writes once
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_ingest_last_write_timestamp_seconds{job="shardwright", server="0", bucket="video", input="A"}', values: 0+60x5 300x40}
+      - {series: 'shardwright_ingest_last_write_timestamp_seconds{job="shardwright", server="1", bucket="video", input="A"}', values: _x6 360+60x4 600x35}
+      - {series: 'shardwright_ingest_last_write_timestamp_seconds{job="shardwright", server="0", bucket="video", input="B"}', values: 0x45}
+    alert_rule_test:
+      - {alertname: ShardwrightEncoderStopped, eval_time: 10m}
+      - alertname: ShardwrightEncoderStopped
+        eval_time: 11m
+        exp_alerts:
+          - exp_labels: {job: shardwright, bucket: video, input: A, severity: ticket}
+            exp_annotations:
+              summary: "The token A has stopped writing to video."
+              runbook: docs/runbooks/customers.md#an-encoder-has-stopped
+      - {alertname: ShardwrightEncoderStopped, eval_time: 30m}
+
+  - name: after ten minutes a spool and a quota fill, a mirror dies, and a backup fails
+    interval: 1m
+    input_series:
+      - {series: 'shardwright_front_spool_bytes{job="front", instance="f"}', values: 10x9 60x9}
+      - {series: 'shardwright_front_spool_limit_bytes{job="front", instance="f"}', values: 100x19}
+      - {series: 'shardwright_front_failed_writes_total{job="front", instance="f"}', values: 0x9 0+1x9}
+      - {series: 'shardwright_bucket_quota_used_ratio{job="shardwright", server="0", bucket="video"}', values: 0.5x9 0.95x9}
+      - {series: 'shardwright_mirror_lag_seconds{job="mirror", instance="m"}', values: 1x9 stale}
+      - {series: 'up{job="mirror", instance="m"}', values: 1x9 0x9}
+      - {series: 'shardwright_backup_lag_seconds{job="backup", instance="b"}', values: 10x9 3601+60x9}
+    alert_rule_test:
+      - {alertname: ShardwrightFrontSpoolFilling, eval_time: 9m}
+      - {alertname: ShardwrightFrontLosingWrites, eval_time: 9m}
+      - {alertname: ShardwrightQuotaNearlyUsed, eval_time: 9m}
+      - {alertname: ShardwrightMirrorBehind, eval_time: 9m}
+      - {alertname: ShardwrightBackupBehind, eval_time: 9m}
+      - alertname: ShardwrightFrontSpoolFilling
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: front, instance: f, severity: page}
+            exp_annotations:
+              summary: "The front f takes writes faster than the servers store them."
+              runbook: docs/runbooks/customers.md#the-spool-of-a-front-is-filling
+      - alertname: ShardwrightFrontLosingWrites
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: front, instance: f, severity: ticket}
+            exp_annotations:
+              summary: "Writes through the front f were refused or given up."
+              runbook: docs/runbooks/customers.md#a-front-has-failed-writes
+      - alertname: ShardwrightQuotaNearlyUsed
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: shardwright, bucket: video, severity: ticket}
+            exp_annotations:
+              summary: "The bucket video has used 95% of its quota."
+              runbook: docs/runbooks/customers.md#a-quota-is-nearly-used
+      - alertname: ShardwrightMirrorBehind
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: mirror, instance: m, severity: ticket}
+            exp_annotations:
+              summary: "The mirror m is over two minutes behind, or does not run."
+              runbook: docs/runbooks/customers.md#a-mirror-or-a-backup-is-behind
+      - alertname: ShardwrightBackupBehind
+        eval_time: 16m
+        exp_alerts:
+          - exp_labels: {job: backup, instance: b, severity: ticket}
+            exp_annotations:
+              summary: "The backup b is over an hour behind, or does not run."
+              runbook: docs/runbooks/customers.md#a-mirror-or-a-backup-is-behind

@@ -224,3 +224,54 @@ groups:
         annotations:
           summary: "Clients will refuse a server's certificate within 7 days, or do already."
           runbook: docs/runbooks/certificates.md#certificates-are-expiring
+
+  - name: shardwright-customers
+    rules:
+      - alert: ShardwrightEncoderStopped
+        # Only a token that wrote steadily counts. A stream that has ended as planned fires this too, for some minutes.
+        expr: |
+          time() - max by (job, bucket, input) (shardwright_ingest_last_write_timestamp_seconds) > 30
+            and sum by (job, bucket, input) (changes(shardwright_ingest_last_write_timestamp_seconds[15m])) >= 5
+        labels: {severity: ticket}
+        annotations:
+          summary: "The token {{ $labels.input }} has stopped writing to {{ $labels.bucket }}."
+          runbook: docs/runbooks/customers.md#an-encoder-has-stopped
+
+      - alert: ShardwrightFrontSpoolFilling
+        expr: shardwright_front_spool_bytes / shardwright_front_spool_limit_bytes > 0.5 or shardwright_front_held_back_writes > 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The front {{ $labels.instance }} takes writes faster than the servers store them."
+          runbook: docs/runbooks/customers.md#the-spool-of-a-front-is-filling
+
+      - alert: ShardwrightFrontLosingWrites
+        expr: increase(shardwright_front_failed_writes_total[5m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "Writes through the front {{ $labels.instance }} were refused or given up."
+          runbook: docs/runbooks/customers.md#a-front-has-failed-writes
+
+      - alert: ShardwrightQuotaNearlyUsed
+        expr: max by (job, bucket) (shardwright_bucket_quota_used_ratio) > 0.9
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The bucket {{ $labels.bucket }} has used {{ $value | humanizePercentage }} of its quota."
+          runbook: docs/runbooks/customers.md#a-quota-is-nearly-used
+
+      - alert: ShardwrightMirrorBehind
+        expr: max by (job, instance) (shardwright_mirror_lag_seconds > 120 or up{job=~"mirror.*"} == 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The mirror {{ $labels.instance }} is over two minutes behind, or does not run."
+          runbook: docs/runbooks/customers.md#a-mirror-or-a-backup-is-behind
+
+      - alert: ShardwrightBackupBehind
+        expr: max by (job, instance) (shardwright_backup_lag_seconds > 3600 or up{job=~"backup.*"} == 0)
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The backup {{ $labels.instance }} is over an hour behind, or does not run."
+          runbook: docs/runbooks/customers.md#a-mirror-or-a-backup-is-behind

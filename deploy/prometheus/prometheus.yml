@@ -18,3 +18,12 @@ scrape_configs:
     honor_labels: true
     file_sd_configs:
       - files: [targets.json]
+
+  # List your fronts, and what you gave to `mirror --metrics` and `backup run --metrics`.
+  - job_name: front
+    metrics_path: /shardwright/front/metrics
+    static_configs: [{targets: []}]
+  - job_name: mirror
+    static_configs: [{targets: []}]
+  - job_name: backup
+    static_configs: [{targets: []}]

@@ -30,3 +30,20 @@ With default settings, an encoder with a wrong token left no trace but a counter
 - **It names what is logged, instead of what is hidden.** Headers and queries are never logged. A caller's id is logged only once it is verified, since a client
   that has swapped its id and its secret sends the secret as its id.
 - **Warnings have two allowances,** of one a second each. With a single one, a stranger's flood would hide a real encoder's failures.
+
+## Traffic, for billing
+
+Bills had to be made from every server's access log, which may drop lines. Each server now counts requests and bytes by bucket.
+
+| option | why not, or why |
+|---|---|
+| Replicate the counts | Exact across crashes, but reads would make writes, for counts that Prometheus keeps anyway. |
+| The Prometheus library's vectors | Each request would hash its labels three times, and a scrape would build an object for each series. |
+| **A block of atomics for each bucket, printed directly** | Chosen. It has about 450 bytes, and a request looks it up once. |
+
+- **Statuses are classes.** With the 19 of `requests_total`, a bucket could have 200 series on each server.
+- **An account is opened without asking whether the bucket exists,** since a subscriber hears of a new bucket up to 250 ms after its first write. It is shown once the bucket
+  is known or a request has succeeded. At 20,000 accounts, those of names that are no bucket are dropped.
+- **Idle buckets keep their series.** A series that comes back loses its first sample to `increase`, so dropping them would make a quiet customer's traffic free.
+- **Bytes are counted where the socket takes or gives them.** `Content-Length` would bill a viewer who skips through a film for all of it each time.
+- **A download by position** needs its line of the log to find its bucket. That lookup runs beside the read.

@@ -6,7 +6,7 @@ use crate::aws::{configured, require, url};
 use crate::harness::front::Front;
 use crate::harness::{BUCKET, Cluster, MIB, Value, fails, random, succeeds};
 
-/// Runs one of the scripts here with a seed, against a voter, a subscriber and a front.
+/// Runs one of the scripts here with a seed, against a front, a voter and a subscriber.
 async fn run_with_boto3(script: &str) {
     require("boto3", "python3", &["-c", "import boto3"]);
     let mut cluster = Cluster::formatted_sets(2, 3).await;
@@ -14,13 +14,18 @@ async fn run_with_boto3(script: &str) {
     let front = Front::start(&cluster.site, "").await;
     let script = format!("{}/tests/interop/{script}", env!("CARGO_MANIFEST_DIR"));
     let seed = random::any::<u32>().to_string();
-    let arguments = [script, seed, url(&cluster, 0), url(&cluster, 4), front.url("")];
+    let arguments = [script, seed, front.url(""), url(&cluster, 0), url(&cluster, 4)];
     succeeds(configured(&cluster, "python3").args(arguments)).await;
 }
 
 #[tokio::test]
 async fn temporary_keys_and_a_buckets_admin_reach_only_what_they_were_given() {
     run_with_boto3("delegation.py").await;
+}
+
+#[tokio::test]
+async fn the_metrics_bill_each_bucket_for_exactly_its_requests_and_bytes() {
+    run_with_boto3("usage.py").await;
 }
 
 #[tokio::test]

@@ -5,12 +5,15 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use serde_json::Value as Json;
 
 use crate::aws::require;
+use crate::harness::front::Front;
 use crate::harness::monitoring::{two_sets_of_three, watch};
-use crate::harness::{BUCKET, Cluster, KIB, Process, Request, Value, eventually, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, KIB, Process, Request, Value, backup, eventually, mirror, succeeds,
+};
 
 fn path(name: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join(name)
@@ -158,6 +161,37 @@ async fn prometheus_counts_right_draws_the_dashboard_and_alerts_when_servers_die
     prometheus.comes_to(r#"count(ALERTS{alertname="ShardwrightServersDown"})"#, 2).await;
 }
 
+/// The metrics of a front, a mirror and a backup, and of a server that a token has written to.
+async fn other_metrics(cluster: &Cluster) -> String {
+    let (store, front) = (Cluster::new(1).await, Front::start(&cluster.site, "").await);
+    let mut text = Request::get(&front.url("/shardwright/front/metrics")).send().await.1;
+    let (to, option) = ((store.endpoint(0), &store.credentials()), "--metrics 127.0.0.1:0");
+    let run = backup::command(cluster, to, &format!("run --every 1 {option}"));
+    let copy = mirror::command(cluster, to, &format!("{BUCKET}=copy {option}"));
+    for mut command in [run, copy] {
+        let log = store.site.path(&format!("copier-{}.log", text.len()));
+        let _process = Process::logged(&mut command, &log);
+        // A copier that has never caught up is as far behind as it is old.
+        let mut earlier_lag_s = 0.0;
+        text += &eventually("the lag to fall", async || {
+            let log = fs::read_to_string(&log)?;
+            let (_, rest) = log.split_once("serving metrics on ").context(log.clone())?;
+            let url = format!("http://{}/metrics", rest.split_once('\n').context("cut short")?.0);
+            let text = Request::get(&url).send().await.1;
+            let lag_s: f64 = text.split_whitespace().last().context("it is empty")?.parse()?;
+            ensure!(lag_s < std::mem::replace(&mut earlier_lag_s, lag_s), "{text}");
+            Ok(text)
+        })
+        .await;
+    }
+    let mut create = crate::harness::shardwright("token create --prefix live/ --bucket");
+    let token = succeeds(create.args([BUCKET, "--cluster"]).arg(store.site.dir())).await;
+    let put = Request::new("PUT", &format!("http://{}/{BUCKET}/live/1", store.endpoint(0)));
+    let put = put.header(&format!("Authorization: Bearer {}", token.trim()));
+    assert_eq!(put.chunked("frames").send().await.0, 200);
+    text + &watch(&store, 0, "metrics").await
+}
+
 /// Every metric that the rules, the dashboard or the manual names must exist, and the manual must
 /// name every metric.
 async fn check_names(cluster: &Cluster) {
@@ -174,9 +208,11 @@ async fn check_names(cluster: &Cluster) {
     let mut exported = metrics_in(&described);
     // Only Linux has these.
     exported.insert("process_resident_memory_bytes");
+    let others = other_metrics(cluster).await;
+    let all = &exported | &metrics_in(&others);
     for file in ["deploy/prometheus/alerts.yml", "deploy/grafana/shardwright.json"] {
         let text = read(file);
-        assert_eq!(&metrics_in(&text) - &exported, BTreeSet::new(), "in {file}");
+        assert_eq!(&metrics_in(&text) - &all, BTreeSet::new(), "in {file}");
     }
     let manual = read("docs/metrics.md");
     let cells = manual.lines().filter_map(|row| row.strip_prefix("| ")?.split('|').next());

@@ -13,7 +13,7 @@ use shardwright_backup::{
     Store,
 };
 use shardwright_client::{Client, Error, Retries, Secret};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use tracing::warn;
 
 use super::connect::Connect;
@@ -69,6 +69,9 @@ struct Run {
     /// Go on until stopped, and wait this many seconds between heads.
     #[arg(long, value_name = "SECONDS")]
     every: Option<NonZero<u32>>,
+    /// Serve the lag for Prometheus here, to anyone who asks.
+    #[arg(long, value_name = "HOST:PORT", requires = "every")]
+    metrics: Option<String>,
     /// Copy every value again, as after `verify` has found damage.
     #[arg(long)]
     full: bool,
@@ -169,8 +172,15 @@ impl Run {
         let (source, store) = (self.place.cluster()?.0, self.place.store()?);
         let mut runner = Runner::new(source, store, options, progress.clone());
         let mut last = None;
+        let (complete_as_of, watched) = tokio::sync::watch::channel(Instant::now());
+        let lag = move || watched.borrow().elapsed();
+        super::lag::serve(self.metrics.as_deref(), "backup", lag).await?;
         loop {
+            let began = Instant::now();
             let made = showing(&progress, runner.run(stopped(&mut signals))).await;
+            if made.as_ref().is_ok_and(|made| made.manifest.lacking.is_empty()) {
+                complete_as_of.send_replace(began);
+            }
             let outcome = made.and_then(|made| match last.replace(made.name) == Some(made.name) {
                 true => Ok(()),
                 false => report(&made),

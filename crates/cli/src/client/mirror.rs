@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::num::NonZero;
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::Args;
 use shardwright_mirror::{Options, Report, Store};
+use tokio::time::Instant;
 
 use super::connect::Connect;
 use super::destination::{Destination, run_copying};
@@ -50,6 +52,9 @@ pub struct Mirror {
     /// How many keys are copied at once. A distant store needs more.
     #[arg(long, value_name = "N", default_value = "128")]
     parallel: NonZero<u16>,
+    /// Serve the lag for Prometheus here, to anyone who asks.
+    #[arg(long, value_name = "HOST:PORT", conflicts_with = "fill")]
+    metrics: Option<String>,
     #[command(flatten)]
     connect: Connect,
 }
@@ -57,7 +62,11 @@ pub struct Mirror {
 impl Mirror {
     pub fn run(self) -> Result<()> {
         run_copying(async {
-            let mirror = shardwright_mirror::Mirror::open(self.options()?)?;
+            let mirror = Arc::new(shardwright_mirror::Mirror::open(self.options()?)?);
+            let (watched, began) = (Arc::downgrade(&mirror), Instant::now());
+            let lag =
+                move || watched.upgrade().and_then(|it| it.report().lag).unwrap_or(began.elapsed());
+            super::lag::serve(self.metrics.as_deref(), "mirror", lag).await?;
             let mut signals = StopSignals::catch()?;
             // A mirror goes on if nobody reads what it prints.
             let describe = if self.fill { describe_fill } else { describe };

@@ -10,6 +10,7 @@ pub mod fetch_status;
 mod interruption;
 mod join;
 mod keys;
+mod lag;
 mod log;
 mod lost;
 pub mod machines;

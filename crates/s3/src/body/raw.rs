@@ -21,6 +21,7 @@ use crate::budget::pool::Reservation;
 use crate::encoder::named::Arriving;
 use crate::encoder::placing::MustBeLast;
 use crate::limits::Limits;
+use crate::monitor::Charge;
 use crate::transport::connections::Connection;
 use crate::transport::wire::Incoming;
 
@@ -52,6 +53,7 @@ pub struct RawBody {
     recheck: Option<Recheck>,
     arriving: Option<Box<Arriving>>,
     must_be_last: bool,
+    charge: Option<Charge>,
 }
 
 /// A check that is repeated while the body arrives.
@@ -90,6 +92,7 @@ impl RawBody {
             stall: None,
             stall_timer: None,
             recheck: None,
+            charge: None,
         }
     }
 
@@ -101,6 +104,17 @@ impl RawBody {
     /// The bytes that the client has sent, or will send whatever the answer is.
     pub fn sent_bytes(&self) -> u64 {
         if self.awaits_continue { 0 } else { self.length.unwrap_or(self.received_bytes) }
+    }
+
+    /// Has the request and its bytes count for a bucket, unless they do already.
+    pub fn charge_with(&mut self, charge: impl FnOnce() -> Charge) {
+        if self.charge.is_none() {
+            self.charge.insert(charge()).count_received(self.received_bytes);
+        }
+    }
+
+    pub fn charge(&mut self) -> Option<&mut Charge> {
+        self.charge.as_mut()
     }
 
     /// Whether [`RawBody::hold`] has waited for the client.
@@ -194,7 +208,9 @@ impl RawBody {
         }
         let error = match piece {
             Ok(Ok(bytes)) => {
-                self.received_bytes += bytes.as_ref().map_or(0, Bytes::len) as u64;
+                let new_bytes = bytes.as_ref().map_or(0, Bytes::len) as u64;
+                self.received_bytes += new_bytes;
+                self.charge.iter().for_each(|charge| charge.count_received(new_bytes));
                 return Ok(bytes);
             }
             Ok(Err(error)) if error.kind() == ErrorKind::Unsupported => {

@@ -26,9 +26,11 @@ impl NamesBuckets for Status {
     }
 }
 
-impl NamesBuckets for Vec<MetricFamily> {
+/// The metrics, and the text of the buckets' usage.
+impl NamesBuckets for (Vec<MetricFamily>, String) {
     fn leave_out_buckets(&mut self) {
-        self.retain(|family| {
+        self.1.clear();
+        self.0.retain(|family| {
             let mut labels = family.get_metric().iter().flat_map(|metric| metric.get_label());
             labels.all(|label| label.name() != "bucket")
         });

@@ -9,6 +9,7 @@ mod disclosure;
 mod last_writes;
 mod request_log;
 mod requests;
+pub(crate) mod usage;
 
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -28,15 +29,17 @@ use subtle::ConstantTimeEq;
 
 pub use self::access_log::AccessLog;
 pub use self::disclosure::disclose;
-pub use self::request_log::{Entry, PendingLine, RequestLog};
+pub use self::request_log::{Entry, PendingLine, RequestLog, put_at};
 pub use self::requests::BUCKETS_S;
 pub use self::requests::{Counted, Kind, Requests};
+pub use self::usage::{Account, Charge, OfBucket};
 use crate::auth::caller::Caller;
 use crate::auth::token;
 use crate::reply::{
     Reply, {self},
 };
 use crate::request::Request;
+use crate::request::head::RESERVED;
 
 const PAGE: &str = concat!(
     include_str!("page.html"),
@@ -112,9 +115,12 @@ impl Monitor {
         let status = || disclose(service, caller, service.cluster_status());
         let mut reply = match view {
             View::Metrics => {
-                let families = disclose(service, caller, self.metrics(http)).await?;
-                let text = TextEncoder::new().encode_to_string(&families);
-                reply::typed(prometheus::TEXT_FORMAT, text.expect("no family is empty").into())
+                let gather = async {
+                    (self.metrics(http).await, http.usage.render(&|name| is_billed(service, name)))
+                };
+                let (families, mut text) = disclose(service, caller, gather).await?;
+                TextEncoder::new().encode_utf8(&families, &mut text).expect("no family is empty");
+                reply::typed(prometheus::TEXT_FORMAT, text.into())
             }
             View::Page => page(&status().await?),
             View::Figures => reply::json(&status().await?),
@@ -130,6 +136,11 @@ impl Monitor {
         families.sort_by(|a, b| a.name().cmp(b.name()));
         families
     }
+}
+
+/// Whether a name is that of a bucket, or the one under which our own routes count.
+pub fn is_billed(service: &dyn Service, name: &str) -> bool {
+    name == RESERVED || service.bucket_created_at(name).is_some()
 }
 
 /// A 401 that makes a browser ask for the monitor token, unless the request has another kind of

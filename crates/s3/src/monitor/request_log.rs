@@ -269,7 +269,7 @@ impl Drop for Entry<'_> {
 }
 
 /// The key that was put at a position, as readers of the log count them.
-async fn put_at(service: &dyn Service, shown: Position) -> Result<Option<Key>, Error> {
+pub async fn put_at(service: &dyn Service, shown: Position) -> Result<Option<Key>, Error> {
     let from = service.stored_position(shown).await?;
     let line = service.log(LogRequest { from, limit: 1, appends_only: false }).await?.pop();
     Ok(line.filter(|line| line.position == from).and_then(|line| line.op.key().cloned()))

@@ -13,6 +13,7 @@ use shardwright_api::{Meter, RequestCounters};
 use tokio::time::Instant;
 
 use super::last_writes::LastWrites;
+use super::usage::Usage;
 use crate::reply::Reply;
 use crate::request::Request;
 use crate::request::head::RESERVED;
@@ -47,7 +48,7 @@ pub enum Kind {
     Other,
 }
 
-const KINDS: [&str; Kind::Other as usize + 1] = [
+pub(super) const KINDS: [&str; Kind::Other as usize + 1] = [
     "put",
     "get",
     "head",
@@ -110,6 +111,7 @@ pub struct Requests {
     /// Whoever sends a value counts its bytes here.
     pub sent_bytes: IntCounter,
     pub last_writes: LastWrites,
+    pub usage: Usage,
     pub refused_encoders: IntCounter,
     slow_downs: IntCounter,
     in_flight: IntGauge,
@@ -151,6 +153,7 @@ impl Requests {
             waiting: gauge("waiting_reads", "Reads that are waiting for their key to be put."),
             connections: gauge("client_connections", "Open HTTP connections."),
             last_writes: LastWrites::new(&registry),
+            usage: Usage::new(),
             registry,
         };
         // Prometheus's `rate` misses the first increase of a series unless the series existed at

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
+use futures::future::join;
 use hyper::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, TRANSFER_ENCODING};
 use hyper::{HeaderMap, Method, StatusCode, Uri};
 use s3s::service::{S3Service, S3ServiceBuilder};
@@ -26,7 +27,7 @@ use crate::budget::documents::{
 use crate::budget::pool::{Reservation, UNCOUNTED_BYTES};
 use crate::limits::Limits;
 use crate::media::playlists::Playlists;
-use crate::monitor::disclose;
+use crate::monitor::{OfBucket, disclose, put_at};
 use crate::multipart::{
     Verb, {self},
 };
@@ -160,7 +161,11 @@ impl Dispatcher {
             Operation::Read(Name::Position(shown)) => {
                 let stored = service.stored_position(shown).await.map_err(from_service)?;
                 let read = object::read(service, client, Name::Position(stored), head, query);
-                let reply = Box::pin(read).await?;
+                let (reply, key) = Box::pin(join(read, put_at(service, shown))).await;
+                let mut reply = reply?;
+                if let Ok(Some(key)) = key {
+                    reply.extensions_mut().insert(OfBucket(key.bucket));
+                }
                 Ok(if stored == shown { reply } else { reply::at(shown, reply) })
             }
             Operation::Read(name) => match object::read(service, client, name, head, query).await {

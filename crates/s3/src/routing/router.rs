@@ -42,7 +42,7 @@ use crate::encoder::arrivals::Arrival;
 use crate::encoder::placing::Crossed;
 use crate::limits::Limits;
 use crate::monitor::{
-    Counted, Entry, Kind, Monitor, RequestLog, Requests, View, {self},
+    Account, Charge, Counted, Entry, Kind, Monitor, OfBucket, RequestLog, Requests, View, {self},
 };
 use crate::object::provisional;
 use crate::object::waiting::{
@@ -260,7 +260,7 @@ impl Router {
     }
 
     async fn conclude(&self, exchange: Exchange<'_>, outcome: S3Result<Reply>) -> Reply {
-        let Exchange { head, path, raw_body, counted, mut entry } = exchange;
+        let Exchange { head, path, mut raw_body, counted, mut entry } = exchange;
         let mut reply = outcome.unwrap_or_else(|failure| {
             counted.refused(&failure);
             entry.refused(&failure);
@@ -276,11 +276,21 @@ impl Router {
         self.add_common_headers(&mut reply);
         self.backlog.conclude(&*self.service, &head, raw_body.sent_bytes(), &mut reply);
         counted.answered(&reply, raw_body.sent_bytes());
+        if let Some(charge) = raw_body.charge() {
+            if let Some(OfBucket(bucket)) = reply.extensions().get() {
+                charge.account = self.account(bucket);
+            }
+            charge.answered(&mut reply);
+        }
         entry.answered(&mut reply, raw_body.sent_bytes());
         if !raw_body.drain().await || self.is_closing.load(Ordering::Relaxed) {
             reply.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
         }
         reply
+    }
+
+    fn account(&self, bucket: &str) -> Arc<Account> {
+        self.requests.usage.account(bucket, &|name| monitor::is_billed(&*self.service, name))
     }
 
     fn add_common_headers(&self, reply: &mut Reply) {
@@ -410,6 +420,9 @@ impl Router {
         }
         head::check_singles(&head.headers)?;
         let operation = Operation::of(request)?;
+        if !request.bucket.is_empty() {
+            raw_body.charge_with(|| Charge::new(self.account(request.bucket), Kind::of(request)));
+        }
         checksum::check_level(service, &head.headers)?;
         if let Some(name) = operation.name_by_position() {
             Box::pin(entry.identify_object(service, name)).await?;

@@ -30,7 +30,7 @@ use crate::encoder;
 use crate::encoder::agent::RefusedEncoder;
 use crate::encoder::arrivals::Arrivals;
 use crate::http1::{self, Framing, Head, Heading};
-use crate::monitor::PendingLine;
+use crate::monitor::{Account, PendingLine};
 use crate::reply::{self, Reply};
 use crate::routing::router::{Answered, Router};
 
@@ -268,9 +268,11 @@ impl<'a> Conversation<'a, '_> {
             || self.close_signal.wait_until_due(connection).now_or_never().is_some();
         let log_line =
             head.extensions.remove::<Arc<PendingLine>>().filter(|_| whole_bytes.is_none());
+        let account = head.extensions.remove::<Arc<Account>>();
         let is_value = whole_bytes.is_none() && matches!(framing, Framing::Length(_));
         let count = |bytes| {
             is_value.then(|| router.requests.sent_bytes.inc_by(bytes));
+            account.iter().for_each(|account| account.count_sent(bytes));
             log_line.iter().for_each(|line| line.count_sent(bytes));
         };
         let heading = Heading {
