@@ -98,7 +98,7 @@ In this order, they explain why the system is as it is.
 - [The S3 front end](decisions/s3-front-end.md), [everyday S3](decisions/everyday-s3.md), and [multipart uploads and copies](decisions/multipart.md)
 - [Ignoring what S3 ignores](decisions/ignoring-parameters.md), and [reading XML strictly](decisions/strict-xml.md)
 - [Rotating certificates, and expiry without a clock](decisions/certificates.md)
-- [Keys and revocation](decisions/keys.md), [a token for each stream](decisions/tokens.md), [temporary keys](decisions/temporary-keys.md), and [administration in the replicated order](decisions/administration.md)
+- [Keys and revocation](decisions/keys.md), [a token for each stream](decisions/tokens.md), [temporary keys](decisions/temporary-keys.md), [forms and directories](decisions/forms.md), and [administration in the replicated order](decisions/administration.md)
 - [Expiry, open buckets and encoders](decisions/lifecycle.md), and [reads that wait for a put](decisions/waiting-reads.md)
 - [Redundant encoders, and blocking reloads](decisions/redundant-ingest.md)
 - [A log that says when, who and why](decisions/log-stamps.md)

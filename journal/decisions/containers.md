@@ -29,3 +29,12 @@ The tests build the package and the image, and check their contents. These were 
 
 Not tried: a machine that boots with the unit, Docker, Kubernetes, crun (which does not support that machine's hybrid cgroups), and ARM. That machine allowed no more than 20,000 open files,
 so both ran with that limit or a lower one, and not with the unit's `LimitNOFILE`.
+
+## A StatefulSet for each server
+
+The `restricted` policy refused the pods for lack of a `seccompProfile`, and each mounted all three servers' private keys. A StatefulSet's pods share one template, and so one Secret.
+`subPathExpr` would have shown a container only its own files, but every machine would still have held all the keys, and such a mount never sees a renewed certificate. So each server has
+its own StatefulSet and Secret, and YAML's anchors keep the rest in one place.
+
+`create` was run against the API server, controllers and scheduler of Kubernetes 1.34.3, with `restricted` enforced, and with five nodes that existed only as objects: three in one zone, and one in
+each of two others. The pods were admitted, and placed one in each zone. The spread is a preference, since `DoNotSchedule` places nothing on nodes that have no zone.

@@ -29,6 +29,11 @@ async fn the_metrics_bill_each_bucket_for_exactly_its_requests_and_bytes() {
 }
 
 #[tokio::test]
+async fn a_form_stores_just_what_its_policy_and_its_key_allow() {
+    run_with_boto3("forms.py").await;
+}
+
+#[tokio::test]
 async fn the_aws_cli_assumes_a_role_and_syncs_its_prefix() {
     require("the AWS CLI", "aws", &["--version"]);
     let cluster = Cluster::new(3).await;

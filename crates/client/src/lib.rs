@@ -27,6 +27,7 @@ mod backup;
 mod buckets;
 mod cluster_file;
 mod config;
+mod deletes;
 mod driver;
 mod endpoint;
 mod error;
@@ -73,6 +74,7 @@ pub use shardwright_api::{
 
 pub use cluster_file::{ClusterFile, ClusterNode};
 pub use config::Config;
+pub use deletes::Undeleted;
 pub use endpoint::Endpoint;
 pub use error::{Error, Refusal, Result};
 pub use failover::{Failover, Retries};

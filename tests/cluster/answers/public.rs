@@ -97,12 +97,12 @@ async fn viewers_may_name_the_current_version_and_learn_nothing_of_any_other() {
 }
 
 #[tokio::test]
-async fn an_upload_from_a_form_is_told_that_forms_are_not_supported() {
+async fn an_empty_form_is_told_what_it_lacks() {
     let cluster = &Cluster::new(1).await;
     let form = "content-type: multipart/form-data; boundary=b\r\ncontent-length: 0\r\n";
     for line in ["POST ", "POST /"] {
-        let answer = visit(cluster, line, form).await.expect(501);
-        assert!(answer.body().contains("forms"), "{}", answer.0);
+        let answer = visit(cluster, line, form).await.expect(400);
+        assert!(answer.body().contains("no field named"), "{}", answer.0);
     }
     visit(cluster, "POST ?delete", form).await.expect(403);
 }

@@ -89,4 +89,21 @@ async fn a_put_that_is_larger_than_the_quota_is_refused_before_its_body() {
     assert_eq!(first_answer("new", 300_000_000).await, "HTTP/1.1 403");
     assert_eq!(first_answer("old", 2001).await, "HTTP/1.1 403");
     assert_eq!(first_answer("old", 2000).await, "HTTP/1.1 100", "it adds nothing");
+
+    ask(cluster, "PUT /old", &[], "").await.expect(200);
+    ask(cluster, "PUT ?quota&bytes=5000000", &[], "").await.expect(204);
+    ask(cluster, "PUT /old", &[], &"a".repeat(3_000_000)).await.expect(200);
+    let upload = cluster.client().begin_upload(BUCKET, "parts", None).await.unwrap();
+    let part = |number| format!("parts?partNumber={number}&uploadId={}", upload.upload_id);
+    ask(cluster, &format!("PUT /{}", part(1)), &[], &"a".repeat(500_000)).await.expect(200);
+    let fits_just = async |name: &str, bytes| {
+        assert_eq!(first_answer(name, bytes).await, "HTTP/1.1 100", "{name}");
+        assert_eq!(first_answer(name, bytes + 1).await, "HTTP/1.1 403", "{name}");
+    };
+    fits_just("new", 1_500_000).await;
+    fits_just("old", 4_500_000).await;
+    fits_just(&part(1), 2_000_000).await;
+    fits_just(&part(2), 1_500_000).await;
+    cluster.client().set_versioning(BUCKET, shardwright_client::Versioning::Enabled).await.unwrap();
+    fits_just("old", 1_500_000).await;
 }

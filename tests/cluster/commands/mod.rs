@@ -5,6 +5,7 @@ mod following;
 mod options;
 mod settings;
 mod transfers;
+mod trees;
 
 use std::fs::{self, File};
 use std::os::unix::fs::PermissionsExt;

@@ -95,6 +95,9 @@ async fn a_balancer_refuses_a_tokens_write_with_a_message_and_passes_its_reads_a
             }
         }
         balancer.until_logged("/live/key").await;
+        let form = Request::new("POST", &balancer.url(&format!("/{BUCKET}")));
+        let form = form.header("Content-Type: multipart/form-data; boundary=b").chunked("--b--");
+        assert!(form.send().await.1.contains("MalformedPOSTRequest"), "a form reaches a server");
 
         // With the token in its URL, ffmpeg begins with no credential, and reads that answer.
         studio.address = balancer.address.clone();

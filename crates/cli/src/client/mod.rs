@@ -24,6 +24,7 @@ mod rewind;
 mod rm;
 mod status;
 mod streams;
+mod trees;
 mod wait;
 
 use std::io;

@@ -2,10 +2,10 @@
 
 use std::fmt;
 use std::io::{self, Write};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use shardwright_client::{
     Client, Condition, ListOptions, Position, PutOptions, Span, VersionsOptions,
@@ -14,6 +14,7 @@ use shardwright_client::{
 use super::connect::{Connect, write_failed};
 use super::interruption::Interruption;
 use super::streams;
+use super::trees::Tree;
 use crate::progress::byte_bar;
 use crate::terminal::printable;
 use crate::units;
@@ -23,8 +24,11 @@ pub struct Put {
     /// Where to store it. The bucket is created if need be.
     #[arg(value_name = "BUCKET/KEY")]
     name: Name,
-    /// What to store [default: standard input].
+    /// What to store [default: standard input]. A directory's files go under KEY/, which may be empty.
     file: Option<PathBuf>,
+    /// Insist that FILE is a directory.
+    #[arg(long, short, requires = "file")]
+    recursive: bool,
     /// The media type that readers will be told.
     #[arg(long, value_name = "TYPE")]
     content_type: Option<String>,
@@ -45,6 +49,10 @@ pub struct Get {
     name: Name,
     /// Where to write it [default: standard output].
     file: Option<PathBuf>,
+    /// Fetch every object under KEY/ into the directory FILE. A name that ends with a slash, and is no
+    /// object's, does so too.
+    #[arg(long, short, requires = "file", conflicts_with_all = ["range", "version_id"])]
+    recursive: bool,
     /// Only these bytes, as in HTTP: 0-99, 100- or -100.
     #[arg(long, value_parser = parse_span, allow_hyphen_values = true)]
     range: Option<Span>,
@@ -72,17 +80,25 @@ pub struct Ls {
 
 impl Put {
     pub async fn run(self) -> Result<()> {
-        let (bucket, key) = self.name.of_object()?;
-        let client = self.connect.client()?;
-        let file = streams::file(self.file.as_deref())?;
-        let bytes = file.metadata()?.len();
+        let dir = streams::named(self.file.as_deref()).filter(|path| path.is_dir());
+        ensure!(dir.is_some() || !self.recursive, "--recursive needs a directory");
+        ensure!(dir.is_none() || self.if_match.is_none(), "--if-match is for one file");
         let condition = match self.if_match {
             Some(etag) => Condition::Matches(etag.trim_matches('"').to_owned()),
             None if self.if_absent => Condition::Absent,
             None => Condition::Always,
         };
-        ensure_bucket(&client, bucket).await?;
         let options = PutOptions { condition, content_type: self.content_type };
+        if let Some(dir) = dir {
+            let (client, Name { bucket, key, .. }) = (self.connect.client()?, &self.name);
+            ensure_bucket(&client, bucket).await?;
+            return Tree::new(&client, bucket, key).put(dir, options).await;
+        }
+        let (bucket, key) = self.name.of_object()?;
+        let client = self.connect.client()?;
+        let file = streams::file(self.file.as_deref())?;
+        let bytes = file.metadata()?.len();
+        ensure_bucket(&client, bucket).await?;
         let bar = byte_bar("Sending", bytes);
         let sending = bar.clone();
         let (on_sent, mut interruption) = (move |more| sending.inc(more), Interruption::catch()?);
@@ -111,6 +127,10 @@ async fn ensure_bucket(client: &Client, bucket: &str) -> Result<()> {
 
 impl Get {
     pub async fn run(self) -> Result<()> {
+        if let Some(dir) = self.directory().await? {
+            let (client, Name { bucket, key, .. }) = (self.connect.client()?, &self.name);
+            return Tree::new(&client, bucket, key).get(dir).await;
+        }
         let (bucket, key) = self.name.of_object()?;
         let id = self.version_id.as_deref();
         let reader = self.connect.client()?.version_reader(bucket, key, id, self.range).await?;
@@ -127,6 +147,18 @@ impl Get {
             eprintln!("fetched {part}{} ({size}, written{place})", self.name);
         }
         Ok(())
+    }
+
+    /// Where the objects go, if it is for a whole prefix. `BUCKET/$unset` is not.
+    async fn directory(&self) -> Result<Option<&Path>> {
+        let (file, Name { bucket, key, .. }) = (streams::named(self.file.as_deref()), &self.name);
+        if self.recursive {
+            return file.map(Some).context("--recursive needs a directory");
+        }
+        let is_whole = self.range.is_none() && self.version_id.is_none();
+        let Some(file) = file.filter(|_| is_whole && key.ends_with('/')) else { return Ok(None) };
+        let is_tree = file.is_dir() || self.connect.client()?.head(bucket, key).await?.is_none();
+        Ok(is_tree.then_some(file))
     }
 }
 

@@ -4,16 +4,16 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
-use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_client::{Client, ListOptions, Listing, Versioning};
+use shardwright_client::{
+    Client, ListOptions, Listed, ListedVersion, Listing, Undeleted, VersionListing, Versioning,
+    VersionsOptions,
+};
 
 use super::connect::{Connect, write_failed};
 use super::objects::{Name, at};
 use crate::progress::bar;
 use crate::terminal::printable;
 use crate::units;
-
-const DELETES_AT_ONCE: usize = 32;
 
 #[derive(Args)]
 pub struct Rm {
@@ -26,6 +26,10 @@ pub struct Rm {
     /// With --recursive: delete every key that starts with KEY, so ch1 covers ch10/ too.
     #[arg(long, requires = "recursive")]
     prefix: bool,
+    /// With --recursive: remove every version and delete marker for good, as a bucket needs before it
+    /// can be deleted.
+    #[arg(long, requires = "recursive")]
+    versions: bool,
     /// With --recursive: only list what would be deleted.
     #[arg(long, requires = "recursive")]
     dry_run: bool,
@@ -68,32 +72,44 @@ impl Rm {
             let (count, bytes) = self.preview(client).await?;
             return Ok(writeln!(
                 io::stdout(),
-                "would delete {count} objects ({bytes}) from {name}"
+                "would delete {count} {} ({bytes}) from {name}",
+                self.things()
             )?);
         }
         if !self.yes && io::stdin().is_terminal() {
             self.ask(client).await?;
         }
-        let bar = bar("{pos} of {len}{msg} objects", 0).with_prefix("Deleting");
-        let delete = async |listing: &Listing| {
-            bar.inc_length(listing.objects.len() as u64);
-            bar.set_message(if listing.next.is_some() { " or more" } else { "" });
-            let deletes =
-                stream::iter(&listing.objects).map(|object| client.delete(bucket, &object.key));
-            let deletes = deletes.buffer_unordered(DELETES_AT_ONCE).map_ok(|_| bar.inc(1));
-            deletes.try_collect::<()>().await.map_err(write_failed)
+        let bar = bar("{pos} {msg}", 0).with_prefix("Deleting").with_message(self.things());
+        let mut refused = 0;
+        let delete = async |page: &[Entry]| {
+            bar.inc_length(page.len() as u64);
+            let names = Vec::from_iter(page.iter().map(|it| (&*it.key, it.version_id.as_deref())));
+            let undeleted = client.delete_many(bucket, &names).await.map_err(write_failed)?;
+            bar.inc(page.len().saturating_sub(undeleted.len()) as u64);
+            refused += undeleted.len();
+            for Undeleted { key, message } in undeleted {
+                bar.suspend(|| eprintln!("{}", printable(&format!("{bucket}/{key}: {message}"))));
+            }
+            Ok(())
         };
         self.for_each_page(client, delete).await?;
+        let (count, things) = (bar.position(), self.things());
         bar.finish_and_clear();
-        Ok(writeln!(io::stdout(), "deleted {} objects from {name}", bar.position())?)
+        writeln!(io::stdout(), "deleted {count} {things} from {name}")?;
+        ensure!(refused == 0, "{refused} others could not be deleted");
+        Ok(())
+    }
+
+    fn things(&self) -> &'static str {
+        if self.versions { "versions" } else { "objects" }
     }
 
     /// The number and the size of the objects.
     async fn preview(&self, client: &Client) -> Result<(u64, String)> {
         let (mut count, mut bytes) = (0, 0);
         let bar = (!self.dry_run).then(|| bar("{pos} objects", 0).with_prefix("Counting"));
-        let add = async |listing: &Listing| {
-            for object in &listing.objects {
+        let add = async |page: &[Entry]| {
+            for object in page {
                 (count, bytes) = (count + 1, bytes + object.size);
                 match &bar {
                     Some(bar) => bar.inc(1),
@@ -111,12 +127,13 @@ impl Rm {
     async fn ask(&self, client: &Client) -> Result<()> {
         let (count @ 1.., bytes) = self.preview(client).await? else { return Ok(()) };
         let fate = match client.versioning(&self.name.bucket).await.map(Versioning::is_enabled) {
-            Ok(true) => " They stay as old versions.",
-            Ok(false) => " This cannot be undone.",
+            Ok(true) if !self.versions => " They stay as old versions.",
+            Ok(_) => " This cannot be undone.",
             Err(_) => "",
         };
         // Standard error may lead elsewhere than to the terminal that answers.
-        let question = format!("Delete {count} objects ({bytes}) from {}?{fate} [y/N] ", self.name);
+        let question =
+            format!("Delete {count} {} ({bytes}) from {}?{fate} [y/N] ", self.things(), self.name);
         if rustix::io::write(io::stdin(), question.as_bytes()).is_err() {
             eprint!("{question}");
         }
@@ -130,34 +147,79 @@ impl Rm {
     async fn for_each_page(
         &self,
         client: &Client,
-        mut visit: impl AsyncFnMut(&Listing) -> Result<()>,
+        mut visit: impl AsyncFnMut(&[Entry]) -> Result<()>,
     ) -> Result<()> {
-        let Name { bucket, key, .. } = &self.name;
-        let mut options = ListOptions { prefix: key.clone(), ..ListOptions::default() };
-        let mut first = Listing::default();
-        if !(self.prefix || key.is_empty() || key.ends_with('/')) {
-            first.objects = client
-                .list(bucket, &ListOptions { limit: Some(1), ..options.clone() })
-                .await?
-                .objects;
-            options.prefix.push('/');
+        let key = &self.name.key;
+        let is_directory = !(self.prefix || key.is_empty() || key.ends_with('/'));
+        let prefix = if is_directory { format!("{key}/") } else { key.clone() };
+        let (mut page, mut next) = self.page(client, &prefix, None, None).await?;
+        let first = match is_directory {
+            true => self.page(client, key, None, Some(1)).await?.0.pop(),
+            false => None,
+        };
+        if let Some(other) = first.as_ref().filter(|first| first.key != *key && page.is_empty()) {
+            bail!(
+                "{} is neither an object nor a directory; to delete the keys that only start like it, \
+                 such as {}, add --prefix",
+                self.name,
+                printable(&other.key)
+            );
         }
-        let mut other = first.objects.pop_if(|first| first.key != *key);
+        // A page is listed before the version that it starts after is deleted.
+        while next.is_some() {
+            let following = self.page(client, &prefix, next, None).await?;
+            visit(&page).await?;
+            (page, next) = following;
+        }
+        visit(&page).await?;
+        if first.is_none_or(|first| first.key != *key) {
+            return Ok(());
+        }
+        (page, next) = self.page(client, key, None, None).await?;
         loop {
-            let listing = client.list(bucket, &options).await?;
-            if let Some(other) = other.take().filter(|_| listing.objects.is_empty()) {
-                bail!(
-                    "{} is neither an object nor a directory; to delete the keys that only start like it, \
-                     such as {}, add --prefix",
-                    self.name,
-                    printable(&other.key)
-                );
-            }
-            visit(&listing).await?;
-            options.page = listing.next;
-            if options.page.is_none() {
-                return visit(&first).await;
-            }
+            let is_last = next.is_none() || page.last().is_none_or(|last| last.key != *key);
+            let following =
+                if is_last { None } else { Some(self.page(client, key, next, None).await?) };
+            page.retain(|entry| entry.key == *key);
+            visit(&page).await?;
+            let Some(following) = following else { return Ok(()) };
+            (page, next) = following;
         }
     }
+
+    async fn page(
+        &self,
+        client: &Client,
+        prefix: &str,
+        after: Option<Place>,
+        limit: Option<usize>,
+    ) -> Result<(Vec<Entry>, Option<Place>)> {
+        let (bucket, prefix) = (&self.name.bucket, prefix.to_owned());
+        if self.versions {
+            let options = VersionsOptions { prefix, after, limit, ..VersionsOptions::default() };
+            let VersionListing { versions, next, .. } =
+                client.list_versions(bucket, &options).await?;
+            let entry = |it: ListedVersion| Entry {
+                key: it.key,
+                version_id: Some(it.version_id),
+                size: it.size,
+            };
+            return Ok((versions.into_iter().map(entry).collect(), next));
+        }
+        let page = after.map(|(token, _)| token);
+        let options = ListOptions { prefix, page, limit, ..ListOptions::default() };
+        let Listing { objects, next, .. } = client.list(bucket, &options).await?;
+        let entry = |it: Listed| Entry { key: it.key, version_id: None, size: it.size };
+        Ok((objects.into_iter().map(entry).collect(), next.map(|token| (token, None))))
+    }
 }
+
+/// An object, or one of its versions.
+struct Entry {
+    key: String,
+    version_id: Option<String>,
+    size: u64,
+}
+
+/// Where a listing goes on: a continuation token, or a key and a version's id.
+type Place = (String, Option<String>);

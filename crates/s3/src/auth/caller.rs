@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::HeaderMap;
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
     Author, Credential, Fence, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service, Time,
@@ -11,14 +10,17 @@ use shardwright_api::{
 };
 
 use super::expiry;
-use super::sigv4::{Claim, Signature, SigningKey, Verifier};
+use super::form_policy::SignedPolicy;
+use super::sigv4::{Claim, Signature, Verifier};
 use super::temporary::{self, Temporary, Terms};
 use super::token::{
     Token, {self},
 };
+use crate::body::form::{Fields, FilePart};
 use crate::body::raw::RawBody;
 use crate::reply::error::from_service;
 use crate::request::Request;
+use crate::request::head::SESSION_TOKEN;
 
 /// How often a long request checks that its credential has not been revoked.
 pub const RECHECK_PERIOD: Duration = Duration::from_secs(1);
@@ -182,6 +184,14 @@ pub struct Authenticated {
     pub is_confirmed: bool,
 }
 
+struct Signer {
+    caller: Caller,
+    /// Its access key, or that of its parent.
+    key: Arc<Credential>,
+    /// A temporary key's own secret.
+    derived: Option<Secret>,
+}
+
 pub struct Authenticator {
     founder: Arc<Credential>,
     verifier: Verifier,
@@ -221,7 +231,14 @@ impl Authenticator {
             let claim = Claim::unsigned(head)?;
             return Ok(Authenticated { caller, claim, is_confirmed: true });
         };
-        let (caller, key, held) = self.signer(service, &signature, &head.headers).await?;
+        let session_token = temporary::presented(&head.headers)?;
+        let (Signer { caller, key, derived }, held) =
+            self.signer(service, signature.access_key, session_token).await?;
+        let key = match derived {
+            // The verifier's cache goes by the id, which does not settle a temporary key's secret.
+            Some(secret) => signature.key(&secret),
+            None => self.verifier.key(&signature, &key.secret, held.keyring.revision),
+        };
         let claim =
             self.verifier.verify(&signature, key, service.time(), request, raw_body).await?;
         caller.check_in(&held.keyring, service.time())?;
@@ -229,32 +246,50 @@ impl Authenticator {
         Ok(Authenticated { caller, claim, is_confirmed: held.is_recent && !raw_body.was_awaited() })
     }
 
-    /// Who claims to have signed, and the key to check that with.
+    /// Checks a form's policy against its fields, and says who has signed it.
+    pub async fn authenticate_form(
+        &self,
+        service: &dyn Service,
+        (policy, fields): (Option<&SignedPolicy<'_>>, &Fields),
+        mut file: FilePart,
+    ) -> S3Result<Authenticated> {
+        let (mut caller, mut is_confirmed) = (Caller::Anonymous, true);
+        if let Some(policy) = policy {
+            let token = fields.get(SESSION_TOKEN).map(String::as_str).filter(|it| !it.is_empty());
+            let (signer, held) = self.signer(service, policy.access_key, token).await?;
+            policy.verify(signer.derived.as_ref().unwrap_or(&signer.key.secret))?;
+            signer.caller.check_in(&held.keyring, service.time())?;
+            file.allowed_bytes = policy.check(fields, service.time())?;
+            (caller, is_confirmed) = (signer.caller, held.is_recent);
+        }
+        Ok(Authenticated { caller, claim: Claim::Form(file.into()), is_confirmed })
+    }
+
+    /// Who claims to have signed.
     async fn signer(
         &self,
         service: &dyn Service,
-        signature: &Signature<'_>,
-        headers: &HeaderMap,
-    ) -> S3Result<(Caller, SigningKey, HeldKeyring)> {
-        let Some(session_token) = temporary::presented(headers)? else {
-            let (credential, held) = self.find(service, signature.access_key).await?;
-            let key = self.verifier.key(signature, &credential.secret, held.keyring.revision);
-            return Ok((self.caller(credential), key, held));
+        id: &str,
+        session_token: Option<&str>,
+    ) -> S3Result<(Signer, HeldKeyring)> {
+        let Some(session_token) = session_token else {
+            let (key, held) = self.find(service, id).await?;
+            return Ok((Signer { caller: self.caller(key.clone()), key, derived: None }, held));
         };
         // A parent can derive one by itself, and the older servers could not read its records.
         if service.level() < temporary::DELEGATION_LEVEL {
             return Err(temporary::needs_upgrade("a temporary key"));
         }
-        let terms = Terms::decode(session_token, signature.access_key)?;
-        let (credential, held) = self.find(service, terms.parent.id()).await?;
-        let parent = self.caller(credential.clone());
+        let terms = Terms::decode(session_token, id)?;
+        let (key, held) = self.find(service, terms.parent.id()).await?;
+        let parent = self.caller(key.clone());
         // The parent may have been revoked, and its id imported again.
         if parent.author()? != terms.parent {
             return Err(unknown());
         }
-        // The verifier's cache goes by the id, which does not settle a temporary key's secret.
-        let key = signature.key(&temporary::secret(&credential.secret, session_token));
-        Ok((Caller::Temporary(Temporary::new(terms, parent, &credential)), key, held))
+        let derived = Some(temporary::secret(&key.secret, session_token));
+        let caller = Caller::Temporary(Temporary::new(terms, parent, &key));
+        Ok((Signer { caller, key, derived }, held))
     }
 
     fn caller(&self, credential: Arc<Credential>) -> Caller {

@@ -8,6 +8,7 @@ pub mod access;
 pub mod caller;
 pub mod challenges;
 mod expiry;
+pub mod form_policy;
 pub mod hops;
 pub mod issuers;
 pub mod keys;

@@ -24,6 +24,7 @@ use time::macros::format_description;
 use time::{Duration, OffsetDateTime, PrimitiveDateTime};
 
 use super::{expiry, hops};
+use crate::body::form::FilePart;
 use crate::body::raw::RawBody;
 use crate::reply;
 use crate::request::head::{SESSION_TOKEN, header, is_sts};
@@ -31,7 +32,7 @@ use crate::request::query::{ESCAPED, ESCAPED_IN_PATH, Query};
 use crate::request::virtual_hosts::as_sent;
 use crate::request::{Request, hoisted};
 
-const ALGORITHM: &str = "AWS4-HMAC-SHA256";
+pub const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
 const TIME_FORMAT: &[BorrowedFormatItem] =
     format_description!("[year][month][day]T[hour][minute][second]Z");
@@ -48,6 +49,8 @@ pub enum Claim {
     Hash([u8; 32]),
     /// The body is aws-chunked. If there is a chain, each chunk is signed.
     Chunks(Option<Box<Chain>>),
+    /// The rest of the body is a form's file.
+    Form(Box<FilePart>),
 }
 
 impl Claim {
@@ -200,10 +203,7 @@ impl<'a> Signature<'a> {
 
     /// The signing key to check it with, made anew.
     pub fn key(&self, secret: &Secret) -> SigningKey {
-        let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
-        let root = keyed(format!("AWS4{}", secret.0).as_bytes());
-        let parts = self.scope.split('/');
-        parts.fold(root, |key, part| keyed(&key.chain_update(part).finalize().into_bytes()))
+        derive(secret, self.scope)
     }
 
     /// The first moment at which a presigned URL is no longer good.
@@ -379,7 +379,13 @@ fn is_version_2(query: &Query) -> bool {
     query.as_sent().any(|(name, _)| name == "AWSAccessKeyId")
 }
 
-fn signs(key: &SigningKey, lines: &[&str], signature: &str) -> bool {
+pub fn derive(secret: &Secret, scope: &str) -> SigningKey {
+    let keyed = |key: &[u8]| SigningKey::new_from_slice(key).expect("HMAC takes any key");
+    let root = keyed(format!("AWS4{}", secret.0).as_bytes());
+    scope.split('/').fold(root, |key, part| keyed(&key.chain_update(part).finalize().into_bytes()))
+}
+
+pub fn signs(key: &SigningKey, lines: &[&str], signature: &str) -> bool {
     let first = key.clone().chain_update(lines[0]);
     let mac = lines[1..].iter().fold(first, |mac, line| mac.chain_update("\n").chain_update(line));
     let digits = &mut [0; 64];
@@ -398,7 +404,7 @@ fn signing_time(headers: &HeaderMap) -> S3Result<Option<Cow<'_, str>>> {
 }
 
 /// Splits `KEY/SCOPE` from the right, since a key may contain slashes.
-fn split_credential(credential: &str) -> Option<(&str, &str)> {
+pub fn split_credential(credential: &str) -> Option<(&str, &str)> {
     let (slash, _) = credential.rmatch_indices('/').nth(3)?;
     Some((&credential[..slash], &credential[slash + 1..]))
 }

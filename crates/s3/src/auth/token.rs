@@ -17,7 +17,7 @@ use shardwright_api::{Keyring, Secret, Terms, TokenSerial, token_id, token_seria
 use subtle::ConstantTimeEq;
 
 use crate::reply::Reply;
-use crate::request::head::credentials;
+use crate::request::head::{credentials, is_form};
 
 /// Every token starts with this. Scanners for leaked secrets look for such prefixes.
 pub const PREFIX: &str = crate::request::redact::TOKEN_PREFIX;
@@ -99,6 +99,7 @@ pub fn awaits_challenge(head: &Parts) -> bool {
         && !has(AUTHORIZATION.as_str())
         && !has("x-amz-content-sha256")
         && head.uri.query().is_none()
+        && !is_form(&head.headers)
 }
 
 /// The refusal of a request that [awaits its challenge](awaits_challenge).

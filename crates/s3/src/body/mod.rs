@@ -6,5 +6,6 @@
 mod asking;
 pub(crate) mod checksum;
 mod chunked;
+pub(crate) mod form;
 pub mod payload;
 pub(crate) mod raw;

@@ -21,7 +21,7 @@ use crate::budget::pool::Reservation;
 use crate::encoder::named::Arriving;
 use crate::encoder::placing::MustBeLast;
 use crate::limits::Limits;
-use crate::monitor::Charge;
+use crate::monitor::usage::Charge;
 use crate::transport::connections::Connection;
 use crate::transport::wire::Incoming;
 
@@ -141,7 +141,8 @@ impl RawBody {
         if self.is_arriving() && !self.was_awaited {
             let place = self.budgets.stalls.admit_upload(self.connection.client());
             self.is_given_up = place.is_err();
-            self.place = Some(place?);
+            // A form has waited for its fields before.
+            (self.place, self.stall) = (Some(place?), None);
         }
         Ok(())
     }

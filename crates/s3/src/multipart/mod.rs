@@ -24,6 +24,7 @@ use self::upload::{UploadOptions, document_for, part_number, perform, upload_id}
 use crate::body::checksum::{Algorithm, Verified};
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
+use crate::object::oversized;
 use crate::object::{lock, stored, tags};
 use crate::reply::error::from_service;
 use crate::reply::{
@@ -126,7 +127,7 @@ impl Slot {
 pub async fn put_part(
     service: &dyn Service,
     key: Key,
-    query: &Query<'_>,
+    Request { head, query, .. }: &Request<'_>,
     payload: &mut Payload<'_>,
 ) -> S3Result<Reply> {
     let slot = match Slot::find(service, key.clone(), query).await {
@@ -142,6 +143,7 @@ pub async fn put_part(
         }
         slot => slot?,
     };
+    oversized::check(service, &slot.key.bucket, || slot.name(), &head.headers, payload).await?;
     payload.checksums.also_compute(slot.algorithm);
     // A part belongs to a large object, so it is a bulk write however small it is.
     payload.class.get_or_insert(WriteClass::Bulk);

@@ -4,9 +4,10 @@ pub mod attributes;
 pub mod conditions;
 pub(crate) mod copy;
 pub mod deletion;
+pub mod form;
 pub mod interim;
 pub mod lock;
-mod oversized;
+pub mod oversized;
 pub mod provisional;
 pub mod stored;
 pub(crate) mod tags;
@@ -23,6 +24,7 @@ use hyper::{HeaderMap, Method, StatusCode};
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
     Attributes, Client, Command, Condition, Download, Error, Info, Key, Name, Refusal, Service,
+    VersionId,
 };
 
 use self::conditions::Read;
@@ -59,7 +61,8 @@ pub async fn put(
     }
     // A failed condition takes precedence over the quota.
     if condition == Condition::Always {
-        oversized::check(service, &key.bucket, request, payload).await?;
+        let replaced = || Name::of(key.clone(), Some(VersionId::Null));
+        oversized::check(service, &key.bucket, replaced, request, payload).await?;
     }
     provisional::offer(service, &key, &headers, &condition, payload);
     let (upload, verified) = payload.upload(service).await?;

@@ -35,10 +35,16 @@ impl OfNewBucket {
         let inside = text.split_once("<Tags>").and_then(|(_, rest)| rest.rsplit_once("</Tags>"));
         let Some((tags, _)) = inside else { return Ok(OfNewBucket(Tags::new())) };
         let document = format!("<Tagging><TagSet>{tags}</TagSet></Tagging>");
-        let tagging = Tagging::deserialize(&mut Deserializer::new(document.as_bytes()));
-        let tagging = tagging.map_err(|_| s3_error!(MalformedXML, "expected one list of tags"))?;
-        from_xml(tagging.tag_set, MOST_ON_BUCKET).map(OfNewBucket)
+        of_document(&document, MOST_ON_BUCKET).map(OfNewBucket)
     }
+}
+
+/// The tags in the XML of a `Tagging`.
+pub fn of_document(document: &str, most: usize) -> S3Result<Tags> {
+    let document = crate::request::xml::canonical(document.as_bytes())?;
+    let tagging = Tagging::deserialize(&mut Deserializer::new(&document));
+    let tagging = tagging.map_err(|_| s3_error!(MalformedXML, "expected one list of tags"))?;
+    from_xml(tagging.tag_set, most)
 }
 
 /// The tags that a new object is to have from its start.

@@ -64,8 +64,13 @@ impl Document {
 
     /// The body of a failure. Its root has no namespace, or some clients would not find its fields.
     pub fn error(self) -> Reply {
-        let xml = [DECLARATION.as_bytes(), &Document::default().each("Error", [self]).0].concat();
-        reply::typed(CONTENT_TYPE, with_controls_escaped(&xml).unwrap_or(xml).into())
+        reply::typed(CONTENT_TYPE, self.plain("Error").into())
+    }
+
+    /// A whole document without a namespace.
+    pub fn plain(self, root: &str) -> Vec<u8> {
+        let xml = [DECLARATION.as_bytes(), &Document::default().each(root, [self]).0].concat();
+        with_controls_escaped(&xml).unwrap_or(xml)
     }
 
     pub fn reply(self, root: &str) -> Reply {

@@ -1,6 +1,6 @@
 //! Reading single facts from a request's head: its method, its path, or one header.
 
-use hyper::header::{HeaderName, HeaderValue};
+use hyper::header::{CONTENT_TYPE, HeaderName, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 use s3s::{S3Result, s3_error};
@@ -43,6 +43,11 @@ const SINGLES: &[&str] = &[
 /// Whether a request is a GET or a HEAD.
 pub fn reads(head: &Parts) -> bool {
     matches!(head.method, Method::GET | Method::HEAD)
+}
+
+pub fn is_form(headers: &HeaderMap) -> bool {
+    let mut types = headers.get_all(CONTENT_TYPE).iter();
+    types.any(|given| given.as_bytes().to_ascii_lowercase().starts_with(b"multipart/form-data"))
 }
 
 /// Whether a request for this decoded path is for STS.

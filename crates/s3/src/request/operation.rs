@@ -4,14 +4,13 @@
 //! `DELETE /bucket`, and a PUT may ask for encryption. A request for a feature that we lack gets
 //! NotImplemented. Anything that means nothing to S3, such as a CDN's token, is ignored.
 
-use hyper::header::CONTENT_TYPE;
 use hyper::http::request::Parts;
-use hyper::{HeaderMap, Method, StatusCode};
+use hyper::{Method, StatusCode};
 use s3s::path::{ParseS3PathError, S3Path, parse_path_style};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{Change, Key, LEASE_HEADER, Name, Position, TAGS_HEADER, VersionId};
 
-use super::head::{RESERVED, SESSION_TOKEN, SESSION_TOKEN_PREFIX};
+use super::head::{RESERVED, SESSION_TOKEN, SESSION_TOKEN_PREFIX, is_form};
 use super::query::Query;
 use super::{COPY_SOURCE, Request, copy_source};
 use crate::auth::keys::KeyOperation;
@@ -211,8 +210,9 @@ impl Operation {
 /// Refuses a POST that is not meant as a put. No SDK posts a value, but one may leave out the `uploadId`
 /// of a completion, whose list of parts would then replace the object.
 fn check_posted_value(Request { head, query, .. }: &Request) -> S3Result<()> {
+    // A form wraps its file in other fields, which must not be stored as the value.
     if is_form(&head.headers) {
-        return Err(form_unsupported());
+        return Err(s3_error!(NotImplemented, "a form is posted to its bucket, and not to a key"));
     }
     if head.headers.contains_key("amz-sdk-invocation-id")
         || query.as_sent().any(|(name, _)| name == "x-id")
@@ -225,23 +225,10 @@ fn check_posted_value(Request { head, query, .. }: &Request) -> S3Result<()> {
     Ok(())
 }
 
-/// Refuses S3's PostObject. Its signature is in its body, so it would otherwise be refused as unsigned.
-pub fn refuse_form(Request { head, bucket, key, query, .. }: &Request) -> S3Result<()> {
+/// Whether a request is S3's PostObject, whose key and signature are in its body.
+pub fn posts_form(Request { head, bucket, key, query, .. }: &Request) -> bool {
     let posts_to_bucket = head.method == Method::POST && !bucket.is_empty() && key.is_empty();
-    match posts_to_bucket && query.beyond(&[]).is_none() && is_form(&head.headers) {
-        true => Err(form_unsupported()),
-        false => Ok(()),
-    }
-}
-
-fn form_unsupported() -> S3Error {
-    s3_error!(NotImplemented, "uploads from forms are not supported; use a presigned PUT")
-}
-
-/// A form wraps its file in other fields, which must not be stored as the value.
-fn is_form(headers: &HeaderMap) -> bool {
-    let mut types = headers.get_all(CONTENT_TYPE).iter();
-    types.any(|given| given.as_bytes().to_ascii_lowercase().starts_with(b"multipart/form-data"))
+    posts_to_bucket && *bucket != RESERVED && query.beyond(&[]).is_none() && is_form(&head.headers)
 }
 
 /// Some SDKs name the operation in `x-id`, and send it even if its caller has left out an argument. It

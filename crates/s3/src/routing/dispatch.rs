@@ -194,7 +194,7 @@ impl Dispatcher {
             }
 
             Operation::PutPart(key) => {
-                Box::pin(multipart::put_part(service, key, query, payload)).await
+                Box::pin(multipart::put_part(service, key, request, payload)).await
             }
             Operation::ReadPart(key) => {
                 Box::pin(multipart::read_part(service, client, key, head, query)).await

@@ -20,17 +20,18 @@ use shardwright_api::{
     CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, LEVEL_HEADER, Right, Service, Time,
 };
 use tokio::sync::watch;
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use super::dispatch::Dispatcher;
 use super::steering::Backlog;
 use crate::auth::access::Basis;
 use crate::auth::caller::{Authenticated, Authenticator, Caller, RECHECK_PERIOD};
 use crate::auth::challenges::{Challenges, LATE_CHALLENGE};
+use crate::auth::form_policy::SignedPolicy;
 use crate::auth::{access, tenure, token};
-use crate::body::checksum;
 use crate::body::payload::Payload;
 use crate::body::raw::RawBody;
+use crate::body::{self, checksum};
 use crate::bucket::{config, modes, object_acl};
 use crate::budget::Budgets;
 use crate::budget::documents::{
@@ -44,10 +45,10 @@ use crate::limits::Limits;
 use crate::monitor::{
     Account, Charge, Counted, Entry, Kind, Monitor, OfBucket, RequestLog, Requests, View, {self},
 };
-use crate::object::provisional;
 use crate::object::waiting::{
     Wait, {self},
 };
+use crate::object::{form, provisional};
 use crate::options::Options;
 use crate::reply::error::from_service;
 use crate::reply::{
@@ -66,6 +67,7 @@ use crate::write::{id, settling};
 pub struct Router {
     service: Arc<dyn Service>,
     domains: Vec<String>,
+    is_https: bool,
     region: Option<HeaderValue>,
     authenticator: Authenticator,
     dispatcher: Dispatcher,
@@ -98,6 +100,9 @@ impl<'a> Answered<'a> {
     }
 }
 
+/// Who has signed a form, and the signature, by which it counts as a presigned URL does.
+type SignedForm<'a> = Box<(Authenticated, Option<&'a str>)>;
+
 /// A request, and the records that are kept of it until it is answered.
 struct Exchange<'a> {
     head: Parts,
@@ -125,6 +130,7 @@ impl Router {
         Router {
             service,
             domains: options.domains,
+            is_https: options.https.is_some(),
             region,
             authenticator,
             dispatcher,
@@ -256,7 +262,7 @@ impl Router {
 
     async fn serve_again(&self, exchange: &mut Exchange<'_>) -> S3Result<Reply> {
         let Exchange { head, path, raw_body, entry, .. } = exchange;
-        self.serve(&Request::new(head, path)?, raw_body, entry).await
+        self.serve(&Request::new(head, path)?, None, raw_body, entry).await
     }
 
     async fn conclude(&self, exchange: Exchange<'_>, outcome: S3Result<Reply>) -> Reply {
@@ -393,7 +399,10 @@ impl Router {
         let request = &Request::new(head, path)?;
         *kind = Kind::of(request);
         entry.routed(*kind, &head.uri);
-        operation::refuse_form(request)?;
+        if operation::posts_form(request) {
+            *kind = Kind::Put;
+            return Box::pin(self.serve_form(request, raw_body, entry)).await;
+        }
         // This must not wait for the cluster, since its client soon stops waiting for it.
         if token::awaits_challenge(head) {
             return Err(token::missing());
@@ -401,20 +410,43 @@ impl Router {
         if let Some(view) = View::of(request) {
             return Box::pin(self.watch(view, request, raw_body, entry)).await;
         }
-        self.serve(request, raw_body, entry).await
+        self.serve(request, None, raw_body, entry).await
+    }
+
+    /// Reads a form's fields, and serves the PUT that they stand for.
+    async fn serve_form(
+        &self,
+        &Request { head, bucket, .. }: &Request<'_>,
+        raw_body: &mut RawBody,
+        entry: &mut Entry<'_>,
+    ) -> S3Result<Reply> {
+        entry.routed(Kind::Put, &head.uri);
+        let read = timeout(self.limits.header_timeout, body::form::read(&head.headers, raw_body));
+        let late = |_| s3_error!(RequestTimeout, "the form's fields took too long to arrive");
+        let (mut fields, file) = read.await.map_err(late)??;
+        form::complete(&mut fields, bucket, &file.name)?;
+        let (put, path) = form::as_put(head, &fields)?;
+        entry.routed(Kind::Put, &put.uri);
+        let policy = SignedPolicy::find(&fields)?;
+        let signed = (policy.as_ref(), &fields);
+        let signer = self.authenticator.authenticate_form(&*self.service, signed, file).await?;
+        let signed = Box::new((signer, policy.map(|policy| policy.signature)));
+        let reply = self.serve(&Request::new(&put, &path)?, Some(signed), raw_body, entry).await?;
+        Ok(form::answer(head, &fields, self.is_https, reply))
     }
 
     /// Authorises a request, and carries it out.
     async fn serve(
         &self,
         request: &Request<'_>,
+        form: Option<SignedForm<'_>>,
         raw_body: &mut RawBody,
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
         let service = &*self.service;
         let head = request.head;
         let (Authenticated { caller, claim, .. }, basis) =
-            self.admit(request, raw_body, entry).await?;
+            self.admit(request, form, raw_body, entry).await?;
         if let Some(Crossed(why)) = head.extensions.get() {
             return Err(s3_error!(OperationAborted, "{why}"));
         }
@@ -496,14 +528,19 @@ impl Router {
     async fn admit(
         &self,
         request: &Request<'_>,
+        form: Option<SignedForm<'_>>,
         raw_body: &mut RawBody,
         entry: &mut Entry<'_>,
     ) -> S3Result<(Authenticated, Basis)> {
-        let authenticated =
-            self.authenticator.authenticate(&*self.service, request, raw_body).await?;
-        entry.authenticated(&authenticated.caller);
         let is_presigned = !request.head.headers.contains_key(AUTHORIZATION);
-        let url_signature = request.query.get("X-Amz-Signature").filter(|_| is_presigned);
+        let (authenticated, url_signature) = match form {
+            Some(form) => *form,
+            None => (
+                self.authenticator.authenticate(&*self.service, request, raw_body).await?,
+                request.query.get("X-Amz-Signature").filter(|_| is_presigned),
+            ),
+        };
+        entry.authenticated(&authenticated.caller);
         let id = authenticated.caller.id();
         // A key can make any number of temporary ones, so they share what its presigned URLs do.
         let temporary = match &authenticated.caller {
@@ -530,7 +567,7 @@ impl Router {
     ) -> S3Result<Reply> {
         let mut caller = None;
         if !self.monitor.admits(raw_body.connection.direct_address(), &request.head.headers) {
-            match self.admit(request, raw_body, entry).await {
+            match self.admit(request, None, raw_body, entry).await {
                 Ok((authenticated, _)) => caller = Some(authenticated.caller),
                 Err(refusal) => return monitor::challenge(request).ok_or(refusal),
             }
