@@ -277,7 +277,7 @@ the [known issues](../docs/known-issues.md).
 - [One flipped bit in memory destroyed or altered a value](bugs/data-loss/bit-flip-in-memory.md)
 - [Nothing could be moved while a server was down](bugs/data-loss/no-move-with-a-server-down.md)
 - [The search around miscoded shares could accept wrong bytes](bugs/data-loss/search-matches-by-chance.md)
-- [A repair can spread a change to a pack's dead bytes](bugs/data-loss/repair-spreads-changed-dead-bytes.md) (open)
+- [A repair can spread a change to a pack's dead bytes](bugs/data-loss/repair-spreads-changed-dead-bytes.md)
 - [A cut segment ended cleanly through a balancer](bugs/data-loss/balancer-ends-cut-segment-cleanly.md)
 - [The balancers repeated a change of tags](bugs/data-loss/balancer-repeats-tags.md)
 - [HAProxy lost large segments, and nginx conditional writes](bugs/data-loss/balancers-drop-unkept-writes.md)
@@ -778,7 +778,7 @@ the [known issues](../docs/known-issues.md).
 - [With F servers down, or one dead drive, the flash was never emptied](bugs/availability/flash-fills-during-an-outage.md)
 - [A front held a viewer at a frozen server](bugs/availability/front-holds-viewer-at-frozen-server.md)
 - [One server's full drives stopped every write of its set](bugs/availability/full-drives-stop-a-set.md)
-- [A flipped bit in `number-of-drive-*` makes a drive pass for an old copy](bugs/availability/rotten-number-outdates-a-drive.md) (open)
+- [A flipped bit in `number-of-drive-*` makes a drive pass for an old copy](bugs/availability/rotten-number-outdates-a-drive.md)
 - [A full spool cut an encoder's other segments](bugs/availability/full-spool-cuts-segment.md)
 - [One frozen server stopped ffmpeg behind HAProxy](bugs/availability/haproxy-hangs-ffmpeg.md)
 - [A disk that hung during its refill stopped other servers' refills](bugs/availability/hung-disk-stops-refills.md)

@@ -60,7 +60,7 @@ That run had spoiled one share of a move. Since a holder may also crash with suc
 The hash is checked where bytes are chosen or moved. We took the CRC to be enough for an ordinary read, [until a tester showed otherwise](../bugs/wrong-answers/share-with-same-crc-is-served.md). It costs each voter 17 bytes an extent.
 
 A holder that replaces a share must verify a whole pack. A hash in the pack's row would take a second pass over every joined pack, and 16 more bytes in each planner's memory for every pack.
-Hashes in the table of contents would not help old packs. So a candidate for a pack is judged by its live values, through the index. It may be wrong in dead bytes, but it agrees with K stored shares, and nobody reads those bytes.
+Hashes in the table of contents would not help old packs. So a candidate for a pack is judged by its live values, through the index. It may be wrong in dead bytes, but it agrees with K stored shares, and nobody reads those bytes. [That was wrong](../bugs/data-loss/repair-spreads-changed-dead-bytes.md): they share their columns with live bytes.
 A vote tries one choice, and a set of five has only ten. So for those, where the index cannot tell, the checksum still counts.
 
 An old value of one extent is compared with its ETag when it is moved and gains its hash. One of several extents is not, since that would read the whole value for each.

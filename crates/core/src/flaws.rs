@@ -83,6 +83,12 @@ pub enum Flaw {
     TrustBlocksOfRanges,
     /// A range is served without being compared with the leaves of its hash tree.
     TrustLeaves,
+    /// A repair compares its pack with no share that it was not read from.
+    RepairWithoutWitness,
+    /// Shares are coded from any pack that has the right checksum and live values.
+    IgnoreRivalPacks,
+    /// A tie between two such packs is decided while a server is away.
+    DecideTieAlone,
     /// A share that is coded by itself, as for a repair, is coded as if its pack were not interleaved.
     IgnoreLayout,
     /// A value that has no hash is given that of any bytes which have its checksums.
@@ -279,7 +285,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 89] = [
+    pub const ALL: [Flaw; 92] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -314,6 +320,9 @@ impl Flaw {
         Flaw::FreeUnreadable,
         Flaw::TrustBlocksOfRanges,
         Flaw::TrustLeaves,
+        Flaw::RepairWithoutWitness,
+        Flaw::IgnoreRivalPacks,
+        Flaw::DecideTieAlone,
         Flaw::IgnoreLayout,
         Flaw::TrustOldChecksums,
         Flaw::TrustCoder,

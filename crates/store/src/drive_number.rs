@@ -12,6 +12,10 @@ use crate::{Result, note};
 
 /// The note on a drive that holds its number.
 const NUMBER: &str = "number";
+/// The most digits that a number has.
+const MAX_DIGITS: usize = 20;
+/// It is a prime, so a change of any one digit changes the remainder.
+const MODULUS: u64 = 251;
 
 /// The record of one drive's number.
 #[derive(Clone, Copy)]
@@ -71,7 +75,6 @@ impl DriveNumber<'_> {
         note::load(drive, self.owner, NUMBER).ok().flatten().unwrap_or(0)
     }
 
-    /// The record holds the number in decimal.
     fn file(self) -> String {
         format!("number-of-drive-{:016x}", self.id)
     }
@@ -79,12 +82,20 @@ impl DriveNumber<'_> {
     fn recorded(self) -> Option<u64> {
         let file = self.data_dir.open(&self.file()).ok()?;
         let bytes = file.read_at(0, file.size().ok()?.try_into().ok()?).ok()?;
-        str::from_utf8(&bytes).ok()?.parse().ok()
+        let number: u64 = str::from_utf8(&bytes).ok()?.parse().ok()?;
+        let is_of_earlier_release = bytes.len() <= MAX_DIGITS;
+        (is_of_earlier_release || bytes == encode(number)).then_some(number)
     }
 
     fn record(self, number: u64) -> Result<()> {
-        note::replace(self.data_dir, &self.file(), |_| Ok(number.to_string().into_bytes()))
+        note::replace(self.data_dir, &self.file(), |_| Ok(encode(number)))
     }
+}
+
+/// The number in decimal, after so many zeros that the length is its checksum. Earlier releases wrote
+/// no zeros, but read past them, so this is for every level.
+fn encode(number: u64) -> Vec<u8> {
+    format!("{number:00$}", MAX_DIGITS + 1 + (number % MODULUS) as usize).into_bytes()
 }
 
 #[cfg(test)]
@@ -103,6 +114,21 @@ mod tests {
         assert!(!number.renew(&drive));
         assert_eq!(number.accept(&drive), Ok(true));
         assert!(number.renew(&drive));
-        assert_eq!(data_dir.contents(name), Some(b"11".to_vec()));
+        assert_eq!(data_dir.contents(name), Some(b"00000000000000000000000000000011".to_vec()));
+    }
+
+    #[test]
+    fn every_flipped_bit_of_a_record_shows() {
+        let data_dir = MemoryDisk::new(0);
+        let record = DriveNumber { data_dir: &data_dir, owner: TEST_OWNER, id: 1 };
+        for number in [0, 4, 10, 250, 251, 1_000_000, u64::MAX] {
+            record.record(number).unwrap();
+            assert_eq!(record.recorded(), Some(number));
+            for bit in 0..encode(number).len() as u64 * 8 {
+                data_dir.flip_bit(&record.file(), bit / 8, bit as u8 % 8);
+                assert_eq!(record.recorded(), None, "{number}, bit {bit}");
+                data_dir.flip_bit(&record.file(), bit / 8, bit as u8 % 8);
+            }
+        }
     }
 }

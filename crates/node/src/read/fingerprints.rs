@@ -81,15 +81,11 @@ impl Reader {
 
     /// Compares the shares of the servers that are asked with each other, and with the pack's checksum.
     async fn check_shares(&self, whole: &Extent, is_asked: impl Fn(ServerId) -> bool) -> Check {
-        let Context { code, identity, peers, settings, .. } = &*self.context;
+        let Context { code, identity, .. } = &*self.context;
         let (shape, pack) = (identity.shape, whole.pack);
-        let ask = async |row| {
-            let server = identity.server(pack.place(shape, row));
-            if !is_asked(server) || !peers.can_do(server, Work::Necessary) {
-                return Reply::Refused;
-            }
-            let limit = settings.upkeep_timeout();
-            peers.call_patiently(server, Lane::Background, Request::Fingerprints(pack), limit).await
+        let ask = async |row| match is_asked(self.holder_of(whole, row)) {
+            true => self.ask_for_fingerprints(whole, row).await,
+            false => Reply::Refused,
         };
         let mut prints = vec![Vec::new(); shape.threshold()];
         let mut plain_sums = Vec::new();
@@ -110,10 +106,20 @@ impl Reader {
         Check { consistency, is_summed: true, prints }
     }
 
+    pub(super) async fn ask_for_fingerprints(&self, whole: &Extent, row: CodeRow) -> Reply {
+        let (Context { peers, settings, .. }, server) =
+            (&*self.context, self.holder_of(whole, row));
+        if !peers.can_do(server, Work::Necessary) {
+            return Reply::Refused;
+        }
+        let request = Request::Fingerprints(whole.pack);
+        peers.call_patiently(server, Lane::Background, request, settings.upkeep_timeout()).await
+    }
+
     /// Reads a pack, and compares it with its checksum and with its shares' fingerprints.
     async fn compare_with_pack(&self, whole: &Extent, mut prints: Prints) -> Option<Consistency> {
         let _memory = self.rebuilds.reserve(whole.len.into()).await.ok()?;
-        let bytes = self.read_unchecked(whole).await?;
+        let (bytes, _) = self.read_unchecked(whole).await?;
         let (context, pack, expected) = (self.context.clone(), whole.pack, whole.checksum);
         let compare = move || {
             let shape = context.identity.shape;

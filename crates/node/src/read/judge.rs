@@ -1,6 +1,6 @@
 //! Judging bytes that were chosen by a checksum, where there is no hash to compare them with.
 //!
-//! A whole pack has no hash, but each of its live values has, and nobody will read the rest. An extent
+//! A whole pack has no hash, but each of its live values has; [witnesses](super::witnesses) vouch for the rest. An extent
 //! from before format 11 [is given one](super::unhashed). Both are found through the pack's table of
 //! contents, and the index. The table is only a hint, and may itself be what is wrong. So where shares are
 //! in dispute, the index is searched for the values that it omits.

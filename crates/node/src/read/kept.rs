@@ -118,7 +118,7 @@ impl Reader {
             return None;
         }
         let _memory = self.rebuilds.reserve(len.into()).await.ok()?;
-        let padded = self.read_unchecked(&whole).await?;
+        let (padded, _) = self.read_unchecked(&whole).await?;
         Some(self.context.computations.run(move || describe(whole, &padded, threshold)).await)
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::StreamExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use shardwright_api::Checksummed;
 use shardwright_core::model::ids::{PackId, ServerId};
@@ -25,6 +25,7 @@ use super::Reader;
 use super::choices::Gathered;
 use super::decode::Share;
 use super::judge::{Judgement, Omitted};
+use super::rivals::Chosen;
 use super::searches::Searched;
 use super::stripe::Stripe;
 use crate::coding;
@@ -175,7 +176,7 @@ impl Reader {
         let (identity, lane) = (self.context.identity, Lane::Background);
         let extent = pack.extent(identity.set(), id);
         let _memory = self.rebuilds.reserve(pack.len.into()).await.ok()?;
-        let bytes = Box::pin(self.read_to_audit(pack, &extent)).await?;
+        let Chosen { bytes, .. } = Box::pin(self.read_to_audit(pack, &extent)).await?;
         let whole = Checksummed { bytes, checksum: pack.checksum };
         let encode = async |server: ServerId, level| {
             let (context, whole) = (self.context.clone(), whole.clone());
@@ -207,39 +208,50 @@ impl Reader {
     }
 
     /// Shares will be overwritten from these bytes, so the pack's checksum is not enough: its values'
-    /// hashes must not contradict them.
-    async fn read_to_audit(&self, pack: &Pack, whole: &Extent) -> Option<Bytes> {
+    /// hashes must not contradict them, and they must have no stronger [rival](super::rivals).
+    async fn read_to_audit(&self, pack: &Pack, whole: &Extent) -> Option<Chosen> {
         let bytes = self.read_in_background(whole).await?;
-        match self.judge_in(pack, whole, &bytes, Omitted::Search).await {
-            Judgement::Right | Judgement::Partial => Some(bytes),
-            Judgement::Wrong => self.better_than(bytes, whole).await,
-            Judgement::Postponed => None,
-        }
+        let bytes = match self.judge_in(pack, whole, &bytes, Omitted::Search).await {
+            Judgement::Right | Judgement::Partial => bytes,
+            Judgement::Wrong => self.better_than(bytes, whole).await?,
+            Judgement::Postponed => return None,
+        };
+        self.choose_among_rivals(pack, whole, bytes).await
     }
 
     /// A whole pack, from which a lost share is to be coded. A repair must go on without a leader. It
     /// is then enough that no share contradicts the others.
     pub(crate) async fn read_to_repair(&self, pack: &Pack, whole: &Extent) -> Option<Bytes> {
-        let bytes = self.read_in_background(whole).await?;
-        let judgement = match self.order.leader() {
-            Some(_) => Box::pin(self.judge_in(pack, whole, &bytes, Omitted::Skip)).await,
-            None => Judgement::Postponed,
+        let (bytes, sources) = self.read_with_sources(whole).await?;
+        let judge = async {
+            match self.order.leader() {
+                Some(_) => self.judge_in(pack, whole, &bytes, Omitted::Skip).await,
+                None => Judgement::Postponed,
+            }
         };
-        match judgement {
-            Judgement::Wrong => {
-                self.suspect(whole.pack);
-                Box::pin(self.better_than(bytes, whole)).await
-            }
-            Judgement::Postponed if self.has_wrong_share(whole).await => {
-                self.suspect(whole.pack);
-                None
-            }
-            Judgement::Partial if self.has_wrong_share(whole).await => {
-                self.suspect(whole.pack);
-                Box::pin(self.read_to_audit(pack, whole)).await
-            }
-            _ => Some(bytes),
+        let (judgement, is_doubted) =
+            Box::pin(join(judge, self.is_contradicted(whole, &bytes, sources))).await;
+        let is_disputed = is_doubted
+            || match judgement {
+                Judgement::Right => false,
+                Judgement::Wrong => true,
+                Judgement::Partial | Judgement::Postponed => self.has_wrong_share(whole).await,
+            };
+        if !is_disputed {
+            return Some(bytes);
         }
+        self.suspect(whole.pack);
+        let choose = async {
+            let bytes = match judgement {
+                Judgement::Right => bytes,
+                Judgement::Wrong => self.better_than(bytes, whole).await?,
+                Judgement::Partial => return self.read_to_audit(pack, whole).await,
+                Judgement::Postponed => return None,
+            };
+            self.choose_among_rivals(pack, whole, bytes).await
+        };
+        // After a tie, the audit first has the shares agree.
+        Box::pin(choose).await.filter(|chosen| !chosen.is_tied).map(|chosen| chosen.bytes)
     }
 
     /// The right bytes of a pack, given some that have its checksum but have been judged wrong.

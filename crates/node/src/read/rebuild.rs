@@ -5,25 +5,33 @@ use shardwright_core::model::contents::{self, LiveExtent, MAX_TABLE_BYTES, Table
 use shardwright_core::model::ids::PackId;
 use shardwright_core::model::rows::{Extent, MAX_VOLUME_BYTES, Pack};
 use shardwright_env::{Lane, Rank};
+use shardwright_erasure::CodeRow;
 
 use super::Reader;
-use super::stripe::Stripe;
+use super::stripe::{Stripe, StripeRead};
 
 /// The memory for packs that are being read whole in order to check them: two volumes.
 pub(super) const REBUILD_BYTES: u64 = 2 * MAX_VOLUME_BYTES as u64;
+
+/// The rows that a whole pack was read from, if their fragments alone gave it.
+pub(super) type Sources = Option<Vec<CodeRow>>;
 
 impl Reader {
     /// Reads and verifies a whole extent on the background lane. The extent may come from a peer,
     /// so it is validated first.
     pub(crate) async fn read_in_background(&self, extent: &Extent) -> Option<Bytes> {
+        Some(self.read_with_sources(extent).await?.0)
+    }
+
+    pub(super) async fn read_with_sources(&self, extent: &Extent) -> Option<(Bytes, Sources)> {
         if !extent.is_valid() {
             return None;
         }
-        let bytes = self.read_unchecked(extent).await?;
+        let (bytes, sources) = self.read_unchecked(extent).await?;
         let expected = *extent;
         match self.compute(extent.len, move || expected.matches(&bytes).then_some(bytes)).await {
-            Some(bytes) => Some(bytes),
-            None => self.search_shares(extent, Lane::Background).await,
+            Some(bytes) => Some((bytes, sources)),
+            None => Some((self.search_shares(extent, Lane::Background).await?, None)),
         }
     }
 
@@ -33,17 +41,21 @@ impl Reader {
     }
 
     /// A whole extent, of which only the blocks' checksums have been checked.
-    pub(super) async fn read_unchecked(&self, extent: &Extent) -> Option<Bytes> {
-        let all = 0..extent.len as usize;
+    pub(super) async fn read_unchecked(&self, extent: &Extent) -> Option<(Bytes, Sources)> {
+        let (all, rank) = (0..extent.len as usize, self.background_rank());
         let stripes = Stripe::across(&self.context.code, extent, all.clone());
-        let is_volume = extent.len == extent.pack_len && self.is_large(extent.len);
-        let ([stripe], true) = (&stripes[..], is_volume) else {
-            let pieces = self.fetch_stripes(extent, all, self.background_rank()).await?;
-            return Some(pieces.concat().into());
+        let ([stripe], true) = (&stripes[..], extent.len == extent.pack_len) else {
+            return Some((self.fetch_stripes(extent, all, rank).await?.concat().into(), None));
         };
-        match self.read_volume(extent).await {
-            None => self.decode_shares(extent, stripe, Lane::Background).await,
-            bytes => bytes,
+        let found = if self.is_large(extent.len) {
+            self.volume_and_rows(extent).await
+        } else {
+            let mut read = StripeRead::new(self, extent, stripe, rank);
+            read.run().await.ok().map(|pieces| (pieces.concat().into(), read.sources()))
+        };
+        match found {
+            Some((bytes, rows)) => Some((bytes, Some(rows))),
+            None => Some((self.decode_shares(extent, stripe, Lane::Background).await?, None)),
         }
     }
 

@@ -96,6 +96,23 @@ impl Searches {
         };
         self.thread.run(step).await
     }
+
+    /// What a vote and a search's first step find. Nothing goes on in the background.
+    pub(super) async fn glance(
+        &self,
+        context: &Arc<Context>,
+        shares: Arc<Gathered>,
+    ) -> Option<Bytes> {
+        let context = context.clone();
+        let glance = move || {
+            let code = &context.code;
+            shares.vote(code).or_else(|| match shares.go_on(code, shares.search(code)) {
+                Progress::Found(rows) => shares.decode(code, &rows),
+                Progress::Untried(_) => None,
+            })
+        };
+        self.thread.run(glance).await
+    }
 }
 
 impl Reader {

@@ -153,7 +153,7 @@ impl<'a> StripeRead<'a> {
     }
 
     /// Returns the stripe's bytes, in the pack's order.
-    pub(super) async fn run(mut self) -> Result<Vec<Bytes>, TooFew> {
+    pub(super) async fn run(&mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, env) = (self.reader, &self.reader.context.env);
         let (lane, shape) = (lane_of(self.rank), reader.context.identity.shape);
         let transfer = transfer_time(self.stripe.columns.len());
@@ -321,7 +321,7 @@ impl<'a> StripeRead<'a> {
         self.reader.verified_range(self.extent, self.server(ask.row), 0, &ask.blocks, &sealed)
     }
 
-    fn finish(mut self) -> Result<Vec<Bytes>, TooFew> {
+    fn finish(&mut self) -> Result<Vec<Bytes>, TooFew> {
         if let Some(columns) = self.missing() {
             let context = &self.reader.context;
             context.counters.column_decodes.inc();
@@ -332,7 +332,14 @@ impl<'a> StripeRead<'a> {
                 *found = Some(bytes.slice(within(&columns, piece)));
             }
         }
-        Ok(self.stripe.in_order(self.found.into_iter().collect::<Option<_>>().ok_or(TooFew)?))
+        let pieces = self.found.iter_mut().map(Option::take).collect::<Option<_>>();
+        Ok(self.stripe.in_order(pieces.ok_or(TooFew)?))
+    }
+
+    /// The rows that a finished read has taken its bytes from.
+    pub(super) fn sources(&self) -> Vec<CodeRow> {
+        let came = self.asks.iter().filter(|it| matches!(it.state, State::Came(_)));
+        BTreeSet::from_iter(came.map(|it| it.row)).into_iter().take(self.threshold()).collect()
     }
 
     fn is_worth_asking(&self, row: CodeRow, avoids_slow: bool) -> bool {

@@ -220,7 +220,7 @@ impl Reader {
         }
     }
 
-    async fn hash_of(&self, bytes: Bytes) -> Hash {
+    pub(super) async fn hash_of(&self, bytes: Bytes) -> Hash {
         self.context.computations.run(move || Hash::of(&bytes)).await
     }
 }

@@ -31,12 +31,18 @@ const LATE_FACTOR: u32 = 4;
 impl Reader {
     /// All of a pack of this set, unless fewer than K servers give their fragments.
     pub(super) async fn read_volume(&self, whole: &Extent) -> Option<Bytes> {
+        Some(self.volume_and_rows(whole).await?.0)
+    }
+
+    /// The same, with the rows that it came from.
+    pub(super) async fn volume_and_rows(&self, whole: &Extent) -> Option<(Bytes, Vec<CodeRow>)> {
         tracing::debug!("reading a volume in steps");
         let context = self.context.clone();
         let fragment_len = context.code.layer_len(whole.pack_len as usize, 0);
         let padded_len = fragment_len * context.identity.shape.threshold();
         let mut bytes = self.compute(whole.len, move || vec![0; padded_len]).await;
         let found = self.gather(whole, bytes.chunks_mut(fragment_len).collect()).await?;
+        let sources = found.iter().map(|it| it.0).collect();
         let decode = move || {
             let place = |row: CodeRow| row.0 * fragment_len..(row.0 + 1) * fragment_len;
             let plain = (0..found.len()).map(CodeRow);
@@ -59,7 +65,7 @@ impl Reader {
         };
         let layout = whole.pack.layout(self.context.identity.shape, whole.pack_len as usize);
         let padded = self.compute(whole.len, move || Some(layout.to_pack(decode()?.into())));
-        Some(padded.await?.slice(..whole.len as usize))
+        Some((padded.await?.slice(..whole.len as usize), sources))
     }
 
     /// Gets K rows. The plain ones are put in their `places`, and the others come with their bytes.

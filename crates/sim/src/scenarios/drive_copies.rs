@@ -152,7 +152,8 @@ fn recording_a_number_before_the_drive_has_it_is_caught() {
 }
 
 /// One flipped bit raises the number in the data directory's record of a drive.
-fn rot_the_record_of_a_drives_number() {
+#[test]
+fn a_drive_whose_record_has_rotted_is_not_taken_for_an_old_copy() {
     run_on_sizes(&[(3, 1)], settings(), async |cluster| {
         add_drives(&cluster).await;
         let (disk, mut rotten) = (cluster.disk(0), 0);
@@ -166,10 +167,4 @@ fn rot_the_record_of_a_drives_number() {
         restart(&cluster, |_| {}).await;
         assert!(!is_called_old(&cluster, 0), "the real drive is called an old copy");
     });
-}
-
-#[test]
-fn a_drive_whose_record_has_rotted_is_not_taken_for_an_old_copy() {
-    let scenario = rot_the_record_of_a_drives_number;
-    super::expect_failure("rotten-number-outdates-a-drive", "is called an old copy", scenario);
 }

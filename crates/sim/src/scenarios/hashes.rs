@@ -222,13 +222,78 @@ fn repair_beside_changed_dead_bytes(level: Format) {
 
 #[test]
 fn a_repair_does_not_spread_a_change_to_dead_bytes() {
-    let scenarios: [fn(); 2] = [
-        || repair_beside_changed_dead_bytes(Format::BASE),
-        || repair_beside_changed_dead_bytes(Format::CURRENT),
-    ];
-    for scenario in scenarios {
-        super::expect_failure("repair-spreads-changed-dead-bytes", "cannot be read", scenario);
+    repair_beside_changed_dead_bytes(Format::BASE);
+    repair_beside_changed_dead_bytes(Format::CURRENT);
+}
+
+#[test]
+#[cfg(feature = "flaws")]
+fn a_repair_without_a_witness_is_caught() {
+    let scenario = a_repair_does_not_spread_a_change_to_dead_bytes;
+    super::fails_with(crate::Flaw::RepairWithoutWitness, "cannot be read", scenario);
+}
+
+/// Changes a deleted value, and wipes the holder of the last row. The holders of some rows before it
+/// are away at first. No share but the changed one may ever differ from what it was.
+async fn repair_with_some_away(cluster: Arc<Cluster>, away: usize) {
+    let values = Vec::from_iter((0..8).map(|seed| Value { seed, size: 3000 }));
+    write(&cluster, &values).await;
+    let placed = values.iter().map(|&it| (it, extents_of(&cluster, it)[0]));
+    let (dead, extent) = placed.max_by_key(|it| it.1.offset).expect("there are some");
+    let Name::Key(key) = name(dead) else { unreachable!() };
+    let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+    Client::new(&cluster).retry(0, || delete.clone()).await;
+    let (shape, pack) = (cluster.shape, extent.pack);
+    let share = |id| open_shares(cluster.disk(id).copy(), id).read(pack, 0, 0..usize::MAX);
+    let right = Vec::from_iter(cluster.ids().map(share));
+    let mut holders = Vec::from_iter(shape.rows().map(|row| usize::from(pack.place(shape, row).0)));
+    let wiped = holders.pop().expect("there are rows");
+    let absent = holders.split_off(holders.len() - away);
+    for &id in &absent {
+        cluster.stop(id, End::Kill);
+        cluster.server(id).holds += 1;
     }
+    // Where the change lies decides which pack would win a tie.
+    let changed = forge(&cluster, &extent, cluster.world.with_rng(|rng| rng.below(2000)));
+    wipe(&cluster, wiped);
+    for step in 0..400 {
+        cluster.sleep(Duration::from_millis(500)).await;
+        if step == 80 {
+            for &id in &absent {
+                cluster.server(id).holds -= 1;
+                cluster.start(id);
+            }
+        }
+        let differing = Vec::from_iter(cluster.ids().filter(|&id| share(id) != right[id]));
+        let spread = differing.iter().find(|&&id| id != changed && share(id).is_some());
+        assert_eq!(spread, None, "altered: another server's share is wrong");
+        if differing.is_empty() {
+            return;
+        }
+    }
+    panic!("the shares have not been mended");
+}
+
+#[test]
+fn changed_dead_bytes_are_outvoted_by_the_other_shares() {
+    run_on_sizes(&[(7, 3), (25, 1)], settings(), |cluster| repair_with_some_away(cluster, 0));
+}
+
+#[test]
+fn a_tie_over_dead_bytes_waits_for_the_servers_that_are_away() {
+    run_on_sizes(&[(7, 6), (9, 2)], settings(), |cluster| {
+        let away = usize::from(cluster.shape.faults()) - 2;
+        repair_with_some_away(cluster, away)
+    });
+}
+
+#[test]
+#[cfg(feature = "flaws")]
+fn coding_from_the_weaker_of_two_packs_is_caught() {
+    let scenario = changed_dead_bytes_are_outvoted_by_the_other_shares;
+    super::fails_with(crate::Flaw::IgnoreRivalPacks, "altered", scenario);
+    let scenario = a_tie_over_dead_bytes_waits_for_the_servers_that_are_away;
+    super::fails_with(crate::Flaw::DecideTieAlone, "altered", scenario);
 }
 
 /// Values of every kind are written before the raise and after it, and then merged into volumes.

@@ -96,7 +96,8 @@ fn a_flip_in_a_pack_that_is_decoded_for_several_servers_reaches_none_of_them() {
         });
     }
     scenario();
-    super::fails_with(crate::Flaw::TrustDecodedPack, "too few servers answered", scenario);
+    // The film cannot be read. The rest of the message says whether its first chunk is spoiled, or a later one.
+    super::fails_with(crate::Flaw::TrustDecodedPack, "too few ", scenario);
 }
 
 #[test_case::test_matrix([0, 4096])]
