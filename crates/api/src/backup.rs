@@ -90,6 +90,9 @@ pub fn series_of(id: SnapshotId) -> Series {
 /// The name of one run of `backup restore`: a random number, which it draws.
 pub type AttemptId = u64;
 
+/// The most values whose headers one request asks for.
+pub const MAX_HEADS_AT_ONCE: usize = 128;
+
 /// The header in which a restore's requests give their [`Fence`].
 pub const RESTORE_HEADER: &str = "x-shardwright-restore";
 const OLD: &str = "old-";

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
 use crate::format::{
     DATA, Entry, FLOORS, FORMAT, FULLS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, SPARES,
-    Slot, padded,
+    padded,
 };
-use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
+use crate::store::{Damage, Store, sound};
 
 /// How many manifests are read at once, in the hope that a chain leads through them.
 const READ_AHEAD: usize = 64;
@@ -217,8 +217,8 @@ impl Catalog {
         for folder in [DATA, PAGES] {
             let after = format!("{folder}{}", padded(next));
             // A prune numbers its floor's pages like the next head's.
-            let listed = self.store.list(folder, Some(&after)).await?;
-            is_begun |= listed.iter().any(|it| !it.key.contains("-floor-"));
+            let listed = self.store.listing(folder, Some(&after));
+            is_begun |= listed.try_any(async |it| !it.key.contains("-floor-")).await?;
         }
         Ok(is_begun.then(|| {
             format!(
@@ -275,40 +275,17 @@ impl Catalog {
         Ok(chain.into_values().rev().collect())
     }
 
-    /// The values that a head's own pages list, as far as those are sound.
-    pub async fn sound_entries(&mut self, head: HeadName) -> Result<Vec<Entry>> {
-        let Ok(manifest) = sound(self.manifest_going_back(head).await)? else {
-            return Ok(Vec::new());
+    /// The values that a head's own pages list, a page at a time, as far as those are sound.
+    pub async fn sound_entries(
+        &mut self,
+        head: HeadName,
+    ) -> Result<impl Stream<Item = Result<Vec<Entry>>> + Unpin + use<>> {
+        let manifest = sound(self.manifest_going_back(head).await)?;
+        let pages = manifest.iter().flat_map(|it| &it.pages).map(|it| it.object.clone());
+        let entries = |page: Result<Vec<Record>>| {
+            let records = sound(page)?.unwrap_or_default();
+            Ok(records.into_iter().filter_map(Record::into_entry).collect())
         };
-        let pages =
-            stream::iter(&manifest.pages).map(|it| self.store.read_json::<Vec<Record>>(&it.object));
-        let (mut pages, mut entries) = (pages.buffered(OBJECTS_IN_FLIGHT), Vec::new());
-        while let Some(page) = pages.next().await {
-            for record in sound(page)?.unwrap_or_default() {
-                if let Record::Value(entry) = record {
-                    entries.push(entry);
-                }
-            }
-        }
-        Ok(entries)
-    }
-
-    /// All the values of a head.
-    pub async fn values(&mut self, head: HeadName) -> Result<BTreeMap<Slot, Entry>> {
-        let chain = self.chain(head, &mut BTreeSet::new()).await?;
-        let pages = chain.iter().rev().flat_map(|manifest| &manifest.pages);
-        let pages = stream::iter(pages).map(|it| self.store.read_json::<Vec<Record>>(&it.object));
-        let mut pages = pages.buffered(OBJECTS_IN_FLIGHT);
-        let mut values = BTreeMap::new();
-        while let Some(page) = pages.try_next().await? {
-            for record in page {
-                match record {
-                    Record::Value(entry) => values.insert(Slot::of(&entry.version), entry),
-                    Record::Removed(key, id) => values.remove(&Slot::Version(key, id)),
-                    Record::Deleted(key) => values.remove(&Slot::Object(key)),
-                };
-            }
-        }
-        Ok(values.split_off(&Slot::Append(chain[0].trimmed_before)))
+        Ok(self.store.read_pages(Vec::from_iter(pages)).map(entries))
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{Key, Version};
 
 use crate::catalog::Catalog;
@@ -37,11 +37,14 @@ pub async fn find(
     sought.iter().for_each(|it| left.entry(likeness(it)).or_default().push(it));
     let mut found = Vec::new();
     for head in heads {
-        let mut candidates = Vec::new();
-        for entry in catalog.sound_entries(head).await? {
-            let alike = left.get(&likeness(&entry.version)).into_iter().flatten();
-            let alike = alike.map(|&it| Found { sought: it.clone(), head, entry: entry.clone() });
-            candidates.extend(alike.filter(&fits));
+        let (mut candidates, mut pages) = (Vec::new(), catalog.sound_entries(head).await?);
+        while let Some(page) = pages.try_next().await? {
+            for entry in page {
+                let alike = left.get(&likeness(&entry.version)).into_iter().flatten();
+                let found =
+                    |&it: &&Version| Found { sought: it.clone(), head, entry: entry.clone() };
+                candidates.extend(alike.map(found).filter(&fits));
+            }
         }
         let check = async |it: Found| {
             for piece in &it.entry.pieces {

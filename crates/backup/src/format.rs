@@ -13,6 +13,7 @@
 //!
 //! NUMBER is that of the head for which the object was written. A final DIGEST is that of its bytes.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -168,8 +169,23 @@ pub struct Entry {
     pub pieces: Vec<Piece>,
 }
 
-/// A place that holds one value at a time.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+impl Record {
+    /// Its slot, and what it puts there.
+    pub(crate) fn into_change(self) -> (Slot, Option<Entry>) {
+        match self {
+            Record::Value(entry) => (Slot::of(&entry.version), Some(entry)),
+            Record::Removed(key, id) => (Slot::Version(key, id), None),
+            Record::Deleted(key) => (Slot::Object(key), None),
+        }
+    }
+
+    pub(crate) fn into_entry(self) -> Option<Entry> {
+        if let Record::Value(entry) = self { Some(entry) } else { None }
+    }
+}
+
+/// A place that holds one value at a time. The appends sort first, and each key's slots together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Slot {
     /// A position in the log.
     Append(Position),
@@ -189,6 +205,26 @@ impl Slot {
         }
     }
 
+    pub(crate) fn key(&self) -> Option<&Key> {
+        match self {
+            Slot::Append(_) => None,
+            Slot::Object(key) | Slot::Version(key, _) => Some(key),
+        }
+    }
+
+    /// The same, but a version's key in place of the version.
+    pub(crate) fn whole_key(&self) -> Slot {
+        self.key().map_or_else(|| self.clone(), |key| Slot::Object(key.clone()))
+    }
+
+    fn rank(&self) -> (Option<&Key>, Position, Option<VersionId>) {
+        match self {
+            Slot::Append(position) => (None, *position, None),
+            Slot::Object(key) => (Some(key), Position(0), None),
+            Slot::Version(key, id) => (Some(key), Position(0), Some(*id)),
+        }
+    }
+
     /// The record which says that it is empty. An append needs none.
     pub(crate) fn emptied(self) -> Option<Record> {
         match self {
@@ -196,6 +232,18 @@ impl Slot {
             Slot::Object(key) => Some(Record::Deleted(key)),
             Slot::Version(key, id) => Some(Record::Removed(key, id)),
         }
+    }
+}
+
+impl Ord for Slot {
+    fn cmp(&self, other: &Slot) -> Ordering {
+        self.rank().cmp(&other.rank())
+    }
+}
+
+impl PartialOrd for Slot {
+    fn partial_cmp(&self, other: &Slot) -> Option<Ordering> {
+        Some(self.cmp(other))
     }
 }
 

@@ -6,7 +6,8 @@
 //! repeated or interrupted write harms nothing, and there is no state outside the store.
 //!
 //! - `format` says what the objects hold, `store` reads and writes them, `catalog` finds the heads,
-//!   and `copies` the values.
+//!   `index` their values, and `copies` the other copies of those.
+//! - `spool` and `sorter` hold whatever grows with the number of values, in temporary files.
 //! - `snapshot` reads the cluster, `lines` its log, and `access` its credentials.
 //! - `run`, `verify`, `restore` and `prune` are the commands.
 
@@ -14,12 +15,15 @@ mod access;
 mod catalog;
 mod copies;
 mod format;
+mod index;
 mod lines;
 mod progress;
 mod prune;
 mod restore;
 mod run;
 mod snapshot;
+mod sorter;
+mod spool;
 mod store;
 mod tasks;
 mod verify;
@@ -30,5 +34,6 @@ pub use progress::{Amount, Progress, Report};
 pub use prune::{Pruned, prune};
 pub use restore::{Resolution, RestoreOptions, Restored, restore};
 pub use run::{Made, RunOptions, Runner};
+pub use spool::Spool;
 pub use store::Store;
 pub use verify::{Verified, verify};

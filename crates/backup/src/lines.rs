@@ -28,7 +28,7 @@ pub fn digest(line: &LogLine, position: u64) -> LineDigest {
 pub async fn read(
     client: &Client,
     (mut from, end): (Position, Position),
-    mut note: impl FnMut(LogLine),
+    mut note: impl AsyncFnMut(LogLine) -> Result<()>,
 ) -> Result<bool> {
     let mut is_whole = true;
     while from <= end {
@@ -41,7 +41,9 @@ pub async fn read(
             lines => lines.context("cannot read the cluster's log")?,
         };
         from = Position(lines.last().context("the cluster's log has gone back")?.position + 1);
-        lines.into_iter().filter(|line| line.position <= end.0).for_each(&mut note);
+        for line in lines.into_iter().filter(|line| line.position <= end.0) {
+            note(line).await?;
+        }
     }
     Ok(is_whole)
 }
@@ -51,16 +53,19 @@ pub async fn write(
     client: &Client,
     positions: (Position, Position),
     (store, number): (&Store, u64),
-    mut note: impl FnMut(LogLine),
+    mut note: impl AsyncFnMut(LogLine) -> Result<()>,
 ) -> Result<(Vec<Piece>, bool)> {
     let (mut digests, mut pieces) = (Vec::new(), Vec::new());
-    let note = |line: LogLine| {
+    let note = async |line: LogLine| {
         digests.extend(digest(&line, line.position));
-        note(line)
+        if digests.len() >= OBJECT_BYTES {
+            pieces.push(store.add(DATA, number, std::mem::take(&mut digests).into()).await?);
+        }
+        note(line).await
     };
     let is_whole = read(client, positions, note).await?;
-    for bytes in digests.chunks(OBJECT_BYTES) {
-        pieces.push(store.add(DATA, number, bytes.to_vec().into()).await?);
+    if !digests.is_empty() {
+        pieces.push(store.add(DATA, number, digests.into()).await?);
     }
     Ok((pieces, is_whole))
 }

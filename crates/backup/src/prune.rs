@@ -14,20 +14,23 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::iter::repeat;
 use std::num::NonZero;
+use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::Digest;
-use shardwright_client::Listed;
 
 use crate::catalog::Catalog;
-use crate::copies::{self, Found, likeness};
+use crate::copies::{self, Found, Likeness, likeness};
 use crate::format::{
     DATA, Entry, FLOORS, FULLS, HEADS, HeadName, Manifest, PAGES, RECEIPTS, Record, SPARES, Slot,
     floor_pages, padded,
 };
+use crate::index::Index;
 use crate::progress::{Amount, Progress};
-use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, json, sound};
+use crate::sorter::{Sorted, Sorter};
+use crate::spool::Spool;
+use crate::store::{Damage, OBJECTS_IN_FLIGHT, PAGE_RECORDS, Store, json, sound};
 
 const UNSOUND: &str = "nothing is deleted, since a head that is to stay is not sound";
 
@@ -55,11 +58,11 @@ pub async fn prune(
     let hide = async |it: &mut Catalog| hide((store, it), keep, drops_branches, progress).await;
     let (_, pruned) = Catalog::despite_prunes(store, hide, |_| true).await?;
     let find = async |catalog: &mut Catalog| unwanted(store, catalog).await;
-    let (catalog, unwanted) = Catalog::despite_prunes(store, find, |_| true).await?;
-    let deleted = unwanted.iter().map(|listed| listed.size).sum();
+    let (catalog, (unwanted, deleted)) = Catalog::despite_prunes(store, find, |_| true).await?;
     progress.begin("deleting", deleted);
-    let deletes = stream::iter(unwanted).map(async |listed| {
-        store.delete(&listed.key).await.inspect(|()| progress.advance(1, listed.size))
+    let deletes = stream::iter(unwanted.iter()).map(async |listed| {
+        let (name, size) = listed?;
+        store.delete(&name).await.inspect(|()| progress.advance(1, size))
     });
     deletes.buffer_unordered(OBJECTS_IN_FLIGHT).try_collect::<()>().await?;
     Ok(Pruned { oldest: catalog.heads().next().expect("a backup has a head"), deleted, ..pruned })
@@ -105,53 +108,75 @@ async fn last_copies(store: &Store, catalog: &mut Catalog, oldest: HeadName) -> 
     Ok(found.into_iter().filter(|it| it.head < oldest).collect())
 }
 
-/// The objects that only hidden heads need.
-async fn unwanted(store: &Store, catalog: &mut Catalog) -> Result<Vec<Listed>> {
-    let mut unwanted = Vec::new();
-    if let Some(floor) = catalog.floor() {
-        let needed = needed(store, catalog, floor).await.context(UNSOUND)?;
-        for folder in [HEADS, RECEIPTS, SPARES, FULLS, FLOORS, PAGES, DATA] {
-            // Another prune may go by another object for the same floor.
-            let end = floor.number + u64::from(folder != FLOORS);
-            let is_old = |name: &str| {
-                let number = name[folder.len()..].split_once('-').map(|(it, _)| it.parse::<u64>());
-                matches!(number, Some(Ok(number)) if number < end)
-            };
-            let is_needed = |name: &str| {
-                let stems = name.match_indices('-').map(|(at, _)| &name[..at]);
-                stems.chain([name]).any(|it| needed.contains(it))
-            };
-            let listed = store.list(folder, None).await?.into_iter();
-            unwanted.extend(listed.filter(|it| is_old(&it.key) && !is_needed(&it.key)));
-        }
-    }
-    Ok(unwanted)
-}
-
-/// The objects that are to stay, with values of which a head before the floor has another copy.
-async fn successors(
+/// The names and sizes of the objects that only hidden heads need, and their sum.
+async fn unwanted(
+    store: &Store,
     catalog: &mut Catalog,
-    (floor, values): (HeadName, &BTreeMap<Slot, Entry>),
-) -> Result<BTreeSet<String>> {
-    let objects = |it: &Entry| Vec::from_iter(it.pieces.iter().map(|it| it.object.clone()));
-    let (mut staying, mut found) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeSet::new());
-    let mut keep =
-        |it: &Entry| staying.entry(likeness(&it.version)).or_default().extend(objects(it));
-    values.values().for_each(&mut keep);
-    let (later, earlier): (Vec<_>, _) = catalog.heads().rev().partition(|&it| it > floor);
-    for name in later {
-        catalog.sound_entries(name).await?.iter().for_each(&mut keep);
-    }
-    for name in earlier {
-        for entry in catalog.sound_entries(name).await? {
-            if let Some(others) = staying.get(&likeness(&entry.version))
-                && objects(&entry).iter().any(|it| !others.contains(it))
-            {
-                found.extend(others.iter().map(ToString::to_string));
+) -> Result<(Spool<(Arc<str>, u64)>, Amount)> {
+    let (mut unwanted, mut total) = (Spool::default(), Amount::default());
+    let Some(floor) = catalog.floor() else { return Ok((unwanted, total)) };
+    let Needed { stems, data } = needed(store, catalog, floor).await.context(UNSOUND)?;
+    for folder in [HEADS, RECEIPTS, SPARES, FULLS, FLOORS, PAGES, DATA] {
+        // Another prune may go by another object for the same floor.
+        let end = floor.number + u64::from(folder != FLOORS);
+        let is_old = |name: &str| {
+            let number = name[folder.len()..].split_once('-').map(|(it, _)| it.parse::<u64>());
+            matches!(number, Some(Ok(number)) if number < end)
+        };
+        let has_stem = |name: &str| {
+            let own = name.match_indices('-').map(|(at, _)| &name[..at]);
+            own.chain([name]).any(|it| stems.contains(it))
+        };
+        let (mut listed, mut data) = (store.sizes(folder).await?, data.read()?);
+        while let Some((name, size)) = listed.next().await? {
+            if is_old(&name) && !has_stem(&name) && !(folder == DATA && data.has(&name).await?) {
+                total += size;
+                unwanted.push(&(name, size))?;
             }
         }
     }
-    Ok(found)
+    Ok((unwanted, total))
+}
+
+/// Adds to `found` the objects that are to stay, with values of which a head before the floor has another copy.
+async fn add_successors(
+    catalog: &mut Catalog,
+    (floor, values): (HeadName, &Index),
+    found: &mut Sorter<Arc<str>, ()>,
+) -> Result<()> {
+    // Each value's objects, and whether they stay.
+    let mut copies = Sorter::<Likeness, (bool, Vec<Arc<str>>)>::default();
+    let mut add = async |entry: Entry, stays| {
+        let objects = entry.pieces.into_iter().map(|it| it.object).collect();
+        copies.push(likeness(&entry.version), &(stays, objects)).await
+    };
+    let mut values = values.entries().await?;
+    while let Some((_, entry)) = values.next().await? {
+        add(entry, true).await?;
+    }
+    for name in Vec::from_iter(catalog.heads().rev()) {
+        let mut pages = catalog.sound_entries(name).await?;
+        while let Some(page) = pages.try_next().await? {
+            for entry in page {
+                add(entry, name > floor).await?;
+            }
+        }
+    }
+    let mut copies = copies.read().await?;
+    while let Some(value) = copies.peek().cloned() {
+        let (mut staying, mut has_other) = (BTreeSet::new(), false);
+        // Those that stay come first.
+        while let Some((_, (stays, objects))) = copies.next_if(|it| *it == value).await? {
+            match stays {
+                true => staying.extend(objects),
+                false => has_other |= objects.iter().any(|it| !staying.contains(it)),
+            }
+        }
+        for object in staying.into_iter().filter(|_| has_other) {
+            found.push(object, &()).await?;
+        }
+    }
+    Ok(())
 }
 
 async fn write_floor(
@@ -160,38 +185,60 @@ async fn write_floor(
     floor: HeadName,
     progress: &Progress,
 ) -> Result<()> {
-    // The older heads may be the only sound ones.
-    let needed = needed(store, catalog, floor).await?;
-    let present = BTreeSet::from_iter(store.list(DATA, None).await?.into_iter().map(|it| it.key));
-    if let Some(name) = needed.difference(&present).find(|name| name.starts_with(DATA)) {
-        return Err(Damage::Missing(name.clone()).into());
-    }
     // Damage to an object that is no newer than the oldest head would spoil that head too. So such an
     // object is read again only if it is about to be the last copy of something.
     let oldest = catalog.heads().next().expect("a backup has a head");
     let [first, end] = [oldest, floor].map(|head| format!("{DATA}{}", padded(head.number + 1)));
-    let check = async |name: &String| {
-        let bytes = store.fetch(name, None).await?;
+    // The older heads may be the only sound ones.
+    let mut needed = needed(store, catalog, floor).await?.data.read()?;
+    let (mut present, mut unproven) = (store.sizes(DATA).await?, Sorter::default());
+    while let Some((name, ())) = needed.next_distinct().await? {
+        ensure!(present.has(&name).await?, Damage::Missing(name.to_string()));
+        if (&*first..&*end).contains(&&*name) {
+            unproven.push(name, &()).await?;
+        }
+    }
+    drop((needed, present));
+    let values = Index::whole((store, catalog), floor).await?;
+    add_successors(catalog, (floor, &values), &mut unproven).await?;
+    let (mut unproven, mut names) = (unproven.read().await?, Spool::default());
+    while let Some((name, ())) = unproven.next_distinct().await? {
+        names.push(&name)?;
+    }
+    progress.begin("verifying", Amount { count: names.len() as u64, bytes: 0 });
+    let check = async |name: Arc<str>| {
+        let bytes = store.fetch(&name, None).await?;
         progress.advance(1, 0);
-        anyhow::Ok(Store::check_whole(name, &bytes)?)
+        anyhow::Ok(Store::check_whole(&name, &bytes)?)
     };
-    let values = catalog.values(floor).await?;
-    let mut unproven = successors(catalog, (floor, &values)).await?;
-    unproven.extend(needed.range(first..end).cloned());
-    progress.begin("verifying", unproven.iter().map(|_| 0).sum());
-    let checks = stream::iter(&unproven).map(check).buffer_unordered(OBJECTS_IN_FLIGHT);
+    let checks = stream::iter(names.iter()).map_ok(check).try_buffer_unordered(OBJECTS_IN_FLIGHT);
     checks.try_collect::<()>().await?;
+
     let old = Manifest::clone(&*catalog.manifest(floor).await?);
-    let records = Vec::from_iter(values.into_values().map(Record::Value));
-    let pages = store.add_pages_under(&floor_pages(floor), &records).await?;
+    let (mut entries, mut pages, mut records) = (values.entries().await?, Vec::new(), Vec::new());
+    while let Some((_, entry)) = entries.next().await? {
+        records.push(Record::Value(entry));
+        if records.len() == PAGE_RECORDS || entries.peek().is_none() {
+            pages.extend(store.add_pages_under(&floor_pages(floor), &records).await?);
+            records.clear();
+        }
+    }
     let bytes =
         json(&Manifest { nonce: rand::random(), parent: None, is_base: true, pages, ..old });
     store.put(&format!("{FLOORS}{floor}-{}", Digest::of(&bytes)), bytes).await
 }
 
-/// The names of all the objects that the heads need, from those with the floor's number on. For
-/// their floors and the pages of those, it has how the names begin, up to a hyphen.
-async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result<BTreeSet<String>> {
+/// The objects that some heads need.
+struct Needed {
+    /// The names of their own objects and pages. For their floors and the pages of those, it has how the
+    /// names begin, up to a hyphen.
+    stems: BTreeSet<String>,
+    /// The names of the rest, each at least once.
+    data: Sorted<Arc<str>, ()>,
+}
+
+/// What the heads need, from those with the floor's number on.
+async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result<Needed> {
     let (mut seen, mut manifests) = (BTreeSet::new(), Vec::new());
     let names = catalog.names.keys().rev().copied().filter(|name| name.number >= floor.number);
     // A hidden head may have come after its objects were deleted. Those are taken last, so that what
@@ -209,24 +256,23 @@ async fn needed(store: &Store, catalog: &mut Catalog, floor: HeadName) -> Result
         let marks = [RECEIPTS, SPARES, FULLS, FLOORS].map(|folder| format!("{folder}{it}"));
         marks.into_iter().chain([catalog.object_of(it), floor_pages(it)])
     });
-    let mut needed = BTreeSet::from_iter(objects);
-    let pieces = manifests.iter().flat_map(|(it, _)| it.attachments().chain(&it.pages));
-    needed.extend(pieces.map(|piece| piece.object.to_string()));
-    let pages =
+    let (mut stems, mut data) = (BTreeSet::from_iter(objects), Sorter::default());
+    for piece in manifests.iter().flat_map(|(it, _)| it.attachments()) {
+        data.push(piece.object.clone(), &()).await?;
+    }
+    let names =
         manifests.iter().flat_map(|(it, is_hidden)| it.pages.iter().zip(repeat(*is_hidden)));
-    let pages = stream::iter(pages).map(async |(page, is_hidden)| {
-        match sound(store.read_json::<Vec<Record>>(&page.object).await)? {
-            Err(_) if is_hidden => Ok(Vec::new()),
-            page => anyhow::Ok(page?),
-        }
-    });
-    let mut pages = pages.buffer_unordered(OBJECTS_IN_FLIGHT);
-    while let Some(page) = pages.try_next().await? {
-        for record in page {
-            if let Record::Value(entry) = record {
-                needed.extend(entry.pieces.iter().map(|piece| piece.object.to_string()));
-            }
+    let mut pages = store.read_pages(names.clone().map(|(page, _)| page.object.clone()));
+    for (name, is_hidden) in names {
+        stems.insert(name.object.to_string());
+        let page = match sound(pages.next().await.expect("there is one for each name"))? {
+            Err(_) if is_hidden => Vec::new(),
+            page => page?,
+        };
+        let pieces = page.into_iter().filter_map(Record::into_entry).flat_map(|it| it.pieces);
+        for object in BTreeSet::from_iter(pieces.map(|piece| piece.object)) {
+            data.push(object, &()).await?;
         }
     }
-    Ok(needed)
+    Ok(Needed { stems, data: data.finish().await? })
 }

@@ -1,13 +1,14 @@
 //! Reading a cluster as it was at one point, while its writers go on.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use shardwright_api::{
-    Ancestry, BackupAnswer, BackupChange, BackupQuery, BucketOrigin, ClusterIdentity, Item,
+    Ancestry, BackupAnswer, BackupChange, BackupQuery, BucketOrigin, ClusterIdentity, Item, Key,
     LostValue, Point, Position, RESTORE_SERIES, Series, Snapshot, SnapshotId, Tags, ValueName,
     Version,
 };
@@ -16,21 +17,15 @@ use tokio::time::{sleep, timeout};
 
 use crate::format::Slot;
 use crate::progress::{Amount, Progress};
+use crate::tasks::spawned;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(5);
 /// If a snapshot cannot be released in this time, the cluster ends it a little later by itself.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(10);
 pub const UNEXPECTED: &str = "the cluster has answered another question";
 
-/// What slots hold. `None` stands for a delete.
-pub type Versions = BTreeMap<Slot, Option<Version>>;
-
-/// What a snapshot lists.
-pub struct Listing {
-    pub versions: Versions,
-    /// The tags of the values at these positions; the others have none.
-    pub tags: BTreeMap<Position, Tags>,
-}
+/// What a snapshot has in a slot, with its tags. `None` stands for a delete.
+pub type Content = Option<(Version, Tags)>;
 
 /// A snapshot that the cluster is holding.
 pub struct Held<'a> {
@@ -123,28 +118,38 @@ impl Held<'_> {
         }
     }
 
-    /// All its values; or, if `since` is given, the last write to each slot after that position.
-    pub async fn list(&self, since: Option<Position>, progress: &Progress) -> Result<Listing> {
+    /// Passes all its values to `note`; or, if `since` is given, the writes after that position. A slot may
+    /// come several times, and the last counts.
+    pub async fn list(
+        &self,
+        since: Option<Position>,
+        progress: &Progress,
+        mut note: impl AsyncFnMut(Slot, Content) -> Result<()>,
+    ) -> Result<()> {
         progress.begin("listing the cluster", Amount::default());
-        let (id, mut versions, mut tags) = (self.id, Versions::new(), BTreeMap::new());
-        let mut next = Some(since.map_or(Vec::new(), |it| (it.0 + 1).to_be_bytes().into()));
-        while let Some(from) = next {
-            let query = BackupQuery::Tagged { id, from, only_writes: since.is_some() };
-            let BackupAnswer::Tagged(items, more, from) =
-                self.client.ask_for_backup(&query).await?
-            else {
-                bail!(UNEXPECTED)
-            };
-            tags.extend(more);
+        let ask = |from| {
+            let query = BackupQuery::Tagged { id: self.id, from, only_writes: since.is_some() };
+            let client = self.client.clone();
+            spawned(async move { Ok(client.ask_for_backup(&query).await?) })
+        };
+        let mut next = Some(ask(since.map_or(Vec::new(), |it| (it.0 + 1).to_be_bytes().into())));
+        while let Some(page) = next {
+            let BackupAnswer::Tagged(items, tags, from) = page.await? else { bail!(UNEXPECTED) };
+            next = from.map(ask);
             progress.advance(items.len(), 0);
-            versions.extend(items.into_iter().map(|item| match item {
-                Item::Value(version) => (Slot::of(&version), Some(version)),
-                Item::Removed(key, id) => (Slot::Version(key, id), None),
-                Item::Deleted(key) => (Slot::Object(key), None),
-            }));
-            next = from;
+            let tags = BTreeMap::from_iter(tags);
+            for item in items {
+                match item {
+                    Item::Value(version) => {
+                        let tags = tags.get(&version.position).cloned().unwrap_or_default();
+                        note(Slot::of(&version), Some((version, tags))).await?
+                    }
+                    Item::Removed(key, id) => note(Slot::Version(key, id), None).await?,
+                    Item::Deleted(key) => note(Slot::Object(key), None).await?,
+                }
+            }
         }
-        Ok(Listing { versions, tags })
+        Ok(())
     }
 }
 
@@ -159,10 +164,14 @@ pub async fn ancestry(client: &Client) -> Result<Ancestry> {
     }
 }
 
-/// Those of these points that the cluster still has.
-pub async fn points(client: &Client, mut serials: Range<u64>) -> Result<Vec<Point>> {
+/// The first of those points that the cluster still has, and at least `count` if there are so many.
+pub async fn first_points(
+    client: &Client,
+    mut serials: Range<u64>,
+    count: usize,
+) -> Result<Vec<Point>> {
     let mut points = Vec::new();
-    while !serials.is_empty() {
+    while !serials.is_empty() && points.len() < count {
         let page = client.ask_for_backup(&BackupQuery::Points(serials.clone())).await?;
         let BackupAnswer::Points(page) = page else { bail!(UNEXPECTED) };
         serials.start = page.last().map_or(serials.end, |last| last.serial + 1);
@@ -171,14 +180,28 @@ pub async fn points(client: &Client, mut serials: Range<u64>) -> Result<Vec<Poin
     Ok(points)
 }
 
-/// The positions of the values whose bytes the cluster cannot rebuild.
-pub async fn lost(client: &Client) -> Result<BTreeSet<Position>> {
-    let position = async |LostValue { name, .. }| match name {
-        ValueName::Object { position, .. }
-        | ValueName::Version { position, .. }
-        | ValueName::Append { position } => Ok(Some(Position(position))),
-        ValueName::Part { .. } => Ok(None),
-    };
-    let lost = client.lost_values().try_filter_map(position).try_collect().await;
-    lost.context("cannot list the cluster's lost values")
+/// Those of these points that the cluster still has.
+pub async fn points(client: &Client, serials: Range<u64>) -> Result<Vec<Point>> {
+    first_points(client, serials, usize::MAX).await
+}
+
+/// Passes to `note` the key and the position of each value whose bytes the cluster cannot rebuild.
+pub async fn lost(
+    client: &Client,
+    mut note: impl AsyncFnMut(Option<Key>, Position) -> Result<()>,
+) -> Result<()> {
+    let mut lost = pin!(client.lost_values());
+    while let Some(LostValue { name, .. }) =
+        lost.try_next().await.context("cannot list the cluster's lost values")?
+    {
+        match name {
+            ValueName::Object { bucket, key, position }
+            | ValueName::Version { bucket, key, position } => {
+                note(Some(Key { bucket, key }), Position(position)).await?
+            }
+            ValueName::Append { position } => note(None, Position(position)).await?,
+            ValueName::Part { .. } => {}
+        }
+    }
+    Ok(())
 }

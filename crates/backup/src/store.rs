@@ -4,18 +4,23 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use shardwright_api::{Digest, Key, Span};
 use shardwright_client::{Client, Condition, ListOptions, Listed, Metadata};
 
 use crate::format::{PAGES, Piece, Record, padded};
+use crate::sorter::{Cursor, Sorter};
+use crate::tasks::spawned;
 
 /// How many of the backup's objects are read, written or deleted at once.
 pub const OBJECTS_IN_FLIGHT: usize = 16;
+/// How many pages are read or written at once. Each takes some 10 MiB of memory.
+const PAGES_IN_FLIGHT: usize = 4;
 /// The most records in a page.
-const PAGE_RECORDS: usize = 10_000;
+pub const PAGE_RECORDS: usize = 10_000;
 
 /// One of the backup's objects is not as it was written.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, thiserror::Error)]
@@ -95,7 +100,20 @@ impl Store {
         records: &[Record],
     ) -> Result<Vec<Piece>> {
         let pages = records.chunks(PAGE_RECORDS).map(|page| self.add_under(stem, json(page)));
-        stream::iter(pages).buffered(OBJECTS_IN_FLIGHT).try_collect().await
+        stream::iter(pages).buffered(PAGES_IN_FLIGHT).try_collect().await
+    }
+
+    /// The records of each of these pages, in order.
+    pub(crate) fn read_pages<I: IntoIterator<Item = Arc<str>>>(
+        &self,
+        names: I,
+    ) -> impl Stream<Item = Result<Vec<Record>>> + Unpin + use<I> {
+        let store = self.clone();
+        let read = move |name: Arc<str>| {
+            let store = store.clone();
+            spawned(async move { store.read_json(&name).await })
+        };
+        stream::iter(names).map(read).buffered(PAGES_IN_FLIGHT)
     }
 
     pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
@@ -152,21 +170,38 @@ impl Store {
 
     /// The objects whose names start with `prefix` and sort after `after`, under those names.
     pub(crate) async fn list(&self, prefix: &str, after: Option<&str>) -> Result<Vec<Listed>> {
+        self.listing(prefix, after).try_collect().await
+    }
+
+    /// The same, for a folder that may have any number of objects.
+    pub(crate) fn listing(
+        &self,
+        prefix: &str,
+        after: Option<&str>,
+    ) -> BoxStream<'_, Result<Listed>> {
         let start_after = after.map(|after| self.key(after));
-        let mut options =
-            ListOptions { prefix: self.key(prefix), start_after, ..Default::default() };
-        let mut objects = Vec::new();
-        loop {
+        let first = ListOptions { prefix: self.key(prefix), start_after, ..Default::default() };
+        let pages = stream::try_unfold(Some(first), move |options| async move {
+            let Some(options) = options else { return anyhow::Ok(None) };
             let listing = self.client.list(&self.bucket, &options).await;
             let listing = listing.with_context(|| format!("cannot list {}", self.place()))?;
-            objects.extend(listing.objects.into_iter().filter_map(|listed| {
-                Some(Listed { key: listed.key.strip_prefix(&*self.prefix)?.into(), ..listed })
+            let objects = Vec::from_iter(listing.objects.into_iter().filter_map(|listed| {
+                Some(Ok(Listed { key: listed.key.strip_prefix(&*self.prefix)?.into(), ..listed }))
             }));
-            options.page = listing.next;
-            if options.page.is_none() {
-                return Ok(objects);
-            }
+            let next = listing.next.map(|page| ListOptions { page: Some(page), ..options });
+            Ok(Some((stream::iter(objects), next)))
+        });
+        pages.try_flatten().boxed()
+    }
+
+    /// The names and sizes of the objects that start with `prefix`, in order, whichever the store lists
+    /// them in.
+    pub(crate) async fn sizes(&self, prefix: &str) -> Result<Cursor<Arc<str>, u64>> {
+        let (mut listing, mut sizes) = (self.listing(prefix, None), Sorter::default());
+        while let Some(listed) = listing.try_next().await? {
+            sizes.push(listed.key.into(), &listed.size).await?;
         }
+        sizes.read().await
     }
 
     fn key(&self, name: &str) -> String {

@@ -1,6 +1,7 @@
 //! `backup verify`: reading every object that the heads need, and checking it against its digest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -9,6 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use crate::catalog::Catalog;
 use crate::format::{HeadName, Manifest, Piece, Record, SPARES, Slot};
 use crate::progress::{Amount, Progress};
+use crate::sorter::{Cursor, Sorter};
+use crate::spool::Spool;
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
 use crate::tasks::spawned;
 
@@ -21,7 +24,7 @@ pub struct Verified {
     pub read: Amount,
     /// What is wrong with each object that is not sound, and the values that are lost with it, as far as
     /// they are known.
-    pub damage: BTreeMap<String, BTreeSet<Slot>>,
+    pub damage: Spool<(String, BTreeSet<Slot>)>,
     /// The values that the last of those heads lacks, since the cluster could not read them.
     pub lacking: Vec<Slot>,
 }
@@ -31,7 +34,7 @@ type Uses = BTreeSet<(Piece, Option<Slot>)>;
 
 /// Checks the head with this number or name, or else all heads.
 pub async fn verify(store: &Store, head: Option<&str>, progress: &Progress) -> Result<Verified> {
-    let mut passed = BTreeMap::new();
+    let mut passed = Spool::default();
     let work = async |catalog: &mut Catalog| {
         verify_listed((store, catalog), head, progress, &mut passed).await
     };
@@ -43,7 +46,7 @@ async fn verify_listed(
     (store, catalog): (&Store, &mut Catalog),
     head: Option<&str>,
     progress: &Progress,
-    passed: &mut BTreeMap<Arc<str>, Uses>,
+    passed: &mut Spool<(Arc<str>, Uses)>,
 ) -> Result<Verified> {
     catalog.warn_of_later_run().await?;
     let mut unread: BTreeSet<HeadName> = match head {
@@ -52,10 +55,7 @@ async fn verify_listed(
     };
     let last = unread.last().copied();
     let mut verified = Verified { heads: unread.len(), ..Verified::default() };
-    let mut objects = BTreeMap::<Arc<str>, Uses>::new();
-    let mut need = |piece: Piece, slot| {
-        objects.entry(piece.object.clone()).or_default().insert((piece, slot));
-    };
+    let mut uses = Sorter::<Piece, Option<Slot>>::default();
     let (mut pages, mut spares) = (Vec::new(), Vec::new());
     // A parent sorts before its child, so no head is read twice.
     while let Some(name) = unread.pop_last() {
@@ -67,8 +67,10 @@ async fn verify_listed(
             {
                 spares.push(format!("{SPARES}{name}"));
             }
-            pages.extend(manifest.pages.iter().cloned());
-            manifest.attachments().for_each(|piece| need(piece.clone(), None));
+            pages.extend(manifest.pages.iter().map(|page| page.object.clone()));
+            for piece in manifest.attachments() {
+                uses.push(piece.clone(), &None).await?;
+            }
             if Some(name) == last {
                 verified.lacking = manifest.lacking.iter().map(Slot::of).collect();
             }
@@ -81,40 +83,67 @@ async fn verify_listed(
     }
 
     progress.begin("reading the index", pages.iter().map(|_| 0).sum());
-    let pages = stream::iter(&pages).map(|page| store.read_json::<Vec<Record>>(&page.object));
-    let mut pages = pages.buffer_unordered(OBJECTS_IN_FLIGHT);
+    let mut pages = store.read_pages(pages);
     while let Some(page) = pages.next().await {
         progress.advance(1, 0);
-        for record in verified.note(page)?.unwrap_or_default() {
-            if let Record::Value(entry) = record {
-                entry
-                    .pieces
-                    .into_iter()
-                    .for_each(|piece| need(piece, Some(Slot::of(&entry.version))));
+        let records = verified.note(page)?.unwrap_or_default();
+        for entry in records.into_iter().filter_map(Record::into_entry) {
+            let slot = Some(Slot::of(&entry.version));
+            for piece in entry.pieces {
+                uses.push(piece, &slot).await?;
             }
         }
     }
 
-    verified.read = objects.values().map(size).sum();
-    objects.retain(|name, uses| passed.get(name).is_none_or(|sound| !uses.is_subset(sound)));
-    progress.begin("verifying", objects.values().map(size).sum());
-    let check = |(name, uses): (Arc<str>, Uses)| {
+    let (mut uses, mut earlier) = (uses.read().await?, std::mem::take(passed).iter().peekable());
+    let (mut objects, mut total) = (Spool::default(), Amount::default());
+    while let Some((name, uses)) = next_object(&mut uses).await? {
+        let mut has_passed = false;
+        while let Some(sound) = earlier.next_if(|it| !it.as_ref().is_ok_and(|it| it.0 > name)) {
+            has_passed = uses.is_subset(&sound?.1);
+        }
+        verified.read += size(&uses);
+        if !has_passed {
+            total += size(&uses);
+        }
+        objects.push(&(name, uses, has_passed))?;
+    }
+    drop(uses);
+    progress.begin("verifying", total);
+    let check = |(name, uses, has_passed): (Arc<str>, Uses, bool)| {
         let (store, progress) = (store.clone(), progress.clone());
-        spawned(async move { Ok((check(&store, &name, &uses, &progress).await?, name, uses)) })
+        spawned(async move {
+            let found =
+                if has_passed { None } else { check(&store, &name, &uses, &progress).await? };
+            Ok((found, name, uses))
+        })
     };
-    let mut checks = stream::iter(objects).map(check).buffer_unordered(OBJECTS_IN_FLIGHT);
+    let mut checks =
+        pin!(stream::iter(objects.iter()).map_ok(check).try_buffered(OBJECTS_IN_FLIGHT));
     while let Some((found, name, uses)) = checks.try_next().await? {
         match found {
-            Some((damage, slots)) => _ = verified.damage.insert(damage.to_string(), slots),
-            None => _ = passed.insert(name, uses),
+            Some((damage, slots)) => verified.damage.push(&(damage.to_string(), slots))?,
+            None => passed.push(&(name, uses))?,
         }
     }
     Ok(verified)
 }
 
+async fn next_object(all: &mut Cursor<Piece, Option<Slot>>) -> Result<Option<(Arc<str>, Uses)>> {
+    let Some(name) = all.peek().map(|piece| piece.object.clone()) else { return Ok(None) };
+    let mut uses = Uses::new();
+    while let Some(found) = all.next_if(|piece| piece.object == name).await? {
+        uses.insert(found);
+    }
+    Ok(Some((name, uses)))
+}
+
 impl Verified {
     fn note<T>(&mut self, read: Result<T>) -> Result<Option<T>> {
-        Ok(sound(read)?.map_err(|damage| self.damage.insert(damage.to_string(), [].into())).ok())
+        match sound(read)? {
+            Ok(found) => Ok(Some(found)),
+            Err(damage) => self.damage.push(&(damage.to_string(), [].into())).map(|()| None),
+        }
     }
 }
 

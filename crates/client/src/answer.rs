@@ -80,7 +80,7 @@ impl Answer {
     }
 
     pub(crate) fn metadata_with_checksums(&self) -> Metadata {
-        Metadata::of(&self.headers, &["x-amz-meta-", "x-amz-checksum-"])
+        Metadata::with_checksums(&self.headers)
     }
 
     pub(crate) fn position(&self) -> Option<Position> {

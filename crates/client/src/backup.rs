@@ -4,12 +4,13 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use hyper::Method;
+use hyper::header::{HeaderName, HeaderValue};
 use shardwright_api::{
     BackupAnswer, BackupChange, BackupQuery, Fence, Key, RESTORE_HEADER, Version,
 };
 
 use crate::request::{Effect, Request, Route};
-use crate::{Client, Metadata, Payload, Position, Result};
+use crate::{Client, Error, Metadata, Payload, Position, Result};
 
 const VALUE: &str = "/shardwright/backup/value";
 
@@ -60,6 +61,24 @@ impl<R: Route> Client<R> {
     /// The headers of such a value, with its checksums.
     pub async fn head_version(&self, version: &Version) -> Result<Metadata> {
         Ok(self.route.exchange(&reading(Method::HEAD, version)).await?.metadata_with_checksums())
+    }
+
+    /// The same for up to [`MAX_HEADS_AT_ONCE`](shardwright_api::MAX_HEADS_AT_ONCE) values. Earlier releases
+    /// refuse it.
+    pub async fn head_versions(&self, versions: &[&Version]) -> Result<Vec<Metadata>> {
+        let names = Vec::from_iter(versions.iter().map(|it| (&it.key, it.position)));
+        let request = posting("/shardwright/backup/headers", &names).effect(Effect::Read);
+        let answers: Vec<Vec<(String, String)>> = self.route.exchange(&request).await?.json()?;
+        let field = |(name, text): (String, String)| {
+            let bytes = text.chars().map(u8::try_from).collect::<Result<Vec<_>, _>>().ok()?;
+            Some((HeaderName::try_from(name).ok()?, HeaderValue::try_from(bytes).ok()?))
+        };
+        let metadata = |fields: Vec<_>| {
+            Some(Metadata::with_checksums(&fields.into_iter().map(field).collect::<Option<_>>()?))
+        };
+        let all = answers.into_iter().map(metadata).collect::<Option<Vec<_>>>();
+        let all = all.filter(|all| all.len() == versions.len());
+        all.ok_or_else(|| Error::malformed("these are not the values' headers"))
     }
 
     /// Stores an append at a position that a restore has skipped, or mends the one that is there.

@@ -36,6 +36,10 @@ impl Metadata {
         Metadata(headers.keys().map(|name| name.as_str()).filter(is_kept).map(field).collect())
     }
 
+    pub(crate) fn with_checksums(headers: &HeaderMap) -> Metadata {
+        Metadata::of(headers, &["x-amz-meta-", "x-amz-checksum-"])
+    }
+
     /// The first value of a header, if it is UTF-8. The name must be in lower case.
     pub fn get(&self, name: &str) -> Option<&str> {
         str::from_utf8(self.0.get(name)?.first()?).ok()
@@ -137,7 +141,7 @@ impl TryFrom<Latin1> for Metadata {
 /// A header that is repeated equals its values joined with commas, which is how S3 keeps it.
 impl PartialEq for Metadata {
     fn eq(&self, other: &Metadata) -> bool {
-        self.differences(other).next().is_none()
+        self.0 == other.0 || self.differences(other).next().is_none()
     }
 }
 

@@ -16,6 +16,8 @@ mod growing;
 mod harmless;
 mod histories;
 mod keeping;
+mod many;
+mod only;
 mod pruning;
 mod readers;
 mod stalled;

@@ -7,17 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem::take;
 
-use shardwright_api::{Key, Position, Snapshot, Version, Versioning};
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Digest, Key, Position, Snapshot, Version, Versioning};
 
-use super::history::Relation;
 use super::locks::would_be_shortened;
 use super::survey::{Reading, Readings};
+use super::traces::Relation;
 use crate::format::{Entry, Manifest, Slot};
 
 pub type Archive = BTreeMap<Key, Stack>;
 
 /// One key's versions, oldest first.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Stack {
     pub head: Vec<Entry>,
     pub own: Vec<Version>,
@@ -33,13 +34,14 @@ pub struct Stack {
     restored: BTreeSet<Position>,
     /// Those of the cluster's that the head's history has removed.
     pub removed: Vec<Version>,
-    /// Those that get the head's tags.
-    pub retagged: Vec<(Version, String)>,
+    /// Their [states](Relation::state), by position.
+    pub states: BTreeMap<Position, Digest>,
     pub steps: VecDeque<Step>,
     /// The step to take if a lock keeps a removed version that is newer than this position.
     pub cover: Option<(Position, Step)>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub enum Step {
     /// Adds the head's version with this index.
     Add(usize),
@@ -61,7 +63,7 @@ pub enum Decision {
 /// Takes out the versions of every key that has some on either side, and leaves their current values.
 /// What an earlier attempt has done does not count as the cluster's own doing.
 pub fn extract(
-    (head, hidden_until): (&Manifest, Option<Position>),
+    (head, lacking, hidden_until): (&Manifest, &[Version], Option<Position>),
     (entries, values): (&mut BTreeMap<Slot, Entry>, &mut BTreeMap<Slot, Version>),
     (snapshot, relation): (&Snapshot, &Relation),
 ) -> Archive {
@@ -82,7 +84,7 @@ pub fn extract(
     for (_, version) in values.extract_if(.., |slot, _| is_version(slot)) {
         archive.entry(key_of(&version)).or_default().own.push(version);
     }
-    for version in head.lacking.iter().filter(|it| it.key.is_some()) {
+    for version in lacking.iter().filter(|it| it.key.is_some()) {
         if version.kept.is_some() || archive.contains_key(&key_of(version)) {
             archive.entry(key_of(version)).or_default().lacking.insert(version.position);
         }
@@ -230,6 +232,7 @@ impl Stack {
                 && removes(own)
         };
         (self.removed, self.own) = take(&mut self.own).into_iter().partition(is_removed);
+        self.states = self.removed.iter().map(|it| (it.position, relation.state(it))).collect();
     }
 
     /// Sets the steps. `current` is the cluster's value before any removal, and `adds` says whether a

@@ -7,12 +7,13 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{BackupChange, BucketConfig, Key};
 
-use super::notes::{Notes, Subject};
+use super::notes::Subject;
 use super::plan::Plan;
 use super::publicity::{lists, no_more_public};
 use super::survey::{Cluster, Survey};
 use super::{Resolution, Restore};
 use crate::format::Slot;
+use crate::spool::Spool;
 
 const BUCKETS_AT_ONCE: usize = 32;
 
@@ -75,9 +76,8 @@ impl Restore<'_> {
         &self,
         withheld: &Withheld,
         (before, now): (&BTreeMap<String, std::sync::Arc<BucketConfig>>, &Survey),
-        kept: &Notes,
     ) -> BTreeMap<String, Slot> {
-        let overwrites = self.options.resolution == Some(Resolution::Overwrite) && self.is_whole;
+        let overwrites = self.options.resolution == Some(Resolution::Overwrite) && self.is_whole();
         let shown = now.other_objects().filter(|it| withheld.contains_key(&it.bucket));
         let shown = shown.filter_map(|whole @ Key { bucket, key }| {
             let slot = Slot::Object(whole.clone());
@@ -87,7 +87,8 @@ impl Restore<'_> {
             };
             let is_shown =
                 gains(BucketConfig::is_open) || gains(lists) && !now.entries.contains_key(&slot);
-            (is_shown && !(overwrites && kept.names(&slot))).then(|| (bucket.clone(), slot))
+            (is_shown && !(overwrites && now.earlier.kept.contains(&slot)))
+                .then(|| (bucket.clone(), slot))
         });
         shown.collect()
     }
@@ -99,7 +100,7 @@ impl Restore<'_> {
         (withheld, unfit): (&Withheld, BTreeMap<String, Slot>),
         was_suspended: impl Fn(&str) -> bool,
         is_finished: bool,
-        kept: &mut Notes,
+        kept: &mut Spool<String>,
     ) -> Result<()> {
         for_each(withheld.keys(), async |bucket| {
             let is_fit = !unfit.contains_key(bucket);
@@ -112,7 +113,7 @@ impl Restore<'_> {
         for (bucket, slot) in unfit {
             let what =
                 format!("is not opened, since that would show {slot}, which is not the head's");
-            kept.add(Subject::Bucket(bucket), &what);
+            kept.push(&format!("{} {what}", Subject::Bucket(bucket)))?;
         }
         Ok(())
     }

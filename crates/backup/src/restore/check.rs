@@ -3,49 +3,96 @@
 //! This knows nothing of the plan, so it also finds what the plan has forgotten. A difference is in
 //! order only if the restore has named it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use shardwright_api::{Position, TAGS_HEADER, Version};
+use anyhow::Result;
+use shardwright_api::{Position, Snapshot, TAGS_HEADER, Version};
 
 use super::buckets::Withheld;
-use super::notes::{Notes, Subject};
+use super::notes::Subject;
 use super::survey::{Cluster, Survey};
 use crate::format::{Manifest, Slot};
+use crate::sorter::{Cursor, Sorter};
 
-/// What the restore has told the operator.
-pub struct Told<'a> {
-    pub kept: &'a Notes,
-    pub missing: &'a Notes,
-    /// The appends and the current values that the cluster had before.
-    pub before: &'a BTreeMap<Slot, Version>,
-    pub withheld: &'a Withheld,
-}
+const DIFFERS: &str = "is not as in the head";
 
 /// Where the cluster is not as the operator has been told.
-pub fn differences(head: &Manifest, now: &Survey, told: &Told) -> Vec<(Subject, &'static str)> {
-    let Survey {
-        cluster: Cluster { snapshot, values, same, lost, readings, .. },
-        entries,
-        archive,
-        ..
-    } = now;
-    let mut found = Vec::new();
-    let is_named = |slot: &Slot| told.kept.names(slot) || told.missing.names(slot);
+#[derive(Default)]
+pub struct Check {
+    /// What differs and how, under its whole key or its bucket.
+    found: Sorter<Subject, (Subject, String)>,
+    /// By ETag: the cluster's appends that are not in the head's places, and then the head's that it lacks.
+    moved: Sorter<(String, Option<Position>), ()>,
+}
+
+impl Check {
+    pub async fn compare_part(&mut self, now: &Survey) -> Result<()> {
+        let (mut found, mut moved) = (Vec::new(), Vec::new());
+        compare(now, &mut found, &mut moved);
+        for (slot, what) in found {
+            self.add(slot, what).await?;
+        }
+        for append in moved {
+            self.moved.push(append, &()).await?;
+        }
+        Ok(())
+    }
+
+    /// Compares the buckets, but for those that are named as `kept`, and returns all differences.
+    pub async fn finish(
+        mut self,
+        (head, snapshot): (&Manifest, &Snapshot),
+        (withheld, kept): (&Withheld, &BTreeSet<String>),
+    ) -> Result<Cursor<Subject, (Subject, String)>> {
+        let mut moved = std::mem::take(&mut self.moved).read().await?;
+        while let Some((etag, _)) = moved.peek().cloned() {
+            let mut copies = 0_u64;
+            while let Some(((_, lacked), ())) = moved.next_if(|it| it.0 == etag).await? {
+                match lacked {
+                    None => copies += 1,
+                    Some(_) if copies > 0 => copies -= 1,
+                    Some(position) => self.add(Slot::Append(position), DIFFERS).await?,
+                }
+            }
+        }
+        let extra = snapshot.buckets.keys().filter(|it| !head.buckets.contains_key(*it));
+        for bucket in head.buckets.keys().chain(extra).filter(|it| !kept.contains(*it)) {
+            let wanted = withheld.get(bucket).or(head.buckets.get(bucket).map(|it| &**it));
+            if wanted != snapshot.buckets.get(bucket).map(|it| &**it) {
+                let subject = Subject::Bucket(bucket.clone());
+                self.found.push(subject.clone(), &(subject, DIFFERS.into())).await?;
+            }
+        }
+        self.found.read().await
+    }
+
+    async fn add(&mut self, slot: Slot, what: &str) -> Result<()> {
+        self.found.push(Subject::Slot(slot.whole_key()), &(Subject::Slot(slot), what.into())).await
+    }
+}
+
+fn compare(
+    now: &Survey,
+    found: &mut Vec<(Slot, &'static str)>,
+    moved: &mut Vec<(String, Option<Position>)>,
+) {
+    let Survey { cluster, entries, archive, earlier: told, .. } = now;
+    let Cluster { values, same, lost, readings, .. } = cluster;
+    let is_named = |slot: &Slot| told.kept.contains(slot) || told.missing.contains(slot);
     let mut expect = |slot: &Slot, holds: bool, otherwise: &'static str| {
-        found.extend((!holds && !is_named(slot)).then(|| (slot.into(), otherwise)))
+        found.extend((!holds && !is_named(slot)).then(|| (slot.clone(), otherwise)))
     };
     // A key has no right current value while its latest version is missing.
     let lacks_latest = |version: &Version| {
         let latest = version.key.as_ref().and_then(|key| archive.get(key)?.head.last());
-        latest.is_some_and(|it| told.missing.names(&Slot::of(&it.version)))
+        latest.is_some_and(|it| told.missing.contains(&Slot::of(&it.version)))
     };
     let has = |slot: &Slot| same.contains(slot) && !lost.contains(&values[slot].position);
-    let lacking = BTreeSet::from_iter(head.lacking.iter().map(Slot::of));
-    let mut moved = BTreeMap::<_, usize>::new();
+    let lacking = BTreeSet::from_iter(now.lacking.iter().map(Slot::of));
     for (slot, own) in values {
         match slot {
             Slot::Append(_) if has(slot) || lost.contains(&own.position) => {}
-            Slot::Append(_) => *moved.entry(&own.etag).or_default() += 1,
+            Slot::Append(_) => moved.push((own.etag.clone(), None)),
             _ => expect(
                 slot,
                 entries.contains_key(slot) || lacking.contains(slot),
@@ -54,9 +101,9 @@ pub fn differences(head: &Manifest, now: &Survey, told: &Told) -> Vec<(Subject, 
         }
     }
     for (slot, entry) in entries.iter().filter(|(slot, _)| !has(slot) && !is_named(slot)) {
-        match (slot, moved.get_mut(&entry.version.etag)) {
-            (Slot::Append(_), Some(count @ 1..)) => *count -= 1,
-            _ => expect(slot, lacks_latest(&entry.version), "is not as in the head"),
+        match *slot {
+            Slot::Append(position) => moved.push((entry.version.etag.clone(), Some(position))),
+            _ => expect(slot, lacks_latest(&entry.version), DIFFERS),
         }
     }
     for (entry, own) in archive.values().flat_map(|stack| stack.pairs()) {
@@ -69,7 +116,7 @@ pub fn differences(head: &Manifest, now: &Survey, told: &Told) -> Vec<(Subject, 
         }
     }
 
-    let is_kept = |slot: &&Slot| matches!(slot, Slot::Object(_)) && told.kept.names(*slot);
+    let is_kept = |slot: &&Slot| matches!(slot, Slot::Object(_)) && told.kept.contains(*slot);
     let added = values.keys().filter(|slot| !told.before.contains_key(slot));
     for slot in told.before.keys().chain(added).filter(is_kept) {
         let Slot::Object(key) = slot else { continue };
@@ -84,21 +131,9 @@ pub fn differences(head: &Manifest, now: &Survey, told: &Told) -> Vec<(Subject, 
         };
         found.extend(
             (is_restored && !is_unchanged)
-                .then(|| (slot.into(), "was to be kept, but has changed")),
+                .then(|| (slot.clone(), "was to be kept, but has changed")),
         );
     }
-
-    let extra = snapshot.buckets.keys().filter(|it| !head.buckets.contains_key(*it));
-    for bucket in head.buckets.keys().chain(extra) {
-        let subject = Subject::Bucket(bucket.clone());
-        let wanted = told.withheld.get(bucket).or(head.buckets.get(bucket).map(|it| &**it));
-        if wanted != snapshot.buckets.get(bucket).map(|it| &**it)
-            && !told.kept.names(subject.clone())
-        {
-            found.push((subject, "is not as in the head"));
-        }
-    }
-    found
 }
 
 /// The keys on which the restore has put a version after a client did, since the plan was made. A marker on

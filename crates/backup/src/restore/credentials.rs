@@ -83,7 +83,11 @@ impl Credentials {
             }
         }
         let has_secrets = !found.listed.keys.is_empty() || !found.listed.token_keys.is_empty();
-        if let Some(piece) = head.secrets.as_ref().filter(|_| has_secrets && options.with_secrets) {
+        if let Some(piece) = head
+            .secrets
+            .as_ref()
+            .filter(|_| has_secrets && options.with_secrets && options.only.is_empty())
+        {
             let Some(passphrase) = &options.passphrase else {
                 bail!(
                     "the head's keys and tokens are encrypted: set BACKUP_PASSPHRASE, or give --without-secrets"

@@ -1,43 +1,27 @@
 //! Where a cluster's history parts from a head's, and what the cluster has done since.
 //!
-//! What it has put shows in its listing. All else is known only from its log, which may have been
-//! trimmed, and so only through [`Relation::changed`].
+//! What concerns single keys becomes their [traces](super::traces).
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
-use shardwright_api::{Ancestry, Digest, Key, Point, Position, RestoredRun, Tags, Version};
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Ancestry, Key, Point, Position, RestoredRun};
 use shardwright_client::{Client, LogLine, LogOp};
 
 use super::attempt;
+use super::parts::{Fact, Facts};
+use super::scope::Scope;
+use super::traces::Trace;
 use crate::catalog::Catalog;
-use crate::format::{HeadName, Manifest};
+use crate::format::{HeadName, Manifest, Slot};
+use crate::index::Index;
 use crate::lines::{self, LineDigest};
 use crate::snapshot::{self, Held};
 use crate::store::{Store, sound};
 
-/// Something that a cluster can do without leaving a trace in its listing.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Act {
-    Delete(Key),
-    /// Removing any version of a key.
-    Remove(Key),
-    /// A client's removing the latest, if both histories may have had that.
-    Uncover(Key),
-    /// Changing the tags or the lock of the version with this id.
-    Retag(Key, String),
-    CreateBucket(String),
-    DeleteBucket(String),
-}
-
-impl Act {
-    pub fn retag(key: &Key, version: &Version) -> Act {
-        Act::Retag(key.clone(), version.kept.unwrap_or_default().id.to_string())
-    }
-}
-
 /// Whether the cluster has done something since the histories parted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Changed {
     No,
     /// It last did at this position.
@@ -55,9 +39,10 @@ impl Changed {
 }
 
 /// How a cluster stands to a head.
-#[derive(Default)]
-pub struct Relation {
-    head: Point,
+#[derive(Clone, Default)]
+pub struct History {
+    /// The point under which the cluster knows this restore.
+    pub head: Point,
     /// The last point that both histories are known to share.
     pub fork: Option<Point>,
     /// The head lacks the points from there up to this position, so they may share more.
@@ -66,20 +51,13 @@ pub struct Relation {
     pub includes_head: bool,
     /// Whether it is another cluster, into which nothing has been restored yet.
     pub is_stranger: bool,
-    /// Whether `acts` has all of them.
-    is_log_whole: bool,
-    /// What it has done since the fork, apart from an unfinished restore of this head.
-    acts: BTreeMap<Act, Changed>,
-    /// If not, the fingerprints of the values in the last head that both histories include.
-    shared_values: BTreeSet<Digest>,
-    /// The tags of its values at these positions. The others have none.
-    pub tags: BTreeMap<Position, Tags>,
-    /// The newest version of each key that this restore has removed, unless a client has removed one since.
-    attempted_removals: BTreeMap<Key, Position>,
-    /// The keys that this restore has put last.
-    attempted_puts: BTreeSet<Key>,
+    /// Whether its log has all that it has done since the fork.
+    pub is_log_whole: bool,
+    /// What it has done to buckets since then, apart from an unfinished restore of this head.
+    pub created_buckets: BTreeMap<String, Changed>,
+    pub deleted_buckets: BTreeMap<String, Changed>,
     /// The positions that restores have taken.
-    runs: Vec<RestoredRun>,
+    pub runs: Vec<RestoredRun>,
     /// Where the restore of this head began, if it is unfinished.
     resumed_at: Option<Position>,
     /// Where the restores of any heads began that are unfinished.
@@ -102,92 +80,104 @@ pub struct Relation {
     pub has_other_restore: bool,
 }
 
-impl Relation {
+impl History {
+    /// It adds the traces of the keys in the `scope` to the `facts`.
     pub async fn find(
         (client, held): (&Client, &Held<'_>),
         (store, catalog): (&Store, &mut Catalog),
-        name: HeadName,
-    ) -> Result<Relation> {
+        (name, scope): (HeadName, &Scope),
+        facts: &mut Facts,
+    ) -> Result<History> {
         let (head, snapshot) = (catalog.manifest(name).await?, &held.snapshot);
+        let mark = scope.mark(head.point);
         let ancestry = snapshot::ancestry(client).await?;
         let restores = ancestry.restored.iter().chain(&snapshot.restoring);
-        let mut relation = Relation {
-            head: head.point,
+        let mut history = History {
+            head: mark,
             is_stranger: held.cluster.id != head.cluster.id && ancestry.restored.is_none(),
             runs: attempt::restored_runs(client).await?,
             restored: ancestry.restored,
-            has_other_restore: restores.copied().any(|point| point != head.point),
-            resumed_at: (snapshot.restoring == Some(head.point)).then_some(snapshot.skipped.end),
+            has_other_restore: restores.copied().any(|point| point != mark),
+            resumed_at: (snapshot.restoring == Some(mark)).then_some(snapshot.skipped.end),
             unfinished_at: snapshot.restoring.map(|_| snapshot.skipped.end),
-            ..Relation::default()
+            ..History::default()
         };
         let mut next = Some(name);
         let (mut passed, mut shared_head, mut first_unshared) = (Vec::new(), None, head.point);
-        while let Some(name) = next.filter(|_| relation.fork.is_none())
+        while let Some(name) = next.filter(|_| history.fork.is_none())
             && let Ok(manifest) = sound(catalog.manifest_going_back(name).await)?
             && manifest.cluster.id == held.cluster.id
         {
-            relation.fork =
+            history.fork =
                 last_shared(client, store, &ancestry, &manifest, &mut first_unshared).await?;
             next = manifest.parent.filter(|_| !manifest.is_after_restore);
             shared_head =
-                relation.fork.and_then(|it| if it == manifest.point { Some(name) } else { next });
+                history.fork.and_then(|it| if it == manifest.point { Some(name) } else { next });
             passed.push(manifest);
         }
-        if relation.fork == Some(head.point) || has_descendant(catalog, name, &ancestry).await? {
-            (relation.fork, relation.includes_head) = (Some(head.point), true);
+        if history.fork == Some(head.point) || has_descendant(catalog, name, &ancestry).await? {
+            (history.fork, history.includes_head) = (Some(head.point), true);
         }
-        if relation.fork.is_some_and(|it| it.serial + 1 < first_unshared.serial) {
-            relation.untraced_until = first_unshared.position;
+        if history.fork.is_some_and(|it| it.serial + 1 < first_unshared.serial) {
+            history.untraced_until = first_unshared.position;
         }
-        let mut from = relation
-            .fork
-            .map_or(snapshot.skipped_before.max(Position::FIRST), |it| it.position + 1);
-        let has_skipped = snapshot.restoring == Some(head.point)
+        let mut from =
+            history.fork.map_or(snapshot.skipped_before.max(Position::FIRST), |it| it.position + 1);
+        let has_skipped = snapshot.restoring == Some(mark)
             && !snapshot.skipped.is_empty()
             && snapshot.skipped.end == head.point.position + 1;
         if has_skipped {
             // An earlier attempt has found that no value before the skip is the cluster's own.
             let position = snapshot.skipped.start - 1;
-            relation.fork = Some(Point { position, ..relation.fork.unwrap_or_default() });
+            history.fork = Some(Point { position, ..history.fork.unwrap_or_default() });
             from = snapshot.skipped.end;
         }
         let (end, mut lines_seen) = (snapshot.point.position + 1, 0);
         // Another cluster never had the head's keys, until they were restored into it.
-        let needed = if relation.is_stranger { relation.resumed_at.unwrap_or(end) } else { from };
-        let note = |line: LogLine| {
+        let needed = if history.is_stranger { history.resumed_at.unwrap_or(end) } else { from };
+        let note = async |line: LogLine| {
             let position = Position(line.position);
-            lines_seen += u64::from(position >= needed && !relation.is_attempted(position));
-            relation.note(line)
+            lines_seen += u64::from(position >= needed && !history.is_attempted(position));
+            match history.note(line).filter(|(key, _)| scope.has_bucket(&key.bucket)) {
+                Some((key, trace)) => facts.push(Slot::Object(key), &Fact::Trace(trace)).await,
+                None => Ok(()),
+            }
         };
         let is_untrimmed = lines::read(client, (from, snapshot.point.position), note).await?;
-        let attempted = relation.runs.iter().map(|run| &run.positions);
-        let attempted =
-            attempted.filter(|it| it.start >= needed && relation.is_attempted(it.start));
+        let attempted = history.runs.iter().map(|run| &run.positions);
+        let attempted = attempted.filter(|it| it.start >= needed && history.is_attempted(it.start));
         let accounted_for = lines_seen + attempted.map(|it| it.end - it.start).sum::<u64>();
-        relation.is_log_whole = is_untrimmed || needed + accounted_for == end;
-        relation.has_written |= !is_untrimmed;
-        if let Some(name) = shared_head.filter(|_| !relation.is_log_whole) {
-            let values = sound(catalog.values(name).await)?.unwrap_or_default();
-            relation.shared_values = values.values().map(|it| it.version.fingerprint).collect();
+        history.is_log_whole = is_untrimmed || needed + accounted_for == end;
+        history.has_written |= !is_untrimmed;
+        if let Some(name) = shared_head.filter(|_| !history.is_log_whole)
+            && let Ok(index) = sound(Index::whole((store, catalog), name).await)?
+        {
+            let mut entries = index.entries().await?;
+            while let Some((slot, entry)) = entries.next().await? {
+                if scope.has(&slot) {
+                    let shared = Trace::Shared(entry.version.fingerprint);
+                    facts.push(slot.whole_key(), &Fact::Trace(shared)).await?;
+                }
+            }
         }
-        let mut unknown = BTreeSet::from_iter(relation.shared_replays.values().copied());
-        let last_replayed = relation.replays.values().max().copied();
+        let mut unknown = BTreeSet::from_iter(history.shared_replays.values().copied());
+        let last_replayed = history.replays.values().max().copied();
         while let Some(manifest) = passed.pop().filter(|_| !unknown.is_empty()) {
             lines::strike(store, &manifest, &mut unknown).await?;
             if Some(manifest.point.position) >= last_replayed {
                 break;
             }
         }
-        relation.shared_replays.retain(|_, digest| !unknown.contains(digest));
-        relation.replayed = relation.shared_replays.keys().map(|at| relation.replays[at]).collect();
-        if relation.fork.is_none() || held.cluster.generation <= head.cluster.generation {
-            relation.recovered_at = None;
+        history.shared_replays.retain(|_, digest| !unknown.contains(digest));
+        history.replayed = history.shared_replays.keys().map(|at| history.replays[at]).collect();
+        if history.fork.is_none() || held.cluster.generation <= head.cluster.generation {
+            history.recovered_at = None;
         }
-        Ok(relation)
+        Ok(history)
     }
 
-    fn note(&mut self, line: LogLine) {
+    /// Takes in a line, and returns what it says of a key.
+    fn note(&mut self, line: LogLine) -> Option<(Key, Trace)> {
         let at = Position(line.position);
         self.shared_replays.extend(line.was.map(|was| (at, lines::digest(&line, was))));
         let (bucket, key) = (line.bucket.unwrap_or_default(), line.key.unwrap_or_default());
@@ -196,93 +186,44 @@ impl Relation {
         let is_expiry = line.cause.as_deref() == Some("expiry");
         // An id begins with its version's position, unless it is null.
         let written = line.version_id.as_ref().and_then(|id| id.split('.').next()?.parse().ok());
-        let act = match line.op {
-            LogOp::CreateBucket if self.is_attempted(at) => {
+        let (change, is_attempted) = (Changed::Yes { at, is_expiry }, self.is_attempted(at));
+        let trace = match line.op {
+            LogOp::CreateBucket if is_attempted => {
                 self.restored_buckets.insert(bucket);
-                return;
+                return None;
             }
-            LogOp::DeleteVersion if self.is_attempted(at) => {
-                let newest = self.attempted_removals.entry(Key { bucket, key }).or_default();
-                return *newest = written.unwrap_or(Position(0)).max(*newest);
+            LogOp::DeleteVersion if is_attempted => {
+                Trace::AttemptedRemoval(written.unwrap_or_default())
             }
-            LogOp::Put => {
-                match self.is_attempted(at) {
-                    true => self.attempted_puts.insert(Key { bucket, key }),
-                    false => self.attempted_puts.remove(&Key { bucket, key }),
-                };
-                return;
-            }
-            _ if self.is_attempted(at) => return,
-            LogOp::Delete => match (Key { bucket, key }) {
-                key if self.attempted_puts.remove(&key) && is_expiry => return,
-                key => Act::Delete(key),
-            },
+            // Only a resumed restore has puts to tell apart.
+            LogOp::Put => self.resumed_at.map(|_| Trace::Put { is_attempted })?,
+            _ if is_attempted => return None,
+            LogOp::Delete => Trace::Delete { at, is_expiry },
             LogOp::DeleteVersion | LogOp::Unknown => {
-                let key = Key { bucket, key };
-                self.attempted_removals.remove(&key);
-                if line.was_latest == Some(true)
+                let uncovers = line.was_latest == Some(true)
                     && !is_expiry
-                    && written.is_none_or(|it| self.is_known(it))
-                {
-                    self.acts.insert(Act::Uncover(key.clone()), Changed::Yes { at, is_expiry });
-                }
-                Act::Remove(key)
+                    && written.is_none_or(|it| self.is_known(it));
+                Trace::Remove { at, is_expiry, uncovers }
             }
             LogOp::ChangeVersion => {
-                Act::Retag(Key { bucket, key }, line.version_id.unwrap_or_default())
+                Trace::Retag { id: line.version_id.unwrap_or_default(), change }
             }
-            LogOp::CreateBucket => Act::CreateBucket(bucket),
+            LogOp::CreateBucket => {
+                self.created_buckets.insert(bucket, change);
+                return None;
+            }
             LogOp::DeleteBucket => {
                 self.restored_buckets.remove(&bucket);
-                Act::DeleteBucket(bucket)
+                self.deleted_buckets.insert(bucket, change);
+                return None;
             }
-            LogOp::Recover => return self.recovered_at = Some(at),
-            LogOp::Append | LogOp::Trim => return,
-        };
-        self.acts.insert(act, Changed::Yes { at, is_expiry });
-    }
-
-    /// Whether the cluster has done this since the histories parted.
-    pub fn changed(&self, act: Act) -> Changed {
-        let own = self.acts.get(&act).filter(|it| it.at().is_none_or(|at| !self.is_known(at)));
-        own.copied().unwrap_or(if self.is_log_whole { Changed::No } else { Changed::Unknown })
-    }
-
-    /// Whether it has given one of its versions tags or a lock that would be lost with it.
-    pub fn retagged(&self, key: &Key, version: &Version) -> Changed {
-        let is_bare = !self.tags.contains_key(&version.position)
-            && version.kept.is_none_or(|it| it.lock == <_>::default());
-        match self.changed(Act::retag(key, version)) {
-            Changed::Unknown if is_bare || self.shared_values.contains(&version.fingerprint) => {
-                Changed::No
+            LogOp::Recover => {
+                self.recovered_at = Some(at);
+                return None;
             }
-            changed => changed,
-        }
-    }
-
-    /// Names one of its versions, with the tags and the lock that it has.
-    pub fn state(&self, Version { position, kept, .. }: &Version) -> Digest {
-        let lock = kept.unwrap_or_default().lock;
-        Digest::of_state(*position, self.tags.get(position).unwrap_or(&Tags::new()), lock)
-    }
-
-    /// Whether it has removed a version of this key, at a time when it could have had one of the head's
-    /// that is newer than the fork.
-    pub fn removed_unshared(&self, key: &Key) -> Changed {
-        let had_none = |at| {
-            let was_restored = self.restored.is_some()
-                || self.runs.first().is_some_and(|run| run.positions.start < at);
-            self.is_log_whole && self.fork.is_some() && !was_restored
+            LogOp::Append | LogOp::Trim => return None,
         };
-        match self.changed(Act::Remove(key.clone())) {
-            Changed::Yes { at, .. } if had_none(at) => Changed::No,
-            changed => changed,
-        }
-    }
-
-    /// The position of the newest version of a key that the unfinished restore has removed.
-    pub fn attempted_removal(&self, key: &Key) -> Option<Position> {
-        self.attempted_removals.get(key).copied()
+        Some((Key { bucket, key }, trace))
     }
 
     /// Learns of the positions that this attempt has taken. They count as the cluster's from now on.

@@ -10,8 +10,9 @@ use anyhow::{Context, Result};
 use shardwright_api::{Key, Lock, Retention, RetentionMode, Version};
 use shardwright_client::Error;
 
-use super::history::{Act, Changed};
+use super::history::Changed;
 use super::survey::Survey;
+use super::traces::Act;
 use super::values::{Damaged, Writer, is_unacceptable, unless_overtaken};
 use crate::format::Slot;
 

@@ -9,7 +9,8 @@ use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{Key, Position, Version};
 
-use super::values::{Source, Writer};
+use super::source::Source;
+use super::values::Writer;
 use crate::format::{Entry, Slot};
 use crate::store::sound;
 
@@ -30,7 +31,6 @@ impl Writer {
             let entry = entries.into_iter().find(|it| it.version.parts == own.parts && !is_put);
             wanted.extend(own.key.as_ref().zip(entry).map(|(key, entry)| (key, own, entry)));
         }
-        self.progress.begin("mending", wanted.iter().map(|(_, own, _)| own.size).sum());
         let mend = async |(key, own, entry): (&Key, &Version, &Entry)| {
             // The plan meets a damaged copy again, and reports it.
             let mended = sound(self.mend(key, own.position, entry).await);

@@ -5,22 +5,28 @@
 //! it writes the [`values`], makes a [`check`] of the result, and only then opens the [`buckets`] and adds
 //! the [`credentials`]. Whatever is
 //! already as in the head needs nothing, so a restore that was interrupted is resumed by running it again.
+//!
+//! It has only a few of the keys in memory at a time: see [`parts`].
 
 mod appends;
 mod archive;
 mod attempt;
 mod buckets;
 mod check;
+mod conclusion;
 mod credentials;
 mod history;
-mod index;
 mod locks;
 mod mending;
 mod notes;
+mod parts;
 mod plan;
 mod publicity;
 mod redundant;
+mod scope;
+mod source;
 mod survey;
+mod traces;
 mod values;
 mod versions;
 
@@ -30,25 +36,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use shardwright_api::{AttemptId, BackupChange, Fence, Key, Position, Secret};
-use shardwright_client::{Client, LogLine};
+use shardwright_api::{AttemptId, BackupChange, Fence, Secret};
+use shardwright_client::Client;
 use tokio::sync::Semaphore;
 
 use self::buckets::Withheld;
-use self::check::Told;
-use self::credentials::{Credentials, Limits};
-use self::history::Relation;
-use self::index::Index;
-use self::notes::{Notes, Subject};
-use self::plan::Plan;
-use self::survey::{Cluster, Survey};
-use self::values::Writer;
+use self::credentials::Credentials;
+use self::history::History;
+use self::notes::{Notes, Report, Subject};
+use self::parts::Facts;
+use self::plan::{Plan, Work};
+use self::scope::Scope;
+use self::survey::Cluster;
+use self::values::{WRITING_BYTES, Writer};
+use crate::access;
 use crate::catalog::Catalog;
-use crate::format::{HeadName, Manifest, Slot};
+use crate::format::{HeadName, Manifest};
+use crate::index::Index;
 use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Held, Wanted, holding};
+use crate::spool::Spool;
 use crate::store::Store;
-use crate::{access, lines};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -66,6 +74,8 @@ pub struct RestoreOptions {
     /// A head's number or name. By default it is the last that the store lists, if there is only one
     /// branch, and no trace of a later head.
     pub head: Option<String>,
+    /// If any buckets are named, nothing else is restored: no other bucket, no append and no credential.
+    pub only: BTreeSet<String>,
     /// Without this, a conflict stops the restore before it has changed anything.
     pub resolution: Option<Resolution>,
     /// Delete the objects and the buckets that the head does not have, whoever wrote them.
@@ -86,7 +96,7 @@ pub struct RestoreOptions {
 #[derive(Default)]
 pub struct Restored {
     /// If there are any, it has changed nothing.
-    pub conflicts: Vec<String>,
+    pub conflicts: Spool<String>,
     /// The values that it has written.
     pub written: Amount,
     /// How many lost versions it has given their bytes again. It does that in spite of conflicts.
@@ -96,17 +106,17 @@ pub struct Restored {
     /// How many appends have got new positions.
     pub renumbered: usize,
     /// Where the cluster still differs from the head, by its own writes.
-    pub kept: Vec<String>,
+    pub kept: Spool<String>,
     /// What the backup could not give. Unless that is allowed, the restore is unfinished.
-    pub missing: Vec<String>,
+    pub missing: Spool<String>,
     /// Where the cluster differs from the head in the end, although it should not. The restore is then unfinished.
-    pub differences: Vec<String>,
+    pub differences: Spool<String>,
     /// The ids of the head's keys and tokens that the cluster does not have.
     pub absent_credentials: Vec<String>,
     /// Whether some access waits to be confirmed.
     pub has_suspended: bool,
     /// The versions that have got the head's lock, although the cluster may have lifted it.
-    pub relocked: Vec<Slot>,
+    pub relocked: Spool<String>,
     /// The head's redundant prefixes, which it has restored as ordinary ones.
     pub made_ordinary: Vec<String>,
 }
@@ -115,20 +125,10 @@ struct Restore<'a> {
     writer: Arc<Writer>,
     options: &'a RestoreOptions,
     head: Arc<Manifest>,
-    /// Whether all of the head's index could be read.
-    is_whole: bool,
+    index: &'a Index,
+    scope: &'a Scope,
     credentials: &'a Credentials,
     attempt: AttemptId,
-}
-
-/// What is left of a plan once the values are written.
-struct Remainder {
-    kept: Notes,
-    missing: Notes,
-    withheld: Withheld,
-    adopted: BTreeSet<String>,
-    foreign: BTreeSet<String>,
-    doubtful: BTreeSet<String>,
 }
 
 /// Restores a head into the cluster, unless `stop` gives an error first.
@@ -139,7 +139,7 @@ pub async fn restore(
     progress: &Progress,
     stop: impl Future<Output = anyhow::Error>,
 ) -> Result<(HeadName, Restored)> {
-    let mut stop = pin!(stop);
+    let (mut stop, scope) = (pin!(stop), &Scope(options.only.clone()));
     let read = async {
         while snapshot::ancestry(client).await?.is_undecided {
             progress.begin("waiting for the recovery to decide its last writes", Amount::default());
@@ -151,9 +151,15 @@ pub async fn restore(
             if options.head.is_none() {
                 catalog.ensure_none_follows(name).await?;
             }
-            let index = index::read(store, catalog, name, options.allows_missing).await;
-            let index = index.with_context(|| format!("cannot restore head {}", name.number))?;
-            let head = catalog.manifest(name).await?;
+            let cannot = || format!("cannot restore head {}", name.number);
+            let head = scope.of_head(catalog.manifest(name).await.with_context(cannot)?)?;
+            let index = Index::read((store, catalog), name, |slot| scope.has(slot)).await;
+            let index = index.with_context(cannot)?;
+            if let Some(damage) = index.damage.clone().filter(|_| !options.allows_missing) {
+                let hint =
+                    "with --allow-missing, what the index lists after its damaged part is restored";
+                return Err(damage).context(hint).with_context(cannot);
+            }
             let credentials = Credentials::read(store, catalog, &head, options).await?;
             Ok((name, head, index, credentials))
         };
@@ -172,46 +178,44 @@ pub async fn restore(
             client: client.within_restore(Fence { attempt, seen: None, is_old: false }),
             attempt,
             store: store.clone(),
+            parallel: options.parallel,
             turns: Semaphore::new(options.parallel),
+            memory: Semaphore::new(WRITING_BYTES).into(),
             progress: progress.clone(),
         };
-        let restore = Restore {
-            writer: Arc::new(writer),
-            options,
-            head: head.clone(),
-            is_whole: index.damage.is_none(),
-            credentials: &credentials,
-            attempt,
-        };
+        let (writer, index, credentials) = (Arc::new(writer), &index, &credentials);
+        let restore = Restore { writer, options, head, index, scope, credentials, attempt };
         let work = async |held: &Held| {
-            let relation = Relation::find((client, held), (store, &mut catalog), name).await?;
-            let Survey { cluster, entries, archive, mended } =
-                restore.writer.survey((held, relation), (&head, index.clone()), None).await?;
-            let holders = credentials.holders(&access::read(client, false).await?);
-            let plan = plan::plan(
-                (&head, restore.is_whole),
-                (entries, archive),
-                (&cluster, &holders),
-                options,
+            let mut traces = Facts::default();
+            let history =
+                History::find((client, held), (store, &mut catalog), (name, scope), &mut traces);
+            let (history, traces) = (history.await?, traces.finish().await?);
+            let (cluster, parts) = restore.list((held, history), &traces).await?;
+            let mut holders = credentials.holders(&access::read(client, false).await?);
+            holders.heads.retain(|_| scope.is_all());
+            let mut report = Report::default();
+            let (plan, work) = restore.plan((&cluster, parts), &holders, &mut report).await?;
+            ensure!(
+                !work.strikes_store || store.client.identity().await? != Some(held.cluster),
+                "nothing was changed, since this cluster holds the backup itself, which would be deleted"
             );
-            let doomed = plan.deletes.iter().map(|(key, _)| key);
-            let changed = plan.archive.iter().filter(|(_, it)| !it.steps.is_empty());
-            if doomed.chain(changed.map(|(key, _)| key)).any(|key| store.covers(key)) {
-                ensure!(
-                    store.client.identity().await? != Some(held.cluster),
-                    "nothing was changed, since this cluster holds the backup itself, which would be deleted"
-                );
-            }
             held.confirm().await?;
-            if !plan.conflicts.is_empty() {
-                let (conflicts, kept) = (plan.conflicts, plan.kept.lines);
-                return Ok(Restored { conflicts, kept, mended, ..<_>::default() });
+            if !report.conflicts.is_empty() {
+                let Report { conflicts, kept, .. } = report;
+                return Ok(Restored { conflicts, kept, mended: work.mended, ..<_>::default() });
             }
-            let (mut restored, remainder) = restore.carry_out(&cluster, plan).await?;
-            restored.missing.extend(index.damage.iter().chain(&credentials.damage).cloned());
-            restore
-                .conclude(held, (cluster, index), remainder, Restored { mended, ..restored })
-                .await
+            let hidden =
+                |damage| format!("all that the index lists up to its damaged part: {damage}");
+            report
+                .missing
+                .extend(index.damage.iter().map(hidden).chain(credentials.damage.clone()))?;
+            // After a skip, a resumed restore may no longer know that these are only behind.
+            let withheld = restore.withheld(&plan, &cluster);
+            let restored =
+                restore.carry_out((&cluster, &withheld), (&plan, work), &mut report).await?;
+            let concluded =
+                restore.conclude((held, cluster, traces), (plan, withheld), report, restored);
+            Box::pin(concluded).await
         };
         holding(client, Wanted::BY_RESTORE, stop, work).await
     });
@@ -223,8 +227,18 @@ pub async fn restore(
 }
 
 impl Restore<'_> {
+    /// Whether all of the head's index could be read.
+    fn is_whole(&self) -> bool {
+        self.index.damage.is_none()
+    }
+
     /// Takes away the access that the head does not give, and then writes and deletes the values.
-    async fn carry_out(&self, cluster: &Cluster, mut plan: Plan) -> Result<(Restored, Remainder)> {
+    async fn carry_out(
+        &self,
+        (cluster, withheld): (&Cluster, &Withheld),
+        (plan, work): (&Plan, Work),
+        report: &mut Report,
+    ) -> Result<Restored> {
         let relation = &cluster.relation;
         let (Writer { client, progress, .. }, head) = (&*self.writer, self.head.point);
         let begin = async |skip_from| {
@@ -238,147 +252,42 @@ impl Restore<'_> {
             .withdraw(client, (self.attempt, &self.options.own_key), |bucket| {
                 let is_only_own = cluster.snapshot.buckets.contains_key(bucket)
                     && !self.head.buckets.contains_key(bucket);
-                relation.includes_head || is_only_own || plan.foreign.contains(bucket)
+                relation.includes_head
+                    || is_only_own
+                    || plan.foreign.contains(bucket)
+                    || !self.scope.has_bucket(bucket)
             })
             .await?;
-        // After a skip, a resumed restore may no longer know that these are only behind.
-        let withheld = self.withheld(&plan, cluster);
-        self.configure_all(&plan, &withheld).await?;
+        self.configure_all(plan, withheld).await?;
         if plan.skip_from.is_some() {
             begin(plan.skip_from).await?;
         }
-        self.writer.retag(&plan.archive, relation).await?;
-        self.create_all(&plan, &withheld).await?;
+        let Work { writes, renumbering, deletes, retags, stacks, total, mended, .. } = work;
+        self.writer.retag(&retags).await?;
+        self.create_all(plan, withheld).await?;
 
-        let lost = plan.presumed.iter().filter(|(at, _)| cluster.lost.contains(at));
-        let entries = plan.writes.iter().map(|(entry, _)| entry).chain(lost.map(|(_, it)| it));
-        let versions = plan.archive.values().flat_map(|stack| stack.additions());
-        let sizes = entries.chain(&plan.appends).chain(versions).map(|it| it.version.size);
-        progress.begin("restoring", sizes.sum());
-        let mut damaged = self.writer.write_all(plan.writes).await?;
-        damaged
-            .extend(self.renumber(cluster, (&plan.appends, plan.presumed), &mut plan.kept).await?);
-        damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
-        plan.kept.lines.extend(self.writer.remove_versions(&mut plan.archive, relation).await?);
-        damaged.extend(self.writer.add_versions(&mut plan.archive).await?);
-        let restored = Restored {
-            written: progress.report().done,
-            deleted: plan.deletes.len(),
-            renumbered: plan.appends.len(),
-            ..Restored::default()
-        };
-        let mut missing = Notes::default();
-        damaged.into_iter().for_each(|(slot, why)| missing.explain(slot, &why));
-        for slot in plan.lacking {
-            missing.explain(slot, "the cluster could not read it when the head was made");
-        }
-        for (key, _) in plan.archive.into_iter().filter(|(_, stack)| stack.may_lack_latest) {
-            missing.explain(Slot::Object(key), "its latest version may be in the damaged part");
-        }
+        progress.begin("restoring", total);
+        let (deleted, renumbered) = (deletes.len(), renumbering.count);
+        self.writer.write_sorted(writes, report).await?;
+        self.renumber(&cluster.snapshot, renumbering, report).await?;
+        self.writer.write_stacks(stacks.read().await?, report).await?;
+        let written = progress.report().done;
 
-        progress.begin("deleting", plan.deletes.iter().map(|_| 0).sum());
-        self.writer.delete_all(&plan.deletes).await?;
-        for bucket in plan.old_buckets {
-            match client.delete_bucket(&bucket).await {
-                Err(error) if error.has_code("BucketNotEmpty") => {
-                    plan.kept.add(Subject::Bucket(bucket), "is only in the cluster, and not empty")
-                }
+        progress.begin("deleting", Amount { count: deleted as u64, bytes: 0 });
+        self.writer.delete_all(deletes.iter()).await?;
+        let mut kept = Notes::default();
+        for bucket in &plan.old_buckets {
+            match client.delete_bucket(bucket).await {
+                Err(error) if error.has_code("BucketNotEmpty") => kept
+                    .add(Subject::Bucket(bucket.clone()), "is only in the cluster, and not empty"),
                 deleted => _ = deleted.with_context(|| format!("cannot delete {bucket}"))?,
             }
         }
+        report.keep(kept).await?;
         if let Some(before) = plan.trim_before {
             client.trim(before.0).await.context("cannot trim the log")?;
         }
-        let Plan { kept, adopted, foreign, doubtful, .. } = plan;
-        Ok((restored, Remainder { kept, missing, withheld, adopted, foreign, doubtful }))
-    }
-
-    /// Surveys the cluster again, locks its versions, lets the head's readers in, and finishes the restore if
-    /// the result is right.
-    async fn conclude(
-        &self,
-        planned: &Held<'_>,
-        (before, index): (Cluster, Index),
-        Remainder { mut kept, mut missing, withheld, adopted, foreign, mut doubtful }: Remainder,
-        mut restored: Restored,
-    ) -> Result<Restored> {
-        let (client, Cluster { mut relation, values, readings, .. }) =
-            (&self.writer.client, before);
-        let survey = async |held: &Held| {
-            // Positions would name other writes in a cluster that has gone back.
-            planned.confirm().await?;
-            relation.conclude(client).await?;
-            let earlier = Some((planned.snapshot.point.position, readings));
-            self.writer.survey((held, relation), (&self.head, index), earlier).await
-        };
-        let work = async |held: &Held| {
-            let now = survey(held).await?;
-            let (locked, refused) = self.writer.lock_all(&now).await?;
-            restored.relocked = locks::lifted(&now).collect();
-            kept.lines.extend(locked);
-            refused.into_iter().for_each(|(slot, why)| missing.explain(slot, &why));
-            let told =
-                Told { kept: &kept, missing: &missing, before: &values, withheld: &withheld };
-            let differences = check::differences(&self.head, &now, &told);
-            let yielded = match differences.is_empty() {
-                true => BTreeSet::new(),
-                false => self.yielded(planned, &now.cluster).await?,
-            };
-            for (subject, what) in differences {
-                match yielded.contains(&subject.whole_key()) {
-                    true => kept.add(subject, "has changed in the cluster meanwhile"),
-                    false => restored.differences.push(format!("{subject} {what}")),
-                }
-            }
-            for key in check::buried(&now, planned.snapshot.point.position) {
-                restored
-                    .differences
-                    .push(format!("{key} was written meanwhile, and that is no longer current"));
-            }
-            held.confirm().await.map(|()| now)
-        };
-        let now = holding(client, Wanted::BY_RESTORE, std::future::pending(), work).await?;
-        restored.missing.extend(missing.lines);
-        let is_finished = (restored.missing.is_empty() || self.options.allows_missing)
-            && restored.differences.is_empty();
-
-        doubtful.extend(now.buckets_with_others().filter(|it| adopted.contains(*it)).cloned());
-        for bucket in self.writer.uploading(adopted.iter()).await? {
-            let what = "has unfinished uploads, which may be another owner's";
-            kept.add(Subject::Bucket(bucket.clone()), what);
-            doubtful.insert(bucket);
-        }
-        let limits = Limits { is_stale: planned.cluster != self.head.cluster, foreign, doubtful };
-        (restored.absent_credentials, restored.has_suspended) =
-            self.credentials.add(client, self.attempt, &limits).await?;
-        self.adopt_all(&adopted, &now.cluster).await?;
-        let unfit = self.unfit_to_open(&withheld, (&planned.snapshot.buckets, &now), &kept);
-        let was_suspended = |bucket: &str| planned.snapshot.suspended.contains(bucket);
-        self.open_all((&withheld, unfit), was_suspended, is_finished, &mut kept).await?;
-        restored.kept = kept.lines;
-        if is_finished {
-            self.change(BackupChange::Finish(self.head.point))
-                .await
-                .context("cannot finish the restore")?;
-        }
-        Ok(restored)
-    }
-
-    /// The keys that others have changed since the plan was made, if the options leave them so.
-    async fn yielded(&self, planned: &Held<'_>, now: &Cluster) -> Result<BTreeSet<Subject>> {
-        let mut keys = BTreeSet::new();
-        let note = |line: LogLine| {
-            let yields = match self.options.resolution {
-                Some(resolution) => resolution == Resolution::Keep && !self.options.deletes_extra,
-                None => line.cause.as_deref() == Some("expiry"),
-            };
-            let is_others = now.relation.restorer(Position(line.position)).is_none();
-            let key = line.bucket.zip(line.key).filter(|_| yields && is_others);
-            keys.extend(key.map(|(bucket, key)| Subject::Slot(Slot::Object(Key { bucket, key }))));
-        };
-        let positions = (planned.snapshot.point.position + 1, now.snapshot.point.position);
-        lines::read(&self.writer.client, positions, note).await?;
-        Ok(keys)
+        Ok(Restored { written, mended, deleted, renumbered, ..Restored::default() })
     }
 
     async fn change(&self, change: BackupChange) -> Result<()> {

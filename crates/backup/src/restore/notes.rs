@@ -3,41 +3,32 @@
 use std::collections::BTreeSet;
 use std::fmt;
 
-use shardwright_api::Position;
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
 
+use super::parts::{Fact, Facts};
 use crate::format::Slot;
+use crate::spool::Spool;
 
 /// What a note is about.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Subject {
     Slot(Slot),
     Bucket(String),
-    Appends(Vec<Position>),
 }
 
-/// Sentences for the operator, and what they name.
-#[derive(Default)]
+/// Sentences for the operator about the buckets or about one part, and what they name.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Notes {
     pub lines: Vec<String>,
-    subjects: BTreeSet<Subject>,
+    pub subjects: BTreeSet<Subject>,
 }
 
 impl Notes {
     pub fn add(&mut self, subject: impl Into<Subject>, what: &str) {
         let subject = subject.into();
         self.lines.push(format!("{subject} {what}"));
-        match subject {
-            Subject::Appends(all) => {
-                self.subjects.extend(all.into_iter().map(Slot::Append).map(Subject::Slot))
-            }
-            subject => _ = self.subjects.insert(subject),
-        }
-    }
-
-    /// Notes why a slot could not be restored.
-    pub fn explain(&mut self, slot: Slot, why: &str) {
-        self.lines.push(format!("{slot}: {why}"));
-        self.subjects.insert(Subject::Slot(slot));
+        self.subjects.insert(subject);
     }
 
     pub fn names(&self, subject: impl Into<Subject>) -> bool {
@@ -45,13 +36,43 @@ impl Notes {
     }
 }
 
-impl Subject {
-    /// The same, but a version's key in place of the version.
-    pub fn whole_key(&self) -> Subject {
-        match self {
-            Subject::Slot(Slot::Version(key, _)) => Subject::Slot(Slot::Object(key.clone())),
-            other => other.clone(),
+/// All that the operator is to be told.
+#[derive(Default)]
+pub struct Report {
+    pub conflicts: Spool<String>,
+    pub kept: Spool<String>,
+    pub missing: Spool<String>,
+    /// The buckets that are named as kept.
+    pub buckets: BTreeSet<String>,
+    /// The slots that are named, and whatever else the check needs of the first survey.
+    pub facts: Facts,
+}
+
+impl Report {
+    pub async fn keep(&mut self, Notes { lines, subjects }: Notes) -> Result<()> {
+        for subject in subjects {
+            match subject {
+                Subject::Slot(slot) => self.name_as_kept(slot).await?,
+                Subject::Bucket(bucket) => _ = self.buckets.insert(bucket),
+            }
         }
+        self.kept.extend(lines)
+    }
+
+    pub async fn name_as_kept(&mut self, slot: Slot) -> Result<()> {
+        self.facts.push(slot.whole_key(), &Fact::Kept(slot)).await
+    }
+
+    /// Notes why some slots could not be restored.
+    pub async fn miss(
+        &mut self,
+        slots: impl IntoIterator<Item = (Slot, impl fmt::Display)>,
+    ) -> Result<()> {
+        for (slot, why) in slots {
+            self.missing.push(&format!("{slot}: {why}"))?;
+            self.facts.push(slot.whole_key(), &Fact::Missing(slot)).await?;
+        }
+        Ok(())
     }
 }
 
@@ -66,7 +87,6 @@ impl fmt::Display for Subject {
         match self {
             Subject::Slot(slot) => slot.fmt(f),
             Subject::Bucket(bucket) => write!(f, "the bucket {bucket}"),
-            Subject::Appends(all) => write!(f, "{} appends", all.len()),
         }
     }
 }

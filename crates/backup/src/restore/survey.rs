@@ -6,22 +6,33 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{BucketOrigin, Digest, Key, Position, Snapshot, Version};
-use shardwright_client::Metadata;
+use serde::{Deserialize, Serialize};
+use shardwright_api::{BucketOrigin, Digest, Key, MAX_HEADS_AT_ONCE, Position, Snapshot, Version};
+use shardwright_client::{Error, Metadata};
 
+use super::Restore;
 use super::archive::{self, Archive};
-use super::history::Relation;
-use super::index::Index;
+use super::history::History;
+use super::parts::{Earlier, Fact, Facts, Part, Parts};
+use super::traces::Relation;
 use super::values::Writer;
-use crate::format::{Entry, Manifest, Slot};
-use crate::snapshot::{self, Held, Listing};
+use crate::format::{Entry, Slot};
+use crate::progress::Amount;
+use crate::snapshot::{self, Content, Held};
+use crate::sorter::Sorted;
 use crate::store::OBJECTS_IN_FLIGHT;
 use crate::tasks::spawned;
 
-/// What is known of the cluster.
+/// How many requests for many values' headers are made at once.
+const BATCHES_IN_FLIGHT: usize = 8;
+
+/// What is known of the cluster as a whole, and of the keys of one part.
+#[derive(Default, Serialize, Deserialize)]
 pub struct Cluster {
-    pub snapshot: Snapshot,
-    pub origins: BTreeMap<String, BucketOrigin>,
+    #[serde(skip)]
+    pub snapshot: Arc<Snapshot>,
+    #[serde(skip)]
+    pub origins: Arc<BTreeMap<String, BucketOrigin>>,
     pub relation: Relation,
     /// Its appends, and its keys' current values.
     pub values: BTreeMap<Slot, Version>,
@@ -29,13 +40,17 @@ pub struct Cluster {
     pub same: BTreeSet<Slot>,
     /// The positions of the values that it cannot read.
     pub lost: BTreeSet<Position>,
-    /// The buckets that the head lacks, and that have unfinished uploads.
-    pub uploading: BTreeSet<String>,
     /// What has been read of the values at these positions.
     pub readings: Readings,
 }
 
 impl Cluster {
+    /// The same part, with all that is known of the `whole`.
+    pub fn within(mut self, whole: &Cluster) -> Cluster {
+        self.relation.history = whole.relation.history.clone();
+        Cluster { snapshot: whole.snapshot.clone(), origins: whole.origins.clone(), ..self }
+    }
+
     pub fn is_half_configured(&self, bucket: &str) -> bool {
         self.origins.get(bucket).is_some_and(|it| it.is_half_configured)
     }
@@ -44,7 +59,7 @@ impl Cluster {
 pub type Readings = BTreeMap<Position, Reading>;
 
 /// What has been read of one of the cluster's values.
-#[derive(Clone)]
+#[derive(Serialize, Deserialize)]
 pub struct Reading {
     pub headers: Metadata,
     /// The [contents](content) that its bytes have matched.
@@ -68,12 +83,15 @@ fn content(entry: &Entry) -> Digest {
     Digest::of(&Vec::from_iter(entry.pieces.iter().flat_map(|piece| piece.digest.0)))
 }
 
-/// A cluster beside a head.
+/// One part of a cluster beside a head.
 pub struct Survey {
     pub cluster: Cluster,
     /// The head's appends, and its keys' current values.
     pub entries: BTreeMap<Slot, Entry>,
     pub archive: Archive,
+    /// The values that the head lacks.
+    pub lacking: Vec<Version>,
+    pub earlier: Earlier,
     /// How many lost values have been [mended](super::mending).
     pub mended: usize,
 }
@@ -99,28 +117,55 @@ impl Survey {
     }
 }
 
-impl Writer {
-    /// Lists the cluster, and compares it. After an `earlier` survey, at some position, no bytes are read
-    /// that were read then, or that this attempt has checked and sent since.
+impl Restore<'_> {
+    /// Lists the cluster. Returns what is known of it as a whole, and its parts, with these further `facts`.
+    pub async fn list(
+        &self,
+        (held, history): (&Held<'_>, History),
+        facts: &Sorted<Slot, Fact>,
+    ) -> Result<(Cluster, Parts)> {
+        let (Writer { client, progress, .. }, mut found) = (&*self.writer, Facts::default());
+        let snapshot = self.scope.of_snapshot(&held.snapshot, self.head.point)?.into();
+        let note = async |slot: Slot, content: Content| match content {
+            Some((version, tags)) if self.scope.has(&slot) => {
+                found.push(slot.whole_key(), &Fact::Own(version, tags)).await
+            }
+            _ => Ok(()),
+        };
+        held.list(None, progress, note).await?;
+        let origins = held.origins().await?.into();
+        let note = async |key: Option<Key>, at| match key.map_or(Slot::Append(at), Slot::Object) {
+            slot if self.scope.has(&slot) => found.push(slot, &Fact::Lost(at)).await,
+            _ => Ok(()),
+        };
+        snapshot::lost(client, note).await?;
+        for version in &self.head.lacking {
+            found.push(Slot::of(version).whole_key(), &Fact::Lacking(version.clone())).await?;
+        }
+        let facts = facts.with(&found.finish().await?).read()?;
+        let relation = Relation { history: history.into(), ..Relation::default() };
+        progress.begin("comparing", Amount::default());
+        let parts = Parts { entries: self.index.entries().await?, facts };
+        Ok((Cluster { snapshot, origins, relation, ..Cluster::default() }, parts))
+    }
+
+    /// Compares one part. If it was surveyed before, at some position, no bytes are read that were read then,
+    /// or that this attempt has checked and sent since.
     pub async fn survey(
-        self: &Arc<Self>,
-        (held, mut relation): (&Held<'_>, Relation),
-        (head, Index { mut entries, hidden_until, .. }): (&Manifest, Index),
-        earlier: Option<(Position, Readings)>,
+        &self,
+        whole: &Cluster,
+        Part { mut entries, mut values, mut lost, lacking, traces, earlier }: Part,
+        surveyed_at: Option<Position>,
     ) -> Result<Survey> {
-        let Listing { versions, tags } = held.list(None, &self.progress).await?;
-        relation.tags = tags;
-        let origins = held.origins().await?;
-        let listed = versions.into_iter().filter_map(|(slot, it)| Some((slot, it?)));
-        let mut values = BTreeMap::from_iter(listed);
+        let (writer, snapshot) = (&self.writer, &*whole.snapshot);
+        let relation = Relation { history: whole.relation.history.clone(), traces };
         let mut archive = archive::extract(
-            (head, hidden_until),
+            (&self.head, &lacking, self.index.hidden_until),
             (&mut entries, &mut values),
-            (&held.snapshot, &relation),
+            (snapshot, &relation),
         );
-        let mut lost = snapshot::lost(&self.client).await?;
-        let mended = match earlier {
-            None => self.mend_all(alike(&archive, &entries, &values), &mut lost).await?,
+        let mended = match surveyed_at {
+            None => writer.mend_all(alike(&archive, &entries, &values), &mut lost).await?,
             Some(_) => 0,
         };
 
@@ -129,23 +174,18 @@ impl Writer {
                 && alike.iter().all(|it| it.version.fingerprint != own.fingerprint)
         };
         let doubtful = Vec::from_iter(alike(&archive, &entries, &values).filter(is_doubtful));
-        self.progress.begin("comparing", doubtful.iter().map(|(own, _)| own.size).sum());
-        let read = async |(own, alike): (&Version, Vec<&Entry>)| {
+        let known = |(own, alike): (&Version, Vec<&Entry>)| {
             let alike = BTreeMap::from_iter(alike.into_iter().map(|it| (content(it), it)));
-            let known = earlier.as_ref().and_then(|(end, readings)| {
-                let is_sent = own.position > *end && relation.restorer(own.position).is_some();
+            let known = surveyed_at.and_then(|end| {
+                let is_sent = own.position > end && relation.restorer(own.position).is_some();
                 match is_sent && alike.len() == 1 {
                     true => Some(alike.keys().copied().collect()),
-                    false => Some(readings.get(&own.position)?.contents.clone()),
+                    false => Some(earlier.readings.get(&own.position)?.contents.clone()),
                 }
             });
-            let alike = alike.into_values().cloned().collect();
-            let reading = spawned(self.clone().read(own.clone(), alike, known)).await;
-            let reading = reading.with_context(|| format!("cannot read {}", Slot::of(own)))?;
-            anyhow::Ok((own.position, reading))
+            (own.clone(), known.ok_or_else(|| alike.into_values().cloned().collect()))
         };
-        let reads = stream::iter(doubtful).map(read).buffer_unordered(4 * OBJECTS_IN_FLIGHT);
-        let readings: Readings = reads.try_collect().await?;
+        let readings = writer.read_all(doubtful.into_iter().map(known).collect()).await?;
 
         archive.values_mut().for_each(|stack| stack.pair(&relation, &lost, &readings));
         let is_same = |(slot, own): &(&Slot, &Version)| {
@@ -154,13 +194,13 @@ impl Writer {
             // A restore has placed this append, so its position says which it is.
             let is_lost_append = own.key.is_none()
                 && lost.contains(&own.position)
-                && own.position < held.snapshot.skipped_before
+                && own.position < snapshot.skipped_before
                 && own.etag == entry.version.etag;
             // Two appends may have one position and the same bytes. Only one that a restore has placed,
             // on either side, has lost its fingerprint.
             let is_other_append = own.key.is_none()
-                && own.position >= held.snapshot.skipped_before
-                && head.skipped_before.is_some_and(|it| own.position >= it)
+                && own.position >= snapshot.skipped_before
+                && self.head.skipped_before.is_some_and(|it| own.position >= it)
                 && !relation.is_known(own.position);
             own.fingerprint == entry.version.fingerprint
                 || is_lost_append
@@ -169,14 +209,15 @@ impl Writer {
                 || stack.is_some_and(|it| it.counterparts.last() == Some(&Some(own.position)))
         };
         let same = values.iter().filter(is_same).map(|(slot, _)| slot.clone()).collect();
-        let snapshot = held.snapshot.clone();
-        let extra = snapshot.buckets.keys().filter(|it| !head.buckets.contains_key(*it));
-        let uploading = self.uploading(extra).await?;
-        let cluster =
-            Cluster { snapshot, origins, relation, values, same, lost, uploading, readings };
-        Ok(Survey { cluster, entries, archive, mended })
+        let cluster = Cluster { relation, values, same, lost, readings, ..Cluster::default() };
+        Ok(Survey { cluster: cluster.within(whole), entries, archive, lacking, earlier, mended })
     }
+}
 
+/// The contents that a value is known to have, or else the entries to compare its bytes with.
+type Contents = Result<BTreeSet<Digest>, Vec<Entry>>;
+
+impl Writer {
     /// Those of these buckets that have unfinished uploads.
     pub async fn uploading(
         &self,
@@ -190,15 +231,52 @@ impl Writer {
         Ok(self.collect(buckets.map(look)).await?.into_iter().collect())
     }
 
-    /// Reads a value's headers, and its bytes too unless their contents are `known`.
-    async fn read(
+    /// Reads these values' headers, and their bytes too unless their contents are known.
+    async fn read_all(self: &Arc<Self>, values: Vec<(Version, Contents)>) -> Result<Readings> {
+        let (mut known, unknown): (Vec<_>, Vec<_>) =
+            values.into_iter().partition(|it| it.1.is_ok());
+        let batches = std::iter::from_fn(|| {
+            let batch = known.split_off(known.len().saturating_sub(MAX_HEADS_AT_ONCE));
+            (!batch.is_empty()).then(|| spawned(self.clone().read_headers(batch)))
+        });
+        let mut found =
+            stream::iter(batches).buffer_unordered(BATCHES_IN_FLIGHT).try_concat().await?;
+        found.extend(self.read_each(unknown).await?);
+        Ok(found.into_iter().collect())
+    }
+
+    /// Reads the headers of some values whose contents are known, in one request if the server can.
+    async fn read_headers(
         self: Arc<Self>,
-        own: Version,
-        alike: Vec<Entry>,
-        known: Option<BTreeSet<Digest>>,
-    ) -> Result<Reading> {
-        let (mut headers, mut contents) = (None, BTreeSet::new());
-        'entries: for entry in if known.is_none() { &alike[..] } else { &[] } {
+        values: Vec<(Version, Contents)>,
+    ) -> Result<Vec<(Position, Reading)>> {
+        let versions = Vec::from_iter(values.iter().map(|(own, _)| own));
+        let headers = match self.client.head_versions(&versions).await {
+            Err(Error::Refused(_)) => return self.read_each(values).await,
+            headers => headers.context("cannot read the values' headers")?,
+        };
+        self.progress.advance(values.len(), values.iter().map(|(own, _)| own.size).sum());
+        let reading = |((own, contents), headers): ((Version, Contents), _)| {
+            (own.position, Reading { headers, contents: contents.unwrap_or_default() })
+        };
+        Ok(values.into_iter().zip(headers).map(reading).collect())
+    }
+
+    async fn read_each(
+        self: &Arc<Self>,
+        values: Vec<(Version, Contents)>,
+    ) -> Result<Vec<(Position, Reading)>> {
+        let read = |(own, contents): (Version, Contents)| {
+            let (slot, position) = (Slot::of(&own), own.position);
+            let reading = spawned(self.clone().read(own, contents));
+            async move { Ok((position, reading.await.with_context(|| format!("cannot read {slot}"))?)) }
+        };
+        stream::iter(values).map(read).buffer_unordered(4 * OBJECTS_IN_FLIGHT).try_collect().await
+    }
+
+    async fn read(self: Arc<Self>, own: Version, contents: Contents) -> Result<Reading> {
+        let (mut headers, mut matched) = (None, BTreeSet::new());
+        'entries: for entry in contents.as_ref().err().into_iter().flatten() {
             let mut start = 0;
             for piece in &entry.pieces {
                 let (bytes, found) =
@@ -209,14 +287,14 @@ impl Writer {
                 }
                 start += piece.len;
             }
-            contents.insert(content(entry));
+            matched.insert(content(entry));
         }
         let headers = match headers {
             Some(headers) => headers,
             None => self.client.head_version(&own).await?,
         };
         self.progress.advance(1, own.size);
-        Ok(Reading { headers, contents: known.unwrap_or(contents) })
+        Ok(Reading { headers, contents: contents.unwrap_or(matched) })
     }
 }
 

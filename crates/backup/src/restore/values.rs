@@ -1,30 +1,40 @@
 //! Writing a head's values into the cluster. No byte is sent before its digest has been checked, and no
 //! object is replaced unless it is still the one that the plan saw.
 
-use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::future::OptionFuture;
+use futures::{Stream, TryStreamExt, future, stream};
+use serde::{Deserialize, Serialize};
 use shardwright_api::{AttemptId, Digest, Fence, Key, Position, Span, TAGS_HEADER, Version};
-use shardwright_client::{Client, Condition, Error, Metadata, Part, Payload, Upload, Written};
-use tokio::io::AsyncWriteExt;
+use shardwright_client::{Client, Condition, Error, Lease, Metadata, Part, Upload, Written};
 use tokio::sync::Semaphore;
 
-use super::history::Relation;
+use super::notes::Report;
+use super::source::{PIECES_IN_FLIGHT, Source};
+use super::traces::Relation;
 use crate::format::{Entry, Piece, Slot};
 use crate::progress::Progress;
+use crate::sorter::{Cursor, Sorter};
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, Store, sound};
 use crate::tasks::spawned;
 
-/// A larger value or part passes through a temporary file.
-const MEMORY_BYTES: u64 = 16 << 20;
-/// This many pieces of a value are being read, and as many of its parts written.
-const PIECES_IN_FLIGHT: usize = 3;
 /// Longer tags may not fit beside the other headers, and follow in a request of their own.
 const MOST_TAG_BYTES: usize = 4 << 10;
+
+/// The memory for the values that are being written, apart from the later pieces of large ones.
+pub const WRITING_BYTES: usize = OBJECTS_IN_FLIGHT * MOST_GROUP_BYTES;
+/// The most that a group counts for: one of the backup's objects.
+const MOST_GROUP_BYTES: usize = 8 << 20;
+/// What each of its values counts for at least.
+const LEAST_VALUE_BYTES: usize = 32 << 10;
+const GROUP_VALUES: usize = MOST_GROUP_BYTES / LEAST_VALUE_BYTES;
+/// Two values in one object are read together unless this much lies between them.
+const GAP_BYTES: u64 = 256 << 10;
 
 const OVERTAKEN: &str =
     "somebody else has written it meanwhile: keep the writers out, and restore again";
@@ -33,11 +43,32 @@ const OVERTAKEN: &str =
 pub type Damaged = Vec<(Slot, String)>;
 
 /// What a key must hold for a write to it.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Guard {
+    #[serde(with = "StoredCondition")]
     condition: Condition,
     seen: Option<Digest>,
     is_old: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Condition")]
+enum StoredCondition {
+    Always,
+    Absent,
+    Present,
+    Matches(String),
+    #[serde(skip)]
+    Leased(Lease),
+}
+
+/// Writes, by where their values begin in the backup, so that each of its objects is read once.
+pub type Writes = Sorter<Option<Piece>, (Entry, Guard)>;
+
+impl Writes {
+    pub async fn add(&mut self, write: (Entry, Guard)) -> Result<()> {
+        self.push(write.0.pieces.first().cloned(), &write).await
+    }
 }
 
 impl Guard {
@@ -66,75 +97,57 @@ pub struct Writer {
     pub client: Client,
     pub attempt: AttemptId,
     pub store: Store,
+    /// How many values are written at once.
+    pub parallel: usize,
     pub turns: Semaphore,
+    /// It has [`WRITING_BYTES`].
+    pub memory: Arc<Semaphore>,
     pub progress: Progress,
-}
-
-/// A value's verified bytes, on their way from the backup.
-pub struct Source {
-    pieces: BoxStream<'static, Result<Bytes>>,
-    rest: Bytes,
-}
-
-impl Source {
-    pub fn new(store: &Store, pieces: Vec<Piece>) -> Source {
-        let store = store.clone();
-        let read = move |piece| {
-            let store = store.clone();
-            spawned(async move { store.read(&piece).await })
-        };
-        let pieces = stream::iter(pieces).map(read).buffered(PIECES_IN_FLIGHT).boxed();
-        Source { pieces, rest: Bytes::new() }
-    }
-
-    async fn next(&mut self, most: u64) -> Result<Bytes> {
-        if self.rest.is_empty() {
-            self.rest = self.pieces.try_next().await?.context("its pieces are too few")?;
-        }
-        Ok(self.rest.split_to(most.min(self.rest.len() as u64) as usize))
-    }
-
-    pub async fn take(&mut self, mut len: u64) -> Result<Payload> {
-        let mut chunks = Vec::new();
-        let spool = (len > MEMORY_BYTES).then(tempfile::tempfile).transpose();
-        let mut spool = spool.context("cannot make a file in TMPDIR")?.map(tokio::fs::File::from);
-        while len > 0 {
-            let chunk = self.next(len).await?;
-            len -= chunk.len() as u64;
-            match &mut spool {
-                Some(file) => file.write_all(&chunk).await.context("cannot write to TMPDIR")?,
-                None => chunks.push(chunk),
-            }
-        }
-        let Some(mut file) = spool else {
-            return Ok(if chunks.len() == 1 {
-                chunks.remove(0).into()
-            } else {
-                chunks.concat().into()
-            });
-        };
-        file.flush().await.context("cannot write to TMPDIR")?;
-        let file = file.into_std().await;
-        Ok(tokio::task::spawn_blocking(|| Payload::file(file)).await??)
-    }
 }
 
 impl Writer {
     /// Puts objects and places appends, in any order.
-    pub async fn write_all(self: &Arc<Self>, writes: Vec<(Entry, Guard)>) -> Result<Damaged> {
-        let mut groups = BTreeMap::<_, Vec<_>>::new();
-        for write in writes {
-            groups
-                .entry(write.0.pieces.first().map(|it| it.object.clone()))
-                .or_default()
-                .push(write);
+    pub async fn write_sorted(self: &Arc<Self>, writes: Writes, report: &mut Report) -> Result<()> {
+        let mut groups = pin!(self.write_groups(writes.read().await?));
+        while let Some(damaged) = groups.try_next().await? {
+            report.miss(damaged).await?;
         }
-        let write = |group| spawned(self.clone().write_group(group));
-        stream::iter(groups.into_values())
-            .map(write)
-            .buffer_unordered(OBJECTS_IN_FLIGHT)
-            .try_concat()
-            .await
+        Ok(())
+    }
+
+    /// The same for a few.
+    pub async fn write_all(self: &Arc<Self>, writes: Vec<(Entry, Guard)>) -> Result<Damaged> {
+        let mut sorted = Writes::default();
+        for write in writes {
+            sorted.add(write).await?;
+        }
+        self.write_groups(sorted.read().await?).try_concat().await
+    }
+
+    fn write_groups(
+        self: &Arc<Self>,
+        writes: Cursor<Option<Piece>, (Entry, Guard)>,
+    ) -> impl Stream<Item = Result<Damaged>> {
+        let begin = move |mut writes: Cursor<Option<Piece>, (Entry, Guard)>| async move {
+            let Some((mut last, first)) = writes.next().await? else { return Ok(None) };
+            let (start, mut group) = (last.as_ref().map_or(0, |it| it.offset), vec![first]);
+            while group.len() < GROUP_VALUES
+                && let Some((piece, write)) = writes.next_if(|it| is_near(&last, it)).await?
+            {
+                last = piece;
+                group.push(write);
+            }
+            let is_large = group.iter().any(|it| it.0.pieces.len() > 1);
+            let span = last.map_or(0, |it| it.end() - start) as usize;
+            let bytes =
+                if is_large { usize::MAX } else { span.max(group.len() * LEAST_VALUE_BYTES) };
+            let memory = self.memory.clone().acquire_many_owned(bytes.min(MOST_GROUP_BYTES) as u32);
+            let (memory, writer) = (memory.await?, self.clone());
+            let written =
+                spawned(async move { writer.write_group(group).await.inspect(|_| drop(memory)) });
+            anyhow::Ok(Some((written, writes)))
+        };
+        stream::try_unfold(writes, begin).try_buffer_unordered(self.parallel.max(OBJECTS_IN_FLIGHT))
     }
 
     /// Writes the values that begin in one of the backup's objects, which is read once.
@@ -178,7 +191,7 @@ impl Writer {
             let id = id.as_deref().unwrap_or("null");
             Ok(self.client.set_tags(&key.bucket, &key.key, id, tags).await.map(drop)?)
         });
-        self.conclude(entry, written.await)
+        Ok(self.conclude(entry, written.await)?.err().map(|why| (Slot::of(&entry.version), why)))
     }
 
     /// Puts an object in the parts that it had, so that it gets the same ETag.
@@ -240,70 +253,79 @@ impl Writer {
     }
 
     /// A value that is damaged, or that the cluster will not take, stops no other.
-    fn conclude(&self, entry: &Entry, written: Result<()>) -> Result<Option<(Slot, String)>> {
-        let slot = Slot::of(&entry.version);
+    fn conclude<T>(&self, entry: &Entry, written: Result<T>) -> Result<Result<T, String>> {
         match sound(written) {
-            Ok(Ok(())) => {
+            Ok(Ok(written)) => {
                 self.progress.advance(1, entry.version.size);
-                Ok(None)
+                Ok(Ok(written))
             }
-            Ok(Err(damage)) => Ok(Some((slot, damage.to_string()))),
+            Ok(Err(damage)) => Ok(Err(damage.to_string())),
             Err(error) if error.downcast_ref().is_some_and(is_unacceptable) => {
-                Ok(Some((slot, format!("the cluster refuses it: {error}"))))
+                Ok(Err(format!("the cluster refuses it: {error}")))
             }
-            Err(error) => Err(error.context(format!("cannot restore {slot}"))),
+            Err(error) => {
+                Err(error.context(format!("cannot restore {}", Slot::of(&entry.version))))
+            }
         }
     }
 
     /// Appends values in order, each once however often the restore is run. Unless it `goes_on`, it
     /// stops at a damaged one, which could otherwise never be put before the rest. `note` is told each
-    /// one's new position.
+    /// one's new position, or why it has none.
     pub async fn append_all(
         &self,
-        entries: &[Entry],
+        entries: Cursor<Position, Entry>,
         goes_on: bool,
-        mut note: impl FnMut(&Entry, Position),
-    ) -> Result<Damaged> {
-        let read = |entry: &Entry| {
+        mut note: impl AsyncFnMut(Entry, Result<Position, String>) -> Result<()>,
+    ) -> Result<()> {
+        let is_stopped = AtomicBool::new(false);
+        let read = |(_, entry): (_, Entry)| {
             let (mut source, size) =
                 (Source::new(&self.store, entry.pieces.clone()), entry.version.size);
-            spawned(async move { source.take(size).await })
+            let is_wanted = !is_stopped.load(Ordering::Relaxed);
+            let value = is_wanted.then(|| spawned(async move { source.take(size).await }));
+            async move { Ok((entry, OptionFuture::from(value).await)) }
         };
-        let mut values = stream::iter(entries).map(read).buffered(OBJECTS_IN_FLIGHT);
-        let mut damaged = Damaged::new();
-        for (at, entry) in entries.iter().enumerate() {
-            let appended = async {
-                let value = values.next().await.expect("there is one for each")?;
-                let once = format!("restore-{}", entry.version.fingerprint);
-                let new = self.client.append_with_metadata(&once, value, &entry.headers).await?;
-                note(entry, Position(new));
-                Ok(())
+        let mut values = pin!(entries.into_stream().map_ok(read).try_buffered(OBJECTS_IN_FLIGHT));
+        while let Some((entry, value)) = values.try_next().await? {
+            let Some(value) = value.filter(|_| !is_stopped.load(Ordering::Relaxed)) else {
+                note(entry, Err("it follows a missing one".into())).await?;
+                continue;
             };
-            damaged.extend(self.conclude(entry, appended.await)?);
-            if !damaged.is_empty() && !goes_on {
-                let waits = |it: &Entry| (Slot::of(&it.version), "it follows a missing one".into());
-                damaged.extend(entries[at + 1..].iter().map(waits));
-                break;
-            }
+            let appended = async {
+                let once = format!("restore-{}", entry.version.fingerprint);
+                Ok(Position(self.client.append_with_metadata(&once, value?, &entry.headers).await?))
+            };
+            let outcome = self.conclude(&entry, appended.await)?;
+            is_stopped.store(outcome.is_err() && !goes_on, Ordering::Relaxed);
+            note(entry, outcome).await?;
         }
-        Ok(damaged)
+        Ok(())
     }
 
-    pub async fn delete_all(&self, deletes: &[(Key, Guard)]) -> Result<()> {
-        let delete = async |(key, Guard { condition, seen, .. }): &(Key, Guard)| {
-            let deleted = match self
-                .having_seen(*seen)
-                .delete_if(&key.bucket, &key.key, condition.clone())
-                .await
-            {
-                Err(error) if error.status() == Some(404) => Ok(()),
-                deleted => unless_overtaken(deleted.map(drop)),
-            };
+    pub async fn delete_all(
+        &self,
+        deletes: impl Iterator<Item = Result<(Key, Guard)>>,
+    ) -> Result<()> {
+        let delete = async |(key, Guard { condition, seen, .. }): (Key, Guard)| {
+            let deleted =
+                match self.having_seen(seen).delete_if(&key.bucket, &key.key, condition).await {
+                    Err(error) if error.status() == Some(404) => Ok(()),
+                    deleted => unless_overtaken(deleted.map(drop)),
+                };
             self.progress.advance(1, 0);
-            deleted.with_context(|| format!("cannot delete {}", Slot::Object(key.clone())))
+            deleted.with_context(|| format!("cannot delete {}", Slot::Object(key)))
         };
-        let at_once = self.turns.available_permits();
-        stream::iter(deletes).map(delete).buffer_unordered(at_once).try_collect().await
+        stream::iter(deletes).map_ok(delete).try_buffer_unordered(self.parallel).try_collect().await
+    }
+}
+
+fn is_near(last: &Option<Piece>, next: &Option<Piece>) -> bool {
+    match (last, next) {
+        (Some(last), Some(next)) => {
+            last.object == next.object && next.offset <= last.end() + GAP_BYTES
+        }
+        _ => last == next,
     }
 }
 

@@ -5,28 +5,38 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use shardwright_api::{Key, Version, VersionId};
+use serde::{Deserialize, Serialize};
+use shardwright_api::{Digest, Key, Version, VersionId};
 use shardwright_client::Condition;
 
 use super::archive::{Archive, Stack, Step};
-use super::history::Relation;
 use super::locks::unless_locked;
+use super::notes::Report;
 use super::values::{Damaged, Guard, Writer, unless_overtaken};
-use crate::format::Slot;
+use crate::format::{Piece, Slot};
+use crate::sorter::Cursor;
+use crate::spool::Spool;
+
+/// Keys are written together until they have this many versions.
+const BATCH_VERSIONS: usize = 16_384;
+
+/// A version that both sides have, in this state, and that gets the head's tags.
+#[derive(Serialize, Deserialize)]
+pub struct Retag {
+    pub version: Version,
+    pub state: Digest,
+    pub tags: String,
+}
 
 impl Writer {
     /// Removes the versions that the head's history has removed, oldest first, so that none of them becomes
     /// current on the way. Returns those that a lock has kept, and leaves the steps that cover them.
-    pub async fn remove_versions(
-        &self,
-        archive: &mut Archive,
-        relation: &Relation,
-    ) -> Result<Vec<String>> {
+    async fn remove_versions(&self, archive: &mut Archive) -> Result<Vec<String>> {
         let remove = async |(Key { bucket, key }, stack): (&Key, &mut Stack)| {
             let mut notes = Vec::new();
             for version in std::mem::take(&mut stack.removed) {
                 let id = version.kept.unwrap_or_default().id.to_string();
-                let client = self.having_seen(Some(relation.state(&version)));
+                let client = self.having_seen(Some(stack.states[&version.position]));
                 let removed = client.delete_version(bucket, key, &id, false).await;
                 if let Some(note) = unless_locked(&version, removed.map(drop))? {
                     let cover = stack.cover.take_if(|(top, _)| version.position > *top);
@@ -42,20 +52,40 @@ impl Writer {
     }
 
     /// Gives the head's tags to the versions that both sides have.
-    pub async fn retag(&self, archive: &Archive, relation: &Relation) -> Result<()> {
-        let retag = async |(Key { bucket, key }, (version, tags)): (&Key, &(Version, String))| {
-            let id = version.kept.unwrap_or_default().id.to_string();
-            let client = self.having_seen(Some(relation.state(version)));
-            let set = unless_overtaken(client.set_tags(bucket, key, &id, tags).await);
-            set.map(Some).with_context(|| format!("cannot tag {}", Slot::of(version)))
+    pub async fn retag(&self, all: &Spool<Retag>) -> Result<()> {
+        let retag = async |retag: Result<Retag>| {
+            let Retag { version, state, tags } = retag?;
+            let Key { bucket, key } = version.key.as_ref().expect("it is a version of a key");
+            let (id, client) = (version.kept.unwrap_or_default().id, self.having_seen(Some(state)));
+            let set = unless_overtaken(client.set_tags(bucket, key, &id.to_string(), &tags).await);
+            set.map(|_| None::<()>).with_context(|| format!("cannot tag {}", Slot::of(&version)))
         };
-        let all =
-            archive.iter().flat_map(|(key, stack)| stack.retagged.iter().map(move |it| (key, it)));
-        self.collect(all.map(retag)).await.map(drop)
+        self.collect(all.iter().map(retag)).await.map(drop)
+    }
+
+    /// Takes the steps of these keys, and makes their removals.
+    pub async fn write_stacks(
+        self: &Arc<Self>,
+        mut stacks: Cursor<Option<Piece>, (Key, Stack)>,
+        report: &mut Report,
+    ) -> Result<()> {
+        while stacks.peek().is_some() {
+            let (mut archive, mut versions) = (Archive::new(), 0);
+            while let Some((_, (key, stack))) =
+                stacks.next_if(|_| versions < BATCH_VERSIONS).await?
+            {
+                versions += stack.head.len() + stack.own.len() + stack.removed.len();
+                archive.insert(key, stack);
+            }
+            report.miss(self.add_versions(&mut archive).await?).await?;
+            report.kept.extend(self.remove_versions(&mut archive).await?)?;
+            report.miss(self.add_versions(&mut archive).await?).await?;
+        }
+        Ok(())
     }
 
     /// Takes every key's first step, then every key's second, and so on.
-    pub async fn add_versions(self: &Arc<Self>, archive: &mut Archive) -> Result<Damaged> {
+    async fn add_versions(self: &Arc<Self>, archive: &mut Archive) -> Result<Damaged> {
         let (mut damaged, mut stacks) = (Damaged::new(), Vec::new());
         for (key, stack) in archive.iter_mut().filter(|(_, stack)| !stack.steps.is_empty()) {
             let etag = current_etag(stack.own.last(), &stack.removed);
@@ -92,7 +122,7 @@ impl Writer {
                 });
             }
             self.collect(copies.into_iter()).await?;
-            self.delete_all(&deletes).await?;
+            self.delete_all(deletes.into_iter().map(Ok)).await?;
             let keys = Vec::from_iter(
                 writes.iter().map(|(it, _)| (Slot::of(&it.version), it.version.key.clone())),
             );
@@ -132,7 +162,7 @@ impl Writer {
         &self,
         work: impl Iterator<Item = impl Future<Output = Result<Option<T>>>>,
     ) -> Result<Vec<T>> {
-        let done = stream::iter(work).buffer_unordered(self.turns.available_permits());
+        let done = stream::iter(work).buffer_unordered(self.parallel);
         done.try_filter_map(async |note| Ok(note)).try_collect().await
     }
 }

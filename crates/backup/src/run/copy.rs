@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt, future, stream};
 use md5::{Digest as _, Md5};
-use shardwright_api::{Digest, Etag, Version};
+use shardwright_api::{Digest, Etag, Tags, Version};
 use shardwright_client::{Client, Metadata};
 use tokio::sync::Semaphore;
 use tracing::warn;
@@ -24,9 +24,12 @@ const OBJECT_VALUES: usize = 1000;
 /// This many chunks of a large value are being read, and as many written.
 const CHUNKS_IN_FLIGHT: usize = 3;
 
+/// A value, and the tags that it has in the snapshot.
+pub type Wanted = (Version, Tags);
+
 pub enum Copied {
-    Value(Entry),
-    Unreadable(Version),
+    Value(Entry, Tags),
+    Unreadable(Wanted),
 }
 
 /// The cluster has a value, but did not return its bytes however often it was asked.
@@ -62,27 +65,25 @@ impl Copier {
     /// Copies values, and yields them as soon as their bytes are stored.
     pub fn copy(
         self: Arc<Self>,
-        mut versions: Vec<Version>,
+        values: impl Iterator<Item = Result<Wanted>>,
     ) -> impl Stream<Item = Result<Vec<Copied>>> {
-        // Values of one bucket and age tend to die together, so that a prune can delete their object.
-        versions
-            .sort_by_cached_key(|it| (it.key.as_ref().map(|key| key.bucket.clone()), it.position));
-        let copy = move |batch: Vec<Version>| {
+        let copy = move |batch: Vec<Wanted>| {
             let copier = self.clone();
             spawned(async move {
                 match &batch[..] {
-                    [large] if large.size > OBJECT_BYTES => {
+                    [value @ (large, tags)] if large.size > OBJECT_BYTES => {
                         let entry = readable(copier.copy_large(large).await)?;
                         copier.progress.advance(1, 0);
-                        Ok(vec![
-                            entry.map_or_else(|| Copied::Unreadable(large.clone()), Copied::Value),
-                        ])
+                        Ok(vec![match entry {
+                            Some(entry) => Copied::Value(entry, tags.clone()),
+                            None => Copied::Unreadable(value.clone()),
+                        }])
                     }
                     _ => copier.copy_small(batch).await,
                 }
             })
         };
-        stream::iter(batches(versions)).map(copy).buffer_unordered(OBJECTS_IN_FLIGHT)
+        stream::iter(batches(values)).map_ok(copy).try_buffer_unordered(OBJECTS_IN_FLIGHT)
     }
 
     async fn read(&self, version: &Version, range: Range<u64>) -> Result<(Bytes, Metadata)> {
@@ -97,8 +98,8 @@ impl Copier {
         }
     }
 
-    async fn copy_small(&self, batch: Vec<Version>) -> Result<Vec<Copied>> {
-        let reads = Vec::from_iter(batch.iter().map(|version| self.read_small(version)));
+    async fn copy_small(&self, batch: Vec<Wanted>) -> Result<Vec<Copied>> {
+        let reads = Vec::from_iter(batch.iter().map(|(version, _)| self.read_small(version)));
         let values = future::try_join_all(reads).await?;
         let bytes = Vec::from_iter(values.iter().flatten().map(|(bytes, _)| &bytes[..])).concat();
         let (count, size) = (batch.len(), bytes.len() as u64);
@@ -108,16 +109,13 @@ impl Copier {
         };
         self.progress.advance(count, size);
         let mut end = 0;
-        let describe = |(version, value): (Version, Option<(Bytes, Metadata)>)| {
-            let Some((bytes, headers)) = value else { return Copied::Unreadable(version) };
+        let describe = |((version, tags), value): (Wanted, Option<(Bytes, Metadata)>)| {
+            let Some((bytes, headers)) = value else { return Copied::Unreadable((version, tags)) };
             let (offset, len) = (end, bytes.len() as u64);
             end += len;
             let piece = Piece { object: object.clone(), offset, len, digest: Digest::of(&bytes) };
-            Copied::Value(Entry {
-                version,
-                headers,
-                pieces: Vec::from_iter((len > 0).then_some(piece)),
-            })
+            let pieces = Vec::from_iter((len > 0).then_some(piece));
+            Copied::Value(Entry { version, headers, pieces }, tags)
         };
         Ok(batch.into_iter().zip(values).map(describe).collect())
     }
@@ -169,20 +167,20 @@ fn readable<T>(result: Result<T>) -> Result<Option<T>> {
 }
 
 /// Divides values among objects. One that is larger than an object is alone in its batch.
-fn batches(versions: Vec<Version>) -> Vec<Vec<Version>> {
-    let mut batches: Vec<Vec<Version>> = Vec::new();
-    let mut bytes = 0;
-    for version in versions {
-        bytes += version.size;
-        match batches.last_mut() {
-            Some(last) if bytes <= OBJECT_BYTES && last.len() < OBJECT_VALUES => last.push(version),
-            _ => {
-                bytes = version.size;
-                batches.push(vec![version]);
-            }
+fn batches(
+    values: impl Iterator<Item = Result<Wanted>>,
+) -> impl Iterator<Item = Result<Vec<Wanted>>> {
+    let mut values = values.peekable();
+    std::iter::from_fn(move || {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        while let Some(value) = values.next_if(|next| {
+            bytes += next.as_ref().map_or(0, |(version, _)| version.size);
+            batch.is_empty() || bytes <= OBJECT_BYTES && batch.len() < OBJECT_VALUES
+        }) {
+            batch.push(value);
         }
-    }
-    batches
+        (!batch.is_empty()).then(|| batch.into_iter().collect())
+    })
 }
 
 /// Computes a value's ETag from its bytes, in order.

@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
+use serde::{Deserialize, Serialize};
 use shardwright_api::{Access, Key, Position, Snapshot, VersionId, Versioning};
 use shardwright_client::{Client, Error, LogLine, LogOp};
 
 use crate::format::{Manifest, Slot};
-use crate::snapshot::{self, Versions};
+use crate::snapshot::{self, Content};
+use crate::sorter::{Cursor, Sorted};
 use crate::{access, lines};
 
 /// Why a head must be begun again.
@@ -36,28 +38,57 @@ pub fn has_other_slots(head: &Manifest, snapshot: &Snapshot) -> bool {
     buckets.any(|(name, was)| has_versions(snapshot, name) != (was.versioning != Versioning::Off))
 }
 
-/// Whether a listing of the writes `since` a position accounts for one of their lines.
-pub fn accounts_for(
-    (listed, since): (&Versions, Position),
-    snapshot: &Snapshot,
-    line: LogLine,
-) -> bool {
-    let Some((bucket, key)) = line.bucket.zip(line.key) else { return true };
-    let (has_versions, key) = (has_versions(snapshot, &bucket), Key { bucket, key });
-    match line.op {
-        // An older value is not kept for the snapshot, and may have died before it was listed.
-        LogOp::ChangeVersion if has_versions => {
-            let id = line.version_id.and_then(|it| it.parse().ok()).unwrap_or_default();
-            listed.contains_key(&Slot::Version(key, id))
+/// What a listing of the writes since the last head must have in a slot, to account for one of their lines.
+#[derive(Serialize, Deserialize)]
+pub enum Demand {
+    /// An older value is not kept for the snapshot, and may have died before it was listed.
+    Listed,
+    /// A delete may have come before a new bucket's versioning, and another snapshot may have kept its victim.
+    NoneBefore(Position),
+}
+
+impl Demand {
+    pub fn of(snapshot: &Snapshot, line: LogLine) -> Option<(Slot, Demand)> {
+        let (bucket, key) = line.bucket.zip(line.key)?;
+        let (has_versions, key) = (has_versions(snapshot, &bucket), Key { bucket, key });
+        match line.op {
+            LogOp::ChangeVersion if has_versions => {
+                let id = line.version_id.and_then(|it| it.parse().ok()).unwrap_or_default();
+                Some((Slot::Version(key, id), Demand::Listed))
+            }
+            LogOp::ChangeVersion => Some((Slot::Object(key), Demand::Listed)),
+            // Only a bucket with versions has such slots.
+            LogOp::Delete if has_versions => {
+                let at = Position(line.position);
+                Some((Slot::Version(key, VersionId::Null), Demand::NoneBefore(at)))
+            }
+            _ => None,
         }
-        LogOp::ChangeVersion => listed.contains_key(&Slot::Object(key)),
-        // It may have come before a new bucket's versioning, and another snapshot may have kept its victim.
-        LogOp::Delete => {
-            let null = listed.get(&Slot::Version(key, VersionId::Null)).and_then(Option::as_ref);
-            null.is_none_or(|it| it.position <= since || it.position.0 >= line.position)
-        }
-        _ => true,
     }
+}
+
+/// Whether a listing of the writes `since` a position meets all these demands.
+pub async fn accounts_for(
+    (listing, since): (&Sorted<Slot, Content>, Position),
+    mut demands: Cursor<Slot, Demand>,
+) -> Result<bool> {
+    let mut listing = listing.read()?;
+    while let Some(slot) = demands.peek().cloned() {
+        let listed = if listing.has(&slot).await? { listing.next_latest().await? } else { None };
+        while let Some((_, demand)) = demands.next_if(|it| *it == slot).await? {
+            let is_met = match (demand, &listed) {
+                (Demand::Listed, _) => listed.is_some(),
+                (Demand::NoneBefore(at), Some((_, Some((null, _))))) => {
+                    null.position <= since || null.position >= at
+                }
+                (Demand::NoneBefore(_), _) => true,
+            };
+            if !is_met {
+                return Ok(false);
+            }
+        }
+    }
+    Ok(true)
 }
 
 fn has_versions(snapshot: &Snapshot, bucket: &str) -> bool {
@@ -86,8 +117,9 @@ pub async fn credentials(
         let now = snapshot::ancestry(client).await?.point.unwrap_or_default();
         let since = (snapshot.point.position + 1, now.position);
         let mut has_passed_on = false;
-        let note = |line: LogLine| {
-            has_passed_on |= line.op == LogOp::DeleteBucket && line.bucket.iter().any(is_named)
+        let note = async |line: LogLine| {
+            has_passed_on |= line.op == LogOp::DeleteBucket && line.bucket.iter().any(is_named);
+            Ok(())
         };
         ensure!(lines::read(client, since, note).await? && !has_passed_on, Again::Afresh);
     }

@@ -10,6 +10,7 @@
 
 mod copy;
 mod gaps;
+mod known;
 mod parent;
 mod values;
 
@@ -22,15 +23,14 @@ use shardwright_api::{Access, Digest, Point, Position, Secret};
 use shardwright_client::{Client, Error, LogLine};
 use tracing::warn;
 
-use self::gaps::Again;
+use self::gaps::{Again, Demand};
 use self::parent::{Parent, Start};
 use self::values::Written;
 use crate::catalog::Catalog;
-use crate::format::{
-    DATA, FORMAT, FULLS, HEADS, HeadName, Manifest, Piece, RECEIPTS, SPARES, Slot,
-};
+use crate::format::{DATA, FORMAT, FULLS, HEADS, HeadName, Manifest, Piece, RECEIPTS, SPARES};
 use crate::progress::{Amount, Progress};
 use crate::snapshot::{self, Wanted, holding};
+use crate::sorter::Sorter;
 use crate::store::{Store, json, sound};
 use crate::{access, lines};
 
@@ -213,28 +213,26 @@ impl Runner {
             ensure!(!last.is_some_and(|it| gaps::has_other_slots(it, snapshot)), Again::AsBase);
             let issued = gaps::credentials(&self.source, snapshot, &earlier).await?;
             let origins = held.origins().await?.into_iter();
-            let mut listing = held.list(since, &self.progress).await?;
-            let mut is_whole = true;
-            let note = |line| {
-                is_whole &= since
-                    .is_none_or(|it| gaps::accounts_for((&listing.versions, it), snapshot, line))
+            let listing = self.list(held, since).await?;
+            let mut demands = Sorter::default();
+            let note = async |line| match since.and_then(|_| Demand::of(snapshot, line)) {
+                Some((slot, demand)) => demands.push(slot, &demand).await,
+                None => Ok(()),
             };
             let history = self.write_history(number, own.map(|it| it.point), snapshot.point, note);
             let (points, (lines, is_untrimmed)) = history.await?;
-            ensure!(since.is_none() || is_whole && is_untrimmed, Again::AsBase);
-            for version in lacking {
-                listing.versions.entry(Slot::of(version)).or_insert_with(|| Some(version.clone()));
+            if let Some(since) = since {
+                let is_whole = gaps::accounts_for((&listing, since), demands.read().await?).await?;
+                ensure!(is_whole && is_untrimmed, Again::AsBase);
             }
-            if !lacking.is_empty() {
-                listing.tags = held.list(None, &self.progress).await?.tags;
-            }
-            listing.versions = listing.versions.split_off(&Slot::Append(snapshot.trimmed_before));
+            let listing = self.tagged(held, lacking).await?.with(&listing);
             let basis = parent.map(|it| it.name).or(self.catalog.newest());
             let reused = basis.filter(|_| since.is_none() && !self.options.is_full);
             let known = self.known(number, reused).await?;
-            let mut written = self.write_values(held, number, &mut listing, known).await?;
-            self.salvage(number, (basis, own.is_some()), &listing, &mut written).await?;
+            let mut written = self.write_values(held, number, listing, known).await?;
+            self.salvage(number, (basis, own.is_some()), &mut written).await?;
             let Written { pages, copied, lacking } = written;
+            let lacking = lacking.into_iter().map(|(version, _)| version).collect();
             let (access, secrets) = self.write_access(number, last, &issued).await?;
             held.confirm().await?;
             ensure!(self.options.is_full || !self.catalog.has_new_full().await?, Again::Afresh);
@@ -277,15 +275,17 @@ impl Runner {
         number: u64,
         from: Option<Point>,
         to: Point,
-        note: impl FnMut(LogLine),
+        note: impl AsyncFnMut(LogLine) -> Result<()>,
     ) -> Result<(Vec<Piece>, (Vec<Piece>, bool))> {
-        let points =
-            snapshot::points(&self.source, from.map_or(0, |it| it.serial + 1)..to.serial).await?;
-        let mut pieces = Vec::new();
-        for points in points.chunks(POINTS_PER_OBJECT) {
+        let mut serials = from.map_or(0, |it| it.serial + 1)..to.serial;
+        let (mut first, mut pieces) = (from, Vec::new());
+        while let points @ [.., last] =
+            &snapshot::first_points(&self.source, serials.clone(), POINTS_PER_OBJECT).await?[..]
+        {
             pieces.push(self.store.add(DATA, number, json(points)).await?);
+            (first, serials.start) = (first.or(Some(points[0])), last.serial + 1);
         }
-        let first = from.or(points.first().copied()).unwrap_or(to).position + 1;
+        let first = first.unwrap_or(to).position + 1;
         Ok((
             pieces,
             lines::write(&self.source, (first, to.position), (&self.store, number), note).await?,

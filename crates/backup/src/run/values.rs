@@ -1,22 +1,24 @@
 //! Writing a head's pages, with the copies that the backup has or else with new ones.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures::{StreamExt, stream};
-use shardwright_api::{Digest, Version};
+use futures::StreamExt;
+use shardwright_api::{Key, Position, Tags, Version};
 use tokio::time::{MissedTickBehavior, interval};
-use tracing::warn;
 
 use super::Runner;
-use super::copy::{Copied, Copier};
+use super::copy::{Copied, Copier, Wanted};
+use super::known::{Known, Turn, turn_of};
 use crate::copies::{self, Found};
-use crate::format::{DATA, Entry, HeadName, PAGES, Piece, Record, Slot, padded};
+use crate::format::{Entry, HeadName, Piece, Record, Slot};
 use crate::progress::Amount;
-use crate::snapshot::{self, Held, Listing};
-use crate::store::{OBJECTS_IN_FLIGHT, sound};
+use crate::snapshot::{self, Content, Held};
+use crate::sorter::{Cursor, Sorted, Sorter};
+use crate::spool::Spool;
+use crate::store::{PAGE_RECORDS, Store, sound};
 
 /// An interrupted run loses what it has copied in this time.
 const PAGE_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,88 +28,126 @@ const PAGE_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Written {
     pub pages: Vec<Piece>,
     pub copied: Amount,
-    pub lacking: Vec<Version>,
+    pub lacking: Vec<Wanted>,
+}
+
+/// A head's pages, and the records that have yet to fill one.
+struct Pages<'a> {
+    store: &'a Store,
+    number: u64,
+    written: Vec<Piece>,
+    records: Vec<Record>,
+}
+
+impl Pages<'_> {
+    async fn push(&mut self, record: Record) -> Result<()> {
+        self.records.push(record);
+        if self.records.len() >= PAGE_RECORDS { self.flush().await } else { Ok(()) }
+    }
+
+    async fn flush(&mut self) -> Result<()> {
+        let records = std::mem::take(&mut self.records);
+        self.written.extend(self.store.add_pages(self.number, &records).await?);
+        Ok(())
+    }
 }
 
 impl Runner {
-    /// The values that need not be copied, by fingerprint: those of `basis`, and those that other runs
-    /// have copied for a head of this number.
-    pub(super) async fn known(
-        &mut self,
-        number: u64,
-        basis: Option<HeadName>,
-    ) -> Result<HashMap<Digest, Entry>> {
-        let mut entries = Vec::new();
-        let fresh = format!("{DATA}{}", padded(number));
-        if let Some(basis) = basis {
-            match sound(self.catalog.values(basis).await)? {
-                Ok(values) => entries.extend(values.into_values()),
-                Err(damage) => warn!("{damage}, so every value is copied again"),
+    pub(super) async fn list(
+        &self,
+        held: &Held<'_>,
+        since: Option<Position>,
+    ) -> Result<Sorted<Slot, Content>> {
+        let mut listing = Sorter::default();
+        let note = async |slot, content| listing.push(slot, &content).await;
+        held.list(since, &self.progress, note).await?;
+        listing.finish().await
+    }
+
+    /// The values that the last head lacks, with the tags that they have now.
+    pub(super) async fn tagged(
+        &self,
+        held: &Held<'_>,
+        lacking: &[Version],
+    ) -> Result<Sorted<Slot, Content>> {
+        let mut tags = BTreeMap::from_iter(lacking.iter().map(|it| (it.position, Tags::new())));
+        let note = async |_, content: Content| {
+            if let Some((version, found)) = content {
+                tags.entry(version.position).and_modify(|it| *it = found);
             }
+            Ok(())
+        };
+        if !lacking.is_empty() {
+            held.list(None, &self.progress, note).await?;
         }
-        let pages = self.store.list(&format!("{PAGES}{}", padded(number)), None).await?;
-        let pages = stream::iter(&pages).map(|page| self.store.read_json::<Vec<Record>>(&page.key));
-        let mut pages = pages.buffer_unordered(OBJECTS_IN_FLIGHT);
-        while let Some(page) = pages.next().await {
-            for record in sound(page)?.unwrap_or_default() {
-                if let Record::Value(entry) = record
-                    && entry.pieces.iter().all(|it| it.object.starts_with(&fresh))
-                {
-                    entries.push(entry);
-                }
-            }
+        let mut listing = Sorter::default();
+        for version in lacking {
+            let content = Some((version.clone(), tags[&version.position].clone()));
+            listing.push(Slot::of(version), &content).await?;
         }
-        if !entries.is_empty() {
-            let present = self.store.list(basis.map_or(&fresh, |_| DATA), None).await?;
-            let present = BTreeSet::from_iter(present.iter().map(|listed| &*listed.key));
-            entries.retain(|entry| entry.pieces.iter().all(|it| present.contains(&*it.object)));
+        listing.finish().await
+    }
+
+    /// Each read of a lost value would take as long as the client's patience.
+    async fn lost(&self) -> Result<Cursor<(Option<String>, Position), ()>> {
+        let (status, mut lost) = (self.source.status().await?, Sorter::default());
+        if status.lost_packs > 0 || status.sets.iter().any(|set| set.damaged_values > 0) {
+            let note =
+                async |key: Option<Key>, at| lost.push((key.map(|it| it.bucket), at), &()).await;
+            snapshot::lost(&self.source, note).await?;
         }
-        Ok(entries.into_iter().map(|entry| (entry.version.fingerprint, entry)).collect())
+        lost.read().await
     }
 
     pub(super) async fn write_values(
         &self,
         held: &Held<'_>,
         number: u64,
-        listing: &mut Listing,
-        mut known: HashMap<Digest, Entry>,
+        listing: Sorted<Slot, Content>,
+        mut known: Known,
     ) -> Result<Written> {
-        // Each read of a lost value would take as long as the client's patience.
-        let status = self.source.status().await?;
-        let has_losses =
-            status.lost_packs > 0 || status.sets.iter().any(|set| set.damaged_values > 0);
-        let lost = if has_losses { snapshot::lost(&self.source).await? } else { BTreeSet::new() };
-        let mut written = Written::default();
-        let (mut records, mut wanted) = (Vec::new(), Vec::new());
-        for (slot, version) in std::mem::take(&mut listing.versions) {
-            match (slot, version) {
-                (_, Some(version)) if version.is_marker() => records.push(Record::Value(Entry {
-                    version,
-                    headers: <_>::default(),
-                    pieces: Vec::new(),
-                })),
-                (_, Some(version)) if let Some(entry) = known.remove(&version.fingerprint) => {
-                    records.push(record(listing, Entry { version, ..entry }))
+        let Runner { source, store, options, progress, .. } = self;
+        let pages = || Pages { store, number, written: Vec::new(), records: Vec::new() };
+        let (mut old, mut fresh, mut written) = (pages(), pages(), Written::default());
+        let (mut slots, mut values) = (listing.read()?, Sorter::<Turn, Wanted>::default());
+        slots.skip_while(|it| *it < Slot::Append(held.snapshot.trimmed_before)).await?;
+        while let Some((slot, content)) = slots.next_latest().await? {
+            match content {
+                Some((version, _)) if version.is_marker() => {
+                    let (headers, pieces) = <_>::default();
+                    old.push(Record::Value(Entry { version, headers, pieces })).await?
                 }
-                (_, Some(version)) if lost.contains(&version.position) => {
-                    written.lacking.push(version)
-                }
-                (_, Some(version)) => wanted.push(version),
-                (slot, None) => records.extend(slot.emptied()),
+                Some(value) => values.push(turn_of(&value.0), &value).await?,
+                None if let Some(record) = slot.emptied() => old.push(record).await?,
+                None => {}
             }
         }
-        self.progress.begin("copying", wanted.iter().map(|version| version.size).sum());
-        let Runner { source, store, options, progress, .. } = self;
-        let mut copies =
-            pin!(Copier::new(source, store, number, options.parallel, progress).copy(wanted));
-        let mut fresh = Vec::new();
+        drop((slots, listing));
+
+        let (mut values, mut lost) = (values.read().await?, self.lost().await?);
+        let (mut wanted, mut total) = (Spool::default(), Amount::default());
+        while let Some((turn, (version, tags))) = values.next().await? {
+            if let Some(entry) = known.find(&turn).await? {
+                old.push(record(Entry { version, ..entry }, &tags)).await?;
+            } else if lost.has(&(turn.0, turn.1)).await? {
+                written.lacking.push((version, tags));
+            } else {
+                total += version.size;
+                wanted.push(&(version, tags))?;
+            }
+        }
+        drop((values, known));
+
+        progress.begin("copying", total);
+        let copier = Copier::new(source, store, number, options.parallel, progress);
+        let mut copies = pin!(copier.copy(wanted.iter()));
         let mut ticks = interval(PAGE_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             let batch = tokio::select! {
                 batch = copies.next() => batch,
                 _ = ticks.tick() => {
-                    written.pages.extend(store.add_pages(number, &std::mem::take(&mut fresh)).await?);
+                    fresh.flush().await?;
                     continue;
                 }
             };
@@ -117,19 +157,21 @@ impl Runner {
             }
             for copied in batch? {
                 match copied {
-                    Copied::Value(entry) => {
+                    Copied::Value(entry, tags) => {
                         written.copied += entry.version.size;
-                        fresh.push(record(listing, entry));
+                        fresh.push(record(entry, &tags)).await?;
                     }
-                    Copied::Unreadable(version) => written.lacking.push(version),
+                    Copied::Unreadable(value) => written.lacking.push(value),
                 }
             }
         }
         // An earlier value of such a key must not pass for the one that is lacking.
-        let lacking = written.lacking.iter().filter_map(|version| Slot::of(version).emptied());
-        records.extend(fresh.into_iter().chain(lacking));
-        written.pages.extend(store.add_pages(number, &records).await?);
-        Ok(written)
+        let lacking = written.lacking.iter().filter_map(|(version, _)| Slot::of(version).emptied());
+        for record in fresh.records.into_iter().chain(lacking) {
+            old.push(record).await?;
+        }
+        old.flush().await?;
+        Ok(Written { pages: [fresh.written, old.written].concat(), ..written })
     }
 
     /// Adds the lacking values of which `basis` or an ancestor has a sound copy, which is now the only one.
@@ -139,10 +181,10 @@ impl Runner {
         &mut self,
         number: u64,
         (mut basis, is_own): (Option<HeadName>, bool),
-        listing: &Listing,
         written: &mut Written,
     ) -> Result<()> {
-        let Some(first) = written.lacking.iter().map(|it| it.position).min() else { return Ok(()) };
+        let sought = Vec::from_iter(written.lacking.iter().map(|(version, _)| version.clone()));
+        let Some(first) = sought.iter().map(|it| it.position).min() else { return Ok(()) };
         let mut heads = Vec::new();
         while let Some(name) = basis.filter(|it| it.position >= first)
             && let Ok(manifest) = sound(self.catalog.manifest_going_back(name).await)?
@@ -154,21 +196,23 @@ impl Runner {
             sought.fingerprint == version.fingerprint
                 || is_own && sought.position == version.position
         };
-        let found = copies::find((&self.store, &mut self.catalog), heads, &written.lacking, fits);
-        let (mut records, mut saved) = (Vec::new(), BTreeSet::new());
-        for Found { sought: version, entry, .. } in found.await? {
-            saved.insert(version.position);
-            records.push(record(listing, Entry { version, ..entry }));
+        let found = copies::find((&self.store, &mut self.catalog), heads, &sought, fits).await?;
+        let mut found =
+            BTreeMap::from_iter(found.into_iter().map(|it| (it.sought.position, it.entry)));
+        let mut records = Vec::new();
+        for (version, tags) in std::mem::take(&mut written.lacking) {
+            match found.remove(&version.position) {
+                Some(entry) => records.push(record(Entry { version, ..entry }, &tags)),
+                None => written.lacking.push((version, tags)),
+            }
         }
-        written.lacking.retain(|it| !saved.contains(&it.position));
         written.pages.extend(self.store.add_pages(number, &records).await?);
         Ok(())
     }
 }
 
 /// A value's headers were read at another time than the snapshot's, when it may have had other tags.
-fn record(listing: &Listing, mut entry: Entry) -> Record {
-    let tags = listing.tags.get(&entry.version.position);
-    entry.headers = entry.headers.with_tags(tags.unwrap_or(&<_>::default()));
+fn record(mut entry: Entry, tags: &Tags) -> Record {
+    entry.headers = entry.headers.with_tags(tags);
     Record::Value(entry)
 }

@@ -10,7 +10,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use clap::{Args, Subcommand};
 use shardwright_backup::{
     Amount, Listed, Made, Progress, Report, Resolution, RestoreOptions, RunOptions, Runner, Slot,
-    Store,
+    Spool, Store,
 };
 use shardwright_client::{Client, Error, Retries, Secret};
 use tokio::time::{Instant, sleep};
@@ -97,6 +97,10 @@ struct Restore {
     /// branches, or a later head was begun].
     #[arg(long)]
     head: Option<String>,
+    /// Restore only this bucket, with its settings and versions, and no appends, keys or tokens. It may be
+    /// given several times.
+    #[arg(long, value_name = "BUCKET")]
+    only: Vec<String>,
     /// Where the cluster's own writes differ from the head, keep them.
     #[arg(long)]
     keep: bool,
@@ -112,8 +116,8 @@ struct Restore {
     /// Restore no secret of a key or a token, so that BACKUP_PASSPHRASE is not needed.
     #[arg(long)]
     without_secrets: bool,
-    /// How many values are written at once.
-    #[arg(long, value_name = "N", default_value = "128")]
+    /// How many values are written at once, as far as they fit in 128 MiB.
+    #[arg(long, value_name = "N", default_value = "512")]
     parallel: NonZero<u16>,
     #[command(flatten)]
     place: Place,
@@ -248,7 +252,8 @@ impl Verify {
         let (progress, store) = (Progress::default(), self.place.store()?);
         let verified = shardwright_backup::verify(&store, self.head.as_deref(), &progress);
         let verified = showing(&progress, verified).await?;
-        for (damage, slots) in &verified.damage {
+        for found in verified.damage.iter() {
+            let (damage, slots) = found?;
             say!("{damage}");
             print_all("  lost with it", slots);
         }
@@ -269,6 +274,7 @@ impl Restore {
         let resolution = self.keep.then_some(Resolution::Keep);
         let options = RestoreOptions {
             head: self.head,
+            only: self.only.into_iter().collect(),
             resolution: resolution.or(self.overwrite.then_some(Resolution::Overwrite)),
             deletes_extra: self.delete_extra,
             allows_missing: self.allow_missing,
@@ -283,11 +289,11 @@ impl Restore {
         if restored.mended > 0 {
             say!("gave {} lost versions their bytes again", restored.mended);
         }
-        print_all("kept", &restored.kept);
-        print_all("locked again", &restored.relocked);
-        print_all("conflict", &restored.conflicts);
-        print_all("missing", &restored.missing);
-        print_all("differs", &restored.differences);
+        print_spooled("kept", &restored.kept)?;
+        print_spooled("locked again", &restored.relocked)?;
+        print_spooled("conflict", &restored.conflicts)?;
+        print_spooled("missing", &restored.missing)?;
+        print_spooled("differs", &restored.differences)?;
         print_all("credential not restored", &restored.absent_credentials);
         let (number, conflicts) = (name.number, restored.conflicts.len());
         ensure!(
@@ -361,6 +367,10 @@ fn describe(amount: Amount, what: &str) -> String {
 
 fn print_all(label: &str, items: impl IntoIterator<Item: Display>) {
     items.into_iter().for_each(|item| say!("{label}: {item}"));
+}
+
+fn print_spooled(label: &str, lines: &Spool<String>) -> Result<()> {
+    lines.iter().try_for_each(|line| line.map(|line| say!("{label}: {line}")))
 }
 
 /// Does `work`, and meanwhile shows its progress on standard error.

@@ -74,6 +74,8 @@ pub enum Operation {
     PinHistory,
     AskForBackup,
     ChangeForBackup,
+    /// The headers of many values, for a restore's check.
+    HeadersForBackup,
     /// A restore's append at its old position.
     Place(Position),
     /// The bytes of a version that has lost them.
@@ -382,6 +384,7 @@ fn own_route(method: &str, path: &str, query: &Query) -> S3Result<Route> {
         ("GET", "history", _) => (Operation::History, &["from"]),
         ("POST", "history", _) => (Operation::PinHistory, &["from", "to"]),
         ("POST", "backup/query", _) => (Operation::AskForBackup, &[]),
+        ("POST", "backup/headers", _) => (Operation::HeadersForBackup, &[]),
         ("POST", "backup/change", _) => (Operation::ChangeForBackup, &[]),
         ("GET", "status", _) => (Operation::Status, &["links", "disks"]),
         ("GET", "lost", _) => (Operation::ListLost, &["after"]),

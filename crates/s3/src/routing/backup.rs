@@ -2,19 +2,20 @@
 
 use std::num::NonZero;
 
-use hyper::header::AUTHORIZATION;
+use futures::future::try_join_all;
+use hyper::header::{AUTHORIZATION, HeaderName, HeaderValue};
 use hyper::{HeaderMap, StatusCode};
-use s3s::{S3Result, s3_error};
+use s3s::{S3Error, S3Result, s3_error};
 use serde::de::DeserializeOwned;
 use shardwright_api::{
-    Author, BackupAnswer, BackupChange, BackupQuery, Change, Command, Credential, Key, Position,
-    RESTORE_HEADER, Right, Service,
+    Author, BackupAnswer, BackupChange, BackupQuery, Change, Client, Command, Credential, Key,
+    MAX_HEADS_AT_ONCE, Name, Position, RESTORE_HEADER, Right, Service,
 };
 
 use crate::auth::caller::Caller;
 use crate::auth::{issuers, keys};
 use crate::body::payload::Payload;
-use crate::object::stored;
+use crate::object::{self, stored};
 use crate::options::BeforeRevoking;
 use crate::reply::error::from_service;
 use crate::reply::{
@@ -37,6 +38,25 @@ pub async fn ask(
         commit(service, founder, author, Box::new(BackupChange::ReadSecrets)).await?;
     }
     Ok(reply::json(&answer))
+}
+
+/// Answers what a HEAD of each of some values would, with each byte of a header as one character.
+pub async fn headers(service: &dyn Service, query: &Query<'_>, document: &[u8]) -> S3Result<Reply> {
+    let values: Vec<(Option<Key>, Position)> = parse(document)?;
+    if values.len() > MAX_HEADS_AT_ONCE {
+        return Err(s3_error!(InvalidArgument, "name at most {MAX_HEADS_AT_ONCE} values"));
+    }
+    let head = hyper::Request::head("/").header("x-amz-checksum-mode", "ENABLED").body(());
+    let (head, ()) = head.expect("it is well formed").into_parts();
+    let look_up = async |(key, position)| {
+        let name = Name::Version { key, position };
+        let reply = object::read(service, Client::default(), name, &head, query).await?;
+        let text = |(name, value): (&HeaderName, &HeaderValue)| {
+            (name.to_string(), String::from_iter(value.as_bytes().iter().copied().map(char::from)))
+        };
+        Ok::<_, S3Error>(Vec::from_iter(reply.headers().iter().map(text)))
+    };
+    Ok(reply::json(&try_join_all(values.into_iter().map(look_up)).await?))
 }
 
 pub async fn change(

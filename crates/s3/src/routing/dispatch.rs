@@ -263,6 +263,9 @@ impl Dispatcher {
                 let (note, author) = (&self.before_revoking, caller.author()?);
                 Box::pin(backup::change(service, &self.founder, note, author, &document)).await
             }
+            Operation::HeadersForBackup => {
+                Box::pin(backup::headers(service, query, &document)).await
+            }
             Operation::Place(position) => {
                 Box::pin(backup::place(service, &caller, position, &head.headers, payload)).await
             }
@@ -338,7 +341,9 @@ async fn document(
 fn max_body_bytes(operation: &Operation) -> u64 {
     match operation {
         Operation::Multipart(Verb::Complete, _) | Operation::Xml => MAX_DOCUMENT_BYTES,
-        Operation::Config | Operation::ChangeForBackup => MAX_CONFIG_BYTES,
+        Operation::Config | Operation::ChangeForBackup | Operation::HeadersForBackup => {
+            MAX_CONFIG_BYTES
+        }
         Operation::Keys(_) | Operation::AssumeRole | Operation::AskForBackup => {
             MAX_CREDENTIAL_BYTES
         }
@@ -363,7 +368,7 @@ fn work_bytes(operation: &Operation, request: &Request) -> usize {
         // A completion reads all 10,000 parts, however few it names.
         Operation::Multipart(Verb::Complete, _) => PAGE_BYTES / 2,
         Operation::Multipart(Verb::ListParts, _) | Operation::Attributes(_) => PAGE_BYTES / 8,
-        Operation::AskForBackup => PAGE_BYTES,
+        Operation::AskForBackup | Operation::HeadersForBackup => PAGE_BYTES,
         // It gathers one extent at a time, which is about as large.
         Operation::Mend(..) => PAGE_BYTES,
         Operation::Status => STATUS_BYTES,

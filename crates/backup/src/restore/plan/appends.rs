@@ -1,94 +1,177 @@
 //! Deciding which appends the cluster lacks, and at which positions it gets them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
+use std::ops::Range;
 
-use shardwright_api::Version;
+use anyhow::Result;
+use shardwright_api::{Position, Version};
 
-use super::{Cluster, Guard, Planner, Standing, Subject};
+use super::{Cluster, Guard, Planner, Standing, Work};
 use crate::format::{Entry, Slot};
+use crate::progress::Amount;
+use crate::restore::notes::Report;
+use crate::sorter::Sorter;
+use crate::spool::Spool;
+
+/// The appends that get new positions.
+#[derive(Default)]
+pub struct Renumbering {
+    /// By their old ones.
+    pub missing: Sorter<Position, Entry>,
+    pub count: usize,
+    /// The appends that the cluster is taken to have at these other positions, going by their ETags. Some may be lost.
+    pub presumed: Sorter<Position, Entry>,
+    /// The cluster's appends that are lost, in order.
+    pub lost: Spool<Version>,
+}
+
+/// What the parts have shown of the appends.
+#[derive(Default)]
+pub(super) struct Appends {
+    /// The head's that the cluster does not have in their places, and whether it has another there.
+    absent: Spool<(Entry, bool)>,
+    /// The ETags of the cluster's replays, by the positions that those had before.
+    replayed: BTreeMap<Position, String>,
+    /// What a restore of this head has appended, by ETag, and whether it is lost.
+    copies: Sorter<String, (Position, bool)>,
+    has_copies: bool,
+    /// The first that is the cluster's own.
+    first_own: Option<Position>,
+}
+
+impl Appends {
+    pub(super) async fn note_part(
+        &mut self,
+        Cluster { relation, values, same, lost, snapshot, .. }: &Cluster,
+        entries: Vec<Entry>,
+        work: &mut Work,
+    ) -> Result<()> {
+        // What a restore of this head has appended may lie where the head has an equal value.
+        let is_renumbered = |position| relation.restorer(position) == Some(relation.head);
+        for own in values.values().filter(|own| own.key.is_none()) {
+            let (at, is_lost) = (own.position, lost.contains(&own.position));
+            if is_lost {
+                work.renumbering.lost.push(own)?;
+            } else if let Some(&was) = relation.replays.get(&at) {
+                self.replayed.insert(was, own.etag.clone());
+            }
+            if is_renumbered(at) {
+                self.copies.push(own.etag.clone(), &(at, is_lost)).await?;
+                self.has_copies = true;
+            }
+            if !relation.is_shared(at) && !snapshot.skipped.contains(&at) {
+                self.first_own.get_or_insert(at);
+            }
+        }
+        for entry in entries {
+            let position = entry.version.position;
+            if !same.contains(&Slot::Append(position)) || is_renumbered(position) {
+                self.absent.push(&(entry, values.contains_key(&Slot::Append(position))))?;
+            } else if lost.contains(&position) {
+                work.add((entry, Guard::default())).await?;
+            }
+        }
+        Ok(())
+    }
+}
 
 impl Planner<'_> {
     /// Appends keep their positions if the cluster has not used those, since readers go by them.
-    pub(super) fn plan_appends(&mut self, appends: Vec<Entry>) {
-        let Cluster { relation, values, same, lost, snapshot, .. } = self.cluster;
-        let replayed = relation.replays.iter().filter_map(|(&at, &was)| {
-            let replay = values.get(&Slot::Append(at)).filter(|_| !lost.contains(&at))?;
-            Some((was, &replay.etag))
-        });
-        let replayed = BTreeMap::from_iter(replayed);
-        let open = &snapshot.skipped;
-        let has_trimmed_renumbered = relation.restored == Some(self.head.point)
-            && snapshot.skipped_before <= self.head.point.position
-            && relation.has_restored_before(snapshot.trimmed_before);
-        let was_trimmed = |position| {
-            let is_fork_unknown =
-                relation.fork.is_none() && relation.restored.is_none() && !relation.is_stranger;
-            has_trimmed_renumbered
-                || position < snapshot.trimmed_before
-                    && (open.contains(&position)
-                        || is_fork_unknown
-                        || relation.restored.is_some_and(|head| position <= head.position))
-        };
-        // What a restore of this head has appended may lie where the head has an equal value.
-        let is_renumbered = |position| relation.restorer(position) == Some(self.head.point);
-        let mut renumbered = BTreeMap::<_, VecDeque<_>>::new();
-        for own in values.values().filter(|own| own.key.is_none() && is_renumbered(own.position)) {
-            renumbered.entry(&*own.etag).or_default().push_back(own);
-        }
-        let has_renumbered = !renumbered.is_empty();
-        let (mut missing, mut trimmed) = (Vec::new(), Vec::new());
-        for entry in appends {
-            let Version { position, ref etag, .. } = entry.version;
-            if same.contains(&Slot::Append(position)) && !is_renumbered(position) {
-                self.plan
-                    .writes
-                    .extend(lost.contains(&position).then_some((entry, Guard::default())));
-            } else if replayed.get(&position) != Some(&etag) {
-                let copies = renumbered.get_mut(&**etag).filter(|_| !relation.is_shared(position));
-                match copies.and_then(VecDeque::pop_front) {
-                    Some(own) => _ = self.plan.presumed.insert(own.position, entry),
-                    _ if relation.is_shared(position) || was_trimmed(position) => {
-                        trimmed.push(position)
-                    }
-                    _ => missing.push(entry),
-                }
+    pub(super) async fn plan_appends(
+        &mut self,
+        Appends { absent, replayed, copies, has_copies, first_own }: Appends,
+        work: &mut Work,
+        report: &mut Report,
+    ) -> Result<()> {
+        let Cluster { relation, snapshot, .. } = self.cluster;
+        let mut unmatched = Sorter::<String, (Entry, bool)>::default();
+        for append in absent.iter() {
+            let append = append?;
+            let Version { position, etag, .. } = &append.0.version;
+            if replayed.get(position) != Some(etag) {
+                unmatched
+                    .push(if has_copies { etag.clone() } else { String::new() }, &append)
+                    .await?;
             }
         }
-        if !trimmed.is_empty() {
-            let remedy = "only a restore into a new cluster brings them back";
-            let what = format!("were trimmed in the cluster: {remedy}");
-            self.plan.kept.add(Subject::Appends(trimmed), &what);
+        let (mut unmatched, mut copies) = (unmatched.read().await?, copies.read().await?);
+        let (mut missing, mut sizes) = (Sorter::default(), Amount::default());
+        let (mut ends, mut is_any_taken, mut trimmed) = (None, has_copies, 0);
+        while let Some((etag, (entry, is_taken))) = unmatched.next().await? {
+            let Version { position, size, .. } = entry.version;
+            let is_shared = relation.is_shared(position);
+            if !is_shared && let Some((at, is_lost)) = copies.find(&etag).await? {
+                work.renumbering.presumed.push(at, &entry).await?;
+                if is_lost {
+                    work.total += size;
+                }
+            } else if is_shared || self.was_trimmed(position) {
+                trimmed += 1;
+                report.name_as_kept(Slot::Append(position)).await?;
+            } else {
+                missing.push(position, &entry).await?;
+                sizes += size;
+                let [first, last] = ends.unwrap_or([position; 2]);
+                ends = Some([first.min(position), last.max(position)]);
+                is_any_taken |= is_taken;
+            }
         }
-        let unused = snapshot.point.position + 1..self.head.point.position + 1;
-        let fit = |range: &std::ops::Range<_>| {
-            let is_free = |at| range.contains(&at) && !values.contains_key(&Slot::Append(at));
-            missing.iter().all(|it| !has_renumbered && is_free(it.version.position))
+        if trimmed > 0 {
+            let remedy = "only a restore into a new cluster brings them back";
+            report
+                .kept
+                .push(&format!("{trimmed} appends were trimmed in the cluster: {remedy}"))?;
+        }
+        let (open, unused) =
+            (&snapshot.skipped, snapshot.point.position + 1..self.head.point.position + 1);
+        let fit = |range: &Range<_>| {
+            ends.is_none_or(|ends| !is_any_taken && ends.iter().all(|it| range.contains(it)))
         };
         if !relation.has_written && open.is_empty() && !unused.is_empty() && fit(&unused) {
             self.plan.skip_from = Some(unused.start);
         }
-        self.plan_trim();
+        self.plan_trim(first_own);
         if self.plan.skip_from.is_some() || fit(open) {
-            return self.plan.writes.extend(missing.into_iter().map(|it| (it, Guard::default())));
+            let mut missing = missing.read().await?;
+            while let Some((_, entry)) = missing.next().await? {
+                work.add((entry, Guard::default())).await?;
+            }
+            return Ok(());
         }
+        let count = sizes.count as usize;
         if self.options.resolution.is_none() && self.own_change() == Standing::Unknown {
-            let count = missing.len();
-            self.plan
+            self.steps
                 .conflicts
                 .push(format!("{count} appends would get other positions than they had"));
         }
-        self.plan.appends = missing;
+        work.total =
+            Amount { count: work.total.count + sizes.count, bytes: work.total.bytes + sizes.bytes };
+        (work.renumbering.missing, work.renumbering.count) = (missing, count);
+        Ok(())
+    }
+
+    /// Whether the cluster may have had the head's append at this position, and has trimmed it.
+    fn was_trimmed(&self, position: Position) -> bool {
+        let Cluster { relation, snapshot, .. } = self.cluster;
+        let has_trimmed_renumbered = relation.restored == Some(self.head.point)
+            && snapshot.skipped_before <= self.head.point.position
+            && relation.has_restored_before(snapshot.trimmed_before);
+        let is_fork_unknown =
+            relation.fork.is_none() && relation.restored.is_none() && !relation.is_stranger;
+        has_trimmed_renumbered
+            || position < snapshot.trimmed_before
+                && (snapshot.skipped.contains(&position)
+                    || is_fork_unknown
+                    || relation.restored.is_some_and(|head| position <= head.position))
     }
 
     /// Without a trim, a reader would pass over what the head's history has trimmed, and get no 410. But only
     /// the skipped positions are that history's, and no append of the cluster's own may go.
-    fn plan_trim(&mut self) {
-        let Cluster { relation, values, snapshot, .. } = self.cluster;
+    fn plan_trim(&mut self, first_own: Option<Position>) {
+        let snapshot = &self.cluster.snapshot;
         let skipping = self.plan.skip_from.map(|from| from..self.head.point.position + 1);
         let skipped = skipping.unwrap_or(snapshot.skipped.clone());
-        let appends = values.values().filter(|it| it.key.is_none()).map(|it| it.position);
-        let own = appends.filter(|&at| !relation.is_shared(at) && !skipped.contains(&at));
-        let end = own.chain([skipped.end, self.head.trimmed_before]).min();
+        let end = first_own.into_iter().chain([skipped.end, self.head.trimmed_before]).min();
         self.plan.trim_before =
             end.filter(|&it| !skipped.is_empty() && it > snapshot.trimmed_before);
     }

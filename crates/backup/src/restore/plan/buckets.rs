@@ -2,22 +2,70 @@
 
 use std::collections::BTreeSet;
 
-use shardwright_api::{Acl, BucketConfig, Version, Versioning};
+use shardwright_api::{Acl, BucketConfig, Key, Version, Versioning};
 
-use super::{Act, Archive, Changed, Cluster, Planner, Standing, Subject};
+use super::{Act, Changed, Cluster, Guard, Planner, Stack, Standing, Subject};
 use crate::format::Slot;
+use crate::restore::survey::Survey;
 
 pub const CLOSED: &str =
     "is left out, since the cluster's bucket may be another, and has other readers";
 
-impl Planner<'_> {
-    pub(super) fn plan_buckets(&mut self, archive: &Archive) {
-        let Cluster { relation, values, same, snapshot, uploading, .. } = self.cluster;
+/// The buckets in which the parts have shown something.
+#[derive(Default)]
+pub(super) struct Seen {
+    /// A value that both histories have, so that the head's has had the bucket ever since the fork.
+    pub(super) lasting: BTreeSet<String>,
+    /// A write of the cluster's own.
+    written: BTreeSet<String>,
+    /// A value of the head's in the cluster.
+    alike: BTreeSet<String>,
+    /// A value or a version that stays.
+    in_use: BTreeSet<String>,
+    /// A key that gets a version.
+    growing: BTreeSet<String>,
+    /// A version that will have the head's lock.
+    locked: BTreeSet<String>,
+}
+
+impl Seen {
+    pub(super) fn note_part(&mut self, Survey { cluster, entries, archive, .. }: &Survey) {
+        let Cluster { relation, values, same, .. } = cluster;
+        let heads = entries.values().chain(archive.values().flat_map(|it| &it.head));
+        add(
+            &mut self.lasting,
+            heads.map(|it| &it.version).filter(|it| relation.has_had(it.position)),
+        );
         let versions = archive.values().flat_map(|stack| &stack.own);
         let is_own =
             |it: &&Version| !relation.is_known(it.position) && !relation.is_attempted(it.position);
-        let written = buckets_of(values.values().chain(versions.clone()).filter(is_own));
-        let alike = buckets_of(same.iter().map(|slot| &values[slot]));
+        add(&mut self.written, values.values().chain(versions.clone()).filter(is_own));
+        add(&mut self.alike, same.iter().map(|slot| &values[slot]));
+        let is_new = |it: &&Version| it.kept.is_some() && !relation.is_shared(it.position);
+        add(&mut self.in_use, versions.filter(is_new));
+    }
+
+    pub(super) fn note_staying(&mut self, cluster: &Cluster, deletes: &[(Key, Guard)]) {
+        let deleted = BTreeSet::from_iter(deletes.iter().map(|(key, _)| key));
+        let stays = |it: &&Version| it.key.as_ref().is_some_and(|key| !deleted.contains(key));
+        add(&mut self.in_use, cluster.values.values().filter(stays));
+    }
+
+    /// Takes in a key whose steps are planned.
+    pub(super) fn note_stack(&mut self, key: &Key, stack: &Stack) {
+        let held = stack.pairs().filter_map(|(entry, own)| own.and(Some(entry)));
+        let mut kept = held.chain(stack.additions()).filter_map(|it| it.version.kept);
+        self.locked.extend(kept.any(|it| it.lock != <_>::default()).then(|| key.bucket.clone()));
+        self.growing.extend((!stack.steps.is_empty()).then(|| key.bucket.clone()));
+    }
+}
+
+impl Planner<'_> {
+    /// Some buckets that the head lacks are `uploading`: they have unfinished uploads.
+    pub(super) fn plan_buckets(&mut self, uploading: &BTreeSet<String>) {
+        let Cluster { relation, snapshot, .. } = self.cluster;
+        let Seen { written, alike, in_use, .. } = &mut self.plan.seen;
+        let [written, alike, in_use] = [written, alike, in_use].map(std::mem::take);
         for (bucket, config) in &self.head.buckets {
             if snapshot.buckets.contains_key(bucket) {
                 self.plan_owner(bucket, written.contains(bucket), alike.contains(bucket));
@@ -46,11 +94,6 @@ impl Planner<'_> {
             }
         }
 
-        let deleted = BTreeSet::from_iter(self.plan.deletes.iter().map(|(key, _)| key));
-        let staying =
-            values.values().filter(|it| it.key.as_ref().is_some_and(|key| !deleted.contains(key)));
-        let is_new = |it: &&Version| it.kept.is_some() && !relation.is_shared(it.position);
-        let in_use = buckets_of(staying.chain(versions.filter(is_new)));
         for (bucket, own) in
             snapshot.buckets.iter().filter(|it| !self.head.buckets.contains_key(it.0))
         {
@@ -61,7 +104,7 @@ impl Planner<'_> {
                 self.plan.old_buckets.push(bucket.clone());
             } else {
                 // The bucket itself hides no write, so it is no conflict.
-                self.plan.kept.add(Subject::Bucket(bucket.clone()), "is only in the cluster");
+                self.steps.kept.add(Subject::Bucket(bucket.clone()), "is only in the cluster");
             }
         }
     }
@@ -75,7 +118,8 @@ impl Planner<'_> {
             && relation.changed(Act::DeleteBucket(bucket.clone())) == Changed::No;
         let identities = self.cluster.origins.get(bucket).zip(self.head.identities.get(bucket));
         let is_identical = identities.is_some_and(|(own, identity)| own.identity == *identity);
-        let is_same = self.is_shared(bucket) && (is_identical || self.lasting.contains(bucket));
+        let is_same =
+            self.is_shared(bucket) && (is_identical || self.plan.seen.lasting.contains(bucket));
         let is_behind = is_blank && relation.restored_buckets.contains(bucket)
             || self.cluster.is_half_configured(bucket)
             || self.has_configured_none()
@@ -90,7 +134,7 @@ impl Planner<'_> {
         if self.replaces(standing, Subject::Bucket(bucket.clone()), what) {
             let wanted = self.head.buckets[bucket].versioning;
             if own.versioning.changed_to(wanted).unwrap_or(own.versioning) != wanted {
-                self.plan.kept.add(Subject::Bucket(bucket.clone()), "cannot lose its versioning");
+                self.steps.kept.add(Subject::Bucket(bucket.clone()), "cannot lose its versioning");
             }
             self.plan.configured.insert(bucket.clone());
             return;
@@ -99,32 +143,25 @@ impl Planner<'_> {
         let shows_more = own.acl != Acl::Private && own.acl != config.acl
             || own.policy.is_some() && own.policy != config.policy;
         if shows_more && !is_same && self.options.resolution.is_some() {
-            self.close(bucket);
+            self.plan.closed.insert(bucket.clone());
         }
     }
 
-    /// Keeps the head's objects out of a bucket, but for those that it has, and has lost.
-    pub(super) fn close(&mut self, bucket: &String) {
-        self.closed.insert(bucket.clone());
+    /// Keeps the head's objects out of the closed buckets, but for those that they have, and have lost.
+    pub(super) fn leave_out_closed(&mut self) {
         let is_new = |it: &Version| {
-            it.key.as_ref().is_some_and(|key| key.bucket == *bucket)
+            it.key.as_ref().is_some_and(|key| self.plan.closed.contains(&key.bucket))
                 && !self.cluster.same.contains(&Slot::of(it))
         };
-        for (entry, _) in self.plan.writes.extract_if(.., |(it, _)| is_new(&it.version)) {
-            self.plan.kept.add(&Slot::of(&entry.version), CLOSED);
+        for (entry, _) in self.steps.writes.extract_if(.., |(it, _)| is_new(&it.version)) {
+            self.steps.kept.add(&Slot::of(&entry.version), CLOSED);
         }
     }
 
     /// A bucket that keeps its settings gets only what the head's versions in it need, since it can lose
     /// neither versioning nor Object Lock again.
     pub(super) fn plan_versioning(&mut self) {
-        let (mut growing, mut locked) = (BTreeSet::new(), BTreeSet::new());
-        for (key, stack) in &self.plan.archive {
-            let held = stack.pairs().filter_map(|(entry, own)| own.and(Some(entry)));
-            let mut kept = held.chain(stack.additions()).filter_map(|it| it.version.kept);
-            locked.extend(kept.any(|it| it.lock != <_>::default()).then_some(&key.bucket));
-            growing.extend((!stack.steps.is_empty()).then_some(&key.bucket));
-        }
+        let Seen { growing, locked, .. } = &self.plan.seen;
         for (bucket, own) in &self.cluster.snapshot.buckets {
             let wanted = self.head.buckets.get(bucket).map_or(Versioning::Off, |it| it.versioning);
             let needed = match (own.versioning, wanted) {
@@ -153,6 +190,7 @@ impl Planner<'_> {
     }
 }
 
-pub fn buckets_of<'a>(versions: impl Iterator<Item = &'a Version>) -> BTreeSet<&'a String> {
-    versions.filter_map(|it| Some(&it.key.as_ref()?.bucket)).collect()
+fn add<'a>(buckets: &mut BTreeSet<String>, versions: impl Iterator<Item = &'a Version>) {
+    let found = BTreeSet::from_iter(versions.filter_map(|it| Some(&it.key.as_ref()?.bucket)));
+    buckets.extend(found.into_iter().cloned());
 }

@@ -16,7 +16,7 @@ impl Planner<'_> {
         if is_left {
             self.plan.new_buckets.remove(bucket);
             self.plan.doubtful.insert(bucket.clone());
-            self.close(bucket);
+            self.plan.closed.insert(bucket.clone());
         }
         is_left
     }
@@ -37,7 +37,7 @@ impl Planner<'_> {
         let is_same = match known.zip(self.head.identities.get(bucket)) {
             Some((own, identity)) => own.identity == *identity,
             None if self.is_shared(bucket) => {
-                relation.includes_head || self.lasting.contains(bucket)
+                relation.includes_head || self.plan.seen.lasting.contains(bucket)
             }
             None => has_heads_value && deleted.at().is_none(),
         };
@@ -61,7 +61,7 @@ impl Planner<'_> {
             && !self.replaces(Standing::Unknown, Subject::Bucket(bucket.clone()), what)
         {
             self.plan.foreign.insert(bucket.clone());
-            self.close(bucket);
+            self.plan.closed.insert(bucket.clone());
         } else if is_made_for_it
             || is_behind
             || !may_have_passed_on

@@ -1,0 +1,147 @@
+//! The passes over a cluster's parts that make a plan, and the work that they leave.
+
+use anyhow::Result;
+use shardwright_api::Key;
+
+use super::appends::{Appends, Renumbering};
+use super::{Archive, Cluster, Guard, Holders, Plan, Planner, Retag, Stack, Steps};
+use crate::format::{Entry, Piece, Slot};
+use crate::progress::Amount;
+use crate::restore::Restore;
+use crate::restore::notes::Report;
+use crate::restore::parts::{Fact, Parts};
+use crate::restore::survey::Survey;
+use crate::restore::values::Writes;
+use crate::sorter::Sorter;
+use crate::spool::Spool;
+
+/// What is to be done to the values.
+#[derive(Default)]
+pub struct Work {
+    /// The objects to put, and the appends to place.
+    pub writes: Writes,
+    pub renumbering: Renumbering,
+    pub deletes: Spool<(Key, Guard)>,
+    pub retags: Spool<Retag>,
+    /// The keys with versions that need anything, by where their first new one is in the backup.
+    pub stacks: Sorter<Option<Piece>, (Key, Stack)>,
+    /// The values that all this writes.
+    pub total: Amount,
+    /// Whether it deletes or hides an object that would be the backup's own, if the store were this cluster.
+    pub strikes_store: bool,
+    /// How many lost versions the survey has mended already.
+    pub mended: usize,
+}
+
+impl Restore<'_> {
+    pub(in crate::restore) async fn plan(
+        &self,
+        (whole, mut parts): (&Cluster, Parts),
+        holders: &Holders,
+        report: &mut Report,
+    ) -> Result<(Plan, Work)> {
+        let (mut plan, mut work, mut appends) = <(Plan, Work, Appends)>::default();
+        let mut drafts = Spool::<(Cluster, Archive, Steps)>::default();
+        while let Some(part) = parts.next().await? {
+            let survey = self.survey(whole, part, None).await?;
+            plan.seen.note_part(&survey);
+            let Survey { cluster, entries, archive, lacking, mended, .. } = survey;
+            work.mended += mended;
+            let mut planner = self.planner(&cluster, holders, &mut plan);
+            planner.plan_extra_objects(&entries, &archive, &lacking);
+            let (appended, objects): (Vec<_>, _) =
+                entries.into_values().partition(|it| it.version.key.is_none());
+            objects.into_iter().for_each(|entry| planner.plan_object(entry, &archive));
+            let steps = planner.steps;
+            plan.seen.note_staying(&cluster, &steps.deletes);
+            appends.note_part(&cluster, appended, &mut work).await?;
+            drafts.push(&(cluster, archive, steps))?;
+        }
+        drop(parts);
+
+        let extra = whole.snapshot.buckets.keys().filter(|it| !self.head.buckets.contains_key(*it));
+        let uploading = self.writer.uploading(extra).await?;
+        let mut planner = self.planner(whole, holders, &mut plan);
+        if self.scope.is_all() {
+            planner.plan_appends(appends, &mut work, report).await?;
+        }
+        planner.plan_buckets(&uploading);
+        report.conflicts.extend(planner.steps.conflicts)?;
+        report.keep(planner.steps.kept).await?;
+
+        for draft in drafts.iter() {
+            let (cluster, mut archive, steps) = draft?;
+            let cluster = cluster.within(whole);
+            let mut planner = Planner { steps, ..self.planner(&cluster, holders, &mut plan) };
+            planner.leave_out_closed();
+            planner.plan_versions(&mut archive);
+            let steps = planner.steps;
+            self.hand_over((cluster, archive, steps), &mut work, report).await?;
+        }
+        self.planner(whole, holders, &mut plan).plan_versioning();
+        Ok((plan, work))
+    }
+
+    fn planner<'a>(
+        &'a self,
+        cluster: &'a Cluster,
+        holders: &'a Holders,
+        plan: &'a mut Plan,
+    ) -> Planner<'a> {
+        let (head, options, is_whole) = (&*self.head, self.options, self.is_whole());
+        Planner { head, cluster, holders, is_whole, options, plan, steps: Steps::default() }
+    }
+
+    /// Adds a planned part to the work and to the report.
+    async fn hand_over(
+        &self,
+        (Cluster { values, readings, .. }, archive, steps): (Cluster, Archive, Steps),
+        work: &mut Work,
+        report: &mut Report,
+    ) -> Result<()> {
+        let Steps { writes, deletes, retags, kept, conflicts, lacking } = steps;
+        let (store, mut readings) = (&self.writer.store, readings);
+        for own in
+            values.values().chain(archive.values().flat_map(|it| it.own.iter().chain(&it.removed)))
+        {
+            if let Some(reading) = readings.remove(&own.position) {
+                let slot = Slot::of(own).whole_key();
+                report.facts.push(slot, &Fact::Read(own.position, reading)).await?;
+            }
+        }
+        for (slot, own) in values.into_iter().filter(|(slot, _)| kept.names(slot)) {
+            report.facts.push(slot, &Fact::Before(own)).await?;
+        }
+        report.conflicts.extend(conflicts)?;
+        report.keep(kept).await?;
+        let why = "the cluster could not read it when the head was made";
+        report.miss(lacking.into_iter().map(|slot| (slot, why))).await?;
+        for write in writes {
+            work.add(write).await?;
+        }
+        work.strikes_store |= deletes.iter().any(|(key, _)| store.covers(key));
+        work.deletes.extend(deletes)?;
+        work.retags.extend(retags)?;
+        for (key, stack) in archive {
+            if stack.may_lack_latest {
+                let why = "its latest version may be in the damaged part";
+                report.miss([(Slot::Object(key.clone()), why)]).await?;
+            }
+            if !stack.steps.is_empty() || !stack.removed.is_empty() {
+                work.strikes_store |= !stack.steps.is_empty() && store.covers(&key);
+                stack.additions().for_each(|it| work.total += it.version.size);
+                let first = stack.additions().find_map(|it| it.pieces.first().cloned());
+                work.stacks.push(first, &(key, stack)).await?;
+            }
+        }
+        tokio::task::yield_now().await;
+        Ok(())
+    }
+}
+
+impl Work {
+    pub(super) async fn add(&mut self, write: (Entry, Guard)) -> Result<()> {
+        self.total += write.0.version.size;
+        self.writes.add(write).await
+    }
+}
