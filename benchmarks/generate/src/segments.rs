@@ -10,7 +10,7 @@ use shardwright_api::{Attributes, Etag, Info, Key, Position};
 use shardwright_core::model::ids::{BatchId, PackId, Place, SessionId, SetId};
 use shardwright_core::model::index::Row;
 use shardwright_core::model::numbering::Span;
-use shardwright_core::model::rows::{self, Extent, MAX_PACK_BYTES, Value};
+use shardwright_core::model::rows::{self, Extent, Hash, MAX_PACK_BYTES, Value};
 use shardwright_erasure::Shape;
 use shardwright_store::{ImportedLevel, IndexSizes, RowRange};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
@@ -32,7 +32,7 @@ pub enum Rows {
     /// An empty object, which can be read, overwritten and deleted like any other. Its time is a
     /// whole minute, which compresses better.
     Compact,
-    /// About 0.5 MB, with a random tag and checksum, in a pack that does not exist. It serves HEAD and
+    /// About 0.5 MB, with a random tag, checksum and hash, in a pack that does not exist. It serves HEAD and
     /// listings only: a GET fails, and a write to its key stops the voters.
     Realistic,
 }
@@ -122,7 +122,7 @@ fn extent(turn: u64) -> Extent {
     let (pack, random) = (turn / per_pack, xxh3_64(&turn.to_le_bytes()));
     let batch = BatchId { session: SessionId(1_000_000 + pack % 1000), sequence: pack / 1000 };
     Extent {
-        hash: None,
+        hash: Some(Hash(xxh3_128(&turn.to_le_bytes()).to_le_bytes())),
         set: SetId::FIRST,
         pack: PackId { batch, number: 0 },
         pack_len: MAX_PACK_BYTES - xxh3_64(&pack.to_be_bytes()) as u32 % 4096,

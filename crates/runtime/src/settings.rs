@@ -115,7 +115,7 @@ pub struct Settings {
     /// How long that log is kept at most. After `log_grace_ms` it is kept only while it is small
     /// compared with the index or the live values.
     pub log_keep_ms: u64,
-    /// How fast a voter copies a snapshot, at most.
+    /// How fast a voter copies a snapshot, at most. Below that it takes what is spare.
     pub snapshot_bytes_per_s: u64,
 
     // Internal, from here on. Tests, benchmarks and `cluster up` set these, and operators should
@@ -270,7 +270,7 @@ impl Default for Settings {
             idempotency_keys: PROMISED_IDEMPOTENCY_KEYS,
             log_grace_ms: 10 * 60_000,
             log_keep_ms: 6 * 3_600_000,
-            snapshot_bytes_per_s: 128 * MIB,
+            snapshot_bytes_per_s: TIB,
 
             ping_ms: 250,
             pack_bytes: 4 * MIB,

@@ -30,13 +30,8 @@ pub fn divide(settings: &mut Settings, given: &Table) {
         }
     }
     // A large voter has a busy index. Beyond four times, a checkpoint would outgrow the log in memory.
-    for (key, bytes) in [
-        ("checkpoint_bytes", &mut settings.checkpoint_bytes),
-        ("snapshot_bytes_per_s", &mut settings.snapshot_bytes_per_s),
-    ] {
-        if !given.contains_key(key) {
-            *bytes *= (total_bytes / GIB).clamp(1, 4);
-        }
+    if !given.contains_key("checkpoint_bytes") {
+        settings.checkpoint_bytes *= (total_bytes / GIB).clamp(1, 4);
     }
     if given.contains_key("recent_bytes") && !given.contains_key("recent_growth") {
         settings.recent_growth = 0;
@@ -119,14 +114,12 @@ mod tests {
     }
 
     #[test]
-    fn a_large_voter_has_larger_checkpoints_and_copies_faster() {
-        let sizes = |text: &str| {
-            let it = tuning::settings(&text.parse().unwrap()).unwrap();
-            [it.checkpoint_bytes >> 20, it.snapshot_bytes_per_s >> 20]
-        };
-        assert_eq!(sizes("memory_bytes = '512 MiB'"), [8, 128]);
-        assert_eq!(sizes("memory_bytes = '64 GiB'"), [32, 512]);
-        assert_eq!(sizes("memory_bytes = '2 GiB'\nsnapshot_bytes_per_s = '9 MiB'"), [16, 9]);
+    fn a_large_voter_has_larger_checkpoints() {
+        let mib =
+            |text: &str| tuning::settings(&text.parse().unwrap()).unwrap().checkpoint_bytes >> 20;
+        assert_eq!(mib("memory_bytes = '512 MiB'"), 8);
+        assert_eq!(mib("memory_bytes = '64 GiB'"), 32);
+        assert_eq!(mib("memory_bytes = '2 GiB'"), 16);
     }
 
     #[test]

@@ -13,6 +13,7 @@
 //! drops what it has copied, says how much room it lacks, and begins again with a newer checkpoint.
 //! It never gives up its own index to make room, since it would then count as a lost disk.
 
+mod pace;
 pub(super) mod pass;
 pub(super) mod source;
 
@@ -247,7 +248,8 @@ async fn fetch(shared: &Arc<Shared>) -> Result<Option<(Message, Copied)>, Stop> 
         let held = staged.held().filter(|&(server, _)| server == from.server);
         let held_bytes = held.map_or(0, |(_, bytes)| bytes);
         let earned_bytes = held_bytes.saturating_sub(from.fitful_bytes);
-        let timeout = snapshot::source_timeout(earned_bytes, settings.snapshot_bytes_per_s);
+        let sure_bytes_per_s = settings.snapshot_bytes_per_s.min(pace::LEAST_BYTES_PER_S);
+        let timeout = snapshot::source_timeout(earned_bytes, sure_bytes_per_s);
         let is_overdue = env.since(from.useful_at) >= timeout.max(min_timeout);
         if is_overdue || is_silent || from.corrupt_passes >= CORRUPT_PASSES {
             if held_bytes > 0 {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shardwright_api::SnapshotProgress;
@@ -21,11 +22,9 @@ use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Reply, Request, SnapshotRequest};
 use shardwright_store::COPY_OVERHEAD_BYTES;
 
+use super::pace::Pace;
 use crate::voter::shared::Shared;
 
-/// While one table is verified and synced, the others keep the link busy. A crash wastes what has
-/// been fetched of them all.
-const TABLES_AT_ONCE: usize = 3;
 const CHUNKS_OF_A_TABLE_AT_ONCE: usize = 2;
 /// A request is repeated after 1 s, then after 2 s, and so on.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
@@ -109,8 +108,7 @@ pub(in crate::voter) struct Pass<'a> {
     /// When the last reply came.
     heard_at: Mutex<Moment>,
     id: u64,
-    /// When the next chunk may be asked for.
-    next_chunk_at: Mutex<Moment>,
+    pace: Mutex<Pace>,
     /// The size of the tables that it has finished.
     pub(super) stored_bytes: u64,
     /// The ids of the checkpoint's tables.
@@ -124,16 +122,17 @@ impl<'a> Pass<'a> {
         source: ServerId,
         abandons_slow_source: bool,
     ) -> Pass<'a> {
-        let id = copier.context().env.random();
+        let Context { env, settings, .. } = copier.context();
+        let id = env.random();
         Pass {
             copier,
             staged,
             source,
             abandons_slow_source,
             on_trial_since: None,
-            heard_at: Mutex::new(copier.context().env.now()),
+            heard_at: Mutex::new(env.now()),
             id,
-            next_chunk_at: Mutex::default(),
+            pace: Mutex::new(Pace::new(env.now(), settings.snapshot_bytes_per_s)),
             stored_bytes: 0,
             tables: BTreeSet::new(),
         }
@@ -197,15 +196,18 @@ impl<'a> Pass<'a> {
 
         // After a failure no table is begun, but those under way are awaited, so that nothing is
         // still being written when the next pass is planned.
-        let failure = Mutex::new(None);
+        let mut failure = None;
         let mut stored_bytes = 0;
         let pass = &*self;
         let tables = &tables;
-        let mut copies = stream::iter(missing)
-            .take_while(|_| std::future::ready(failure.lock().is_none()))
-            .map(|at| async move { (at, pass.copy_table(tables[at], total_bytes).await) })
-            .buffer_unordered(TABLES_AT_ONCE);
-        while let Some((at, copied)) = copies.next().await {
+        let (mut missing, mut copies) = (missing.into_iter(), FuturesUnordered::new());
+        loop {
+            let room = pass.pace.lock().tables().saturating_sub(copies.len());
+            let begun = missing.by_ref().take(if failure.is_none() { room } else { 0 });
+            copies.extend(
+                begun.map(|at| async move { (at, pass.copy_table(tables[at], total_bytes).await) }),
+            );
+            let Some((at, copied)) = copies.next().await else { break };
             match copied {
                 Ok(()) => {
                     stored_bytes += tables[at].bytes;
@@ -213,15 +215,15 @@ impl<'a> Pass<'a> {
                     on_table();
                     // A later checkpoint will be needed, and may not have the tables that are left.
                     if let Some(offer) = self.copier.wanted().filter(|it| it.index > applied) {
-                        failure.lock().get_or_insert(Failure::Outdated { least: offer.index });
+                        failure.get_or_insert(Failure::Outdated { least: offer.index });
                     }
                 }
-                Err(why) => _ = failure.lock().get_or_insert(why),
+                Err(why) => _ = failure.get_or_insert(why),
             }
         }
         drop(copies);
         self.stored_bytes = stored_bytes;
-        failure.into_inner().map_or(Ok(()), Err)?;
+        failure.map_or(Ok(()), Err)?;
 
         let staged = self.staged.clone();
         let row = context.env.blocking(move || staged.view()?.get(rows::META)).await;
@@ -293,18 +295,10 @@ impl<'a> Pass<'a> {
         bytes.await.inspect(|_| context.counters.snapshot_bytes_received.inc_by(len))
     }
 
-    /// Waits until this many more bytes are within the rate limit. Idle time does not allow a burst
-    /// afterwards.
     async fn pace(&self, bytes: u64) {
-        let (env, settings) = (&self.copier.context().env, &self.copier.context().settings);
-        let wait = {
-            let mut next = self.next_chunk_at.lock();
-            let now = env.now();
-            let wait = next.saturating_sub(now);
-            let cost_s = bytes as f64 / settings.snapshot_bytes_per_s as f64;
-            *next = now + wait + Duration::from_secs_f64(cost_s);
-            wait
-        };
+        let Context { env, peers, identity, .. } = self.copier.context();
+        let lag = |server| Duration::from_micros(peers.report_of(server).0.lag_us.into());
+        let wait = self.pace.lock().wait(env.now(), bytes, [identity.me, self.source].map(lag));
         if !wait.is_zero() {
             env.sleep(wait).await;
         }
