@@ -124,7 +124,7 @@ In this order, they explain why the system is as it is.
 - [Hosts, racks and zones](decisions/zones.md)
 - [Settings, and who they are for](decisions/settings.md)
 - [The mirror](decisions/mirror.md)
-- [Backups that never overwrite](decisions/backups.md)
+- [Backups that never overwrite](decisions/backups.md), and [of any size](decisions/backups-of-any-size.md)
 - [Knowing that a disk has not gone back](decisions/bookmarks.md)
 - [Restores that are fenced, and that check their result](decisions/fenced-restores.md)
 - [Each server empties its own flash](decisions/flash-overflow.md)
