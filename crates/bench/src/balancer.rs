@@ -68,6 +68,10 @@ impl Balancer {
         &self.servers[server].0
     }
 
+    pub fn server_at(&self, address: &str) -> Option<usize> {
+        self.servers.iter().position(|(client, _)| client.address() == address)
+    }
+
     pub fn suspect(&self, server: usize) {
         let (client, suspected) = self.servers[server].clone();
         if suspected.swap(true, Ordering::Relaxed) {

@@ -67,10 +67,13 @@ pub struct Failover {
     pub(crate) lifetime: Option<Duration>,
     retries: Retries,
     pub(crate) on_repeat: Option<OnRepeat>,
+    pub(crate) on_answer: Option<OnAnswer>,
 }
 
 /// It is told why an attempt has failed, and after how long, if another is to follow.
 pub(crate) type OnRepeat = Arc<dyn Fn(&Error, Duration) + Send + Sync>;
+/// It is told the address of each server that answers.
+pub(crate) type OnAnswer = Arc<dyn Fn(&str) + Send + Sync>;
 
 struct Servers {
     addresses: Arc<[String]>,
@@ -194,6 +197,7 @@ impl Failover {
             lifetime: None,
             retries,
             on_repeat: None,
+            on_answer: None,
         })
     }
 
@@ -319,7 +323,10 @@ impl Failover {
         self.note_level(endpoint);
         match error {
             Some(error) if error.is_transient() => self.leave(servers, index),
-            _ => *answered.lock() = Some(Instant::now()),
+            _ => {
+                *answered.lock() = Some(Instant::now());
+                self.on_answer.iter().for_each(|tell| tell(endpoint.address()));
+            }
         }
     }
 

@@ -132,6 +132,12 @@ impl Client {
         self
     }
 
+    /// The same client, which gives the `host:port` of each server that answers. A request's result is the last one's.
+    pub fn on_answer(mut self, tell: impl Fn(&str) + Send + Sync + 'static) -> Client {
+        self.route.on_answer = Some(std::sync::Arc::new(tell));
+        self
+    }
+
     /// A client that shares this one's connections, with another [`Retries::give_up_after`].
     pub fn giving_up_after(&self, time: Duration) -> Client {
         Client { route: self.route.giving_up_after(time) }

@@ -36,6 +36,8 @@ const RELAYED_BYTES: u64 = 2 << 20;
 const REFUSAL_LAG: Duration = Duration::from_millis(100);
 /// A segment leaves its first server only to gain this much, since its readers must then be referred.
 const LEAST_GAIN: Duration = Duration::from_millis(3);
+/// A small value leaves it only if it is this far behind, beyond twice what another is.
+const FAR_BEHIND: Duration = Duration::from_millis(200);
 
 /// A usable server, with the index by which its owner knows it.
 pub(crate) type Offer<'a> = (usize, &'a Arc<Gauge>);
@@ -74,6 +76,11 @@ pub(crate) fn choose<'a>(
     {
         ranked.retain(|(_, offer)| !refuses(offer));
     }
+    // If many are shunned, the cause is common to all.
+    let is_shunned = |(_, (_, gauge)): &(_, Offer)| gauge.is_shunned(now);
+    if job.is_put() && 2 * ranked.iter().filter(|it| is_shunned(it)).count() < ranked.len() {
+        ranked.retain(|it| !is_shunned(it));
+    }
     let count = ranked.len();
 
     // The others are judged by their waits, which say more than a count does.
@@ -103,11 +110,13 @@ pub(crate) fn choose<'a>(
     let margin = margin_for(steering, job, &compared[0].1);
     let mut prompt = compared.iter().filter(|(_, reading)| reading.lag <= 2 * least_lag + margin);
     let mut chosen = prompt.next()?;
-    let is_detour =
-        chosen.0.0 != compared[0].0.0 || turn == 0 && refuses(&home) && chosen.0.0 != home.0;
+    let is_detour = chosen.0.0 != compared[0].0.0
+        || turn == 0
+            && (refuses(&home) || job.is_put() && home.1.is_shunned(now))
+            && chosen.0.0 != home.0;
     let cost = |reading: &Reading| reading.backlog + reading.lag;
-    // No reader of a small value is referred, so that leaves only a server which is far behind.
-    let price = |other| if job.placed_bytes().is_some() { LEAST_GAIN } else { other + margin };
+    // No reader of a small value is referred.
+    let price = |other| if job.placed_bytes().is_some() { LEAST_GAIN } else { other + FAR_BEHIND };
     if job.makes_keeper()
         && chosen.1.report.is_some_and(|report| report.refers)
         && let Some(other) =

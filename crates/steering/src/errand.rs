@@ -134,13 +134,14 @@ impl Errand {
         let now = self.steering.now();
         self.hedge_at().filter(|&at| at <= now)?;
         // It may have gone on from its head to its body.
-        let due = self.running[0].due();
+        let doubted_at = self.running[0].doubted_at();
+        let due = self.running[0].due().map(|(due, wait)| (doubted_at.unwrap_or(due), wait));
         self.hedge_at = due.map(|(due, _)| due);
         let (due, wait) = due.filter(|&(due, _)| due <= now)?;
         self.hedge_at = Some(now + LEAST_PAUSE.max((now - due) / 2));
         let late = self.running[0].gauge();
         // A server that answers others is only busy. A hedge would seldom win, unless it waits twice as long.
-        if now < due + wait && now < late.heard_at() + wait / 2 {
+        if doubted_at.is_none() && now < due + wait && now < late.heard_at() + wait / 2 {
             return None;
         }
         // Only a server that has given a report declines to stream a second copy to readers.
@@ -171,7 +172,10 @@ impl Errand {
         self.running.retain(|it| !it.is(trip));
         let counts = self.steering.counts();
         match outcome {
-            Outcome::Final if trip.is_hedge() => _ = count(&counts.won_hedges),
+            Outcome::Final if trip.is_hedge() => {
+                count(&counts.won_hedges);
+                self.running.iter().for_each(Trip::note_overtaken);
+            }
             Outcome::Referred(referral) if !trip.is_hedge() => {
                 self.referral = Some(referral);
                 match referral {
@@ -229,7 +233,7 @@ impl Errand {
         let class = self.job.class().filter(|_| has_report || self.job.kind != Kind::Read);
         class.inspect(|&class| trip.start_clock(class));
         let due = trip.due().filter(|&(_, wait)| has_report && wait <= LONGEST_USUAL_WAIT);
-        self.hedge_at = due.map(|(due, _)| due);
+        self.hedge_at = due.map(|(due, _)| trip.doubted_at().unwrap_or(due));
     }
 }
 

@@ -3,6 +3,9 @@
 //! Its *lag* is how late its answers have just been, and shows a stall. Its *drag* is by how much they have
 //! been slower than usual over some seconds, and shows a weak machine. Its *backlog* is the work that it has
 //! taken on from all clients, and shows a queue before anybody has waited in it.
+//!
+//! One of many clients sends a server too few puts to average them. So a put that loses to its hedge, or is very
+//! late, is a *strike*. A server with strikes has its puts hedged early, and gets ever fewer of them.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,6 +28,11 @@ const DRAG_WEIGHT: f64 = 0.125;
 const DRAG_HALF_LIFE: Duration = Duration::from_secs(4);
 /// A server that has turned a request away is taken to refuse its like for this long.
 const REFUSING: Duration = Duration::from_millis(500);
+/// From its second strike on, a server gets no put for this long, doubled for each strike.
+const SHUNNING: Duration = Duration::from_millis(250);
+const MOST_STRIKES: u32 = 5;
+/// A server that says it is slow has at least so many.
+const SLOW_STRIKES: u32 = 4;
 
 /// One server's load. It outlasts changes to the list of servers.
 pub struct Gauge {
@@ -32,6 +40,7 @@ pub struct Gauge {
     pub(crate) in_flight: AtomicUsize,
     /// For other requests, and for puts. A server that has no room for those may well serve reads.
     refuses_until_us: [AtomicU64; 2],
+    shunned_until_us: AtomicU64,
     state: Mutex<State>,
 }
 
@@ -45,6 +54,9 @@ struct State {
     lags_until: Moment,
     /// The drag, and when it was that.
     drag: (Duration, Moment),
+    strikes: u32,
+    /// A put that began before this has met the same trouble as the last strike, and does not count.
+    struck_at: Moment,
     /// When each timed trip will be late, and its number.
     awaited: BTreeSet<(Moment, u64)>,
 }
@@ -63,8 +75,14 @@ pub(crate) struct Reading {
 impl Gauge {
     /// For the server at this `host:port`. All clients that know the same addresses rank them alike.
     pub fn new(address: &str) -> Gauge {
-        let (in_flight, refuses_until_us, state) = Default::default();
-        Gauge { address_hash: xxh3_64(address.as_bytes()), in_flight, refuses_until_us, state }
+        let (in_flight, refuses_until_us, shunned_until_us, state) = Default::default();
+        Gauge {
+            address_hash: xxh3_64(address.as_bytes()),
+            in_flight,
+            refuses_until_us,
+            shunned_until_us,
+            state,
+        }
     }
 
     /// How late its answers have lately been.
@@ -85,6 +103,8 @@ impl Gauge {
         state.busy_until = state.busy_until.max(now + report.unwrap_or_default().backlog);
         if report.is_some_and(|it| it.is_slow) {
             state.lags_until = state.lags_until.max(now + LONGEST_LAG * FADING);
+            let strikes = state.strikes.max(SLOW_STRIKES);
+            self.strike(&mut state, strikes, now);
         }
     }
 
@@ -117,6 +137,32 @@ impl Gauge {
 
     pub(crate) fn refuses(&self, is_put: bool, now: Moment) -> bool {
         now.as_micros() < self.refuses_until_us[usize::from(is_put)].load(Relaxed).into()
+    }
+
+    /// Adds a strike for a put that began then, or takes one away.
+    pub(crate) fn note_put(&self, began: Moment, is_strike: bool, now: Moment) {
+        let mut state = self.state.lock();
+        match state.strikes {
+            _ if began < state.struck_at => {}
+            strikes if is_strike => self.strike(&mut state, MOST_STRIKES.min(strikes + 1), now),
+            strikes => state.strikes = strikes / 2,
+        }
+    }
+
+    fn strike(&self, state: &mut State, strikes: u32, now: Moment) {
+        (state.strikes, state.struck_at) = (strikes, now);
+        if strikes > 1 {
+            let until = now + SHUNNING * (1 << strikes);
+            self.shunned_until_us.store(until.as_micros() as u64, Relaxed);
+        }
+    }
+
+    pub(crate) fn has_strikes(&self) -> bool {
+        self.state.lock().strikes > 0
+    }
+
+    pub(crate) fn is_shunned(&self, now: Moment) -> bool {
+        now.as_micros() < self.shunned_until_us.load(Relaxed).into()
     }
 
     /// Notes by how much a wait was longer than the median of its like.

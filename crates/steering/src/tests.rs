@@ -317,3 +317,33 @@ fn small_values_leave_a_server_that_says_it_is_slow_or_far_behind() {
         assert_eq!(chosen(), home);
     }
 }
+
+#[test]
+fn a_server_whose_puts_keep_losing_gets_few_and_those_are_hedged_early_until_it_recovers() {
+    let (client, put) = (Client::new(true), Kind::Put(Some(MIB)));
+    let starved = client.server_for("/b/key", put);
+    // The waits of the puts that reach it, of one each 0.2 s.
+    let offer = |is_starved: bool| {
+        let mut waits = Vec::new();
+        for _ in 0..150 {
+            let (mut errand, first) = client.begin("/b/key", put);
+            let (began, mut winner) = (client.steering.now(), first.clone());
+            while is_starved && winner.server() == starved {
+                client.pass(1);
+                client.gauges[starved].note_report(Some(Report::default()), client.steering.now());
+                winner = errand.hedge(client.offers(), || true).unwrap_or(winner);
+            }
+            client.pass(USUAL_MS);
+            client.hear(&winner, 200, 0);
+            errand.judge(&winner, Outcome::Final);
+            waits.extend((first.server() == starved).then(|| client.steering.now() - began));
+            drop((errand, first, winner));
+            client.pass(200);
+        }
+        waits
+    };
+    let waits = offer(true);
+    assert!(waits.len() <= 8, "{waits:?}");
+    assert!(waits[1..].iter().all(|wait| wait.as_millis() < (3 * USUAL_MS).into()), "{waits:?}");
+    assert!(offer(false).len() > 75);
+}

@@ -118,6 +118,23 @@ impl Trip {
         due.map(|due| (due, due - *began))
     }
 
+    /// Notes that its hedge has the answer.
+    pub(crate) fn note_overtaken(&self) {
+        let began = self.0.timing.lock().as_ref().map(|it| it.began);
+        if let Some(began) = began.filter(|_| self.0.is_put) {
+            self.0.gauge.note_put(began, true, self.0.steering.now());
+        }
+    }
+
+    /// When it is to be hedged though it is not late, since its server has strikes.
+    pub(crate) fn doubted_at(&self) -> Option<Moment> {
+        let Inner { steering, gauge, is_put, timing, .. } = &*self.0;
+        let is_doubted = *is_put && gauge.has_strikes();
+        let timing = timing.lock();
+        let timing = timing.as_ref().filter(|_| is_doubted)?;
+        Some(timing.began + steering.0.usual[timing.class].median() * 5 / 4)
+    }
+
     pub(crate) fn gauge(&self) -> &Arc<Gauge> {
         &self.0.gauge
     }
@@ -144,6 +161,10 @@ impl Inner {
         let (usual, wait) = (&self.steering.0.usual[class], now.saturating_sub(began));
         if let Some(due) = due {
             self.gauge.expect_no_more((due, self.number), now);
+            let is_very_late = now > due + (due - began) / 2;
+            if self.is_put && (is_very_late || is_served && now <= due) {
+                self.gauge.note_put(began, is_very_late, now);
+            }
             if is_served || now > due {
                 self.gauge.note_excess(wait.saturating_sub(usual.median()), now);
             }
