@@ -106,6 +106,7 @@ In this order, they explain why the system is as it is.
 - [Reading a segment while it is written](decisions/reading-while-writing.md)
 - [A proxy of our own for encoders](decisions/front.md), [load balancers](decisions/load-balancers.md), and [which writes the client repeats](decisions/client-retries.md)
 - [Steering by load, and hedging](decisions/steering.md)
+- [Steering among starved servers](decisions/steering-among-starved-servers.md)
 - [Removing the contest between redundant encoders](decisions/no-contest.md)
 - [Joining redundant encoders in a client of the log](decisions/join.md)
 - [One path for encoders](decisions/one-path-for-encoders.md)

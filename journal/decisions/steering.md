@@ -1,7 +1,7 @@
 # Steering by load, and hedging
 
 **What holds now.** Fronts and the Rust client share the crate `steering`, whose steps are in [the design](../../docs/design/steering.md). A segment goes to the less loaded of two servers, and a referral leads its readers there.
-A late server is passed by, and a late request is sent to a second server too. Only a success or a settled refusal counts while another copy may take effect.
+A late server is passed by, and a late request is sent to a second server too. Only a success or a settled refusal counts while another copy may take effect. [A later entry](steering-among-starved-servers.md) changes how servers are judged, and who can refer.
 
 ## The problem
 
@@ -49,7 +49,7 @@ That costs a read which its bucket makes wait one more lookup. A server of the l
 Merely to stop sending is worse than before: the copy at a frozen server stays in doubt, the key's next write at the same front goes ahead, and the thaw undoes it. So the front calls the write off, which the last release's servers understand too.
 It cannot if the id is the client's own, since the client may be repeating the write under it, and would be refused. Such a write is repeated while it is in doubt, which that id makes harmless. ffmpeg hangs up after every write, so a presigned one of its is completed as before.
 At first only a write that a server had answered was given up. One that reached no server, or waited behind its client's earlier attempt, was sent when the outage ended, however late that was, and so could still bring a deleted key back.
-Such a write is now dropped a second after its client has left. To drop it at once would lose the write of a program that hangs up early, whenever its first server is down. No promise rests on that second, since a write without an answer may take effect at any time.
+Such a write is now dropped a second after its client has left. To drop it at once would lose the write of a program that hangs up early, whenever its first server is down. That second was a guess, though, and an SDK can repeat and delete within it. So such a write now gets one attempt, and loses it if that server is down. Only its wait for its turn still has the second.
 
 **A refusal beside a running copy** used to be passed on, or turned into a 503 at once. The front now waits for the other copy, so the key's later writes wait too.
 
