@@ -41,10 +41,40 @@ So an election still takes the 60 ms if a second voter has stalled. The canvass 
 | Their mean | Not built. Every other server's stalls are in it. |
 | **How late the driver's ticks are** | Chosen. The monotonic clock runs on while a host takes the processor, and the tick waits in the same queue as messages do. It does not see a slow link, which still makes a server slow. |
 
+[Batching](batching.md) measures lateness too, of plain timers. The two could be one measure.
+
 Leading makes a busy machine late, so the lead could go round for ever. A leader therefore discounts what its lateness rose by in its first 2 s, and forgets that over some 20 s. It asks its followers for theirs only while its own is over 2 ms.
+
+## Figures
+
+25 servers, 2 ms apart, shared an idle machine of 32 processors. There was one run of `5e84dde6`, and two of a trial that still passed over the last three voters. **What was kept has not been timed.** It waits up to 60 ms longer if a second voter has stalled.
+No request failed, and no answer was wrong.
+
+| `benchmarks/slow-machines`, `live` at 200 MB/s through four fronts, 12 s | before | the trial |
+|---|---|---|
+| healthy: the worst class's p99; that of GETs, ms | 155; 40 | 86; 26 and 85; 24 |
+| three servers stall, the leader once among them | 252; 123 | 135; 53 and 114; 41 |
+| hosts take 60% from three servers, and 10% from the rest | 160; 71 | 147; 72 and 150; 71 |
+
+So stalls raised the worst p99 1.6 and 1.3 times. The healthy run before was a noisy one; earlier runs had 80 to 187. No healthy run had an election.
+The starved leader handed over in both runs, but it was starved for only 3 s, and needs about half of that to tell. So the last row shows no gain. `--spell 12 --leader-every 1` has yet to run.
+
+| `benchmarks/failover`, `mix` at 4,000 writes a second; ms after the leader and four more fail | killed: before | the trial | frozen: before | the trial |
+|---|---|---|---|---|
+| a new leader has won | 99 | 47, 30 | 673 | 125, 212 |
+| the first put that began afterwards is answered | 120 | 56, 43 | 685 | 178, 261 |
+| the slowest put | 155 | 110, 94 | 875 | 482, 487 |
+| the last put that is over twice the healthy p99 of 50 to 61 ends | 146 | 80, none | 1,404 | 1,320, 1,386 |
+| the p99 of the 7.5 s around it | 114 | 83, 77 | 705 | 209, 455 |
+
+The parts of the first row are by reading. A kill takes up to two ticks of 20 ms, five round trips and the syncs, and used to wait for one more tick in the canvass.
+A freeze takes some 50 ms until the complaints, 30 more for each arbiter that is frozen too, and the canvass's 60.
+
+**What stands in the way** after a freeze is no longer the leader. Puts stay slow for 1.3 s with either build, which is about when pings call the five down. Probably their covers wait for those holders. Neither run was at the peak.
 
 ## What else was weighed
 
 - **A commit by the quickest majority** is what we had: any F+1 disks and F+2 memories, of which the leader's disk need not be one.
+- **Sets of three and five** keep the old rules. F+2 complaints are impossible in one, and take every follower in the other.
 - **A higher priority for the leader's thread** does nothing against a host that takes the whole processor.
 - **A hand-over without an election** would need a new rule for voters that go back in time. The election is five round trips and three syncs.
