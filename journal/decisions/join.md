@@ -60,7 +60,7 @@ Each playlist could choose its input alone. But hls.js places audio by the video
 
 ### DASH
 
-Base URLs alone do not survive a restart from 0, which overwrites the names and restarts the timeline. So each run is a period, and one with a timeline is copied. Low-latency DASH has no timeline, and players read its segments before they are stored, so it [cannot be copied first](../bugs/live-video/dash-by-the-clock-is-not-copied.md), and is refused unless the encoders are declared epoch-locked.
+Base URLs alone do not survive a restart from 0, which overwrites the names and restarts the timeline. So each run is a period, and one with a timeline is copied. Low-latency DASH has no timeline, and players read its segments before they are stored, so it [cannot be copied first](../bugs/live-video/dash-by-the-clock-is-not-copied.md), and is refused.
 
 ## What went wrong
 
@@ -72,7 +72,7 @@ Base URLs alone do not survive a restart from 0, which overwrites the names and 
 
 A separate test of the manual's promises found six more, each of which now has a test:
 
-- A restarted encoder's playlist overtook its init segment, and the whole new run was published under the old map. An init segment from before the restart now waits for a second segment, or for half the patience. One that comes later still is not noticed.
+- A restarted encoder's playlist overtook its init segment, and the whole new run was published under the old map. An init segment from before the restart now waits for a second segment, or for half the patience. [One that comes later still](../bugs/live-video/late-init-segment-is-missed.md) begins a discontinuity.
 - A restarted encoder had replaced its init segment and a segment, but not yet its playlist. That segment was taken for a late one of the old run. One that is newer than a new init segment now waits for its playlist.
 - A restart of a file of byte ranges got no discontinuity if its numbers reached the old ones before `join` looked. A range is now known by its MD5, which costs one more read of it.
 - With `--epoch-locked`, a manifest's next period was appended to the last if its numbers went on, and lost its init segment.

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap};
 use std::iter;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,6 +44,29 @@ pub struct Status {
     /// Until when each input counts as live.
     pub live_until: Vec<Duration>,
     pub head: Option<Head>,
+    pub run: Option<Run>,
+}
+
+/// The stretch of the log in which an encoder is known to have written one run of one rendition.
+#[derive(Clone)]
+pub struct Run {
+    pub began: Position,
+    pub reached: Position,
+    /// If it has only one segment: from when that was stored, for a target duration, in seconds since 1970.
+    pub first_s: Option<Range<i64>>,
+    /// It has passed over a sibling's run. That sibling's next is then taken for this one, however late it
+    /// comes, or renditions that always begin far apart would pass each other for ever.
+    pub has_overtaken: bool,
+}
+
+impl Run {
+    /// An encoder has one run at a time, and its renditions take turns. So two stretches of one run overlap,
+    /// except that one rendition's first segment is stored just before another's.
+    pub fn precedes(&self, other: &Run) -> bool {
+        let begin_together = (self.first_s.as_ref().zip(other.first_s.as_ref()))
+            .is_some_and(|(ours, theirs)| theirs.start < ours.end.max(ours.start + 2));
+        self.reached < other.began && !begin_together
+    }
 }
 
 /// The end of what has been published.
@@ -66,6 +90,8 @@ pub struct Choice {
     pub period: u64,
     /// Whether all siblings that have that number have it from the incumbent.
     pub is_agreed: bool,
+    /// The run that has that number, where it has got furthest.
+    pub run: Option<Run>,
 }
 
 #[derive(Default)]
@@ -159,7 +185,11 @@ impl Board {
         let incumbent = furthest.iter().flatten().next().copied();
         let score = |input| running.iter().filter(|it| it.is_live(input, now)).count();
         let best = (0..inputs).max_by_key(|&it| (score(it), Some(it) == incumbent, Reverse(it)));
-        Choice { incumbent, best: best.unwrap_or_default(), period, is_agreed: furthest.len() <= 1 }
+        let leaders =
+            running.iter().filter(|it| it.status.head.is_some_and(|it| it.period == period));
+        let run = leaders.filter_map(|it| it.status.run.clone()).max_by_key(|it| it.reached);
+        let is_agreed = furthest.len() <= 1;
+        Choice { incumbent, best: best.unwrap_or_default(), period, is_agreed, run }
     }
 
     /// How long the oldest news has waited.

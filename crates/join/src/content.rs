@@ -7,7 +7,6 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_follower::Document;
 
-use crate::context::Options;
 use crate::dash::Manifest;
 use crate::hls::{Cursor, Media, Multivariant};
 use crate::place::Directory;
@@ -31,6 +30,9 @@ pub struct Note {
     /// For a manifest, the run of that encoder.
     #[serde(default, skip_serializing_if = "String::is_empty")]
     pub run: String,
+    /// For a manifest, the fingerprint of that run's init segments.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub inits: String,
     /// For a manifest, how much it lists. It may state more.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub window_ms: Option<i64>,
@@ -57,23 +59,6 @@ impl Content {
             name,
             is_output,
         )
-    }
-
-    /// DASH by the clock cannot be copied, so only the encoders' own discipline keeps its URIs from changing.
-    pub fn of_input(
-        document: &Document,
-        directory: &Directory,
-        name: &str,
-        options: &Options,
-    ) -> Result<Content> {
-        let content = Content::of(document, directory, name, false)?;
-        let is_by_clock = matches!(&content, Content::Manifest(it) if it.periods.iter().any(|it| !it.is_listed()));
-        ensure!(
-            !is_by_clock || options.is_epoch_locked,
-            "it has no SegmentTimeline, so its segments cannot be copied, and a restart from 0 would overwrite \
-             what viewers see; give it a timeline, or lock the encoders to one epoch and say --epoch-locked"
-        );
-        Ok(content)
     }
 
     fn parse(text: &str, directory: &Directory, name: &str, is_output: bool) -> Result<Content> {

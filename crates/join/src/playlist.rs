@@ -203,7 +203,7 @@ impl Playlist {
         let copies = quick.list_all(&output.bucket, &output.key(&copies_of(name))).await?;
         let found = Document::read(quick, &output.bucket, &output.key(name)).await?;
         self.held = copies.into_iter().map(|it| it.key[output.prefix.len()..].into()).collect();
-        self.memory.hint = None;
+        (self.memory.hint, self.memory.run) = (None, None);
         let Some(document) = found else {
             self.memory.floor = 0;
             self.output = Output::Absent;
@@ -251,7 +251,7 @@ impl Playlist {
                 (self.inputs[index], self.complaints[index]) = (None, None);
                 continue;
             };
-            let content = match Content::of_input(&document, directory, name, options) {
+            let content = match Content::of(&document, directory, name, false) {
                 Ok(content) => content,
                 Err(why) => {
                     let why = format!("{why:#}");
@@ -311,7 +311,9 @@ impl Playlist {
             Head { input, has_ended: content.has_ended(), ..head }
         });
         let live_until = self.inputs.iter().enumerate().map(until).collect();
-        self.shared.board.post(&self.name, Status { live_until, head });
+        self.shared
+            .board
+            .post(&self.name, Status { live_until, head, run: self.memory.run.clone() });
     }
 
     async fn publish(&mut self, Draft { text, note }: Draft) -> Result<()> {

@@ -9,7 +9,7 @@ use md5::{Digest, Md5};
 use shardwright_client::{Condition, Info, Position, Span};
 use shardwright_follower::{Follower, Version};
 
-use crate::board::{Board, Choice};
+use crate::board::{Board, Choice, Run};
 use crate::content::Content;
 use crate::context::{Context, Options};
 
@@ -46,7 +46,7 @@ pub fn playlist_of_copy(name: &str) -> Option<&str> {
     ends.into_iter().find(|it| crate::place::is_playlist(it))
 }
 
-fn digest(bytes: &[u8]) -> String {
+pub fn digest(bytes: &[u8]) -> String {
     format!("{:032x}", u128::from_be_bytes(Md5::digest(bytes).into()))
 }
 
@@ -74,6 +74,8 @@ pub struct Memory {
     pub waits: Vec<(Wait, Duration)>,
     /// The input that lists something which is not stored, and has had its time.
     pub stuck: Option<usize>,
+    /// The encoder's run that the output ends with, if this task has published its beginning.
+    pub run: Option<Run>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -246,6 +248,12 @@ impl<'a> Step<'a> {
             position: info.position.unwrap_or_default(),
             info,
         }))
+    }
+
+    /// The same, if it was stored before the input's playlist. A later one may be of the encoder's next run.
+    pub async fn locate_listed(&self, input: usize, name: &str) -> Result<Option<Source>> {
+        let listed_at = self.input(input).map(|it| it.version.position);
+        Ok(self.locate(input, name, None).await?.filter(|it| Some(it.position) < listed_at))
     }
 
     /// Of an input's files, finds the last run that was stored after the floor, and returns where it begins.

@@ -1,17 +1,15 @@
-# `join` does not copy DASH that finds its segments by the clock
+# `join` did not copy DASH that finds its segments by the clock
 
-**Open,** with `--epoch-locked`. Without that option such a manifest is refused.
+With `--epoch-locked`, a manifest with `$Number$`, a `duration` and no timeline was published with only the inputs as its base URLs. An encoder that started again from 0 overwrote what those led to, and one that deleted early removed it.
 
-## How it shows
+Players ask for such a segment while it is being written, and the cluster can copy only what is stored. The option was taken as the missing guarantee, but nothing enforced it, and it did not cover the init segment.
 
-A manifest with `$Number$`, a `duration` and no timeline is published with only the inputs as its base URLs. An encoder that starts again from 0 overwrites what those lead to, and one that deletes early removes it. `segments_by_the_clock_need_locked_encoders_and_change_if_one_restarts_from_0` shows the first.
+| option | |
+|---|---|
+| Stream each segment to a copy while it is written. | Every byte would pass through `join`, and a copy that breaks off at an encoder's death could not be written again, so players would stall just when `join` is needed. |
+| Give it a timeline of the stored segments. | That loses the low delay, which is the only reason for such a manifest. An encoder's own timeline is exact, and costs one option. |
+| **Refuse it, and name that option.** | Chosen. It removed the second kind of period from `join`. |
 
-## Why
+Such a manifest never changes, so one with a base URL for each encoder is written once by hand. [The example](../../../examples/low-latency/run) does that, and plays as before.
 
-Players ask for such a segment while it is being written, and the cluster can copy only what is stored.
-
-`join` first took these manifests from any encoder. But ffmpeg restarts from 0 by default, so the main promise of `join` failed in the case that it was made for. Epoch-locked encoders give one number to the same frames for good, so a user who declares that has given the guarantee that is missing. Nothing enforces it, and it does not cover the init segment.
-
-## What to try
-
-Stream each segment to a copy while it is written. That passes every byte through `join`, and a copy that breaks off must not be written again with other bytes. The init segments could be copied today, with a URI that leaves the base URL.
+The test is `segments_by_the_clock_cannot_be_copied_so_nothing_is_published`.

@@ -1,10 +1,8 @@
 //! What viewers of DASH are given. `tests/interop/join.rs` plays it.
 
-use anyhow::ensure;
-
 use super::viewer::Viewer;
 use super::{Encoder, TIMELESS, says, start, text, until_has};
-use crate::harness::{BUCKET, Cluster, expect_failure};
+use crate::harness::{BUCKET, Cluster};
 
 fn manifest(head: &str, template: &str) -> String {
     format!(
@@ -93,22 +91,21 @@ async fn each_run_of_an_encoder_is_a_period_of_copies_with_every_input_as_a_base
 }
 
 #[tokio::test]
-async fn a_manifest_that_finds_segments_by_the_clock_leads_to_the_inputs_and_bad_ones_change_nothing()
- {
+async fn bad_manifests_change_nothing() {
     let cluster = Cluster::new(1).await;
     let client = cluster.client();
-    let by_clock = manifest(&running_since(0), "duration='6000' availabilityTimeOffset='1.5'>");
-    client.put(BUCKET, "a/stream.mpd", by_clock.clone()).await.unwrap();
+    publish(&cluster, ("a", "a1"), &running_since(0), 1..=1).await;
+    let good = text(&client, "a/stream.mpd").await.unwrap();
     let _join = start(&cluster, "--epoch-locked --public-url https://cdn.example/video");
-    let joined = until_has(&cluster, "out/stream.mpd", "availabilityTimeOffset=\"1.5\"").await;
+    let joined = until_has(&cluster, "out/stream.mpd", "<BaseURL").await;
     assert_eq!(between(&joined, ">https://cdn.example/video/", "<"), ["a/", "b/"], "{joined}");
 
     for (bad, why) in [
-        (by_clock[..200].to_owned(), "stream.mpd cannot be used"),
-        (by_clock.replace("media='", "media='../b/"), "is not a file under"),
-        (by_clock.replace("SegmentTemplate", "SegmentList"), "only SegmentTemplate"),
-        (by_clock.replace("timescale='10'", "timescale='0'"), "its timescale is 0"),
-        (by_clock.replace("2020-01", "2020-13"), "is not a date"),
+        (good[..200].to_owned(), "stream.mpd cannot be used"),
+        (good.replace("media='", "media='../b/"), "is not a file under"),
+        (good.replace("SegmentTemplate", "SegmentList"), "only SegmentTemplate"),
+        (good.replace("timescale='10'", "timescale='0'"), "its timescale is 0"),
+        (good.replace("2020-01", "2020-13"), "is not a date"),
         (
             manifest("", "><SegmentTimeline><S d='1' r='999999999999'/></SegmentTimeline>"),
             "too long",
@@ -123,28 +120,32 @@ async fn a_manifest_that_finds_segments_by_the_clock_leads_to_the_inputs_and_bad
 }
 
 #[tokio::test]
-async fn segments_by_the_clock_need_locked_encoders_and_change_if_one_restarts_from_0() {
+async fn segments_by_the_clock_cannot_be_copied_so_nothing_is_published() {
+    for options in ["", "--epoch-locked"] {
+        let cluster = Cluster::new(1).await;
+        let client = cluster.client();
+        client.put(BUCKET, "a/v-01.m4s", "a1:1;").await.unwrap();
+        let by_clock = manifest(&running_since(0), "duration='6000'>");
+        client.put(BUCKET, "a/stream.mpd", by_clock).await.unwrap();
+        let _join = start(&cluster, options);
+        says(&cluster, "stream.mpd cannot be used: a SegmentTemplate: it has no SegmentTimeline")
+            .await;
+        assert!(client.get(BUCKET, "out/stream.mpd").await.unwrap().is_none());
+    }
+}
+
+#[tokio::test]
+async fn an_init_segment_that_comes_after_several_segments_begins_a_period() {
     let cluster = Cluster::new(1).await;
     let client = cluster.client();
-    let by_clock = manifest(&running_since(0), "duration='6000'>");
-    client.put(BUCKET, "a/v-01.m4s", "a1:1;").await.unwrap();
-    client.put(BUCKET, "a/stream.mpd", by_clock).await.unwrap();
-    let mut join = start(&cluster, "");
-    says(&cluster, "stream.mpd cannot be used: it has no SegmentTimeline").await;
-    assert!(client.get(BUCKET, "out/stream.mpd").await.unwrap().is_none());
-    assert!(join.stop(rustix::process::Signal::TERM).await.success());
-
-    let _join = start(&cluster, "--epoch-locked");
-    let joined = until_has(&cluster, "out/stream.mpd", "<BaseURL").await;
-    let base = between(&joined, "<BaseURL", "<")[0].split_once('>').unwrap().1;
-    let key = format!("out/{base}v-01.m4s").replace("out/../", "");
-    client.put(BUCKET, "a/v-01.m4s", "a2:1;").await.unwrap();
-    let verdict = async {
-        let bytes = text(&client, &key).await?;
-        ensure!(bytes == "a1:1;", "a published URI serves {bytes}");
-        Ok(())
-    };
-    expect_failure("dash-by-the-clock-is-not-copied", "serves a2:1;", verdict.await);
+    publish(&cluster, ("a", "a1"), &running_since(0), 1..=2).await;
+    let _join = start(&cluster, "");
+    until_has(&cluster, "out/stream.mpd", "r=\"1\"").await;
+    client.put(BUCKET, "a/v.mp4", "late").await.unwrap();
+    publish(&cluster, ("a", "a1"), &running_since(0), 3..=3).await;
+    let joined = until_has(&cluster, "out/stream.mpd", "startNumber=\"3\"").await;
+    let base = between(&joined, "\"copies\">", "<")[1];
+    assert_eq!(text(&client, &format!("out/{base}v.mp4")).await.unwrap(), "late");
 }
 
 #[tokio::test]

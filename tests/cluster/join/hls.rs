@@ -1,12 +1,12 @@
 //! What viewers of HLS see, through each thing that an encoder can do.
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use rustix::process::Signal;
 
 use super::viewer::Viewer;
 use super::{Encoder, TIMELESS, command, log, says, start, text, until_acted_on, until_has};
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, Process, Request, eventually, expect_failure};
+use crate::harness::{BUCKET, Cluster, Process, Request, eventually};
 
 fn pair(cluster: &Cluster, target_s: u64) -> (Encoder, Encoder, Viewer) {
     let [a, b] = ["a", "b"].map(|name| Encoder::new(cluster, name, target_s));
@@ -188,6 +188,21 @@ async fn a_restart_whose_playlist_overtakes_its_init_segment_does_not_get_the_la
 }
 
 #[tokio::test]
+async fn an_init_segment_that_comes_after_several_segments_is_used_from_then_on() {
+    let cluster = Cluster::new(1).await;
+    let (mut a, _, mut viewer) = pair(&cluster, TIMELESS);
+    let last = a.add(3).await;
+    let _join = start(&cluster, "");
+    viewer.until_shown(&cluster, &last).await;
+    cluster.client().put(BUCKET, "a/index-0.m4s", "a2:0;").await.unwrap();
+    (a.run, a.count) = (2, 1);
+    viewer.until_shown(&cluster, &a.add(1).await).await;
+    cluster.client().put(BUCKET, "a/index-init.mp4", "a2").await.unwrap();
+    viewer.until_shown(&cluster, &a.add(1).await).await;
+    assert!(viewer.shown().ends_with("|[a2]a2:2;"), "{}", viewer.shown());
+}
+
+#[tokio::test]
 async fn a_segment_of_the_next_run_is_not_taken_for_the_one_that_the_last_run_listed() {
     let cluster = Cluster::new(1).await;
     let client = cluster.client();
@@ -225,8 +240,27 @@ async fn a_run_that_only_one_rendition_shows_leaves_their_numbers_equal() {
         viewers[index].until_shown(&cluster, &a[index].add(1).await).await;
     }
     let [video, audio] = viewers.each_ref().map(|it| it.seen().pop().unwrap().1);
-    let verdict = (video == audio).then_some(()).context("one run has two discontinuity numbers");
-    expect_failure("joined-renditions-number-a-run-differently", "two discontinuity", verdict);
+    assert_eq!(video, audio, "one run has two discontinuity numbers");
+
+    // The usual restart, in which one rendition is a moment ahead.
+    for index in [0, 1] {
+        a[index].restart();
+        viewers[index].until_shown(&cluster, &a[index].add(1).await).await;
+    }
+    assert_eq!(viewers.each_ref().map(|it| it.seen().pop().unwrap().1), [video + 1; 2]);
+}
+
+#[tokio::test]
+async fn a_version_that_brings_a_whole_window_shares_a_segment_with_the_last() {
+    let cluster = Cluster::new(1).await;
+    let (mut a, mut b, mut viewer) = pair(&cluster, TIMELESS);
+    let last = a.add(1).await;
+    let _join = start(&cluster, "");
+    viewer.until_shown(&cluster, &last).await;
+    let last = b.add(5).await;
+    a.end().await;
+    viewer.until_shown(&cluster, &last).await;
+    assert!(viewer.text.contains("#EXT-X-MEDIA-SEQUENCE:0\n"), "{}", viewer.text);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::track::{Segments, Track};
+use super::track::Track;
 use super::xml::Element;
 use crate::content::Copies;
 use crate::dates;
@@ -138,11 +138,6 @@ impl Manifest {
                 }
             }
             let period = Period { id, start_ms, bases, element, tracks };
-            let is_listed = |it: &Track| matches!(it.segments, Segments::Listed(_));
-            ensure!(
-                period.tracks.iter().all(|it| is_listed(it) == period.is_listed()),
-                "only some of a period's representations have a SegmentTimeline"
-            );
             periods.extend(Some(period).filter(|it| !it.tracks.is_empty()));
         }
         let start_ms = root.get("availabilityStartTime").map(dates::parse).transpose()?;
@@ -162,7 +157,7 @@ impl Manifest {
             let mut element = period.element();
             // A player that seeks into a gap must know that it belongs to no period.
             let next = self.periods.get(index + 1);
-            if period.is_listed() && next.is_some_and(|it| it.start_ms > period.end_ms()) {
+            if next.is_some_and(|it| it.start_ms > period.end_ms()) {
                 element.set("duration", duration_text(period.end_ms() - period.start_ms));
             }
             element
@@ -179,7 +174,7 @@ impl Manifest {
     }
 
     pub fn edge(&self) -> Option<String> {
-        let last = self.periods.last().filter(|it| it.is_listed())?;
+        let last = self.periods.last()?;
         Some(format!("{:?} {} {}", self.start_ms, last.id, last.reach_ms()))
     }
 
@@ -203,7 +198,7 @@ impl Manifest {
 
     pub fn copies(&self, name: &str) -> Copies {
         let mut copies = Copies::default();
-        for period in self.periods.iter().filter(|it| it.is_listed()) {
+        for period in &self.periods {
             for track in &period.tracks {
                 copies.lasting.extend(track.init.iter().map(|it| period.copy(name, it)));
                 copies
@@ -223,11 +218,6 @@ impl Manifest {
 }
 
 impl Period {
-    /// Whether it has timelines, and so is copied.
-    pub fn is_listed(&self) -> bool {
-        self.tracks.iter().any(|it| matches!(it.segments, Segments::Listed(_)))
-    }
-
     /// The name of the copy of one of its files.
     pub fn copy(&self, manifest: &str, file: &str) -> String {
         format!("{}{}/{file}", copies_of(manifest), self.id)
@@ -256,19 +246,16 @@ impl Period {
     pub fn is_like(&self, other: &Period) -> bool {
         let kind =
             |it: &Track| (it.signature.clone(), it.init.clone(), it.media.clone(), it.timescale);
-        self.is_listed() == other.is_listed()
-            && self.tracks.iter().map(kind).eq(other.tracks.iter().map(kind))
+        self.tracks.iter().map(kind).eq(other.tracks.iter().map(kind))
     }
 
     fn element(&self) -> Element {
         let mut element = self.element.clone();
         element.set("id", &self.id);
         element.set("start", duration_text(self.start_ms));
-        // A restarted encoder uses its names again, and caches must not answer with the last run's bytes.
-        let query = if self.is_listed() { String::new() } else { format!("?period={}", self.id) };
         let representations = element.all("AdaptationSet").flat_map(|it| it.all("Representation"));
         for (representation, track) in representations.zip(&self.tracks) {
-            representation.children.push(track.template(&query));
+            representation.children.push(track.template());
         }
         element.children.splice(..0, self.bases.iter().cloned());
         element

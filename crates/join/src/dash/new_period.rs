@@ -3,13 +3,15 @@
 use std::iter;
 
 use anyhow::Result;
+use futures::future::try_join_all;
+use itertools::Itertools;
 
 use super::manifest::{Manifest, Period};
 use super::splice::{Splice, manifest_of, run_of};
 use super::track::Track;
 use super::xml::Element;
 use crate::place::{directory_of, escaped, relative_uri};
-use crate::step::{Step, Wait};
+use crate::step::{Source, Step, Wait, digest};
 
 impl Splice<'_, '_> {
     /// Begins a period with what an input has stored since the last segment, if that is enough.
@@ -20,16 +22,11 @@ impl Splice<'_, '_> {
         for source in &from.periods {
             let mut period = source.clone();
             period.id = format!("{:016x}", rand::random::<u64>());
-            let is_ready = match source.is_listed() {
-                true => self.keep_new(input, from, &mut period, least_segments).await?,
-                false => std::ptr::eq(source, &from.periods[from.periods.len() - 1]),
-            };
-            if !is_ready
-                || !self.place(from, &mut period)
-                || !self.copy_inits(input, &period, is_restart).await?
-            {
+            if !self.keep_new(input, from, &mut period, least_segments).await? {
                 continue;
             }
+            self.place(from, &mut period);
+            let Some(inits) = self.copy_inits(input, &period, is_restart).await? else { continue };
             period.bases = self.bases(input, &period);
             let wanted = period.clone();
             period.tracks.iter_mut().for_each(|it| it.change_slots(Vec::clear));
@@ -37,7 +34,7 @@ impl Splice<'_, '_> {
             self.manifest.periods.push(period);
             self.has_more = false;
             self.extend(input, &wanted).await?;
-            if wanted.is_listed() && self.last().tracks.iter().any(|it| it.slots().is_empty()) {
+            if self.last().tracks.iter().any(|it| it.slots().is_empty()) {
                 self.manifest.periods.pop();
                 (self.has_grown, self.step.memory.floor) = before;
                 break;
@@ -50,6 +47,7 @@ impl Splice<'_, '_> {
                 self.step.retry(Wait::Other);
             }
             (self.input, self.run, self.has_grown) = (Some(input), run_of(from, source), true);
+            self.inits = inits;
             return Ok(true);
         }
         if least_segments == 1 {
@@ -106,57 +104,56 @@ impl Splice<'_, '_> {
     }
 
     /// Moves a period to its time in the output, which is by the clock, but never before the last one's end.
-    fn place(&self, from: &Manifest, period: &mut Period) -> bool {
-        let Some(last) = self.manifest.periods.last() else { return true };
-        let (now_ms, target_ms) = (self.now_ms(), from.target_ms());
+    fn place(&self, from: &Manifest, period: &mut Period) {
+        let Some(last) = self.manifest.periods.last() else { return };
         let start_ms = self.shift_ms(from).map(|it| it + period.start_ms);
         let end_ms = last.end_ms().max(last.start_ms + 1);
-        let skipped_ms = if period.is_listed() {
-            // A period can begin in the middle of a segment of audio, but not of video.
-            let first =
-                |track: &Track| Some((!track.is_video, track.ms(track.slots().first()?.time)));
-            let skipped_ms =
-                period.tracks.iter().filter_map(first).min().map_or(0, |it| it.1.max(0));
-            let length_ms = period.end_ms() - period.start_ms - skipped_ms;
-            let by_clock = start_ms.map(|it| (it + skipped_ms).min(now_ms - length_ms));
-            period.start_ms = by_clock.filter(|&it| it > end_ms + target_ms).unwrap_or(end_ms);
-            skipped_ms
-        } else {
-            // Players may have fetched the last period's segments up to the present.
-            let Some(start_ms) = start_ms.filter(|_| !from.has_ended()) else { return false };
-            let behind_ms = (now_ms.max(end_ms) - start_ms).max(0);
-            let skipped_ms = (behind_ms + target_ms - 1) / target_ms * target_ms;
-            period.start_ms = start_ms + skipped_ms;
-            skipped_ms
-        };
+        // A period can begin in the middle of a segment of audio, but not of video.
+        let first = |track: &Track| Some((!track.is_video, track.ms(track.slots().first()?.time)));
+        let skipped_ms = period.tracks.iter().filter_map(first).min().map_or(0, |it| it.1.max(0));
+        let length_ms = period.end_ms() - period.start_ms - skipped_ms;
+        let by_clock = start_ms.map(|it| (it + skipped_ms).min(self.now_ms() - length_ms));
+        period.start_ms = by_clock.filter(|&it| it > end_ms + from.target_ms()).unwrap_or(end_ms);
         period.tracks.iter_mut().for_each(|it| it.skip(skipped_ms));
-        true
     }
 
+    /// Returns their fingerprint, unless one is missing.
     async fn copy_inits(
         &mut self,
         input: usize,
         period: &Period,
         is_restart: bool,
-    ) -> Result<bool> {
+    ) -> Result<Option<String>> {
         let mut sources = Vec::new();
-        for file in
-            period.tracks.iter().filter_map(|it| it.init.as_ref()).filter(|_| period.is_listed())
-        {
+        for file in period.tracks.iter().filter_map(|it| it.init.as_ref()) {
             let Some(source) =
                 self.step.locate_lasting(input, &self.beside(file), None, is_restart).await?
             else {
-                return Ok(false);
+                return Ok(None);
             };
             sources.push((source, period.copy(self.step.name, file)));
         }
-        for (source, copy) in sources {
-            self.copy(&source, &copy).await?;
+        for (source, copy) in &sources {
+            self.copy(source, copy).await?;
         }
-        Ok(true)
+        Ok(Some(fingerprint(sources.iter().map(|it| &it.0))))
     }
 
-    /// Any copies, then the period's own input, and then the others.
+    /// Whether a period's init segments have been replaced since they were copied, and before its manifest was.
+    pub async fn has_other_inits(&mut self, input: usize, period: &Period) -> Result<bool> {
+        let names = Vec::from_iter(
+            period.tracks.iter().filter_map(|it| Some(self.beside(it.init.as_ref()?))),
+        );
+        let found = try_join_all(names.iter().map(|it| self.step.locate_listed(input, it))).await?;
+        let Some(found) = found.into_iter().collect::<Option<Vec<_>>>() else { return Ok(false) };
+        let now = fingerprint(found.iter());
+        if self.inits.is_empty() {
+            self.inits.clone_from(&now);
+        }
+        Ok(self.inits != now)
+    }
+
+    /// The copies, then the period's own input, and then the others.
     fn bases(&self, input: usize, period: &Period) -> Vec<Element> {
         let Step { options, name, .. } = *self.step;
         let own = format!("{}{name}", options.output);
@@ -172,15 +169,17 @@ impl Splice<'_, '_> {
             };
             (options.inputs[index].to_string(), url)
         };
-        let copies = period
-            .is_listed()
-            .then(|| ("copies".into(), relative_uri(name, &period.copy(name, ""))));
+        let copies = ("copies".into(), relative_uri(name, &period.copy(name, "")));
         let inputs = iter::once(input).chain((0..options.inputs.len()).filter(|&it| it != input));
         let element = |(location, text): (String, String)| {
             let mut base = Element { text, ..Element::new("BaseURL") };
             base.set("serviceLocation", location);
             base
         };
-        copies.into_iter().chain(inputs.map(url)).map(element).collect()
+        iter::once(copies).chain(inputs.map(url)).map(element).collect()
     }
+}
+
+fn fingerprint<'a>(inits: impl Iterator<Item = &'a Source>) -> String {
+    digest(inits.map(|it| &it.info.etag).join(" ").as_bytes())
 }

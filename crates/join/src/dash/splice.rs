@@ -22,6 +22,8 @@ pub struct Splice<'s, 'a> {
     pub input: Option<usize>,
     /// The [`run_of`] the input's period that the last one continues.
     pub run: String,
+    /// The fingerprint of that period's init segments. It is empty just after a locked encoder has taken over.
+    pub inits: String,
     pub has_grown: bool,
     /// An input lists more than has been taken.
     pub has_more: bool,
@@ -51,6 +53,7 @@ pub async fn draft(step: &mut Step<'_>, last: Option<(&Content, &Note)>) -> Resu
                 manifest: last.clone(),
                 input,
                 run,
+                inits: note.inits.clone(),
                 has_grown: false,
                 has_more: false,
             };
@@ -70,6 +73,7 @@ pub async fn draft(step: &mut Step<'_>, last: Option<(&Content, &Note)>) -> Resu
                 manifest,
                 input: None,
                 run: String::new(),
+                inits: String::new(),
                 has_grown: false,
                 has_more: false,
             };
@@ -93,7 +97,7 @@ pub async fn draft(step: &mut Step<'_>, last: Option<(&Content, &Note)>) -> Resu
         splice.input.map(|it| splice.step.options.inputs[it].to_string()).unwrap_or_default();
     Ok(Some(Draft {
         text: splice.manifest.text(),
-        note: Note { input, run: splice.run, window_ms, ..Note::default() },
+        note: Note { input, run: splice.run, inits: splice.inits, window_ms, ..Note::default() },
     }))
 }
 
@@ -125,6 +129,7 @@ impl<'a> Splice<'_, 'a> {
         let mut is_whole = false;
         if let Some(own) = self.input
             && let Some((period, is_final)) = self.same_period(own)
+            && !self.has_other_inits(own, period).await?
         {
             self.extend(own, period).await?;
             is_whole = is_final || self.has_more;
@@ -137,7 +142,7 @@ impl<'a> Splice<'_, 'a> {
                     && self.step.is_live(input)
                 {
                     (self.input, self.has_more) = (Some(input), false);
-                    self.has_grown |= !period.is_listed();
+                    self.inits.clear();
                     self.run = manifest_of(self.step, input)
                         .map(|it| run_of(it, period))
                         .unwrap_or_default();
@@ -154,7 +159,6 @@ impl<'a> Splice<'_, 'a> {
         }
         // One segment more may be just the same end, stored a moment later.
         if let Some(other) = self.step.last_to_stop(self.input)
-            && self.last().is_listed()
             && !self.has_more
         {
             self.begin_period(other, 2).await?;
@@ -165,15 +169,12 @@ impl<'a> Splice<'_, 'a> {
     /// The period of an input that the last one can go on from, and whether it is that input's last.
     fn same_period(&self, input: usize) -> Option<(&'a Period, bool)> {
         let (from, last) = (manifest_of(self.step, input)?, self.last());
-        let (start, id) = self.run.split_once(' ').unwrap_or_default();
+        let (_, id) = self.run.split_once(' ').unwrap_or_default();
         let is_same_run = |period: &Period| match from.start_ms {
             // A later period may go on with the same numbers, but has its own init segments.
-            _ if self.step.options.is_epoch_locked && last.is_listed() => {
+            _ if self.step.options.is_epoch_locked => {
                 period.id == id || from.periods.iter().all(|it| it.id != id)
             }
-            // Encoders that are locked to each other still each read their own clock.
-            Some(start_ms) if self.step.options.is_epoch_locked => dates::parse(start)
-                .is_ok_and(|it| it.abs_diff(start_ms) < from.target_ms() as u64 / 2),
             Some(_) => run_of(from, period) == self.run,
             None => period.id == id,
         };
@@ -284,9 +285,6 @@ impl<'a> Splice<'_, 'a> {
     /// The `timeShiftBufferDepth` that keeps the last segments available, however long the inputs are late.
     /// Once dash.js has found none available, it sets its clock back for good, and never sees the new ones.
     fn depth_for(&mut self, window_ms: i64) -> i64 {
-        if !self.last().is_listed() {
-            return window_ms;
-        }
         let behind_ms = (self.now_ms() - self.last().end_ms()).clamp(0, MOST_BEHIND_MS);
         let depth_ms =
             window_ms * ((2 * behind_ms / window_ms + 1) as u64).next_power_of_two() as i64;
@@ -297,9 +295,7 @@ impl<'a> Splice<'_, 'a> {
 
     /// Drops what has left the window, and dates the manifest.
     fn finish(&mut self, window_ms: Option<i64>, is_over: bool) {
-        let last = self.last();
-        let edge_ms =
-            if last.is_listed() { last.end_ms() } else { self.now_ms().max(last.start_ms) };
+        let edge_ms = self.last().end_ms();
         let oldest_ms = window_ms.map_or(i64::MIN, |it| edge_ms - it - self.manifest.target_ms());
         let Manifest { root, periods, .. } = &mut self.manifest;
         // A period stays for another window. dash.js finds base URLs by a period's index, so a player that

@@ -1,6 +1,6 @@
 //! One representation's segments: their names and times, from its `SegmentTemplate`.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 
 use super::xml::Element;
@@ -28,17 +28,7 @@ pub struct Track {
     pub timescale: u64,
     /// The media time at which the period begins.
     pub offset: u64,
-    pub segments: Segments,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Segments {
-    Listed(Vec<Slot>),
-    /// Players work them out from the time of day.
-    ByClock {
-        first: u64,
-        duration: u64,
-    },
+    slots: Vec<Slot>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -114,37 +104,26 @@ impl Track {
         ensure!((1..=u32::MAX.into()).contains(&timescale), "its timescale is {timescale}");
         let durations = 1..=MAX_DURATION_S * timescale;
         let first = number(&template, "startNumber")?.unwrap_or(1);
-        let segments =
-            match (template.take("SegmentTimeline").pop(), number(&template, "duration")?) {
-                (Some(mut timeline), _) => {
-                    let mut slots: Vec<Slot> = Vec::new();
-                    for run in timeline.all("S") {
-                        let end = slots.last().map_or(0, |it| it.end());
-                        let duration = number(run, "d")?.filter(|it| durations.contains(it));
-                        let duration = duration.context("a segment has no usable duration")?;
-                        let mut time = number(run, "t")?.unwrap_or(end);
-                        ensure!(
-                            slots.last().is_none_or(|it| it.time < time),
-                            "its timeline goes back"
-                        );
-                        for _ in 0..=number(run, "r")?.unwrap_or(0) {
-                            ensure!(
-                                slots.len() < MAX_SLOTS && time < MAX_NUMBER,
-                                "its timeline is too long"
-                            );
-                            slots.push(Slot { number: first + slots.len() as u64, time, duration });
-                            time += duration;
-                        }
-                    }
-                    Segments::Listed(slots)
-                }
-                (None, Some(duration)) if durations.contains(&duration) => {
-                    Segments::ByClock { first, duration }
-                }
-                (None, Some(duration)) => bail!("its duration is {duration}"),
-                // Shaka Packager writes no timeline until it has a segment.
-                (None, None) => Segments::Listed(Vec::new()),
-            };
+        let timeline = template.take("SegmentTimeline").pop();
+        // Shaka Packager writes neither until it has a segment.
+        ensure!(
+            timeline.is_some() || template.get("duration").is_none(),
+            "it has no SegmentTimeline, so players would ask for segments before they can be copied; \
+             give it one, as ffmpeg's -use_timeline 1 does"
+        );
+        let mut slots: Vec<Slot> = Vec::new();
+        for run in timeline.unwrap_or_else(|| Element::new("SegmentTimeline")).all("S") {
+            let end = slots.last().map_or(0, |it| it.end());
+            let duration = number(run, "d")?.filter(|it| durations.contains(it));
+            let duration = duration.context("a segment has no usable duration")?;
+            let mut time = number(run, "t")?.unwrap_or(end);
+            ensure!(slots.last().is_none_or(|it| it.time < time), "its timeline goes back");
+            for _ in 0..=number(run, "r")?.unwrap_or(0) {
+                ensure!(slots.len() < MAX_SLOTS && time < MAX_NUMBER, "its timeline is too long");
+                slots.push(Slot { number: first + slots.len() as u64, time, duration });
+                time += duration;
+            }
+        }
         let offset = number(&template, "presentationTimeOffset")?.unwrap_or(0);
         template.unset(&[
             "initialization",
@@ -154,10 +133,8 @@ impl Track {
             "duration",
             "presentationTimeOffset",
         ]);
-        if matches!(segments, Segments::Listed(_)) {
-            // A copy is listed only once it is whole.
-            template.unset(&["availabilityTimeOffset", "availabilityTimeComplete"]);
-        }
+        // A copy is listed only once it is whole.
+        template.unset(&["availabilityTimeOffset", "availabilityTimeComplete"]);
         let signature =
             SIGNATURE.iter().map(|it| representation.get(it).map(String::from)).collect();
         let is_video = representation.get("height").is_some();
@@ -171,56 +148,44 @@ impl Track {
             media,
             timescale,
             offset,
-            segments,
+            slots,
         })
     }
 
-    /// Its `SegmentTemplate`, with this after each URI.
-    pub fn template(&self, query: &str) -> Element {
+    /// Its `SegmentTemplate`.
+    pub fn template(&self) -> Element {
         let uri = |name: &str| {
             let piece = |(index, text): (usize, &str)| {
                 if index % 2 == 0 { escaped(text) } else { text.into() }
             };
-            name.split('$').enumerate().map(piece).join("$") + query
+            name.split('$').enumerate().map(piece).join("$")
         };
         let mut template = self.rest.clone();
         template.set("timescale", self.timescale);
         template.set("presentationTimeOffset", self.offset);
         self.init.iter().for_each(|it| template.set("initialization", uri(it)));
         template.set("media", uri(&self.media));
-        match &self.segments {
-            Segments::ByClock { first, duration } => {
-                template.set("startNumber", first);
-                template.set("duration", duration);
-            }
-            Segments::Listed(slots) => {
-                template.set("startNumber", slots.first().map_or(1, |it| it.number));
-                let run = |slots: &[Slot]| {
-                    let mut run = Element::new("S");
-                    run.set("t", slots[0].time);
-                    run.set("d", slots[0].duration);
-                    run.set("r", slots.len() - 1);
-                    run
-                };
-                let runs = slots
-                    .chunk_by(|one, next| (one.end(), one.duration) == (next.time, next.duration));
-                let children = runs.map(run).collect();
-                template
-                    .children
-                    .insert(0, Element { children, ..Element::new("SegmentTimeline") });
-            }
-        }
+        template.set("startNumber", self.slots.first().map_or(1, |it| it.number));
+        let run = |slots: &[Slot]| {
+            let mut run = Element::new("S");
+            run.set("t", slots[0].time);
+            run.set("d", slots[0].duration);
+            run.set("r", slots.len() - 1);
+            run
+        };
+        let runs = (self.slots)
+            .chunk_by(|one, next| (one.end(), one.duration) == (next.time, next.duration));
+        let children = runs.map(run).collect();
+        template.children.insert(0, Element { children, ..Element::new("SegmentTimeline") });
         template
     }
 
     pub fn slots(&self) -> &[Slot] {
-        if let Segments::Listed(slots) = &self.segments { slots } else { &[] }
+        &self.slots
     }
 
     pub fn change_slots(&mut self, change: impl FnOnce(&mut Vec<Slot>)) {
-        if let Segments::Listed(slots) = &mut self.segments {
-            change(slots);
-        }
+        change(&mut self.slots);
     }
 
     pub fn is_numbered(&self) -> bool {
@@ -249,21 +214,14 @@ impl Track {
     }
 
     pub fn longest_ms(&self) -> i64 {
-        let longest = match &self.segments {
-            Segments::Listed(slots) => slots.iter().map(|it| it.duration).max().unwrap_or(0),
-            Segments::ByClock { duration, .. } => *duration,
-        };
+        let longest = self.slots.iter().map(|it| it.duration).max().unwrap_or(0);
         (longest * 1000 / self.timescale) as i64
     }
 
-    /// Makes the period begin so much later. Segments that players find by the clock keep their times.
+    /// Makes the period begin so much later.
     pub fn skip(&mut self, ms: i64) {
-        let mut ticks = (i128::from(ms.max(0)) * i128::from(self.timescale) / 1000)
+        let ticks = (i128::from(ms.max(0)) * i128::from(self.timescale) / 1000)
             .min(MAX_NUMBER.into()) as u64;
-        if let Segments::ByClock { first, duration } = &mut self.segments {
-            let count = (ticks + *duration / 2) / *duration;
-            (*first, ticks) = (*first + count, count * *duration);
-        }
         self.offset += ticks;
     }
 }

@@ -8,6 +8,7 @@ use super::media::{File, Map, Media, Piece, Segment, key_format, milliseconds};
 use super::splice::media_of;
 use super::tag::Tag;
 use super::{local_uri, window};
+use crate::board::Run;
 use crate::place::relative_uri;
 use crate::step::{Source, Step, copies_of};
 
@@ -64,6 +65,13 @@ pub struct Splice<'s, 'a> {
     pub appended: usize,
 }
 
+impl Cursor {
+    /// The name and the ETag of each map and key in force that is a whole file.
+    pub fn lasting_files(&self) -> impl Iterator<Item = (&str, &str)> {
+        self.lasting.iter().filter(|it| it.range.is_none()).map(|it| (&*it.name, &*it.etag))
+    }
+}
+
 impl At {
     pub fn piece(self, media: &Media) -> Option<&Piece> {
         let segment = media.segment(self.sequence)?;
@@ -94,6 +102,15 @@ fn extension(name: &str) -> &str {
     let is_plain =
         extension.len() <= 8 && extension.bytes().skip(1).all(|it| it.is_ascii_alphanumeric());
     if is_plain { extension } else { "" }
+}
+
+impl Run {
+    /// As far as one piece of an input's playlist shows it.
+    pub fn ending_with(piece: &Source, from: &Media) -> Run {
+        let stored_s = piece.info.modified_s.unwrap_or_default();
+        let first_s = (from.segments.len() == 1).then(|| stored_s..stored_s + from.target_s as i64);
+        Run { began: piece.position, reached: piece.position, first_s, has_overtaken: false }
+    }
 }
 
 impl Splice<'_, '_> {
@@ -143,7 +160,16 @@ impl Splice<'_, '_> {
         if last.whole.is_some() && !is_spliced && segment.tags.starts_with(&last.tags) {
             last.tags.clone_from(&segment.tags);
         }
-        source.iter().for_each(|it| self.step.note_progress(it));
+        if let Some(source) = &source {
+            self.step.note_progress(source);
+            if let Some(run) = &mut self.step.memory.run {
+                *run = Run {
+                    began: run.began,
+                    has_overtaken: run.has_overtaken,
+                    ..Run::ending_with(source, from)
+                };
+            }
+        }
         self.input = Some(input);
         self.cursor.at = at;
         self.cursor.is_spliced =

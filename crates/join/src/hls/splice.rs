@@ -3,9 +3,9 @@
 use anyhow::Result;
 
 use super::append::{At, Cursor, Joint, Splice};
-use super::media::{Media, Piece, Segment, milliseconds};
+use super::media::{File, Media, Piece, Segment, milliseconds};
 use super::{patience, window};
-use crate::board::Choice;
+use crate::board::{Choice, Run};
 use crate::content::{Content, Draft, Note};
 use crate::step::{GRACE, Step, Wait};
 
@@ -181,7 +181,13 @@ impl<'a> Splice<'_, 'a> {
     }
 
     /// An encoder that has restarted from 0 may list the same numbers, but has overwritten the last piece.
+    /// Its init segment may come so late that the last run's has been copied in its place.
     async fn is_same_run(&mut self, input: usize, from: &Media) -> Result<bool> {
+        for (name, etag) in self.cursor.lasting_files() {
+            if self.step.locate_listed(input, name).await?.is_some_and(|it| it.info.etag != etag) {
+                return Ok(false);
+            }
+        }
         let (Some(piece), Some(last)) = (self.cursor.at.piece(from), &self.cursor.fingerprint)
         else {
             return Ok(true);
@@ -204,12 +210,14 @@ impl<'a> Splice<'_, 'a> {
         choice: &Choice,
     ) -> Result<bool> {
         let Some(from) = media_of(self.step, input) else { return Ok(false) };
-        let is_joining =
-            self.period() < choice.period && choice.is_agreed && choice.incumbent == Some(input);
-        let period = if is_joining { choice.period } else { choice.period.max(self.period()) + 1 };
         if let Some(at) = self.first_new(input, from, least_pieces).await?
+            && let Some(run) = self.run_at(input, from, at).await?
+            && let Some(period) = self.period_for(input, &run, choice)
+            && let has_overtaken = self.period() < choice.period
+            && choice.period < period
             && self.append((input, from), at, Joint::Break(period)).await?
         {
+            self.step.memory.run = Some(Run { has_overtaken, ..run });
             self.step.shared.context.metrics.discontinuities.inc();
             return Ok(true);
         }
@@ -217,6 +225,37 @@ impl<'a> Splice<'_, 'a> {
             self.step.retry(Wait::Other);
         }
         Ok(false)
+    }
+
+    /// The run that a piece is from. It began with its init segment, or else with its oldest segment.
+    async fn run_at(&self, input: usize, from: &Media, at: At) -> Result<Option<Run>> {
+        let locate = async |file: Option<&File>| match file {
+            Some(file) => self.step.locate(input, &file.name, file.range).await,
+            None => Ok(None),
+        };
+        let Some(piece) = locate(at.piece(from).map(|it| &it.file)).await? else { return Ok(None) };
+        let map = from.segment(at.sequence).and_then(|it| it.map.as_ref()).map(|it| &it.file);
+        let oldest = from.segments.first().and_then(|it| it.whole.as_ref()).map(|it| &it.file);
+        let began = locate(map.or(oldest)).await?.map_or(0, |it| it.position.min(piece.position));
+        let reached = self.step.input(input).map_or(piece.position, |it| it.version.position);
+        Ok(Some(Run { began, reached, ..Run::ending_with(&piece, from) }))
+    }
+
+    /// A run gets the discontinuity number that its siblings have given it. If they have gone on to a later run,
+    /// and have left no number for this one, it is passed over.
+    fn period_for(&self, input: usize, run: &Run, choice: &Choice) -> Option<u64> {
+        let is_behind =
+            self.period() < choice.period && choice.is_agreed && choice.incumbent == Some(input);
+        match &choice.run {
+            _ if !is_behind => Some(choice.period.max(self.period()) + 1),
+            Some(theirs) if theirs.precedes(run) && !theirs.has_overtaken => {
+                Some(choice.period + 1)
+            }
+            Some(theirs) if run.precedes(theirs) => {
+                Some(choice.period - 1).filter(|&it| it > self.period())
+            }
+            _ => Some(choice.period),
+        }
     }
 
     /// The first piece of an input that is newer than all that is published, and that a player can begin with.

@@ -48,9 +48,9 @@ pub fn finish(
     let window_s =
         step.options.window.map_or(step.memory.window_s - target_s / 4.0, |it| it.as_secs_f64());
     if media.tag("-X-PLAYLIST-TYPE").is_none() {
-        // Each segment is listed in at least one version.
+        // Each version shares a whole segment with the last. Without one, hls.js misplaces audio, and stalls.
         let most = last.map_or(usize::MAX, |it| {
-            it.segments.len() - usize::from(it.segments.last().is_some_and(|it| it.whole.is_none()))
+            it.segments.iter().rposition(|it| it.whole.is_some()).unwrap_or(0)
         });
         let spare_s = whole_s(media) - window_s.max(3.0 * target_s + 0.001);
         drop_segments(media, spare_s, most);
