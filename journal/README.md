@@ -109,6 +109,7 @@ In this order, they explain why the system is as it is.
 - [Steering among starved servers](decisions/steering-among-starved-servers.md)
 - [Removing the contest between redundant encoders](decisions/no-contest.md)
 - [Joining redundant encoders in a client of the log](decisions/join.md)
+- [Notifications are decided in the log, and sent by a client](decisions/notifications.md)
 - [One path for encoders](decisions/one-path-for-encoders.md)
 - [One implementation of HTTP](decisions/one-http.md)
 - [Merging the kernel's two queues](decisions/two-queues.md)
@@ -858,8 +859,9 @@ the [known issues](../docs/known-issues.md).
 - [A cache's slice is told from an HLS part only by its shape](bugs/live-video/slice-is-told-by-its-shape.md)
 - [A close hides a write's time, so that it undoes a later one](bugs/live-video/close-hides-a-writes-time.md)
 - [A write on a kept connection passes an earlier one on a new connection](bugs/live-video/kept-connection-passes-new-one.md)
-- [`join` does not copy DASH that finds its segments by the clock](bugs/live-video/dash-by-the-clock-is-not-copied.md)
-- [Joined renditions give one run different discontinuity numbers](bugs/live-video/joined-renditions-number-a-run-differently.md)
+- [`join` did not copy DASH that finds its segments by the clock](bugs/live-video/dash-by-the-clock-is-not-copied.md)
+- [`join` missed an init segment that came late](bugs/live-video/late-init-segment-is-missed.md)
+- [Joined renditions gave one run different discontinuity numbers](bugs/live-video/joined-renditions-number-a-run-differently.md)
 - [A player stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 
 ### Tests that failed by chance

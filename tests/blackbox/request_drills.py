@@ -17,7 +17,7 @@ OBJECT = "<Object><Key>key</Key></Object>"
 UNSUPPORTED = [
     *(("DELETE", path, name, {}) for path in ("/empty", "/full/key") for name in ("x", "website", "encryption", "replication")),
     *(("PUT", "/full/key", name, {}) for name in ("x", "encryption")),
-    *(("PUT", "/new", name, {}) for name in ("x", "replication", "notification", "accelerate", "logging")),
+    *(("PUT", "/new", name, {}) for name in ("x", "replication", "website", "accelerate", "logging")),
     *(("POST", "/full/key", name, {}) for name in ("restore", "select")),
     *(("PUT", "/full/key", None, {name: setting}) for name, setting in [
         ("x-amz-server-side-encryption", "AES256"), ("x-amz-storage-class", "GLACIER"),

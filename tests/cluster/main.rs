@@ -49,6 +49,7 @@ mod mirror;
 mod miscoded;
 mod monitoring;
 mod multipart;
+mod notify;
 mod objects;
 mod odd_requests;
 mod old_directories;

@@ -11,6 +11,7 @@ mod clock;
 mod cluster;
 pub mod drill;
 pub mod files;
+mod following;
 pub mod front;
 mod http;
 mod known_issue;
@@ -37,6 +38,7 @@ pub use binary::{binary, last_release};
 #[cfg(target_os = "linux")]
 pub use clock::Clocks;
 pub use cluster::Cluster;
+pub use following::Following;
 pub use http::Request;
 #[allow(unused_imports, reason = "there may be no known issue")]
 pub use known_issue::expect_failure;

@@ -20,6 +20,7 @@ mod last_release_redundant_prefixes;
 mod minio;
 mod mirror;
 mod monitoring;
+mod notify;
 mod other_stores;
 mod packages;
 mod presign;

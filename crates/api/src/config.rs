@@ -3,13 +3,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Acl, Mode, Modes, Quota, Tags, Versioning};
+use crate::{Acl, Mode, Modes, NotificationRule, Quota, Tags, Versioning};
 
 const SECOND_MS: u64 = 1000;
 const DAY_MS: u64 = 86_400 * SECOND_MS;
 
 /// A bucket's configuration. A new bucket has the default one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct BucketConfig {
     /// Which web pages may use it. The first rule that matches counts.
     pub cors: Vec<CorsRule>,
@@ -39,6 +40,9 @@ pub struct BucketConfig {
     /// The bucket's own tags.
     #[serde(default)]
     pub tags: Tags,
+    /// Which of its writes are announced.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notifications: Vec<NotificationRule>,
 }
 
 /// A new value for one field of a [`BucketConfig`].
@@ -72,6 +76,8 @@ pub enum BucketSetting {
     Listable,
     /// Both limits at once.
     Quota(Quota),
+    /// From level 13 on.
+    Notifications(Vec<NotificationRule>),
 }
 
 /// What some web pages may do. Origins and headers are patterns, with one `*` at most.
@@ -192,6 +198,7 @@ impl BucketConfig {
             BucketSetting::QuotaOfObjects(most) => self.quota.objects = most,
             BucketSetting::Quota(quota) => self.quota = quota,
             BucketSetting::Tags(tags) => self.tags = tags,
+            BucketSetting::Notifications(rules) => self.notifications = rules,
             BucketSetting::Versioning(wanted) => {
                 self.versioning = self.versioning.changed_to(wanted).unwrap_or(self.versioning);
             }
@@ -212,12 +219,14 @@ impl BucketConfig {
             versioning,
             quota,
             tags,
+            notifications,
         } = self;
         [
             BucketSetting::Versioning(versioning),
             BucketSetting::QuotaOfBytes(quota.bytes),
             BucketSetting::QuotaOfObjects(quota.objects),
             BucketSetting::Tags(tags),
+            BucketSetting::Notifications(notifications),
             acl.setting(),
             Wait(wait_s),
             Modes(modes),

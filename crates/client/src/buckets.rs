@@ -5,7 +5,41 @@ use serde::Deserialize;
 use serde_json::json;
 
 use crate::request::{Effect, Request, Route};
-use crate::{BucketUsage, Client, Mode, Modes, Result};
+use crate::{BucketUsage, Client, Mode, Modes, NotificationRule, Result};
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct NotificationXml {
+    queue_configuration: Vec<QueueXml>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct QueueXml {
+    id: String,
+    queue: String,
+    event: Vec<String>,
+    filter: FilterXml,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct FilterXml {
+    s3_key: KeyXml,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct KeyXml {
+    filter_rule: Vec<EndXml>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "PascalCase")]
+struct EndXml {
+    name: String,
+    value: String,
+}
 
 impl<R: Route> Client<R> {
     /// Lets anyone read the keys under these prefixes, and nothing else. That replaces the bucket's
@@ -90,6 +124,18 @@ impl<R: Route> Client<R> {
     /// What a bucket holds, and its quota.
     pub async fn usage(&self, bucket: &str) -> Result<BucketUsage> {
         self.route.exchange(&about(Method::GET, bucket, "quota")?).await?.json()
+    }
+
+    /// The rules of a bucket's `?notification`.
+    pub async fn notification_rules(&self, bucket: &str) -> Result<Vec<NotificationRule>> {
+        let answer = self.route.exchange(&about(Method::GET, bucket, "notification")?).await?;
+        let rule = |xml: QueueXml| {
+            let end = |name| xml.filter.s3_key.filter_rule.iter().find(|it| it.name == name);
+            let [prefix, suffix] = ["Prefix", "Suffix"].map(|it| Some(end(it)?.value.clone()));
+            let queue = xml.queue.trim_start_matches(NotificationRule::ARN_PREFIX).into();
+            NotificationRule { id: xml.id, queue, events: xml.event, prefix, suffix }
+        };
+        Ok(answer.xml::<NotificationXml>()?.queue_configuration.into_iter().map(rule).collect())
     }
 
     async fn configure(&self, request: Request) -> Result<()> {

@@ -67,9 +67,9 @@ pub use shardwright_api::{
     BucketUsage, ClusterIdentity, Confirmation, CredentialKind, DefaultRetention, DomainKind,
     DriveState, DriveStatus, Grant, History, IndexSpace, IssuedCredential, Links, ListedCredential,
     Lock, Loss, LostPage, LostValue, Mark, Mode, Modes, NewCredential, NodeState, NodeStatus,
-    Period, Phase, RequestStats, Retention, RetentionMode, Right, RoomFor, Secret, SetStatus,
-    SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName, VersionId, Versioning,
-    WriteClass,
+    NotificationRule, ObjectEvent, Period, Phase, RequestStats, Retention, RetentionMode, Right,
+    RoomFor, Secret, SetStatus, SnapshotProgress, Span, Status, Tolerance, Traffic, ValueName,
+    VersionId, Versioning, WriteClass,
 };
 
 pub use cluster_file::{ClusterFile, ClusterNode};
@@ -82,7 +82,7 @@ pub use forward::Forwarded;
 pub use leases::{Lease, Unfinished};
 pub use lifecycle::{Deadline, Deletion, Expiry, KeyFilter, Lifecycle};
 pub use listing::{ListOptions, Listed, Listing};
-pub use log::{Lines, LogLine, LogOp, LogQuery, LogScope};
+pub use log::{Lines, LogLine, LogOp, LogQuery, LogScope, Notification};
 pub use metadata::Metadata;
 pub use multipart::{Part, Upload};
 pub use objects::{Condition, Download, Info, Object, PutOptions, Written};

@@ -70,6 +70,23 @@ pub struct LogLine {
     /// Why it happened: `request`, `expiry`, or `replay` by a recovery.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cause: Option<String>,
+    /// What a rule of its bucket announces of it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub notification: Option<Notification>,
+}
+
+/// An event, as the log has it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Notification {
+    /// The last word of the ARN that it is for.
+    pub queue: String,
+    /// The rule's id.
+    pub rule: String,
+    /// S3's name for it, such as `ObjectCreated:Put`.
+    pub event: String,
+    /// The version or marker that was made or removed, in a bucket that has versions.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub version_id: Option<String>,
 }
 
 /// The kinds of write.

@@ -32,7 +32,8 @@ impl Trust {
         Trust { file: Some(file.into()), loaded: Arc::default() }
     }
 
-    pub(crate) fn connector(&self) -> Result<TlsConnector> {
+    /// What makes connections that trust them.
+    pub fn connector(&self) -> Result<TlsConnector> {
         let pem = self.file.as_ref().and_then(|file| fs::read(file).ok());
         let mut loaded = self.loaded.lock();
         match &*loaded {

@@ -14,11 +14,16 @@
 mod document;
 mod log;
 mod metrics;
+mod shown;
 mod trouble;
 mod turn;
 
 pub use document::{Document, Version, is_conflict};
-pub use log::{Follower, Gap, LogPage};
-pub use metrics::serve_metrics;
-pub use trouble::{Warnings, is_denied};
+pub use log::{Bookmark, Follower, Gap, LogPage};
+pub use metrics::{Names, serve_metrics};
+pub use shown::Shown;
+pub use trouble::{Warnings, is_denied, require_bucket};
 pub use turn::Turn;
+
+/// The timeout of a small request. It must exceed the two seconds between the log's heartbeats.
+pub const QUICK_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(3);

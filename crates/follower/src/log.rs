@@ -4,10 +4,11 @@
 //! write which was acknowledged before it was asked for. So a [`Follower`] reads both.
 
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use shardwright_client::{
     Client, Error, LogLine, LogOp, LogQuery, LogScope, Mark, Position, Refusal,
 };
@@ -82,11 +83,34 @@ impl fmt::Display for Gap {
     }
 }
 
-/// A reader of a part of the log, from the moment at which it began.
+/// How far a follower has got, for another to go on from.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Bookmark {
+    /// The last position that it has passed on.
+    pub position: Position,
+    /// The history in which that is.
+    pub mark: Mark,
+    /// It has passed on every write that was acknowledged before then, in milliseconds since 1970.
+    pub complete_as_of_ms: u64,
+}
+
+impl Bookmark {
+    /// The time since it was complete.
+    pub fn age(&self) -> Duration {
+        since_1970().saturating_sub(Duration::from_millis(self.complete_as_of_ms))
+    }
+}
+
+fn since_1970() -> Duration {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default()
+}
+
+/// A reader of a part of the log.
 pub struct Follower {
     client: Client,
     scope: LogScope,
-    start: Mark,
+    /// The latest that is known to continue all that has been read.
+    mark: Mutex<Mark>,
     /// The last position that has been passed on. The lock is held meanwhile, which keeps lines in order.
     followed: Mutex<Position>,
     watch: Mutex<Watch>,
@@ -110,16 +134,41 @@ impl Follower {
     /// Begins at the log's present end. So each write is either in a listing that is made after this
     /// returns, or has a line.
     pub async fn begin(client: &Client, scope: LogScope) -> Result<Follower> {
-        let complete_as_of = Instant::now();
-        let start = client.history(None).await.context("asking for the end of the log")?.mark;
-        Ok(Follower {
+        let complete_as_of_ms = since_1970().as_millis() as u64;
+        let mark = client.history(None).await.context("asking for the end of the log")?.mark;
+        Ok(Follower::resume(
+            client,
+            scope,
+            Bookmark { position: mark.position, mark, complete_as_of_ms },
+        ))
+    }
+
+    /// Goes on from where another has got. If that was in another history, it finds a gap.
+    pub fn resume(client: &Client, scope: LogScope, from: Bookmark) -> Follower {
+        let complete_as_of = Instant::now().checked_sub(from.age()).unwrap_or_else(Instant::now);
+        Follower {
             client: client.clone(),
             scope: LogScope { has_stored_positions: true, ..scope },
-            start,
-            followed: Mutex::new(start.position),
+            mark: Mutex::new(from.mark),
+            followed: Mutex::new(from.position),
             watch: Mutex::new(Watch { complete_as_of, watched: Duration::ZERO }),
             warnings: Warnings::default(),
-        })
+        }
+    }
+
+    /// How far it has got. It must not be asked while it passes on a line.
+    pub fn bookmark(&self) -> Bookmark {
+        self.bookmark_at(self.next() - 1)
+    }
+
+    /// The bookmark that comes just before the line which is being passed on.
+    pub fn bookmark_before(&self, line: &LogLine) -> Bookmark {
+        self.bookmark_at(line.position - 1)
+    }
+
+    fn bookmark_at(&self, position: Position) -> Bookmark {
+        let complete_as_of_ms = since_1970().saturating_sub(self.lag()).as_millis() as u64;
+        Bookmark { position, mark: *self.mark.lock(), complete_as_of_ms }
     }
 
     /// Every write that was acknowledged longer ago than this has been passed on.
@@ -136,14 +185,43 @@ impl Follower {
     /// Passes on each line, through any outage. It ends at a gap, which it logs as an error, and fails if it
     /// may not read the log.
     pub async fn run(&self, on_line: impl Fn(&LogLine)) -> Result<Gap> {
-        let gap = tokio::select! {
-            gap = self.stream(&on_line) => gap,
-            gap = self.poll(&on_line) => gap,
-        };
-        gap.inspect(|gap| error!("{gap}"))
+        self.run_paced(on_line, || std::future::ready(())).await
     }
 
-    async fn stream(&self, on_line: &impl Fn(&LogLine)) -> Result<Gap> {
+    /// The same, but it awaits `room` before it reads more. So it passes on at most a page beyond that.
+    pub async fn run_paced<Room: Future<Output = ()>>(
+        &self,
+        on_line: impl Fn(&LogLine),
+        room: impl Fn() -> Room,
+    ) -> Result<Gap> {
+        let follow = async {
+            if !self.warnings.persist(|| self.continues()).await? {
+                return Ok(Gap::Rewritten);
+            }
+            tokio::select! {
+                gap = self.stream(&on_line, &room) => gap,
+                gap = self.poll(&on_line, &room) => gap,
+            }
+        };
+        follow.await.inspect(|gap| error!("{gap}"))
+    }
+
+    /// Whether the cluster still has the history that was read.
+    async fn continues(&self) -> Result<bool> {
+        let last = *self.mark.lock();
+        let history =
+            self.client.history(Some(last)).await.context("asking for the log's history")?;
+        if history.continues != Some(false) {
+            *self.mark.lock() = history.mark;
+        }
+        Ok(history.continues != Some(false))
+    }
+
+    async fn stream<Room: Future<Output = ()>>(
+        &self,
+        on_line: &impl Fn(&LogLine),
+        room: &impl Fn() -> Room,
+    ) -> Result<Gap> {
         loop {
             let mut tail = self.client.tail(self.next(), false).within(self.scope.clone());
             // The pages tell what an error means.
@@ -151,26 +229,29 @@ impl Follower {
                 if let Some(gap) = self.pass_on(line.as_slice(), on_line) {
                     return Ok(gap);
                 }
-                let mut followed = self.followed.lock();
-                *followed = (*followed).max(tail.resume_from() - 1);
+                if line.is_none() {
+                    let mut followed = self.followed.lock();
+                    *followed = (*followed).max(tail.resume_from() - 1);
+                }
+                room().await;
             }
             sleep(PAGE_INTERVAL).await;
         }
     }
 
-    async fn poll(&self, on_line: &impl Fn(&LogLine)) -> Result<Gap> {
-        let (mut mark, mut pages) = (self.start, 0);
+    async fn poll<Room: Future<Output = ()>>(
+        &self,
+        on_line: &impl Fn(&LogLine),
+        room: &impl Fn() -> Room,
+    ) -> Result<Gap> {
+        let mut pages = 0;
         loop {
             pages += 1;
             let step = async {
-                if pages % PAGES_PER_MARK == 0 {
-                    let history = self.client.history(Some(mark)).await?;
-                    if history.continues == Some(false) {
-                        return Ok(Some(Gap::Rewritten));
-                    }
-                    mark = history.mark;
+                if pages % PAGES_PER_MARK == 0 && !self.continues().await? {
+                    return Ok(Some(Gap::Rewritten));
                 }
-                self.catch_up(on_line).await
+                anyhow::Ok(self.catch_up(on_line, room).await?)
             };
             match step.await.context("reading the log") {
                 Ok(Some(gap)) => return Ok(gap),
@@ -182,8 +263,13 @@ impl Follower {
         }
     }
 
-    async fn catch_up(&self, on_line: &impl Fn(&LogLine)) -> Result<Option<Gap>, Error> {
+    async fn catch_up<Room: Future<Output = ()>>(
+        &self,
+        on_line: &impl Fn(&LogLine),
+        room: &impl Fn() -> Room,
+    ) -> Result<Option<Gap>, Error> {
         loop {
+            room().await;
             let (asked_at, from) = (Instant::now(), self.next());
             match LogPage::read(&self.client, from, &self.scope).await? {
                 LogPage::Trimmed { oldest } if oldest > self.next() => {

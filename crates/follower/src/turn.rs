@@ -9,10 +9,10 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use shardwright_client::{Client, Error};
-use tokio::time::sleep;
-use tracing::info;
+use tokio::time::{sleep, timeout};
+use tracing::{info, warn};
 
-use crate::{Document, Version, Warnings, is_conflict, is_denied};
+use crate::{Document, QUICK_TIMEOUT, Version, Warnings, is_conflict, is_denied};
 
 const BEAT_INTERVAL: Duration = Duration::from_secs(1);
 const LOOK_INTERVAL: Duration = Duration::from_millis(250);
@@ -48,8 +48,33 @@ impl Turn {
         }
     }
 
+    /// Stands by, and runs `work` whenever it has the turn, until that ends or `stop` comes.
+    pub async fn work<Work: Future<Output = Result<()>>>(
+        mut self,
+        work: impl Fn() -> Work,
+        stop: impl Future<Output = ()>,
+    ) -> Result<()> {
+        let take_turns = async {
+            loop {
+                self.take().await?;
+                tokio::select! {
+                    outcome = self.keep() => outcome?,
+                    outcome = work() => return outcome,
+                }
+                warn!("another copy has taken over");
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = take_turns => outcome,
+            () = stop => Ok(()),
+        };
+        // Without this, a standby merely waits longer.
+        let _ = timeout(QUICK_TIMEOUT, self.give_up()).await;
+        outcome
+    }
+
     /// Stands by until the turn is free, or its holder is silent, and takes it.
-    pub async fn take(&mut self) -> Result<()> {
+    async fn take(&mut self) -> Result<()> {
         let (mut seen, mut looks) = (None, 0);
         loop {
             let look = async {
@@ -81,7 +106,7 @@ impl Turn {
     }
 
     /// Keeps the turn, and returns once another copy has taken it.
-    pub async fn keep(&mut self) -> Result<()> {
+    async fn keep(&mut self) -> Result<()> {
         loop {
             sleep(BEAT_INTERVAL).await;
             match self.renew(Some(self.holder)).await {
@@ -93,7 +118,7 @@ impl Turn {
     }
 
     /// Lets a standby take over at once.
-    pub async fn give_up(&mut self) -> Result<()> {
+    async fn give_up(&mut self) -> Result<()> {
         match self.held {
             Some(_) => self.renew(None).await.map(drop),
             None => Ok(()),

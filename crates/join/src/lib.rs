@@ -24,16 +24,15 @@ mod playlist;
 mod session;
 mod step;
 
+use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use itertools::Itertools;
-use parking_lot::Mutex;
 use prometheus::proto::MetricFamily;
 use shardwright_client::{Client, Config};
-use shardwright_follower::{Turn, is_denied};
-use tokio::time::{sleep, timeout};
+use shardwright_follower::{QUICK_TIMEOUT, Shown, Turn, require_bucket};
 use tracing::{info, warn};
 
 use crate::context::Context;
@@ -43,14 +42,11 @@ use crate::session::Session;
 
 /// The key under the output by which copies of the command take turns.
 const TURN_NAME: &str = ".shardwright-join";
-/// The timeout of a small request. It must exceed the two seconds between the log's heartbeats.
-const QUICK_TIMEOUT: Duration = Duration::from_secs(3);
-const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// One copy of the command, at work or standing by.
 pub struct Join {
     context: Arc<Context>,
-    session: Mutex<Option<Arc<Session>>>,
+    session: Shown<Session>,
 }
 
 impl Join {
@@ -66,81 +62,44 @@ impl Join {
         let quick = Client::new(endpoints, &config.clone().with_timeout(QUICK_TIMEOUT))?;
         let patient = Client::new(endpoints, config)?;
         let context = Context::new(options, quick.routing_by_key(), patient.routing_by_key());
-        Ok(Join { context: Arc::new(context), session: Mutex::default() })
+        Ok(Join { context: Arc::new(context), session: Shown::default() })
     }
 
     /// Works or stands by until `stop`, through any outage. It fails only when an operator has to act.
     pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
-        let Context { options, quick, janitor, .. } = &*self.context;
-        let mut turn = Turn::new(quick, &options.output.bucket, &options.output.key(TURN_NAME));
-        let outcome = tokio::select! {
-            outcome = self.take_turns(&mut turn) => outcome,
-            never = janitor.run(quick, &options.output) => never,
-            () = stop => Ok(()),
+        let Context { options, quick, janitor, warnings, .. } = &*self.context;
+        let mut stop = pin!(stop);
+        let buckets = options.directories().map(|it| &it.bucket).unique();
+        tokio::select! {
+            found = try_join_all(buckets.map(|it| warnings.persist(|| require_bucket(quick, it)))) => found?,
+            () = &mut stop => return Ok(()),
         };
-        // Without this, a standby merely waits longer.
-        let _ = timeout(QUICK_TIMEOUT, turn.give_up()).await;
-        outcome
+        let turn = Turn::new(quick, &options.output.bucket, &options.output.key(TURN_NAME));
+        tokio::select! {
+            outcome = turn.work(|| self.work(), stop) => outcome,
+            never = janitor.run(quick, &options.output) => never,
+        }
     }
 
     /// Its metrics.
     pub fn metrics(&self) -> Vec<MetricFamily> {
-        let session = self.session.lock().clone();
+        let session = self.session.get();
         self.context.metrics.gather(&self.context.options.inputs, session.map(|it| it.report()))
-    }
-
-    async fn take_turns(&self, turn: &mut Turn) -> Result<()> {
-        self.persist(|| self.check_buckets()).await?;
-        loop {
-            turn.take().await?;
-            info!("publishing {}", self.context.options.output);
-            let outcome = tokio::select! {
-                outcome = turn.keep() => outcome,
-                outcome = self.work() => outcome,
-            };
-            *self.session.lock() = None;
-            outcome?;
-            warn!("another copy has taken over");
-        }
-    }
-
-    /// Fails at a mistyped bucket or a key that may not read it, before anything is written.
-    async fn check_buckets(&self) -> Result<()> {
-        for bucket in self.context.options.directories().map(|it| &it.bucket).unique() {
-            let exists = self.context.quick.has_bucket(bucket).await;
-            if !exists.with_context(|| format!("looking for the bucket {bucket}"))? {
-                Err(shardwright_client::Error::Invalid(format!("there is no bucket {bucket}")))?;
-            }
-        }
-        Ok(())
     }
 
     /// It returns only with an error.
     async fn work(&self) -> Result<()> {
+        info!("publishing {}", self.context.options.output);
         loop {
             let session = async || {
                 let session = Session::begin(self.context.clone()).await?;
-                *self.session.lock() = Some(session.clone());
-                session.run().await
+                self.session.during(&session, session.run()).await
             };
-            self.persist(session).await?;
+            self.context.warnings.persist(session).await?;
             self.context.metrics.gaps.inc();
             warn!(
                 "reading every playlist again; segments that the inputs no longer list are missed"
             );
-        }
-    }
-
-    async fn persist<T, F: Future<Output = Result<T>>>(
-        &self,
-        attempt: impl Fn() -> F,
-    ) -> Result<T> {
-        loop {
-            match attempt().await {
-                Err(error) if !is_denied(&error) => self.context.warnings.retrying(&error),
-                outcome => return outcome,
-            }
-            sleep(RETRY_DELAY).await;
         }
     }
 }

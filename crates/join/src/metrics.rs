@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
-use prometheus::{Gauge, Histogram, HistogramOpts, IntCounter, IntGaugeVec, Opts};
+use prometheus::{Histogram, HistogramOpts, IntCounter, IntGaugeVec};
+use shardwright_follower::Names;
 
 use crate::place::Directory;
 
 const DELAY_BUCKETS_S: [f64; 10] = [0.01, 0.025, 0.05, 0.075, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0];
+const NAMES: Names = Names("join");
 const VALID: &str = "the metric is well formed";
 
 pub struct Metrics {
@@ -28,15 +30,11 @@ pub struct Report {
     pub playlists: Vec<[i64; 2]>,
 }
 
-fn options(name: &str, help: &str) -> Opts {
-    Opts::new(format!("shardwright_join_{name}"), help)
-}
-
 impl Metrics {
     pub fn new() -> Metrics {
-        let counter = |name, help| IntCounter::with_opts(options(name, help)).expect(VALID);
+        let counter = |name, help| NAMES.counter(name, help);
         let delay =
-            options("delay_seconds", "From hearing of an input's playlist to publishing it.");
+            NAMES.options("delay_seconds", "From hearing of an input's playlist to publishing it.");
         let delay = HistogramOpts::from(delay).buckets(DELAY_BUCKETS_S.into());
         Metrics {
             delay: Histogram::with_opts(delay).expect(VALID),
@@ -45,22 +43,17 @@ impl Metrics {
             failures: counter("failures_total", "Attempts at a playlist that failed."),
             refused_playlists: counter("refused_playlists_total", "Playlists that cannot be used."),
             lost_copies: counter("lost_copies_total", "Listed copies that somebody else deleted."),
-            gaps: counter("log_gaps_total", "Times that the log was trimmed or rewritten unread."),
+            gaps: NAMES.gaps(),
         }
     }
 
     /// A standby has no report.
     pub fn gather(&self, inputs: &[Directory], report: Option<Report>) -> Vec<MetricFamily> {
-        let gauge = |name, help, value| {
-            let gauge = Gauge::with_opts(options(name, help)).expect(VALID);
-            gauge.set(value);
-            gauge.collect()
-        };
-        let mut all = gauge("active", "1 at work, and 0 on standby.", report.is_some().into());
+        let mut all = NAMES.active(report.is_some());
         if let Some(Report { lag, playlists }) = report {
-            let help = "Every write that is older than this has been acted on.";
-            all.extend(gauge("lag_seconds", help, lag.as_secs_f64()));
-            let counts = options("input_playlists", "Running playlists, by each input's state.");
+            all.extend(NAMES.lag(lag));
+            let counts =
+                NAMES.options("input_playlists", "Running playlists, by each input's state.");
             let counts = IntGaugeVec::new(counts, &["input", "state"]).expect(VALID);
             for (input, [live, silent]) in inputs.iter().map(Directory::to_string).zip(playlists) {
                 counts.with_label_values(&[&input, "live"]).set(live);

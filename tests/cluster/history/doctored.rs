@@ -29,6 +29,7 @@ fn line(position: u64, op: LogOp, key: Option<&str>, value: Option<&str>) -> Log
         doubt_ms: None,
         author: None,
         cause: None,
+        notification: None,
         position,
         op,
         bucket: None,

@@ -6,60 +6,41 @@ mod hls;
 mod refusals;
 mod viewer;
 
-use std::fs;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
 use shardwright_client::Client;
 
-use crate::harness::{BUCKET, Cluster, Process, Request, eventually, shardwright};
+use crate::harness::{BUCKET, Cluster, Following, Process, eventually};
 
 /// A target duration that outlasts any test, so that no encoder is ever taken for silent.
 const TIMELESS: u64 = 600;
 
+const JOIN: Following = Following("join");
+
 fn command(cluster: &Cluster, arguments: &str) -> Command {
-    let mut command = shardwright(&format!("join {arguments} --cluster"));
-    command.arg(cluster.site.dir()).env("TOKIO_WORKER_THREADS", "2");
-    command
+    JOIN.command(cluster, arguments)
 }
 
 /// Joins `a/` and `b/` into `out/`.
 fn start(cluster: &Cluster, options: &str) -> Process {
-    let arguments = format!("{BUCKET}/out/ --input {BUCKET}/a/ --input {BUCKET}/b/ {options}");
-    Process::logged(&mut command(cluster, &arguments), &cluster.site.path("join.log"))
+    JOIN.start(cluster, &format!("{BUCKET}/out/ --input {BUCKET}/a/ --input {BUCKET}/b/ {options}"))
 }
 
 fn log(cluster: &Cluster) -> String {
-    fs::read_to_string(cluster.site.path("join.log")).unwrap()
+    JOIN.log(cluster)
 }
 
 async fn says(cluster: &Cluster, text: &str) {
-    eventually(text, async || {
-        ensure!(log(cluster).contains(text), "{}", log(cluster));
-        Ok(())
-    })
-    .await;
+    JOIN.says(cluster, text).await;
 }
 
-/// A metric of the last process to be started, which needs `--metrics`.
 async fn metric(cluster: &Cluster, name: &str) -> anyhow::Result<f64> {
-    let log = log(cluster);
-    let address = log.rsplit_once("metrics on ").and_then(|it| it.1.lines().next());
-    let url = format!("http://{}/metrics", address.context("it does not listen")?);
-    let (_, text) = Request::get(&url).send().await;
-    let name = format!("shardwright_join_{name} ");
-    Ok(text.lines().find_map(|it| it.strip_prefix(&name)).context(text.clone())?.parse()?)
+    JOIN.metric(cluster, name).await
 }
 
-/// Waits until every write so far has been acted on, which needs `--metrics`.
 async fn until_acted_on(cluster: &Cluster) {
-    let written = std::time::Instant::now();
-    eventually("it to be read", async || {
-        let since_s = written.elapsed().as_secs_f64();
-        ensure!(metric(cluster, "lag_seconds").await? < since_s);
-        Ok(())
-    })
-    .await;
+    JOIN.until_acted_on(cluster, "lag_seconds").await;
 }
 
 async fn text(client: &Client, key: &str) -> anyhow::Result<String> {

@@ -1,18 +1,12 @@
 //! `join`: publishing one stream from the directories of several encoders.
 
-use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use clap::Args;
-use shardwright_follower::serve_metrics;
 use shardwright_join::{Directory, Options};
-use tokio::net::TcpListener;
-use tracing::info;
 
-use super::connect::Connect;
-use super::destination::run_copying;
-use crate::process::StopSignals;
+use super::following::Following;
 use crate::units::parse_seconds;
 
 #[derive(Args)]
@@ -42,11 +36,8 @@ pub struct Join {
     /// inputs are then absolute, without which dash.js uses only the first.
     #[arg(long, value_name = "URL", value_parser = parse_url)]
     public_url: Option<String>,
-    /// Serve metrics for Prometheus here, to anyone who asks.
-    #[arg(long, value_name = "HOST:PORT")]
-    metrics: Option<String>,
     #[command(flatten)]
-    connect: Connect,
+    following: Following,
 }
 
 impl Join {
@@ -61,19 +52,11 @@ impl Join {
             target_s: self.target_duration.map(u64::from),
             public_url: self.public_url,
         };
-        run_copying(async {
-            let (endpoints, config) = self.connect.follow()?;
-            let join = Arc::new(shardwright_join::Join::new(options, &endpoints, &config)?);
-            let mut signals = StopSignals::catch()?;
-            if let Some(address) = &self.metrics {
-                let listener = TcpListener::bind(address).await;
-                let listener = listener.with_context(|| format!("cannot listen on {address}"))?;
-                info!("serving metrics on {}", listener.local_addr()?);
-                let join = join.clone();
-                tokio::spawn(serve_metrics(listener, move || join.metrics()));
-            }
-            join.run(signals.next()).await
-        })
+        self.following.run(
+            |endpoints, config| shardwright_join::Join::new(options, endpoints, config),
+            shardwright_join::Join::metrics,
+            async |join, signals| join.run(signals.next()).await,
+        )
     }
 }
 

@@ -7,6 +7,7 @@ pub mod connect;
 mod destination;
 mod expiry;
 pub mod fetch_status;
+mod following;
 mod interruption;
 mod join;
 mod keys;
@@ -17,6 +18,7 @@ pub mod machines;
 mod may_stop;
 mod mirror;
 mod modes;
+mod notify;
 mod objects;
 mod quota;
 mod releases;
@@ -62,6 +64,8 @@ pub enum Command {
     Mirror(mirror::Mirror),
     /// Publish one stream from the directories of several encoders, and go on when one stops.
     Join(join::Join),
+    /// Post S3's events to webhooks, for the rules that buckets have in ?notification.
+    Notify(notify::Notify),
     /// Put load on any S3 endpoints, verifying every answer.
     Bench(Box<bench::Bench>),
 }
@@ -85,6 +89,7 @@ impl Command {
             Command::Backup(backup) => return backup.run(),
             Command::Mirror(mirror) => return mirror.run(),
             Command::Join(join) => return join.run(),
+            Command::Notify(notify) => return notify.run(),
             Command::Bench(bench) => return bench.run(),
         };
         // A closed pipe is not an error: in `shardwright ls video | head`, the reader has all that

@@ -130,6 +130,10 @@ fn describe_setting(bucket: &str, setting: &BucketSetting) -> String {
             .map(|(most, unit)| describe_quota(bucket, most, unit))
             .join(", and "),
         BucketSetting::Tags(tags) => format!("give {bucket} {} tags", tags.len()),
+        BucketSetting::Notifications(rules) => {
+            let queues = list(rules.iter().map(|rule| &rule.queue));
+            format!("set the notification rules of {bucket} to announce to these queues {queues}")
+        }
         BucketSetting::Modes(_) => format!("replace the modes of the prefixes of {bucket}"),
         BucketSetting::Policy(None) => format!("remove the policy of {bucket}"),
         BucketSetting::Policy(Some(policy)) => {

@@ -276,7 +276,10 @@ fn appended(row: &[u8]) -> Result<(Op, Option<Stamp>)> {
 /// The lines in a row of history.
 pub(super) fn written(row: &[u8]) -> Result<Vec<(Op, Option<Stamp>)>> {
     let (ops, rest) = stored::take::<Vec<Op>>(row)?;
-    let (time, writers) = stamps::read(rest, ops.len()).unwrap_or_default();
-    let mut writers = writers.into_iter();
-    Ok(ops.into_iter().map(|op| (op, writers.next().map(|it| it.at(time)))).collect())
+    let (time, origins) = stamps::read(rest, ops.len()).unwrap_or_default();
+    let mut stamps = (origins.into_iter()).map(|(writer, notice)| Stamp {
+        notice: notice.map(|it| it.to_owned()),
+        ..writer.at(time)
+    });
+    Ok(ops.into_iter().map(|op| (op, stamps.next())).collect())
 }

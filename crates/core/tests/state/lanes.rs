@@ -7,8 +7,9 @@ use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use shardwright_api::{
-    Author, BackupChange, BucketSetting, Change, Command, Condition, LifecycleRule, Lifetime, Name,
-    Position, Sent, Time, Versioning, WriteId,
+    Author, BackupChange, BucketSetting, Change, Command, Condition, LifecycleRule, Lifetime, Line,
+    LogRequest, Name, NotificationRule, Op, Position, Sent, Stamp, Time, Versioning, WriteId,
+    Writer,
 };
 use shardwright_core::lanes::{Helpers, Lanes};
 use shardwright_core::model::record::{Action, Batch, Expiry, Record, Slice};
@@ -128,6 +129,41 @@ fn so_are_the_rows_of_versions() {
             Change::Configure { bucket: "b".into(), setting: BucketSetting::Versioning(state) };
         batch.writes[0].action = Action::Change(Author::FoundingKey("operator".into()), change);
         Record::Batch(batch)
+    });
+}
+
+#[test]
+fn so_are_the_notices_and_each_line_keeps_its_own_through_trims() {
+    compare_lanes(10, |story, rng, now_ms| {
+        let rule = |(queue, event): (&str, &str)| NotificationRule {
+            id: queue.into(),
+            queue: queue.into(),
+            events: vec![format!("s3:{event}:*")],
+            prefix: Some(queue.into()),
+            suffix: None,
+        };
+        let rules = [("0", "ObjectCreated"), ("1", "ObjectRemoved"), ("3", "LifecycleExpiration")]
+            .map(rule);
+        if story.state.meta.catalog.configs.get("b").unwrap().notifications.is_empty() {
+            let (bucket, setting) = ("b".into(), BucketSetting::Notifications(rules.to_vec()));
+            let (mut batch, author) =
+                (story.batch(1, [delete("")]), Author::FoundingKey("operator".into()));
+            batch.writes[0].action = Action::Change(author, Change::Configure { bucket, setting });
+            return Record::Batch(batch);
+        }
+        let from = story.state.meta.retained.oldest();
+        let lines = story.state.log(LogRequest { from, limit: 1000, appends_only: false });
+        for Line { op, stamp, .. } in lines.unwrap().unwrap_or_default() {
+            let Stamp { writer, notice, .. } = stamp.unwrap();
+            let queue = match (&op, writer) {
+                (Op::Put { .. }, _) => "0",
+                (_, Writer::Expiry) => "3",
+                _ => "1",
+            };
+            let expected = op.key().filter(|it| it.key == queue).map(|_| queue);
+            assert_eq!(notice.as_ref().map(|it| &*it.queue), expected, "{op:?}");
+        }
+        record(story, rng, now_ms)
     });
 }
 

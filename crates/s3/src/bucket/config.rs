@@ -14,7 +14,7 @@ use shardwright_api::{
 };
 
 use super::owner::owner;
-use super::{cors, lifecycle, policy, versioning};
+use super::{cors, lifecycle, notification, policy, versioning};
 use crate::object::{conditions, tags};
 use crate::reply::error::from_service;
 use crate::reply::{
@@ -209,6 +209,24 @@ impl S3 for Configs {
         let admin = Admin::of(&request)?;
         self.set_rules(admin, (request.input.bucket, &request.headers), Vec::new(), false).await?;
         Ok(S3Response::new(DeleteBucketLifecycleOutput::default()))
+    }
+
+    async fn put_bucket_notification_configuration(
+        &self,
+        request: S3Request<PutBucketNotificationConfigurationInput>,
+    ) -> S3Result<S3Response<PutBucketNotificationConfigurationOutput>> {
+        let admin = Admin::of(&request)?;
+        notification::check_level(&*self.0).await?;
+        let rules = notification::from_xml(request.input.notification_configuration)?;
+        self.set(admin, request.input.bucket, BucketSetting::Notifications(rules)).await
+    }
+
+    async fn get_bucket_notification_configuration(
+        &self,
+        request: S3Request<GetBucketNotificationConfigurationInput>,
+    ) -> S3Result<S3Response<GetBucketNotificationConfigurationOutput>> {
+        let config = self.current(&request.input.bucket).await?;
+        Ok(S3Response::new(notification::to_xml(&config.notifications)))
     }
 
     async fn put_bucket_versioning(

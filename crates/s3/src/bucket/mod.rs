@@ -8,6 +8,7 @@ mod deletes;
 mod lifecycle;
 pub mod listing;
 pub mod modes;
+pub mod notification;
 pub mod object_acl;
 pub mod owner;
 pub mod policy;

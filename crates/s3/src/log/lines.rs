@@ -1,7 +1,7 @@
 //! The log's lines, as JSON.
 
 use serde::Serialize;
-use shardwright_api::{Line, Op, Position, Writer, token_id};
+use shardwright_api::{Line, Notice, Op, Position, VersionId, Writer, token_id};
 
 use crate::request::date;
 
@@ -22,6 +22,35 @@ pub struct JsonLine<'a> {
     author: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     cause: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    notification: Option<JsonNotice<'a>>,
+}
+
+#[derive(Serialize)]
+struct JsonNotice<'a> {
+    queue: &'a str,
+    rule: &'a str,
+    event: &'static str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    version_id: Option<String>,
+}
+
+impl<'a> JsonNotice<'a> {
+    fn of(line: &'a Line) -> Option<JsonNotice<'a>> {
+        let Notice { event, queue, rule, has_own_id } = line.stamp.as_ref()?.notice.as_ref()?;
+        let version = has_own_id.map(|has_own_id| match line.op {
+            Op::DeleteVersion { id, .. } => id,
+            _ if !has_own_id => VersionId::Null,
+            Op::Delete { .. } => VersionId::Marker(line.position),
+            _ => VersionId::Value(line.position),
+        });
+        Some(JsonNotice {
+            queue,
+            rule,
+            event: event.name(),
+            version_id: version.map(|it| it.to_string()),
+        })
+    }
 }
 
 #[derive(Serialize)]
@@ -115,7 +144,8 @@ impl<'a> JsonLine<'a> {
         let doubt_ms = unsure.map(|date| date.latest_ms().saturating_sub(date.earliest_ms()));
         let earliest = time.clone().filter(|_| unsure.is_some());
         let Line { position, was, .. } = *line;
-        JsonLine { position, op, was, time, earliest, doubt_ms, author, cause }
+        let notification = JsonNotice::of(line);
+        JsonLine { position, op, was, time, earliest, doubt_ms, author, cause, notification }
     }
 }
 

@@ -305,6 +305,7 @@ fn bucket_route(method: &str, bucket: String, query: &Query) -> S3Result<Route> 
         "GET" | "PUT" | "DELETE" if has("lifecycle") => (Operation::Config, &["lifecycle"]),
         "GET" | "PUT" | "DELETE" if has("policy") => (Operation::Config, &["policy"]),
         "GET" | "PUT" if has("acl") => (Operation::Config, &["acl"]),
+        "GET" | "PUT" if has("notification") => (Operation::Config, &["notification"]),
         "GET" | "PUT" if has("versioning") => (Operation::Config, &["versioning"]),
         "GET" | "PUT" if has("object-lock") => (Operation::Config, &["object-lock"]),
         "GET" | "PUT" | "DELETE" if has("tagging") => (Operation::Config, &["tagging"]),

@@ -37,6 +37,7 @@ const ROOTS: &[&str] = &[
     "Delete",
     "LegalHold",
     "LifecycleConfiguration",
+    "NotificationConfiguration",
     "ObjectLockConfiguration",
     "Retention",
     "Tagging",
@@ -110,6 +111,19 @@ fn content_of(element: &str) -> Content {
             &["NewerNoncurrentVersions", "NoncurrentDays", "StorageClass"]
         }
         "Transition" => &["Date", "Days", "StorageClass"],
+
+        "NotificationConfiguration" => &[
+            "CloudFunctionConfiguration",
+            "EventBridgeConfiguration",
+            "QueueConfiguration",
+            "TopicConfiguration",
+        ],
+        "CloudFunctionConfiguration" => &["CloudFunction", "Event", "Filter", "Id"],
+        "EventBridgeConfiguration" => &[],
+        "QueueConfiguration" => &["Event", "Filter", "Id", "Queue"],
+        "TopicConfiguration" => &["Event", "Filter", "Id", "Topic"],
+        "S3Key" => &["FilterRule"],
+        "FilterRule" => &["Name", "Value"],
 
         "VersioningConfiguration" => &["MfaDelete", "Status"],
         "ObjectLockConfiguration" => &["ObjectLockEnabled", "Rule"],
@@ -191,6 +205,7 @@ impl Writer {
         match self.open[..] {
             [] => Content::Elements(ROOTS),
             ["ObjectLockConfiguration", "Rule"] => Content::Elements(&["DefaultRetention"]),
+            ["NotificationConfiguration", _, "Filter"] => Content::Elements(&["S3Key"]),
             [.., element] => content_of(element),
         }
     }

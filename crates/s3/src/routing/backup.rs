@@ -72,6 +72,10 @@ pub async fn change(
         let why = "no prefix can be redundant: restore with this release's program, which makes it ordinary";
         return Err(s3_error!(InvalidArgument, "{why}"));
     }
+    if matches!(unfenced(&mut change), BackupChange::Configure { config, .. } if config.needs_level_13())
+    {
+        crate::bucket::notification::check_level(service).await?;
+    }
     if let BackupChange::Merge(access) = unfenced(&mut change) {
         access.keys.retain(|key| key.id != founder.id);
         for key in access.keys.iter().filter(|key| !key.secret.0.is_empty()) {

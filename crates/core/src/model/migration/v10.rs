@@ -263,6 +263,7 @@ frozen! {
         versioning: api::Versioning::Off,
         quota: api::Quota::default(),
         tags: api::Tags::new(),
+        notifications: Vec::new(),
     };
 
     struct Bucket => BucketEntry { created_ms: u64 } with { created_at: Position(0) };

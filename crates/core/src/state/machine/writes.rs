@@ -125,6 +125,8 @@ impl Machine {
             let incoming =
                 Incoming { date, ..Incoming::new(batch, &write.slices, batch.time_ms, gateway) };
             results.push(self.apply_write(write.action, incoming, &mut ops)?);
+            // The next write may change the rules.
+            stamps.judge(&ops, &self.meta.catalog);
         }
         let taken = self.meta.position - first_position;
         assert_eq!(
@@ -202,7 +204,9 @@ impl Machine {
         if !ops.is_empty() {
             let mut row = rows::encode(ops);
             self.absorb(&row);
-            if let Some(stamps) = stamps.filter(|_| !self.meta.follows(Old::LinesHaveNoStamps)) {
+            if let Some(mut stamps) = stamps.filter(|_| !self.meta.follows(Old::LinesHaveNoStamps))
+            {
+                stamps.judge(ops, &self.meta.catalog);
                 row.extend(stamps.finish(ops.len()));
             }
             self.meta.retained.history_bytes += row.len() as u64;

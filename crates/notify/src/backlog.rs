@@ -1,0 +1,96 @@
+//! The events that have been read, and that their receiver has not accepted.
+//!
+//! A key's events are all in one lane. They leave it only once they have been accepted.
+
+use std::collections::VecDeque;
+use std::hash::{BuildHasher, RandomState};
+use std::pin::pin;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use shardwright_follower::Bookmark;
+use tokio::sync::Notify;
+
+/// The rest wait in the log. This many take some 15 MB.
+const MOST_EVENTS: usize = 20_000;
+
+struct Waiting {
+    /// A follower that goes on from there reads this event first.
+    before: Option<Bookmark>,
+    record: Bytes,
+}
+
+#[derive(Default)]
+struct Lane {
+    events: Mutex<VecDeque<Waiting>>,
+    added: Notify,
+}
+
+pub struct Backlog {
+    lanes: Vec<Lane>,
+    hasher: RandomState,
+    count: AtomicUsize,
+    removed: Notify,
+}
+
+impl Backlog {
+    pub fn new(lanes: usize) -> Backlog {
+        let lanes = (0..lanes).map(|_| Lane::default()).collect();
+        Backlog { lanes, hasher: RandomState::new(), count: 0.into(), removed: Notify::new() }
+    }
+
+    pub fn count(&self) -> usize {
+        self.count.load(SeqCst)
+    }
+
+    pub fn add(&self, bucket_and_key: (&str, &str), before: Option<Bookmark>, record: Bytes) {
+        let lane = &self.lanes[self.hasher.hash_one(bucket_and_key) as usize % self.lanes.len()];
+        self.count.fetch_add(1, SeqCst);
+        lane.events.lock().push_back(Waiting { before, record });
+        lane.added.notify_one();
+    }
+
+    /// Waits until a lane has any records, and returns the first of them.
+    pub async fn first(&self, lane: usize, most: usize) -> Vec<Bytes> {
+        let Lane { events, added } = &self.lanes[lane];
+        loop {
+            let first = Vec::from_iter(events.lock().iter().take(most).map(|it| it.record.clone()));
+            if !first.is_empty() {
+                return first;
+            }
+            added.notified().await;
+        }
+    }
+
+    pub fn remove(&self, lane: usize, count: usize) {
+        self.lanes[lane].events.lock().drain(..count);
+        self.count.fetch_sub(count, SeqCst);
+        self.removed.notify_waiters();
+    }
+
+    /// The bookmark before the oldest event that is from the log.
+    pub fn oldest(&self) -> Option<Bookmark> {
+        let firsts = self.lanes.iter().filter_map(|it| it.events.lock().front()?.before);
+        firsts.min_by_key(|it| it.position)
+    }
+
+    pub async fn room(&self) {
+        self.fewer_than(MOST_EVENTS).await;
+    }
+
+    pub async fn emptied(&self) {
+        self.fewer_than(1).await;
+    }
+
+    async fn fewer_than(&self, limit: usize) {
+        while self.count() >= limit {
+            let mut removed = pin!(self.removed.notified());
+            removed.as_mut().enable();
+            if self.count() >= limit {
+                removed.await;
+            }
+        }
+    }
+}
