@@ -64,6 +64,8 @@ pub struct Input {
 pub struct Memory {
     /// Where the source of the last published piece was stored. Whatever follows it must be newer.
     pub floor: Position,
+    /// The last version of the present input's playlist that is known to be of the same run.
+    pub same_run_at: Position,
     /// When the task began, or an input last moved.
     pub moved_at: Duration,
     /// The most that an input has listed, in seconds.

@@ -18,4 +18,6 @@ Overlap alone would have broken the usual restart: ffmpeg writes one rendition's
 
 The first version of this failed the test. A rendition that begins two segments late looks like a later run, so the two passed each other in turn. A run that has passed over its sibling's is now never passed over itself. Without dates that is a guess, and so is the rest: the log cannot prove that two files are of one run.
 
+Reading that code showed another fault. A restart was looked for only before a new piece, so a run that had come just as far as the last went unnoticed until its next segment, and was lost if it ended there. Each new playlist is now checked: `a_restart_that_has_come_just_as_far_as_the_last_run_is_noticed`.
+
 A `join` that has just started knows no stretch until its next change, and takes its sibling's number as before. The numbers meet again after 1.5 target durations in any case.

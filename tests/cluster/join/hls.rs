@@ -203,6 +203,21 @@ async fn an_init_segment_that_comes_after_several_segments_is_used_from_then_on(
 }
 
 #[tokio::test]
+async fn a_restart_that_has_come_just_as_far_as_the_last_run_is_noticed() {
+    let cluster = Cluster::new(1).await;
+    let (mut a, _, mut viewer) = pair(&cluster, TIMELESS);
+    let last = a.add(2).await;
+    let mut join = start(&cluster, "");
+    viewer.until_shown(&cluster, &last).await;
+    assert!(join.stop(Signal::TERM).await.success());
+    a.restart();
+    let last = a.add(2).await;
+    let _join = start(&cluster, "");
+    viewer.until_shown(&cluster, &last).await;
+    assert_eq!(viewer.shown(), "[a1]a1:0;a1:1;|[a2]a2:0;a2:1;");
+}
+
+#[tokio::test]
 async fn a_segment_of_the_next_run_is_not_taken_for_the_one_that_the_last_run_listed() {
     let cluster = Cluster::new(1).await;
     let client = cluster.client();

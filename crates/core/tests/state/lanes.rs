@@ -134,7 +134,7 @@ fn so_are_the_rows_of_versions() {
 
 #[test]
 fn so_are_the_notices_and_each_line_keeps_its_own_through_trims() {
-    compare_lanes(10, |story, rng, now_ms| {
+    compare_lanes(20, |story, rng, now_ms| {
         let rule = |(queue, event): (&str, &str)| NotificationRule {
             id: queue.into(),
             queue: queue.into(),

@@ -146,7 +146,7 @@ impl<'a> Splice<'_, 'a> {
     }
 
     /// Takes all that follows the cursor in its own input.
-    async fn follow(&mut self, mut is_same_run: bool) -> Result<Pause> {
+    async fn follow(&mut self, is_same_run: bool) -> Result<Pause> {
         let Some((input, from)) = self.input.and_then(|it| Some((it, media_of(self.step, it)?)))
         else {
             return Ok(Pause::Broken);
@@ -155,15 +155,21 @@ impl<'a> Splice<'_, 'a> {
         if last.piece(from).or(At { part: None, ..last }.piece(from)).is_none() {
             return Ok(Pause::Broken);
         }
+        // A new run may have come just as far as the last, and then has nothing after the cursor.
+        let listed_at = self.step.input(input).map_or(0, |it| it.version.position);
+        let has_more = self.piece_after(from, self.cursor.at.next()).is_some();
+        if !is_same_run
+            && (has_more || self.step.memory.same_run_at != listed_at)
+            && !self.is_same_run(input, from).await?
+        {
+            return Ok(Pause::Broken);
+        }
+        self.step.memory.same_run_at = listed_at;
         while let Some(at) = self.piece_after(from, self.cursor.at.next()) {
             if self.appended >= MOST_PIECES {
                 self.step.retry(Wait::Other);
                 return Ok(Pause::Full);
             }
-            if !is_same_run && !self.is_same_run(input, from).await? {
-                return Ok(Pause::Broken);
-            }
-            is_same_run = true;
             if self.step.options.is_epoch_locked && self.is_stub(input, from, at) {
                 break;
             }
@@ -213,8 +219,7 @@ impl<'a> Splice<'_, 'a> {
         if let Some(at) = self.first_new(input, from, least_pieces).await?
             && let Some(run) = self.run_at(input, from, at).await?
             && let Some(period) = self.period_for(input, &run, choice)
-            && let has_overtaken = self.period() < choice.period
-            && choice.period < period
+            && let has_overtaken = (self.period() + 1..period).contains(&choice.period)
             && self.append((input, from), at, Joint::Break(period)).await?
         {
             self.step.memory.run = Some(Run { has_overtaken, ..run });
