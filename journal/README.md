@@ -109,6 +109,7 @@ In this order, they explain why the system is as it is.
 - [Steering among starved servers](decisions/steering-among-starved-servers.md)
 - [Removing the contest between redundant encoders](decisions/no-contest.md)
 - [Joining redundant encoders in a client of the log](decisions/join.md)
+- [Recording playlists, and cutting clips from the record](decisions/clips.md)
 - [Notifications are decided in the log, and sent by a client](decisions/notifications.md)
 - [One path for encoders](decisions/one-path-for-encoders.md)
 - [One implementation of HTTP](decisions/one-http.md)

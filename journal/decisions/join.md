@@ -56,7 +56,7 @@ Each playlist could choose its input alone. But hls.js places audio by the video
 
 ### The playlist library
 
-`quick-m3u8` splits lines and attribute lists, and keeps any tag's text. It is told to know no tag, so that each is written as it was read. It has no model of a playlist, so `hls/parse.rs` is ours. The servers' `media/hls.rs` only counts segments, and must never refuse a playlist, so it shares nothing.
+`quick-m3u8` splits lines and attribute lists, and keeps any tag's text. It is told to know no tag, so that each is written as it was read. It has no model of a playlist, so the crate `playlist` is ours. The servers' `media/hls.rs` only counts segments, and must never refuse a playlist, so it shares nothing.
 
 ### DASH
 

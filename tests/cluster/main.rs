@@ -61,6 +61,7 @@ mod outages;
 mod outdated_disks;
 #[cfg(target_os = "linux")]
 mod overload;
+mod record;
 mod recovery;
 mod repeats;
 mod replaced_files;

@@ -17,9 +17,14 @@ use crate::harness::{
 
 /// It also serves the site's directory `page`. Returns it with its address.
 pub async fn start_example_cache(site: &Site, port: u16, origin: &str) -> (Process, String) {
+    start_cache(site, port, origin, EXAMPLE).await
+}
+
+pub const EXAMPLE: &str = include_str!("../../examples/browser/cache.conf");
+
+pub async fn start_cache(site: &Site, port: u16, origin: &str, config: &str) -> (Process, String) {
     require("nginx", "nginx", &["-v"]);
-    let config =
-        include_str!("../../examples/browser/cache.conf").replace("CACHE_PORT", &port.to_string());
+    let config = config.replace("CACHE_PORT", &port.to_string());
     let config = config.replace("127.0.0.1:BALANCER_PORT", origin);
     fs::write(site.path("cache.conf"), config).unwrap();
     let mut nginx = Command::new("nginx");

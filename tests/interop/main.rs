@@ -24,6 +24,8 @@ mod notify;
 mod other_stores;
 mod packages;
 mod presign;
+mod recipes;
+mod record;
 mod s3fs;
 mod shells;
 mod sync;

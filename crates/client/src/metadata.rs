@@ -4,6 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use hyper::{HeaderMap, Method};
 use serde::{Deserialize, Serialize};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc2822;
 
 use crate::objects::{conditional, describe};
 use crate::request::{Request, Route};
@@ -156,6 +158,19 @@ impl<R: Route> Client<R> {
         let Some(mut answer) = answer else { return Ok(None) };
         self.add_tags(bucket, key, None, &mut answer).await?;
         Ok(Some((describe(&answer)?, answer.metadata())))
+    }
+
+    /// Like [`Client::head`], but it never waits, and says when a rule will expire the object, in seconds since 1970.
+    pub async fn head_with_expiry(
+        &self,
+        bucket: &str,
+        key: &str,
+    ) -> Result<Option<(Info, Option<i64>)>> {
+        let answer = self.find(&without_waiting(Method::HEAD, bucket, key)?).await?;
+        let Some(answer) = answer else { return Ok(None) };
+        let date = |text: String| OffsetDateTime::parse(text.split('"').nth(1)?, &Rfc2822).ok();
+        let expiry = answer.header("x-amz-expiration").and_then(date);
+        Ok(Some((describe(&answer)?, expiry.map(OffsetDateTime::unix_timestamp))))
     }
 
     /// Begins to read an object, or one of the parts that it was uploaded in, counted from 1.

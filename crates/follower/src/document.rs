@@ -3,7 +3,7 @@
 //! A note travels in its headers. So a client can publish a file and record how far it has got in one write,
 //! and a backup or a mirror keeps the two together.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use md5::{Digest, Md5};
 use percent_encoding::{AsciiSet, CONTROLS, percent_decode_str, utf8_percent_encode};
@@ -55,6 +55,11 @@ impl Document {
             bytes: bytes.map(Bytes::from),
             metadata,
         }))
+    }
+
+    /// Its bytes, as text.
+    pub fn text(&self) -> Result<&str> {
+        str::from_utf8(self.bytes.as_ref().context("it is over 8 MiB")?).context("it is not UTF-8")
     }
 
     /// Its note, if it has one of this kind.

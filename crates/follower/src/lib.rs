@@ -12,6 +12,7 @@
 //! shares only [`LogPage`] and the handling of errors.
 
 mod document;
+mod listing;
 mod log;
 mod metrics;
 mod shown;
@@ -19,6 +20,7 @@ mod trouble;
 mod turn;
 
 pub use document::{Document, Version, is_conflict};
+pub use listing::Pages;
 pub use log::{Bookmark, Follower, Gap, LogPage};
 pub use metrics::{Names, serve_metrics};
 pub use shown::Shown;

@@ -3,13 +3,15 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_follower::Document;
+use shardwright_playlist::media::Media;
+use shardwright_playlist::multivariant::Multivariant;
+use shardwright_playlist::place::Directory;
 
 use crate::dash::Manifest;
-use crate::hls::{Cursor, Media, Multivariant};
-use crate::place::Directory;
+use crate::hls::Cursor;
 use crate::{dash, hls};
 
 pub enum Content {
@@ -52,13 +54,7 @@ impl Content {
         is_output: bool,
     ) -> Result<Content> {
         ensure!(name.split('/').all(|it| it != "." && it != ".."), "no URL can lead to its key");
-        let bytes = document.bytes.as_ref().context("it is over 8 MiB")?;
-        Content::parse(
-            str::from_utf8(bytes).context("it is not UTF-8")?,
-            directory,
-            name,
-            is_output,
-        )
+        Content::parse(document.text()?, directory, name, is_output)
     }
 
     fn parse(text: &str, directory: &Directory, name: &str, is_output: bool) -> Result<Content> {

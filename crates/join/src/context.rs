@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use shardwright_client::Client;
 use shardwright_follower::Warnings;
+use shardwright_playlist::place::Directory;
 
 use crate::janitor::Janitor;
 use crate::metrics::Metrics;
-use crate::place::Directory;
 
 const MOST_QUICK_BYTES: u64 = 16 << 20;
 
@@ -25,6 +25,8 @@ pub struct Options {
     pub end_after: Option<Duration>,
     /// How much is listed. By default it is the most that an input has listed.
     pub window: Option<Duration>,
+    /// Copies that are no longer listed are left to an expiry rule, but for parts.
+    pub keeps_segments: bool,
     /// The least target duration of a new playlist, in seconds.
     pub target_s: Option<u64>,
     /// The URL at which viewers find the output's bucket, with a slash at its end.

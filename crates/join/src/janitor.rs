@@ -9,9 +9,8 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shardwright_client::Client;
 use shardwright_follower::Warnings;
+use shardwright_playlist::place::Directory;
 use tokio::time::{Instant, sleep};
-
-use crate::place::Directory;
 
 const INTERVAL: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_secs(10);

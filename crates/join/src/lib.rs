@@ -15,11 +15,9 @@ mod board;
 mod content;
 mod context;
 mod dash;
-mod dates;
 mod hls;
 mod janitor;
 mod metrics;
-mod place;
 mod playlist;
 mod session;
 mod step;
@@ -37,7 +35,6 @@ use tracing::{info, warn};
 
 use crate::context::Context;
 pub use crate::context::Options;
-pub use crate::place::Directory;
 use crate::session::Session;
 
 /// The key under the output by which copies of the command take turns.

@@ -6,8 +6,7 @@ use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
 use prometheus::{Histogram, HistogramOpts, IntCounter, IntGaugeVec};
 use shardwright_follower::Names;
-
-use crate::place::Directory;
+use shardwright_playlist::place::Directory;
 
 const DELAY_BUCKETS_S: [f64; 10] = [0.01, 0.025, 0.05, 0.075, 0.1, 0.25, 0.5, 1.0, 2.5, 10.0];
 const NAMES: Names = Names("join");

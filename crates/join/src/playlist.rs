@@ -200,7 +200,8 @@ impl Playlist {
         let Context { options, quick, metrics, .. } = &*self.shared.context;
         let (output, name) = (&options.output, &self.name);
         // The listing comes first: `discard` says why.
-        let copies = quick.list_all(&output.bucket, &output.key(&copies_of(name))).await?;
+        let wanted = if options.keeps_segments { hls::parts_of(name) } else { copies_of(name) };
+        let copies = quick.list_all(&output.bucket, &output.key(&wanted)).await?;
         let found = Document::read(quick, &output.bucket, &output.key(name)).await?;
         self.held = copies.into_iter().map(|it| it.key[output.prefix.len()..].into()).collect();
         (self.memory.hint, self.memory.run) = (None, None);
@@ -352,7 +353,10 @@ impl Playlist {
         let is_dead =
             |it: &String| !next.copies.contains(it) && !next.content.may_come(&self.name, it);
         for name in self.held.extract_if(.., is_dead) {
-            self.shared.context.janitor.delete_after(last.retention(Some(&name)), name);
+            let Context { options, janitor, .. } = &*self.shared.context;
+            if !options.keeps_segments || name.starts_with(&hls::parts_of(&self.name)) {
+                janitor.delete_after(last.retention(Some(&name)), name);
+            }
         }
     }
 

@@ -3,18 +3,18 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result};
+use anyhow::Result;
 use futures::future::{select_all, try_join_all};
 use itertools::Itertools;
-use shardwright_client::{ListOptions, LogLine, LogOp, LogScope};
-use shardwright_follower::{Follower, Gap};
+use shardwright_client::{LogLine, LogOp, LogScope};
+use shardwright_follower::{Follower, Gap, Pages};
+use shardwright_playlist::place::is_playlist;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
 use crate::board::{Board, Inbox, News};
 use crate::context::Context;
 use crate::metrics::Report;
-use crate::place::is_playlist;
 use crate::playlist::Playlist;
 use crate::step::{Shared, playlist_of_copy};
 
@@ -78,16 +78,10 @@ impl Session {
     async fn list(&self, starter: &Starter) -> Result<()> {
         let Context { options, patient, .. } = &*self.shared.context;
         for directory in options.directories() {
-            let mut wanted = ListOptions { prefix: directory.prefix.clone(), ..Default::default() };
-            loop {
-                let page = patient.list(&directory.bucket, &wanted).await;
-                let page = page.with_context(|| format!("listing {directory}"))?;
-                for object in page.objects {
+            let mut pages = Pages::of(patient, &directory.bucket, &directory.prefix);
+            while let Some(objects) = pages.next().await? {
+                for object in objects {
                     self.tell(&object.key[directory.prefix.len()..], starter, |_| {});
-                }
-                wanted.page = page.next;
-                if wanted.page.is_none() {
-                    break;
                 }
             }
         }

@@ -8,6 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
 use shardwright_client::{Condition, Info, Position, Span};
 use shardwright_follower::{Follower, Version};
+use shardwright_playlist::place::is_playlist;
 
 use crate::board::{Board, Choice, Run};
 use crate::content::Content;
@@ -43,7 +44,7 @@ pub fn copies_of(name: &str) -> String {
 
 pub fn playlist_of_copy(name: &str) -> Option<&str> {
     let ends = name.match_indices(COPIES_SUFFIX).map(|it| &name[..it.0]);
-    ends.into_iter().find(|it| crate::place::is_playlist(it))
+    ends.into_iter().find(|it| is_playlist(it))
 }
 
 pub fn digest(bytes: &[u8]) -> String {

@@ -10,10 +10,9 @@ use anyhow::{Context as _, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_client::{
-    Client, ListOptions, Listed, LogLine, LogScope, Notification, NotificationRule, ObjectEvent,
-    Position, Trust,
+    Client, Listed, LogLine, LogScope, Notification, NotificationRule, ObjectEvent, Position, Trust,
 };
-use shardwright_follower::{Bookmark, Follower, LogPage, Warnings};
+use shardwright_follower::{Bookmark, Follower, LogPage, Pages, Warnings};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 use tracing::{error, info, warn};
@@ -248,18 +247,10 @@ impl Queue {
             let rules = client.notification_rules(&bucket).await;
             let rules = rules.with_context(|| format!("reading the rules of {bucket}"))?;
             for rule in rules.iter().filter(|it| it.queue == self.target.queue) {
-                let mut wanted = ListOptions { prefix: rule.ends().0.into(), ..Default::default() };
-                loop {
+                let mut pages = Pages::of(client, &bucket, rule.ends().0);
+                while let Some(objects) = pages.next().await? {
+                    objects.iter().for_each(|it| self.add_listed(&bucket, rule, it, end.position));
                     self.backlog.room().await;
-                    let page = client.list(&bucket, &wanted).await;
-                    let page = page.with_context(|| format!("listing {bucket}"))?;
-                    page.objects
-                        .iter()
-                        .for_each(|it| self.add_listed(&bucket, rule, it, end.position));
-                    wanted.page = page.next;
-                    if wanted.page.is_none() {
-                        break;
-                    }
                 }
             }
         }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::Args;
-use shardwright_join::{Directory, Options};
+use shardwright_join::Options;
+use shardwright_playlist::place::Directory;
 
 use super::following::Following;
 use crate::units::parse_seconds;
@@ -28,6 +29,10 @@ pub struct Join {
     /// How much of each stream is listed, such as 2h [default: the most that an input has listed]
     #[arg(long, value_name = "TIME", value_parser = parse_seconds)]
     window: Option<u32>,
+    /// Do not delete the segments that have left the window, so that `record` and `clip` can use them. The output
+    /// then needs an expiry rule.
+    #[arg(long)]
+    keep_segments: bool,
     /// The longest that a segment will last, such as 6s. A playlist can never change this [default: what the
     /// inputs say when it begins]
     #[arg(long, value_name = "TIME", value_parser = parse_target)]
@@ -49,6 +54,7 @@ impl Join {
             is_epoch_locked: self.epoch_locked,
             end_after: self.end_after.map(seconds),
             window: self.window.map(seconds),
+            keeps_segments: self.keep_segments,
             target_s: self.target_duration.map(u64::from),
             public_url: self.public_url,
         };

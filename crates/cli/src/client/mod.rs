@@ -21,6 +21,7 @@ mod modes;
 mod notify;
 mod objects;
 mod quota;
+mod record;
 mod releases;
 mod rewind;
 mod rm;
@@ -64,6 +65,10 @@ pub enum Command {
     Mirror(mirror::Mirror),
     /// Publish one stream from the directories of several encoders, and go on when one stops.
     Join(join::Join),
+    /// Keep a record of every segment that the HLS playlists in a directory have listed.
+    Record(record::Record),
+    /// Publish a span of a recorded stream: a clip, start-over, or video on demand.
+    Clip(record::Clip),
     /// Post S3's events to webhooks, for the rules that buckets have in ?notification.
     Notify(notify::Notify),
     /// Put load on any S3 endpoints, verifying every answer.
@@ -89,6 +94,8 @@ impl Command {
             Command::Backup(backup) => return backup.run(),
             Command::Mirror(mirror) => return mirror.run(),
             Command::Join(join) => return join.run(),
+            Command::Record(record) => return record.run(),
+            Command::Clip(clip) => return clip.run(),
             Command::Notify(notify) => return notify.run(),
             Command::Bench(bench) => return bench.run(),
         };

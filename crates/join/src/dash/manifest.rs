@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
+use shardwright_playlist::dates;
+use shardwright_playlist::place::{Directory, directory_of, has_scheme};
 
 use super::track::Track;
 use super::xml::Element;
 use crate::content::Copies;
-use crate::dates;
-use crate::place::{Directory, directory_of, has_scheme};
 use crate::step::copies_of;
 
 /// These would lead a player back to the input.

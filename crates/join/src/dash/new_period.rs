@@ -5,12 +5,12 @@ use std::iter;
 use anyhow::Result;
 use futures::future::try_join_all;
 use itertools::Itertools;
+use shardwright_playlist::place::{directory_of, escaped, relative_uri};
 
 use super::manifest::{Manifest, Period};
 use super::splice::{Splice, manifest_of, run_of};
 use super::track::Track;
 use super::xml::Element;
-use crate::place::{directory_of, escaped, relative_uri};
 use crate::step::{Source, Step, Wait, digest};
 
 impl Splice<'_, '_> {

@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use shardwright_client::Error;
+use shardwright_playlist::dates;
+use shardwright_playlist::place::directory_of;
 
 use super::manifest::{Manifest, Period, duration_text};
 use super::track::{Slot, Track};
 use crate::content::{Content, Draft, Note};
-use crate::dates;
-use crate::place::directory_of;
 use crate::step::{GRACE, Source, Step, Wait};
 
 /// A longer backlog is published in several versions.

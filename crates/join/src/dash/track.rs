@@ -2,9 +2,9 @@
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
+use shardwright_playlist::place::escaped;
 
 use super::xml::Element;
-use crate::place::escaped;
 
 const MAX_SLOTS: usize = 200_000;
 /// These bounds keep all sums far from overflowing.

@@ -2,14 +2,14 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use shardwright_playlist::media::{File, Map, Media, Piece, Segment, milliseconds, with_iv};
+use shardwright_playlist::place::{extension, relative_uri};
+use shardwright_playlist::tag::Tag;
 use tracing::warn;
 
-use super::media::{File, Map, Media, Piece, Segment, key_format, milliseconds};
 use super::splice::media_of;
-use super::tag::Tag;
-use super::{local_uri, window};
+use super::window;
 use crate::board::Run;
-use crate::place::relative_uri;
 use crate::step::{Source, Step, copies_of};
 
 const PART: &str = "part";
@@ -93,15 +93,13 @@ pub fn new_part_name(playlist: &str, like: &str) -> String {
     new_name(playlist, PART, like)
 }
 
-pub fn is_part(copy: &str) -> bool {
-    copy.rsplit('/').next().is_some_and(|it| it.starts_with(PART))
+/// How the names of a playlist's parts begin.
+pub fn parts_of(playlist: &str) -> String {
+    format!("{}{PART}-", copies_of(playlist))
 }
 
-fn extension(name: &str) -> &str {
-    let extension = name.rfind('.').map_or("", |at| &name[at..]);
-    let is_plain =
-        extension.len() <= 8 && extension.bytes().skip(1).all(|it| it.is_ascii_alphanumeric());
-    if is_plain { extension } else { "" }
+pub fn is_part(copy: &str) -> bool {
+    copy.rsplit('/').next().is_some_and(|it| it.starts_with(PART))
 }
 
 impl Run {
@@ -213,7 +211,7 @@ impl Splice<'_, '_> {
             return Ok(None);
         }
         let key_file =
-            |key: &Tag| Some(File::whole(directory.resolve(name, &local_uri(key)?).ok()?));
+            |key: &Tag| Some(File::whole(directory.resolve(name, &key.local_uri()?).ok()?));
         let all_keys = segment.keys.iter().chain(segment.map.iter().flat_map(|it| &it.keys));
         let maps = segment.map.iter().map(|it| (it.file.clone(), "init"));
         let files = Vec::from_iter(maps.chain(all_keys.filter_map(key_file).map(|it| (it, "key"))));
@@ -262,16 +260,11 @@ impl Splice<'_, '_> {
             Some(file) => key.with_uri(&relative_uri(name, &copy_of(&file))),
             None => key.clone(),
         };
-        // The sequence number serves as the IV by default, and the copy has another.
-        let with_iv = |key: Tag| match key.get("IV").is_none() && key_format(&key) == "identity" {
-            true => key.with("IV", format!("0x{:032X}", at.sequence)),
-            false => key,
-        };
         let map = (segment.map.as_ref()).map(|it| Map {
             file: File::whole(copy_of(&it.file)),
             keys: it.keys.iter().map(moved).collect(),
         });
-        let keys = segment.keys.iter().map(moved).map(with_iv).collect();
+        let keys = segment.keys.iter().map(moved).map(|it| with_iv(it, at.sequence)).collect();
         self.cursor.lasting = lasting;
         Ok(Some((map, keys)))
     }

@@ -1,41 +1,35 @@
 //! Joining HLS.
 //!
-//! `tag`, `parse` and `media` read and write playlists. `splice` chooses what comes next, `append` copies it,
+//! `splice` chooses what comes next, `append` copies it,
 //! `window` drops what is old, and `successor` checks the result.
 
 mod append;
-mod media;
 mod multivariant;
-mod parse;
 mod splice;
 mod successor;
-mod tag;
 mod window;
 
 use std::time::Duration;
 
 use anyhow::Result;
+use shardwright_playlist::Playlist;
+use shardwright_playlist::media::Media;
+use shardwright_playlist::place::Resolve;
+use shardwright_playlist::tag::Tag;
 
-pub use self::append::Cursor;
-pub use self::media::Media;
-pub use self::multivariant::Multivariant;
+pub use self::append::{Cursor, parts_of};
 pub use self::successor::check;
 use crate::board::Head;
 use crate::content::{Content, Copies, Draft, Note};
-use crate::place::has_scheme;
 use crate::step::Step;
 
 const MIN_PATIENCE: Duration = Duration::from_millis(500);
 
-/// Gives the name that a URI leads to.
-type Resolve<'a> = &'a dyn Fn(&str) -> Result<String>;
-
 pub fn parse(text: &str, resolve: Resolve) -> Result<Content> {
-    let lines = tag::lines(text)?;
-    match multivariant::is_one(&lines) {
-        true => Multivariant::parse(lines, resolve).map(Content::Multivariant),
-        false => parse::media(lines, resolve).map(Content::Media),
-    }
+    Ok(match Playlist::parse(text, resolve)? {
+        Playlist::Multivariant(multivariant) => Content::Multivariant(multivariant),
+        Playlist::Media(media) => Content::Media(media),
+    })
 }
 
 /// The next version, if there is anything new.
@@ -79,14 +73,9 @@ pub fn copies(media: &Media, resolve: Resolve) -> Copies {
         copies.segments.extend(pieces.map(|it| it.file.name.clone()));
         copies.lasting.extend(segment.map.iter().map(|it| it.file.name.clone()));
         let keys = segment.keys.iter().chain(segment.map.iter().flat_map(|it| &it.keys));
-        copies.lasting.extend(keys.filter_map(local_uri).filter_map(|uri| resolve(&uri).ok()));
+        copies.lasting.extend(keys.filter_map(Tag::local_uri).filter_map(|uri| resolve(&uri).ok()));
     }
     copies
-}
-
-/// A tag's URI, unless it is that of another service.
-fn local_uri(tag: &tag::Tag) -> Option<String> {
-    tag.get("URI").filter(|uri| !has_scheme(uri) && !uri.starts_with('/'))
 }
 
 pub fn head(media: &Media) -> Head {

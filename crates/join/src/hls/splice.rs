@@ -1,9 +1,9 @@
 //! Choosing what a media playlist lists next: more of the same input, or a change to another.
 
 use anyhow::Result;
+use shardwright_playlist::media::{File, Media, Piece, Segment, milliseconds};
 
 use super::append::{At, Cursor, Joint, Splice};
-use super::media::{File, Media, Piece, Segment, milliseconds};
 use super::{patience, window};
 use crate::board::{Choice, Run};
 use crate::content::{Content, Draft, Note};

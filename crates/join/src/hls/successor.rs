@@ -1,8 +1,7 @@
 //! What one version of a media playlist may do to the last: RFC 8216, 6.2.1 and 6.2.2.
 
 use anyhow::{Context, Result, ensure};
-
-use super::media::{Media, Segment};
+use shardwright_playlist::media::{Media, Segment};
 
 /// Fails unless a viewer who has read `last` may be given `next`.
 pub fn check(last: &Media, next: &Media) -> Result<()> {
@@ -42,7 +41,6 @@ fn continues(old: &Segment, new: &Segment) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{parse, tag};
     use super::*;
 
     const LAST: &str = "#EXTM3U\n#EXT-X-TARGETDURATION:1\n#EXT-X-MEDIA-SEQUENCE:7\n\
@@ -50,7 +48,7 @@ mod tests {
         #EXT-X-PART:DURATION=1,URI=\"9.0\"\n#EXTINF:1,\n9\n#EXT-X-PART:DURATION=0.5,URI=\"10.0\"\n";
 
     fn follows(last: &str, next: &str) -> bool {
-        let read = |text| parse::media(tag::lines(text).unwrap(), &|uri| Ok(uri.into())).unwrap();
+        let read = |text| Media::parse(text, &|uri| Ok(uri.into())).unwrap();
         check(&read(last), &read(next)).is_ok()
     }
 

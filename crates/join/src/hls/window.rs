@@ -1,11 +1,12 @@
 //! What a published playlist has besides its new segments: its header, its window, and the tags at its end.
 
+use shardwright_playlist::dates;
+use shardwright_playlist::media::{Media, Segment, milliseconds};
+use shardwright_playlist::place::relative_uri;
+use shardwright_playlist::tag::Tag;
+
 use super::append::new_part_name;
-use super::media::{Media, Segment, milliseconds};
 use super::splice::media_of;
-use super::tag::Tag;
-use crate::dates;
-use crate::place::relative_uri;
 use crate::step::Step;
 
 /// `EXT-X-MAP` needs this, and another input may bring one.

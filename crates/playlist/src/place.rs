@@ -1,6 +1,6 @@
 //! Directories of a bucket, and the URIs that lead from one of their files to another.
 //!
-//! A *name* is a key without its directory's prefix, so it is the same in every input and in the output.
+//! A *name* is a key without its directory's prefix, so it is the same in a copy of that directory.
 
 use std::fmt;
 use std::str::FromStr;
@@ -11,6 +11,9 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 
 const IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
+
+/// Gives the name that a URI leads to.
+pub type Resolve<'a> = &'a dyn Fn(&str) -> Result<String>;
 
 /// The keys of a bucket that have one prefix, which is empty or ends with a slash.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,17 +45,17 @@ impl fmt::Display for Directory {
 }
 
 impl Directory {
-    pub(crate) fn key(&self, name: &str) -> String {
+    pub fn key(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
 
-    pub(crate) fn contains(&self, other: &Directory) -> bool {
+    pub fn contains(&self, other: &Directory) -> bool {
         self.bucket == other.bucket && other.prefix.starts_with(&self.prefix)
     }
 
     /// The name that a URI in the file `base` leads to. It must stay in this directory, or an encoder could
     /// have any key published. Of a URL only the path counts: no host is ever asked for anything.
-    pub(crate) fn resolve(&self, base: &str, uri: &str) -> Result<String> {
+    pub fn resolve(&self, base: &str, uri: &str) -> Result<String> {
         ensure!(!uri.contains("{$"), "variables in URIs are not supported");
         let path = uri.split(['?', '#']).next().unwrap_or_default();
         let after_scheme = path.split_once("://").map(|it| it.1).or(path.strip_prefix("//"));
@@ -93,6 +96,14 @@ pub fn has_scheme(uri: &str) -> bool {
     uri.split_once(':').is_some_and(|(scheme, _)| {
         scheme.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it))
     })
+}
+
+/// The end of a name by which players judge its file, with its dot, unless that is odd.
+pub fn extension(name: &str) -> &str {
+    let extension = name.rfind('.').map_or("", |at| &name[at..]);
+    let is_plain =
+        extension.len() <= 8 && extension.bytes().skip(1).all(|it| it.is_ascii_alphanumeric());
+    if is_plain { extension } else { "" }
 }
 
 pub fn escaped(path: &str) -> String {

@@ -4,10 +4,10 @@ use std::mem::take;
 
 use anyhow::{Context, Result, bail, ensure};
 
-use super::media::{File, Map, Media, Piece, Segment, key_format, milliseconds};
-use super::tag::{Line, Tag};
-use super::{Resolve, local_uri};
 use crate::dates;
+use crate::media::{File, Map, Media, Piece, Segment, key_format, milliseconds};
+use crate::place::Resolve;
+use crate::tag::{Line, Tag};
 
 /// These bounds keep all sums far from overflowing.
 const MAX_NUMBER: u64 = 1 << 60;
@@ -133,7 +133,7 @@ impl Parser<'_> {
             return Ok(());
         }
         key.require("URI")?;
-        if let Some(uri) = local_uri(&key) {
+        if let Some(uri) = key.local_uri() {
             (self.resolve)(&uri)?;
         }
         self.next.keys.retain(|it| key_format(it) != key_format(&key));

@@ -2,8 +2,8 @@
 
 use std::fmt;
 
-use super::tag::Tag;
 use crate::dates;
+use crate::tag::Tag;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Media {
@@ -53,16 +53,20 @@ pub struct Piece {
     pub is_gap: bool,
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct File {
     pub name: String,
-    /// The offset and the length. What is published has none, since each range is copied to a file of its own.
+    /// The offset and the length.
     pub range: Option<(u64, u64)>,
 }
 
 impl File {
     pub fn whole(name: String) -> File {
         File { name, range: None }
+    }
+
+    fn range_text(&self) -> Option<String> {
+        self.range.map(|(offset, length)| format!("{length}@{offset}"))
     }
 }
 
@@ -110,7 +114,7 @@ impl Media {
         self.tag("-X-PART-INF")?.get("PART-TARGET")?.parse().ok()
     }
 
-    /// Its text. `uri` gives the URI of a name.
+    /// Its text. `uri` gives the URI of a name. No part may be a range.
     pub fn display(&self, uri: impl Fn(&str) -> String) -> impl fmt::Display {
         fmt::from_fn(move |f| {
             writeln!(f, "#EXTM3U")?;
@@ -124,7 +128,13 @@ impl Media {
                 (0..segment.breaks).try_for_each(|_| writeln!(f, "#EXT-X-DISCONTINUITY"))?;
                 if let Some(new) = segment.map.as_ref().filter(|&it| map != Some(it)) {
                     change_keys(f, &mut keys, &new.keys)?;
-                    writeln!(f, "#EXT-X-MAP:URI=\"{}\"", uri(&new.file.name))?;
+                    let range = new.file.range_text().map(|it| format!(",BYTERANGE=\"{it}\""));
+                    writeln!(
+                        f,
+                        "#EXT-X-MAP:URI=\"{}\"{}",
+                        uri(&new.file.name),
+                        range.unwrap_or_default()
+                    )?;
                     map = Some(new);
                 }
                 change_keys(f, &mut keys, &segment.keys)?;
@@ -150,7 +160,8 @@ fn write_segment(
     }
     let Some(whole) = &segment.whole else { return Ok(()) };
     let gap = if whole.is_gap { "#EXT-X-GAP\n" } else { "" };
-    writeln!(f, "{gap}{}\n{}", whole.tag, uri(&whole.file.name))
+    let range = whole.file.range_text().map(|it| format!("#EXT-X-BYTERANGE:{it}\n"));
+    writeln!(f, "{gap}{}\n{}{}", whole.tag, range.unwrap_or_default(), uri(&whole.file.name))
 }
 
 /// A key stays in force until one of its format replaces it, or `NONE` ends them all.
@@ -167,4 +178,12 @@ fn change_keys<'a>(f: &mut fmt::Formatter<'_>, now: &mut &'a [Tag], new: &'a [Ta
 
 pub fn key_format(key: &Tag) -> String {
     key.get("KEYFORMAT").unwrap_or_else(|| "identity".into())
+}
+
+/// A key for a segment that gets another sequence number. That serves as the IV by default.
+pub fn with_iv(key: Tag, sequence: u64) -> Tag {
+    match key.get("IV").is_none() && key_format(&key) == "identity" {
+        true => key.with("IV", format!("0x{sequence:032X}")),
+        false => key,
+    }
 }

@@ -5,12 +5,20 @@ use time::format_description::well_known::Rfc3339;
 use time::macros::format_description;
 use time::{OffsetDateTime, UtcOffset};
 
-/// Reads RFC 3339, and also ffmpeg's `+0000` and a date with no zone, which is taken as UTC.
-pub fn parse(text: &str) -> Result<i64> {
+/// Reads RFC 3339, and also ffmpeg's `+0000`.
+pub fn parse_zoned(text: &str) -> Option<i64> {
     let (hours, minutes) = text.split_at_checked(text.len().saturating_sub(2)).unwrap_or_default();
-    let spellings = [text.into(), format!("{hours}:{minutes}"), format!("{text}Z")];
-    let date = spellings.iter().find_map(|it| OffsetDateTime::parse(it, &Rfc3339).ok());
-    Ok(milliseconds(date.with_context(|| format!("{text:?} is not a date"))?))
+    let spellings = [text.into(), format!("{hours}:{minutes}")];
+    spellings
+        .iter()
+        .find_map(|it: &String| OffsetDateTime::parse(it, &Rfc3339).ok())
+        .map(milliseconds)
+}
+
+/// The same, but a date with no zone is taken as UTC.
+pub fn parse(text: &str) -> Result<i64> {
+    let date = parse_zoned(text).or_else(|| parse_zoned(&format!("{text}Z")));
+    date.with_context(|| format!("{text:?} is not a date"))
 }
 
 pub fn format(date_ms: i64) -> String {

@@ -8,6 +8,8 @@ use quick_m3u8::config::ParsingOptionsBuilder;
 use quick_m3u8::tag::{AttributeValue, TagValue};
 use quick_m3u8::{HlsLine, Reader};
 
+use crate::place::has_scheme;
+
 #[derive(Clone, Debug, PartialEq)]
 pub enum Line {
     Tag(Tag),
@@ -84,6 +86,11 @@ impl Tag {
         let rest = self.without(&[name]).value;
         let comma = if rest.is_empty() { "" } else { "," };
         Tag::new(&self.name, format!("{rest}{comma}{name}={value}"))
+    }
+
+    /// Its URI, unless that is of another service.
+    pub fn local_uri(&self) -> Option<String> {
+        self.get("URI").filter(|uri| !has_scheme(uri) && !uri.starts_with('/'))
     }
 
     pub fn with_uri(&self, uri: &str) -> Tag {

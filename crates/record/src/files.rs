@@ -1,0 +1,101 @@
+//! Looking at the files that a playlist names, and copying them.
+
+use std::collections::HashMap;
+
+use anyhow::{Context, Result};
+use futures::{StreamExt, TryStreamExt, stream};
+use itertools::Itertools;
+use md5::{Digest, Md5};
+use shardwright_client::{Client, Condition, Error, Info, Span};
+use shardwright_playlist::media::File;
+
+const LOOKS_AT_ONCE: usize = 64;
+/// A range is known by so many of its last bytes. Its file may grow, so the ETag will not do.
+const SAMPLE_BYTES: u64 = 4096;
+
+/// A file, or a range of one, as it is stored.
+#[derive(Clone)]
+pub struct Found {
+    pub info: Info,
+    pub fingerprint: String,
+    pub expiry_s: Option<i64>,
+}
+
+/// An error that repeating will not mend.
+pub fn refusal(text: String) -> anyhow::Error {
+    Error::Invalid(text).into()
+}
+
+pub fn digest(bytes: &[u8]) -> String {
+    format!("{:032x}", u128::from_be_bytes(Md5::digest(bytes).into()))
+}
+
+async fn read(
+    client: &Client,
+    bucket: &str,
+    key: &str,
+    (offset, length): (u64, u64),
+    info: &Info,
+) -> Result<Vec<u8>> {
+    let read = client
+        .get_range(bucket, key, Span::From { first: offset, last: Some(offset + length - 1) })
+        .await?;
+    Ok(read.filter(|it| it.info.etag == info.etag).context("it has just changed")?.bytes.into())
+}
+
+async fn find(client: &Client, bucket: &str, file: &File) -> Result<Option<Found>> {
+    let Some((info, expiry_s)) = client.head_with_expiry(bucket, &file.name).await? else {
+        return Ok(None);
+    };
+    let fingerprint = match file.range {
+        None => info.etag.clone(),
+        Some((offset, length)) if offset + length > info.size => return Ok(None),
+        Some((offset, length)) => {
+            let sample = length.min(SAMPLE_BYTES);
+            digest(
+                &read(client, bucket, &file.name, (offset + length - sample, sample), &info)
+                    .await?,
+            )
+        }
+    };
+    Ok(Some(Found { info, fingerprint, expiry_s }))
+}
+
+/// Those of the files that are stored.
+pub async fn find_all(
+    client: &Client,
+    bucket: &str,
+    files: Vec<File>,
+) -> Result<HashMap<File, Found>> {
+    let look = |file: File| async move {
+        let found = find(client, bucket, &file).await;
+        anyhow::Ok(
+            found
+                .with_context(|| format!("looking for {bucket}/{}", file.name))?
+                .map(|it| (file, it)),
+        )
+    };
+    let all = stream::iter(files.into_iter().unique()).map(look).buffer_unordered(LOOKS_AT_ONCE);
+    Ok(all.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+}
+
+/// Copies what was found. The new key is named for those bytes, so one that exists already has them.
+pub async fn copy(
+    client: &Client,
+    (bucket, file, found): (&str, &File, &Found),
+    to: (&str, &str),
+) -> Result<()> {
+    let copied = match file.range {
+        None => client.copy_to_new_key((bucket, &file.name, &found.info.etag), to).await.map(drop),
+        Some(range) => {
+            let bytes = read(client, bucket, &file.name, range, &found.info).await?;
+            client.put_if(to.0, to.1, bytes, Condition::Absent).await.map(drop)
+        }
+    };
+    match copied {
+        Err(error) if error.status() == Some(412) => {
+            client.head_with_expiry(to.0, to.1).await?.map(drop).context("it has just changed")
+        }
+        copied => Ok(copied?),
+    }
+}

@@ -1,0 +1,246 @@
+//! `record`: following the log, with a task for each playlist.
+
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use parking_lot::Mutex;
+use prometheus::IntCounter;
+use prometheus::core::Collector;
+use prometheus::proto::MetricFamily;
+use shardwright_client::{Client, Config, LogLine, LogScope, Position};
+use shardwright_follower::{
+    Follower, Gap, Names, Pages, QUICK_TIMEOUT, Shown, Turn, Warnings, is_conflict, require_bucket,
+};
+use shardwright_playlist::place::Directory;
+use tokio::sync::Notify;
+use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, timeout};
+use tracing::{info, warn};
+
+use crate::pages::{PageName, ROOT, turn_key};
+use crate::track::{Context, Outcome, SWEEP_INTERVAL, Track};
+
+const NAMES: Names = Names("record");
+const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
+
+/// One copy of the command `record`, at work or standing by.
+pub struct Recorder {
+    context: Arc<Context>,
+    session: Shown<Session>,
+    failures: IntCounter,
+    gaps: IntCounter,
+}
+
+/// It lasts from one listing until a gap in the log.
+struct Session {
+    context: Arc<Context>,
+    follower: Follower,
+    inboxes: Mutex<HashMap<String, Inbox>>,
+    /// Until the listing has ended, a playlist may have had versions that nobody has heard of.
+    listing_since: Mutex<Option<Instant>>,
+    failures: IntCounter,
+}
+
+#[derive(Clone, Default)]
+struct Inbox {
+    bell: Arc<Notify>,
+    /// How many versions its task has yet to read. A listing counts as several.
+    versions: u32,
+    /// The position of the last.
+    position: Position,
+    /// When the first of those was heard of.
+    heard_at: Option<Instant>,
+}
+
+impl Recorder {
+    /// It sends nothing.
+    pub fn new(directory: Directory, endpoints: &[String], config: &Config) -> Result<Recorder> {
+        let context = Context {
+            client: Client::new(endpoints, &config.clone().with_timeout(QUICK_TIMEOUT))?
+                .routing_by_key(),
+            directory,
+            warnings: Warnings::default(),
+            segments: NAMES.counter("segments_total", "Segments that have been recorded."),
+            refused_playlists: NAMES
+                .counter("refused_playlists_total", "Playlists that cannot be recorded."),
+            unseen_spans: NAMES
+                .counter("unseen_spans_total", "Times that segments left a playlist unrecorded."),
+        };
+        let failures = NAMES.counter("failures_total", "Attempts at a playlist that failed.");
+        Ok(Recorder {
+            context: Arc::new(context),
+            session: Shown::default(),
+            failures,
+            gaps: NAMES.gaps(),
+        })
+    }
+
+    /// Works or stands by until `stop`, through any outage. It fails only when an operator has to act.
+    pub async fn run(&self, stop: impl Future<Output = ()>) -> Result<()> {
+        let Context { client, directory: Directory { bucket, prefix }, warnings, .. } =
+            &*self.context;
+        let mut stop = pin!(stop);
+        tokio::select! {
+            found = warnings.persist(|| require_bucket(client, bucket)) => found?,
+            () = &mut stop => return Ok(()),
+        }
+        Turn::new(client, bucket, &turn_key(prefix)).work(|| self.work(), stop).await
+    }
+
+    /// Its metrics.
+    pub fn metrics(&self) -> Vec<MetricFamily> {
+        let Context { segments, refused_playlists, unseen_spans, .. } = &*self.context;
+        let session = self.session.get();
+        let mut all = NAMES.active(session.is_some());
+        all.extend(session.into_iter().flat_map(|it| NAMES.lag(it.lag())));
+        let counters = [segments, refused_playlists, unseen_spans, &self.failures, &self.gaps];
+        all.extend(counters.iter().flat_map(|it| it.collect()));
+        all
+    }
+
+    /// It returns only with an error.
+    async fn work(&self) -> Result<()> {
+        let Context { client, directory, warnings, .. } = &*self.context;
+        info!("recording {directory}");
+        let session = async || {
+            let (bucket, prefix) = (Some(directory.bucket.clone()), Some(directory.prefix.clone()));
+            let session = Arc::new(Session {
+                context: self.context.clone(),
+                follower: Follower::begin(
+                    client,
+                    LogScope { bucket, prefix, ..LogScope::default() },
+                )
+                .await?,
+                inboxes: Mutex::default(),
+                listing_since: Mutex::new(Some(Instant::now())),
+                failures: self.failures.clone(),
+            });
+            self.session.during(&session, session.clone().run()).await
+        };
+        loop {
+            warnings.persist(session).await?;
+            self.gaps.inc();
+            warn!("reading every playlist again; segments that they no longer list are missed");
+        }
+    }
+}
+
+impl Session {
+    fn lag(&self) -> Duration {
+        let oldest = self.inboxes.lock().values().filter_map(|it| it.heard_at).min();
+        let since = oldest.into_iter().chain(*self.listing_since.lock());
+        since.map(|it| it.elapsed()).fold(self.follower.lag(), Duration::max)
+    }
+
+    async fn run(self: Arc<Session>) -> Result<Gap> {
+        let (starter, mut keys) = unbounded_channel();
+        let hear = |line: &LogLine| {
+            let versions = if self.listing_since.lock().is_some() { 2 } else { 1 };
+            line.key.iter().for_each(|key| self.tell(key, (versions, line.position), &starter));
+        };
+        let supervise = async {
+            let mut tasks = JoinSet::new();
+            loop {
+                tokio::select! {
+                    Some((key, bell)) = keys.recv() => drop(tasks.spawn(self.clone().keep(key, bell))),
+                    Some(ended) = tasks.join_next() => ended.expect("a playlist's task has panicked"),
+                }
+            }
+        };
+        tokio::select! {
+            gap = self.follower.run(hear) => gap,
+            Err(error) = self.list(&starter) => Err(error),
+            never = supervise => never,
+        }
+    }
+
+    /// The records are listed too, since those of deleted playlists must be swept.
+    async fn list(&self, starter: &UnboundedSender<(String, Arc<Notify>)>) -> Result<()> {
+        let Context { client, directory, .. } = &*self.context;
+        for prefix in [directory.prefix.clone(), format!("{ROOT}{}", directory.prefix)] {
+            let (mut pages, mut last) =
+                (Pages::of(client, &directory.bucket, &prefix), String::new());
+            while let Some(objects) = pages.next().await? {
+                for object in &objects {
+                    let key = PageName::parse(&object.key).map_or(&*object.key, |it| it.0);
+                    if key != last && !self.inboxes.lock().contains_key(key) {
+                        self.tell(key, (2, 0), starter);
+                        last = key.into();
+                    }
+                }
+            }
+        }
+        *self.listing_since.lock() = None;
+        Ok(())
+    }
+
+    fn tell(
+        &self,
+        key: &str,
+        (versions, position): (u32, Position),
+        starter: &UnboundedSender<(String, Arc<Notify>)>,
+    ) {
+        if key.ends_with(".m3u8")
+            && key.starts_with(&self.context.directory.prefix)
+            && !key.starts_with(ROOT)
+        {
+            let mut inboxes = self.inboxes.lock();
+            let inbox = inboxes.entry(key.into()).or_insert_with(|| {
+                let inbox = Inbox::default();
+                starter.send((key.into(), inbox.bell.clone())).expect("the receiver lasts as long");
+                inbox
+            });
+            inbox.versions = inbox.versions.saturating_add(versions);
+            inbox.heard_at.get_or_insert_with(Instant::now);
+            inbox.position = inbox.position.max(position);
+            inbox.bell.notify_one();
+        }
+    }
+
+    /// One playlist's task. It ends once there is neither a record nor anything to record.
+    async fn keep(self: Arc<Session>, key: String, bell: Arc<Notify>) {
+        let (mut track, mut delay) =
+            (Track::new(self.context.clone(), key.clone()), RETRY_DELAYS.0);
+        loop {
+            let (began_at, Inbox { versions, position, .. }) =
+                (Instant::now(), self.inboxes.lock()[&key].clone());
+            let pause = match track.step((versions <= 1).then_some(position)).await {
+                Ok(outcome) => {
+                    let mut inboxes = self.inboxes.lock();
+                    let inbox = inboxes.get_mut(&key).expect("only this task removes it");
+                    // A version whose last segment is awaited has not been dealt with.
+                    if outcome != Outcome::Waiting {
+                        inbox.versions -= versions;
+                    }
+                    inbox.heard_at = inbox
+                        .heard_at
+                        .filter(|_| outcome == Outcome::Waiting)
+                        .or((inbox.versions > 0).then_some(began_at));
+                    match outcome {
+                        Outcome::Empty if inbox.versions == 0 => return drop(inboxes.remove(&key)),
+                        Outcome::Waiting => delay,
+                        _ => SWEEP_INTERVAL,
+                    }
+                }
+                Err(error) => {
+                    if !is_conflict(&error) {
+                        self.failures.inc();
+                        self.context.warnings.retrying(&error);
+                    }
+                    sleep(delay).await;
+                    Duration::ZERO
+                }
+            };
+            delay = if pause == SWEEP_INTERVAL {
+                RETRY_DELAYS.0
+            } else {
+                RETRY_DELAYS.1.min(2 * delay)
+            };
+            let _ = timeout(pause, bell.notified()).await;
+        }
+    }
+}

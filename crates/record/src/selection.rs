@@ -1,0 +1,175 @@
+//! Finding a playlist's segments for a span of time.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use futures::{StreamExt, TryStreamExt, stream};
+use shardwright_client::Client;
+use shardwright_playlist::dates;
+use shardwright_playlist::media::Media;
+
+use crate::entry::{Entry, Moment, Source};
+use crate::files::refusal;
+use crate::live::Live;
+use crate::pages::{Page, PageName};
+
+const PAGES_AT_ONCE: usize = 32;
+/// So many of the last recorded segments are looked for in the playlist.
+const RECENT: usize = 256;
+
+#[derive(Clone, Copy)]
+pub struct Wanted {
+    pub from_ms: i64,
+    pub to_ms: i64,
+    /// A segment that has no more than this in the span is left out, unless that is much of it.
+    pub slack_ms: i64,
+    /// The last segment that the caller already has.
+    pub after: Option<Moment>,
+}
+
+impl Wanted {
+    fn has(&self, moment: Moment) -> bool {
+        let shorter_ms =
+            (moment.end_ms - moment.start_ms).min(self.to_ms.saturating_sub(self.from_ms));
+        moment.overlap_ms(self.from_ms, self.to_ms) > self.slack_ms.min(shorter_ms / 4)
+    }
+}
+
+pub struct Selection {
+    /// The header of their playlist.
+    pub head: Media,
+    pub entries: Vec<Entry>,
+    /// The end of the last segment that there is.
+    pub edge_ms: Option<i64>,
+    /// No more will come in the span.
+    pub is_complete: bool,
+}
+
+/// The pages that may have segments of the span, and the one after them, which says whether any are missing.
+fn pages_for(names: &[PageName], from_ms: i64, to_ms: i64) -> Vec<usize> {
+    let start = |index: usize| names.get(index).map(|it| it.start_ms);
+    let has_some = |index: usize| {
+        let own = names[index].start_ms;
+        own < to_ms && start(index + 1).is_none_or(|next| next > from_ms || next <= own)
+    };
+    (0..names.len())
+        .filter(|&it| {
+            it == 0 && start(0) >= Some(to_ms) || has_some(it) || it > 0 && has_some(it - 1)
+        })
+        .collect()
+}
+
+async fn recorded(client: &Client, source: &Source, wanted: Wanted) -> Result<(Media, Vec<Entry>)> {
+    let names = PageName::list(client, source).await?;
+    let from_ms = wanted.after.map_or(wanted.from_ms, |it| it.start_ms);
+    let read = |index: usize| Page::read(client, source, names[index]);
+    let pages =
+        stream::iter(pages_for(&names, from_ms, wanted.to_ms)).map(read).buffered(PAGES_AT_ONCE);
+    let pages: Vec<_> = pages.try_collect().await?;
+    let (mut head, mut entries, mut seen) =
+        (Media::default(), Vec::new(), HashMap::<_, Vec<Moment>>::new());
+    let mut next_number = 0;
+    for mut page in pages.into_iter().flatten() {
+        // The pages before it are of other times, or have been deleted with their segments.
+        if let Some(first) = page.entries.first_mut().filter(|_| page.name.number > next_number) {
+            first.follows_unseen = true;
+        }
+        next_number = page.name.number + 1;
+        head = Media { target_s: head.target_s.max(page.head.target_s), ..page.head };
+        // Two recorders may each have begun a page.
+        entries.extend(page.entries.into_iter().filter(|entry| {
+            let namesakes = seen.entry(entry.moment.sequence).or_default();
+            let is_new = !namesakes.iter().any(|it| it.is(entry.moment));
+            namesakes.push(entry.moment);
+            is_new
+        }));
+    }
+    Ok((head, entries))
+}
+
+/// Reads the record, and then what the playlist has added since. It fails if the record lacks some of the span.
+pub async fn select(
+    client: &Client,
+    source: &Source,
+    live: Option<&Live>,
+    wanted: Wanted,
+) -> Result<Selection> {
+    let is_listed = wanted.after.zip(live).is_some_and(|(last, live)| live.lists(last));
+    let (mut head, mut entries) = match is_listed {
+        true => Default::default(),
+        false => recorded(client, source, wanted).await?,
+    };
+    let reaches = |moment: Moment| moment.end_ms.saturating_add(wanted.slack_ms) >= wanted.to_ms;
+    let (mut is_over, mut beyond) = (live.is_none_or(|it| it.media.has_ended), None);
+    if let Some(live) = live.filter(|_| !entries.last().is_some_and(|it| reaches(it.moment))) {
+        let recent = entries[entries.len().saturating_sub(RECENT)..].iter().map(|it| it.moment);
+        let known = Vec::from_iter(wanted.after.into_iter().chain(recent));
+        let mut new = live.after(&known, false);
+        // Only those of the span are looked at. The one on each side of it shows where a hole is.
+        let first =
+            new.iter().position(|it| it.moment.end_ms > wanted.from_ms).unwrap_or(new.len());
+        let end =
+            new.iter().rposition(|it| wanted.has(it.moment)).map_or(first, |it| it + 1).max(first);
+        beyond = new.split_off(end).into_iter().next();
+        let within = new.split_off(first);
+        let added = live.describe(client, source, within).await?;
+        entries.extend(new.into_iter().chain(added.entries));
+        is_over &= !added.is_waiting;
+        head = Media {
+            header: live.media.header.clone(),
+            target_s: head.target_s.max(live.media.target_s),
+            ..head
+        };
+    }
+    entries.extend(beyond);
+    if let Some(last) = wanted.after {
+        match entries.iter().position(|it| it.moment.is(last)) {
+            Some(at) => drop(entries.drain(..=at)),
+            None if is_listed => {}
+            None => entries.retain(|it| it.moment.start_ms + it.moment.half_ms() >= last.end_ms),
+        }
+    }
+    check_holes(source, &entries, wanted)?;
+    let edge = entries.last().map(|it| it.moment).or(wanted.after);
+    // Where the dates go back, segments that are left out may lie between two that are not.
+    let mut is_broken = false;
+    entries.retain_mut(|entry| {
+        let is_wanted = wanted.has(entry.moment);
+        entry.segment.breaks = entry.segment.breaks.max(is_broken.into());
+        is_broken = !is_wanted;
+        is_wanted
+    });
+    Ok(Selection {
+        head,
+        entries,
+        edge_ms: edge.map(|it| it.end_ms),
+        is_complete: is_over || edge.is_some_and(reaches),
+    })
+}
+
+fn check_holes(source: &Source, entries: &[Entry], wanted: Wanted) -> Result<()> {
+    let mut last = wanted.after;
+    for Entry { moment, follows_unseen, .. } in entries {
+        let hole = Moment {
+            sequence: 0,
+            start_ms: last.map_or(i64::MIN / 2, |it| it.end_ms),
+            end_ms: moment.start_ms,
+        };
+        if *follows_unseen && hole.end_ms - hole.start_ms > moment.half_ms() && wanted.has(hole) {
+            let (until, number) = (dates::format(moment.start_ms), moment.sequence);
+            let which = match last {
+                Some(last) => format!(
+                    "between its segments {} and {number}, from {} to {until}",
+                    last.sequence,
+                    dates::format(last.end_ms)
+                ),
+                None => format!("before its segment {number}, at {until}"),
+            };
+            return Err(refusal(format!(
+                "{source} has segments missing {which}: they are gone, or `record` did not see them"
+            )));
+        }
+        last = Some(*moment);
+    }
+    Ok(())
+}
