@@ -88,7 +88,7 @@ impl Notify {
         let queues = self.queues.get();
         self.context
             .metrics
-            .gather(queues.as_ref().map(|all| all.iter().map(|it| it.report()).collect()))
+            .gather(queues.as_ref().map(|all| all.iter().filter_map(|it| it.report()).collect()))
     }
 
     /// It returns only with an error.

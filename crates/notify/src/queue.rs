@@ -13,8 +13,10 @@ use shardwright_client::{
     Client, Listed, LogLine, LogScope, Notification, NotificationRule, ObjectEvent, Position, Trust,
 };
 use shardwright_follower::{Bookmark, Follower, LogPage, Pages, Warnings};
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use tracing::{error, info, warn};
 
 use crate::backlog::Backlog;
@@ -90,7 +92,6 @@ pub struct Queue {
     backlog: Backlog,
     progress: Mutex<Progress>,
     is_stopped: AtomicBool,
-    made_at: Instant,
     warnings: Warnings,
 }
 
@@ -106,7 +107,6 @@ impl Queue {
             backlog: Backlog::new(context.options.connections),
             progress: Mutex::new(Progress::Resting(saved)),
             is_stopped: false.into(),
-            made_at: Instant::now(),
             warnings: Warnings::default(),
             context,
             target,
@@ -130,13 +130,14 @@ impl Queue {
         }
     }
 
-    pub fn report(&self) -> Report<'_> {
-        Report {
+    /// There is none until it knows where it begins.
+    pub fn report(&self) -> Option<Report<'_>> {
+        Some(Report {
             queue: self.name(),
-            lag: self.bookmark().map_or(self.made_at.elapsed(), |it| it.age()),
+            lag: self.bookmark()?.age(),
             waiting: self.backlog.count(),
             is_stopped: self.is_stopped.load(Relaxed),
-        }
+        })
     }
 
     /// It ends if it stops at a gap, and fails if it may not read the log.
@@ -193,20 +194,22 @@ impl Queue {
         let (client, scope) = (&self.context.client, LogScope::STORED);
         let end = Follower::begin(client, scope.clone()).await?.bookmark();
         let mut from = 1;
-        loop {
+        let first = loop {
             match LogPage::read(client, from, &scope).await.context("reading the log")? {
                 LogPage::Trimmed { oldest } => from = oldest,
-                LogPage::Lines { .. } if from == 1 => break,
-                LogPage::Lines { .. } => {
-                    warn!(
-                        "{} is new, and the log was trimmed before position {from}: any events until then are missed",
-                        self.name()
-                    );
-                    break;
-                }
+                LogPage::Lines { lines, .. } => break lines.into_iter().find_map(|it| it.time),
             }
+        };
+        if from > 1 {
+            warn!(
+                "{} is new, and the log was trimmed before position {from}: any events until then are missed",
+                self.name()
+            );
         }
-        Ok(Bookmark { position: from - 1, ..end })
+        let first = first.and_then(|it| OffsetDateTime::parse(&it, &Rfc3339).ok());
+        let complete_as_of_ms =
+            first.map_or(end.complete_as_of_ms, |it| 1000 * it.unix_timestamp() as u64);
+        Ok(Bookmark { position: from - 1, complete_as_of_ms, ..end })
     }
 
     fn hear(&self, line: &LogLine, follower: &Follower) {

@@ -3,6 +3,8 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -41,7 +43,7 @@ struct Session {
     follower: Follower,
     inboxes: Mutex<HashMap<String, Inbox>>,
     /// Until the listing has ended, a playlist may have had versions that nobody has heard of.
-    listing_since: Mutex<Option<Instant>>,
+    is_listing: AtomicBool,
     failures: IntCounter,
 }
 
@@ -54,6 +56,8 @@ struct Inbox {
     position: Position,
     /// When the first of those was heard of.
     heard_at: Option<Instant>,
+    /// Its task has not yet read what was there before the session.
+    is_from_listing: bool,
 }
 
 impl Recorder {
@@ -96,7 +100,7 @@ impl Recorder {
         let Context { segments, refused_playlists, unseen_spans, .. } = &*self.context;
         let session = self.session.get();
         let mut all = NAMES.active(session.is_some());
-        all.extend(session.into_iter().flat_map(|it| NAMES.lag(it.lag())));
+        all.extend(session.and_then(|it| it.lag()).into_iter().flat_map(|it| NAMES.lag(it)));
         let counters = [segments, refused_playlists, unseen_spans, &self.failures, &self.gaps];
         all.extend(counters.iter().flat_map(|it| it.collect()));
         all
@@ -116,7 +120,7 @@ impl Recorder {
                 )
                 .await?,
                 inboxes: Mutex::default(),
-                listing_since: Mutex::new(Some(Instant::now())),
+                is_listing: true.into(),
                 failures: self.failures.clone(),
             });
             self.session.during(&session, session.clone().run()).await
@@ -130,16 +134,22 @@ impl Recorder {
 }
 
 impl Session {
-    fn lag(&self) -> Duration {
-        let oldest = self.inboxes.lock().values().filter_map(|it| it.heard_at).min();
-        let since = oldest.into_iter().chain(*self.listing_since.lock());
-        since.map(|it| it.elapsed()).fold(self.follower.lag(), Duration::max)
+    /// It is unknown until each playlist of the listing has been read.
+    fn lag(&self) -> Option<Duration> {
+        let (mut lag, is_listing) = (self.follower.lag(), self.is_listing.load(SeqCst));
+        for inbox in self.inboxes.lock().values() {
+            if inbox.is_from_listing {
+                return None;
+            }
+            lag = lag.max(inbox.heard_at.map_or(Duration::ZERO, |it| it.elapsed()));
+        }
+        (!is_listing).then_some(lag)
     }
 
     async fn run(self: Arc<Session>) -> Result<Gap> {
         let (starter, mut keys) = unbounded_channel();
         let hear = |line: &LogLine| {
-            let versions = if self.listing_since.lock().is_some() { 2 } else { 1 };
+            let versions = if self.is_listing.load(SeqCst) { 2 } else { 1 };
             line.key.iter().for_each(|key| self.tell(key, (versions, line.position), &starter));
         };
         let supervise = async {
@@ -174,7 +184,7 @@ impl Session {
                 }
             }
         }
-        *self.listing_since.lock() = None;
+        self.is_listing.store(false, SeqCst);
         Ok(())
     }
 
@@ -190,7 +200,8 @@ impl Session {
         {
             let mut inboxes = self.inboxes.lock();
             let inbox = inboxes.entry(key.into()).or_insert_with(|| {
-                let inbox = Inbox::default();
+                let inbox =
+                    Inbox { is_from_listing: self.is_listing.load(SeqCst), ..Inbox::default() };
                 starter.send((key.into(), inbox.bell.clone())).expect("the receiver lasts as long");
                 inbox
             });
@@ -212,6 +223,7 @@ impl Session {
                 Ok(outcome) => {
                     let mut inboxes = self.inboxes.lock();
                     let inbox = inboxes.get_mut(&key).expect("only this task removes it");
+                    inbox.is_from_listing = false;
                     // A version whose last segment is awaited has not been dealt with.
                     if outcome != Outcome::Waiting {
                         inbox.versions -= versions;
