@@ -47,3 +47,6 @@ Bills had to be made from every server's access log, which may drop lines. Each 
 - **Idle buckets keep their series.** A series that comes back loses its first sample to `increase`, so dropping them would make a quiet customer's traffic free.
 - **Bytes are counted where the socket takes or gives them.** `Content-Length` would bill a viewer who skips through a film for all of it each time.
 - **A download by position** needs its line of the log to find its bucket. That lookup runs beside the read.
+
+**Cost.** In a loop over 10,000 buckets, on one core of a busy machine, a request's counting took 0.67, 0.54 and 0.57 µs, which includes making its answer. A small GET costs over 100 µs.
+Printing those buckets, with three operations each, took 24 to 28 ms and made 4 MB. The main job was not timed with and without it.
