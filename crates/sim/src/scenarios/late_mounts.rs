@@ -38,12 +38,16 @@ fn swap(cluster: &Cluster, images: Vec<DiskImage>) -> Vec<DiskImage> {
 }
 
 pub(super) async fn assert_reads(cluster: &Arc<Cluster>, name: &str, value: Value) {
+    assert_reads_at(cluster, 0, name, value).await;
+}
+
+pub(super) async fn assert_reads_at(cluster: &Arc<Cluster>, id: usize, name: &str, value: Value) {
     let get = Request::Get(Name::Key(key(name)), None);
     let is_over = {
         let deadline = cluster.world.now() + check::MAJORITY_LIMIT;
         move || cluster.world.now() > deadline
     };
-    Client::prompt(cluster).retry_unless(0, || get.clone(), is_over).await;
+    Client::prompt(cluster).retry_unless(id, || get.clone(), is_over).await;
     let answer = last_answer(cluster);
     let is_there = matches!(answer, Answer::Fetched((_, found), _) if found == value);
     assert!(is_there, "an acknowledged write is lost: `{name}` gives {answer:?}");

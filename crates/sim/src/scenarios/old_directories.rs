@@ -12,7 +12,7 @@ use shardwright_env::MemoryDisk;
 use shardwright_node::Settings;
 
 use super::lasting::run_on_sizes;
-use super::late_mounts::assert_reads;
+use super::late_mounts::assert_reads_at;
 use super::old_disks::write;
 use crate::client::Client;
 use crate::cluster::{Cluster, End};
@@ -58,6 +58,8 @@ async fn keeps_the_newer_shares(cluster: Arc<Cluster>) {
     }
     let has_noticed = |&id: &usize| cluster.own_status(id).is_some_and(|it| it.keeps_other_history);
     let unaware = cluster.ids().find(|id| !has_noticed(id));
+    // One that has served the old history has that stamp on its shares, and refuses clients of the right one.
+    let reader = cluster.ids().find(has_noticed).unwrap_or(0);
     for _ in 0..20 {
         if let Some(id) = unaware {
             write(&cluster, id, "meanwhile").await;
@@ -70,7 +72,7 @@ async fn keeps_the_newer_shares(cluster: Arc<Cluster>) {
     cluster.sleep(Duration::from_secs(30)).await;
     swap(&cluster, right);
     for (name, value) in written {
-        assert_reads(&cluster, name, value).await;
+        assert_reads_at(&cluster, reader, name, value).await;
     }
 }
 
