@@ -893,7 +893,7 @@ the [known issues](../docs/known-issues.md).
 - [One set behind paced links](runs/paced-links.md)
 - [Many sets, and a year of data](runs/scaling-runs.md)
 - [The main job, measured against `16c6663`](runs/main-job.md), and [a fair comparison with SeaweedFS and the roofline](runs/seaweedfs.md)
-- [Batches of a fixed length](runs/fixed-batches.md)
+- [Batches of a fixed length](runs/fixed-batches.md), and [cheaper syncs at a low rate](runs/idle-syncs.md)
 - Profiles: [25 small machines](runs/small-machines.md), [CPU for each request](runs/cpu-per-request.md), [the cost of a byte](runs/cost-of-a-byte.md), and [memory](runs/memory.md)
 - [What the fixes of level 12 cost](runs/cost-of-level-12.md)
 - [What the fixes of level 13 cost](runs/cost-of-level-13.md)

@@ -10,7 +10,7 @@ On separate machines that were 60% idle, [the pressure was that of the network's
 
 ## The signals
 
-We fixed the part of the longest waits (B), and recorded four signals. These are single runs of 4 s, with 25 servers on an idle machine of 32 processors, on tmpfs. Rows with a B have four rounds in flight, and deletes leave at once.
+[A patch](../patches/batching-signals.patch) fixed the part of the longest waits (B), and recorded four signals. These are single runs of 4 s, with 25 servers on an idle machine of 32 processors, on tmpfs. Rows with a B have four rounds in flight, and deletes leave at once.
 *Queues* is the median ping's round trip beyond the least. *Run queue* is the time that the server's threads wait for a processor, for each second that they run.
 
 | load | B | cores | median PUT; GET, ms | pressure | queues, ms | run queue | timers' lateness, ms |
@@ -40,3 +40,29 @@ We fixed the part of the longest waits (B), and recorded four signals. These are
 | **the timers' lateness** | It rises with the load, is the server's own, and includes what a host takes. It needs nothing of the kernel. |
 
 Rounds shorter than 2 ms gained nothing (30.5 ms against 31.0), and nor did half the thrift (31.1).
+
+## What it gains
+
+Three runs in turn with the build before it, on the same kind of machine. The new build also [chooses levels by lateness](levels-by-lateness.md), which by itself moved the median PUT from 31.0 to 30.7 ms in one pair of trials.
+The host took 7.5 processors during the old build's first run at 700 MB/s.
+
+| | before | now |
+|---|---|---|
+| `write-stages`, 400 MB/s, 2 ms apart: median PUT, ms | 48.4, 45.3, 47.1 | 36.1, 33.8, 32.6 |
+| median GET | 17.2, 15.8, 16.6 | 14.8, 14.1, 14.3 |
+| median DELETE | 31.0, 29.2, 30.5 | 22.9, 20.7, 20.2 |
+| the worst class's p99 | 98, 92, 94 | 117, 116, 103 |
+| the servers' cores | 14.8, 15.0, 15.4 | 17.0, 17.0, 17.8 |
+| `bursts live:700`: the PUT's median/p99, ms | 610/2,818, 65/234, 63/223 | 59/197, 72/238, 71/222 |
+| limits met | no, no, no | yes, no, yes |
+| core-seconds a GB | 37.8, 28.1, 28.2 | 26.2, 27.5, 27.3 |
+| `bursts mix:9000`, which neither held | 256/459, 157/293, 120/352 | 102/256, 123/317, 129/293 |
+
+**The moderate load pays for its median** with a seventh more CPU, and a p99 that is about 17 ms longer. Near the limit nothing is lost.
+
+In single runs, letting deletes leave at once gave 32.8 ms, and so did thresholds that were 0.4 ms higher, against 33.8 between them. Neither was kept.
+
+## Not measured
+
+Separate machines, several sets, and closed loops on small sets. A host that takes processors away makes timers late even on a server that is half idle, and that server then has the longest batches. Whether that costs more than it saves is open.
+Thrift still follows the machine's pressure.

@@ -34,3 +34,20 @@ In the simulator, five of 25 were down, two gateways took 100 values of 64 KB a 
 **An average for each holder was a wrong guess.** Six that stall by turns have equal averages, so no further level seems to gain anything. It is the averages by level that show the gain. They also stay true when late holders turn out to be down.
 
 That trial never went above level 10. With six holders that were always most of a second late, it gained nothing, and the median write took 1.3 s.
+
+## On real servers
+
+`starved-outage --rate 4000 --seconds 3 10 3` ran once with each build, on an idle machine of 32 processors. The median PUT before, during and after the outage went from 17, 34 and 28 ms to 15, 28 and 33.
+The p99 stayed at 290 ms during it. Clients use the stalling servers there, and a stall lasts up to 250 ms, so no level can shorten that tail.
+
+`returns killed --stages` shows where writes wait behind links of 50 Mbit/s. Both runs had six cores of a crowded machine, and the second had the first trial of the rule.
+
+| five away | a slack of 2 | a slack of 1 |
+|---|---|---|
+| mean cover; mean order, ms | 58 to 78; 5 to 10 | 42 to 59; 18 to 25 |
+| packs that took further layers | 0 | 0 |
+| the mean link, and the fullest, Mbit/s | 34; 45 | 31; 44 |
+| the longest queue for a link, ms | 190 to 390 | 65 to 170 |
+| each second's p99 of puts, ms | 480 to 1,080 | 160 to 380 |
+
+**So that tail is no straggler's.** A write and its reads take a gateway's link for about 70 ms, and with five away the links are 70% full. Writes queue at whichever gateway has just had a few too many. One server was not paced in the first run, so the slack may not be all of the difference.
