@@ -750,7 +750,8 @@ impl Driver {
             if !self.shared.context.peers.notify(server_of(to), Notice::Raft(message)) {
                 self.raft.report_unreachable(to);
             }
-            self.rationing.note_sent(&self.shared, server_of(to), rationed_bytes);
+            let may_yield = self.raft.has_committed_in_term();
+            self.rationing.note_sent(&self.shared, server_of(to), rationed_bytes, may_yield);
         }
     }
 

@@ -6,7 +6,8 @@
 //! is no limit after a few round trips.
 //!
 //! Once the leader commits, its clients' writes would wait behind those entries too, as when several
-//! voters return together. So from then on it keeps the link's queue far shorter.
+//! voters return together. So from then on it keeps the link's queue far shorter, and on a paced link
+//! a flight for a follower that has no client is followed by the next only when no client's bytes wait.
 //!
 //! From level 13, an entry that is larger than the whole ration goes in [parts](crate::voter::parts).
 
@@ -21,7 +22,7 @@ use shardwright_core::model::membership::{RaftId, server_of};
 use shardwright_core::model::stored::Format;
 use shardwright_core::recovery::timers::ELECTION_TIMEOUT;
 use shardwright_core::voting::raft::{RaftView, Replica};
-use shardwright_env::{Lane, Moment};
+use shardwright_env::{Class, Lane, Moment};
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::{Notice, RaftMessage};
 
@@ -33,7 +34,8 @@ use crate::voter::shared::Shared;
 
 /// The limit while nothing is known of the link. One entry may always be in flight, however large.
 const LEAST_BYTES: u64 = 256 << 10;
-/// A follower is spared the ration for this much of the newest committed entries.
+/// A follower is spared the ration for this much of the newest committed entries, or for what a paced
+/// link carries in [`SERVING_DELAY`], if that is less.
 const RECENT_BYTES: u64 = 1 << 20;
 /// How long older entries may make new ones wait for the link.
 const SERVING_DELAY: Duration = Duration::from_millis(20);
@@ -110,7 +112,9 @@ impl Rationing {
             self.took.clear();
         }
         let room_bytes = self.limit_bytes.saturating_sub(self.flying_bytes);
-        let recent_bytes = raft.log().bytes_after(raft.committed()) + RECENT_BYTES;
+        let rate = shared.context.peers.outbound.bytes_per_s().unwrap_or(u64::MAX);
+        let spared_bytes = RECENT_BYTES.min((rate as f64 * SERVING_DELAY.as_secs_f64()) as u64);
+        let recent_bytes = raft.log().bytes_after(raft.committed()) + spared_bytes;
         let older = raft.log().last_of_oldest(|_, _, bytes| bytes > recent_bytes);
         let through = self.inherited.max(older.map_or(0, |last| last.index));
         raft.log().ration.set(Ration { through, room_bytes, is_whole: self.flying_bytes == 0 });
@@ -170,7 +174,7 @@ impl Rationing {
         }
         let bytes = part.bytes.len() as u64;
         shared.context.peers.notify(server_of(to), Notice::RaftPart(part));
-        self.note_sent(shared, server_of(to), bytes);
+        self.note_sent(shared, server_of(to), bytes, false);
         bytes
     }
 
@@ -183,7 +187,13 @@ impl Rationing {
 
     /// Counts bytes that have just been sent, until the link has carried them. Raft's own answer would
     /// wait for the follower's disk, and might never come.
-    pub(super) fn note_sent(&mut self, shared: &Arc<Shared>, to: ServerId, bytes: u64) {
+    pub(super) fn note_sent(
+        &mut self,
+        shared: &Arc<Shared>,
+        to: ServerId,
+        bytes: u64,
+        may_yield: bool,
+    ) {
         if bytes == 0 || !self.is_alive(shared, to) {
             return;
         }
@@ -192,6 +202,7 @@ impl Rationing {
             (shared.clone(), self.flying_bytes, shared.context.env.now());
         self.departures.push(sent_at);
         let queued_at = self.departures[0];
+        let yields = may_yield && !self.has_client(shared, to);
         shared.crew.spawn_urgent(async move {
             let (env, peers) = (&task.context.env, &task.context.peers);
             let has_arrived =
@@ -205,6 +216,12 @@ impl Rationing {
                 took: env.since(sent_at),
                 has_arrived,
             };
+            while yields
+                && peers.outbound.waiting_bytes(Class::Live) > 0
+                && env.since(sent_at) < LONGEST_FLIGHT
+            {
+                env.sleep(SERVING_DELAY / 4).await;
+            }
             task.tell(Event::Landed(flight)).await;
         });
     }
