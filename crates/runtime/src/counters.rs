@@ -30,6 +30,7 @@ pub struct Counters {
     pub bulk_pause_seconds: Counter,
     pub fan_out_packs: IntCounter,
     pub guest_packs: IntCounter,
+    pub passed_packs: IntCounter,
     pub abandoned_volumes: IntCounter,
     pub merged_bytes: IntCounter,
     pub searched_pages: IntCounter,
@@ -149,6 +150,7 @@ impl Counters {
                 "fan_out_packs_total",
                 "Packs that the last K servers passed among themselves.",
             ),
+            passed_packs: all.counter("passed_packs_total", "Packs that a peer dispersed for this gateway while it was slow."),
             guest_packs: all
                 .counter("guest_packs_total", "Packs that this gateway wrote to another set."),
             abandoned_volumes: all.counter(

@@ -159,6 +159,12 @@ impl Dispersal {
         Some((level, absent))
     }
 
+    /// Whether over half of the servers that are not absent have acknowledged a share.
+    pub fn have_most_answered(&self) -> bool {
+        let answered = self.present().filter(|&place| self.held[place].is_some());
+        2 * answered.count() > self.present().count()
+    }
+
     /// Whether too many servers are absent for any level to be a cover.
     pub fn is_hopeless(&self) -> bool {
         self.absent() > self.shape.faults()

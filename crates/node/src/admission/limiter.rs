@@ -1,10 +1,8 @@
 //! An adaptive concurrency limit, in bytes, with a queue in front of it.
 //!
-//! No fixed limit would do, since a moment's work for one cluster is many seconds' for another. When a
-//! request takes longer than the target, the limit becomes what was delivered in the target's time
-//! (Little's law). Requests that are quicker raise it again, so it binds only under overload.
-//! The target is in addition to the network's round trips, which no limit could shorten. For writes it is in
-//! addition to the usual wait for the leader, which one gateway's limit hardly changes.
+//! No fixed limit would do, since a moment's work for one cluster is many seconds' for another. So the limit
+//! follows the [pace](super::pace) of the requests, and binds only under overload. A live write that waits for
+//! stragglers or the leader takes nothing from others, so it is late only when its client is likely to leave.
 //!
 //! A request may queue for the target's time, which absorbs a burst. Once one has been shed, the queue
 //! only adds delay, so others wait a tenth as long until the shedding stops or little is in flight (as
@@ -25,7 +23,7 @@ use shardwright_api::{Client, Error, Result};
 use shardwright_env::Moment;
 use shardwright_runtime::context::Context;
 
-use super::pace::next_bound;
+use super::pace::Pace;
 use super::turnstile::Turn;
 
 /// The fixed cost of a request, in addition to its bytes.
@@ -35,6 +33,10 @@ pub(super) const MIN_BYTES: u64 = 4 << 20;
 /// A write takes this many round trips: to be covered, to be proposed, to be replicated, and to be
 /// applied. A read takes fewer.
 pub(super) const ROUND_TRIPS: u32 = 4;
+/// A live write may take this many times the target in all, if most holders had it within the target.
+const TARGETS_IN_WRITE: u32 = 3;
+/// A gateway has run out of work if this part of its limit is in flight. One quick batch may multiply the limit.
+const IDLE_DIVISOR: u64 = 16;
 /// A principal waits while it holds this many times the capacity that is still free.
 const THRESHOLD: f64 = 2.0;
 /// The link must be able to carry the limit this many times within a request's timeout.
@@ -48,11 +50,9 @@ pub(crate) struct Limiter {
 
 struct State {
     target: Duration,
-    order_time: Duration,
-    limit_bytes: u64,
-    max_bytes: u64,
-    /// The bytes of all the requests that have ever been started and have ended.
-    delivered_bytes: u64,
+    pace: Pace,
+    /// How long the last request to end had taken.
+    latest_time: Duration,
     /// When a request was last shed, and whose it was.
     last_shed: Option<(Moment, Client)>,
     /// When a request of any other principal was last shed.
@@ -65,7 +65,19 @@ pub(crate) struct Permit {
     place: fair::Permit,
     /// When it was started, and how much had been delivered by then.
     start: Option<(Moment, u64)>,
-    pub(super) turn: Option<Turn>,
+    spread: Mutex<Spread>,
+}
+
+/// How far a live write has got on its way to the holders.
+#[derive(Default)]
+enum Spread {
+    #[default]
+    Begun,
+    InTurn(Turn),
+    /// Most holders had it by then.
+    Done(Moment),
+    /// The turnstile has judged that time.
+    DoneInTurn,
 }
 
 impl Limiter {
@@ -124,7 +136,7 @@ impl Limiter {
 
     /// Admits optional work for another server, if the limit has not been reached.
     pub(crate) fn try_admit(self: &Arc<Self>, bytes: usize) -> Option<Permit> {
-        let has_room = self.in_flight.used_bytes() < self.state.lock().limit_bytes;
+        let has_room = self.in_flight.used_bytes() < self.state.lock().limit_bytes();
         has_room.then(|| self.force(Client::default(), bytes))
     }
 
@@ -148,24 +160,20 @@ impl Limiter {
         let Context { peers, settings, .. } = &*self.context;
         let Some(rate) = peers.outbound.bytes_per_s() else { return };
         let bytes = rate as f64 * settings.request_timeout().as_secs_f64() / BURSTS_IN_TIMEOUT;
-        self.update(|state| state.limit_bytes = state.limit_bytes.min(MIN_BYTES.max(bytes as u64)));
-    }
-
-    pub(super) fn allow_for_order(&self, time: Duration) {
-        self.state.lock().order_time = time;
+        self.update(|state| state.pace.narrow(bytes as u64));
     }
 
     /// Lowers the limit to its minimum. Quick requests will raise it again.
     pub(super) fn restart(&self) {
-        self.update(|state| state.limit_bytes = MIN_BYTES);
+        self.update(|state| state.pace.narrow(MIN_BYTES));
     }
 
     /// Changes the state, and then lets in the requests that its limit has room for.
     fn update(&self, change: impl FnOnce(&mut State)) {
         let mut state = self.state.lock();
-        let old_limit_bytes = state.limit_bytes;
+        let old_limit_bytes = state.limit_bytes();
         change(&mut state);
-        if state.limit_bytes != old_limit_bytes {
+        if state.limit_bytes() != old_limit_bytes {
             self.in_flight.set_capacity(state.capacity_bytes());
         }
     }
@@ -175,7 +183,7 @@ impl Limiter {
             limiter: self.clone(),
             place: self.in_flight.permit(client),
             start: None,
-            turn: None,
+            spread: Mutex::default(),
         }
     }
 }
@@ -192,15 +200,31 @@ impl Permit {
     /// Starts the clock. Call it once the request no longer waits for its client, whose speed says
     /// nothing about the cluster's.
     pub(crate) fn start(mut self) -> Permit {
-        self.start =
-            Some((self.limiter.context.env.now(), self.limiter.state.lock().delivered_bytes));
+        self.start = Some((
+            self.limiter.context.env.now(),
+            self.limiter.state.lock().pace.delivered_bytes(),
+        ));
         self
+    }
+
+    pub(super) fn hold(&mut self, turn: Turn) {
+        *self.spread.get_mut() = Spread::InTurn(turn);
+    }
+
+    /// Notes that most holders have this write, which ends its turn.
+    pub(crate) fn note_spread(&self) {
+        let mut spread = self.spread.lock();
+        match *spread {
+            Spread::Begun => *spread = Spread::Done(self.limiter.context.env.now()),
+            Spread::InTurn(_) => *spread = Spread::DoneInTurn,
+            Spread::Done(_) | Spread::DoneInTurn => {}
+        }
     }
 
     /// Stops the clock of a request that was never served, and so has delivered nothing.
     pub(crate) fn abandon(&mut self) {
         self.start = None;
-        if let Some(turn) = self.turn.take() {
+        if let Spread::InTurn(turn) = std::mem::take(self.spread.get_mut()) {
             turn.abandon();
         }
     }
@@ -210,8 +234,8 @@ impl Permit {
     pub(super) fn back_off(&mut self) {
         self.start = None;
         self.limiter.update(|state| {
-            state.delivered_bytes += self.place.bytes();
-            state.limit_bytes = MIN_BYTES;
+            state.pace.pass(self.place.bytes());
+            state.pace.narrow(MIN_BYTES);
         });
     }
 }
@@ -220,33 +244,36 @@ impl Drop for Permit {
     fn drop(&mut self) {
         let Some((started_at, delivered_before)) = self.start else { return };
         let context = &self.limiter.context;
-        let latency = context.env.since(started_at);
-        let round_trip = context.peers.least_round_trip();
+        let now = context.env.now();
+        let latency = match *self.spread.get_mut() {
+            Spread::Begun | Spread::InTurn(_) => now - started_at,
+            Spread::Done(at) => ((now - started_at) / TARGETS_IN_WRITE).max(at - started_at),
+            Spread::DoneInTurn => (now - started_at) / TARGETS_IN_WRITE,
+        };
+        let network_time = ROUND_TRIPS * context.peers.least_round_trip();
         let left_bytes = self.limiter.in_flight.used_bytes() - self.place.bytes();
         self.limiter.update(|state| {
-            state.adjust(self.place.bytes(), latency, round_trip, delivered_before);
-            state.note_in_flight(left_bytes, started_at + latency);
+            state.pace.set_network_time(network_time);
+            state.pace.note(self.place.bytes(), latency, delivered_before, left_bytes);
+            state.latest_time = now - started_at;
+            state.note_in_flight(left_bytes, now);
         });
     }
 }
 
 impl State {
     fn new(target: Duration, max_bytes: u64) -> State {
-        let max_bytes = max_bytes.max(MIN_BYTES);
-        State {
-            target,
-            order_time: Duration::ZERO,
-            limit_bytes: max_bytes,
-            max_bytes,
-            delivered_bytes: 0,
-            last_shed: None,
-            other_shed_at: None,
-        }
+        let pace = Pace::new(target, MIN_BYTES, max_bytes);
+        State { target, pace, latest_time: Duration::ZERO, last_shed: None, other_shed_at: None }
+    }
+
+    fn limit_bytes(&self) -> u64 {
+        self.pace.window_bytes()
     }
 
     /// The capacity at which a principal that is alone reaches its threshold exactly at the limit.
     fn capacity_bytes(&self) -> u64 {
-        self.limit_bytes + (self.limit_bytes as f64 / THRESHOLD) as u64
+        self.limit_bytes() + (self.limit_bytes() as f64 / THRESHOLD) as u64
     }
 
     fn note_shed(&mut self, client: Client, now: Moment) {
@@ -262,17 +289,15 @@ impl State {
             Some((at, last)) if is_same_principal(client, last) => Some(at),
             _ => self.other_shed_at,
         };
-        let is_overloaded = shed_at.is_some_and(|at| now < at + self.target + self.order_time);
+        // Requests end in batches, and none is shed while the next batch is being let in.
+        let round = self.latest_time.min(self.target * TARGETS_IN_WRITE);
+        let is_overloaded = shed_at.is_some_and(|at| now < at + self.target + round);
         if is_overloaded { self.target / 10 } else { self.target }
     }
 
     /// The same, but shedding counts only if late requests have lowered the limit.
     fn queue_timeout_if_slow(&self, client: Client, now: Moment) -> Duration {
-        if self.limit_bytes < self.max_bytes {
-            self.queue_timeout(client, now)
-        } else {
-            self.target
-        }
+        if self.pace.is_narrowed() { self.queue_timeout(client, now) } else { self.target }
     }
 
     /// Ends the shedding once the gateway has nearly run out of work. Otherwise each short wait
@@ -280,30 +305,9 @@ impl State {
     /// this moment, it is only that a large batch has ended.
     fn note_in_flight(&mut self, bytes: u64, now: Moment) {
         let has_just_shed = self.last_shed.is_some_and(|(at, _)| now < at + self.target / 10);
-        if bytes < self.limit_bytes / 4 && !has_just_shed {
+        if bytes < self.limit_bytes() / IDLE_DIVISOR && !has_just_shed {
             (self.last_shed, self.other_shed_at) = (None, None);
         }
-    }
-
-    /// Adjusts the limit by the latency of a request that has ended.
-    fn adjust(
-        &mut self,
-        bytes: u64,
-        latency: Duration,
-        round_trip: Duration,
-        delivered_before: u64,
-    ) {
-        self.delivered_bytes += bytes;
-        let lateness =
-            latency.div_duration_f64(self.target + self.order_time.max(ROUND_TRIPS * round_trip));
-        let concurrent_bytes = self.delivered_bytes - delivered_before;
-        // A request that was nearly alone was not late because of load, so a lower limit would not
-        // help. It would only let a few stalled uploads fill the limit.
-        if lateness > 1.0 && concurrent_bytes <= 2 * MIN_BYTES {
-            return;
-        }
-        self.limit_bytes = next_bound(self.limit_bytes, bytes, concurrent_bytes, lateness)
-            .clamp(MIN_BYTES, self.max_bytes);
     }
 }
 
@@ -343,7 +347,8 @@ mod tests {
                 if let Some((arrived_at, started_at, delivered_before, place)) =
                     in_flight.pop_front()
                 {
-                    state.adjust(BYTES, now - started_at, Duration::ZERO, delivered_before);
+                    let left_bytes = in_flight.len() as u64 * BYTES;
+                    state.pace.note(BYTES, now - started_at, delivered_before, left_bytes);
                     semaphore.set_capacity(state.capacity_bytes());
                     drop(place);
                     outcome.completed += 1;
@@ -365,7 +370,12 @@ mod tests {
                 }
                 waiting.retain_mut(|(arrived_at, deadline, admitted)| {
                     if let Some(place) = admitted.now_or_never() {
-                        in_flight.push_back((*arrived_at, now, state.delivered_bytes, place));
+                        in_flight.push_back((
+                            *arrived_at,
+                            now,
+                            state.pace.delivered_bytes(),
+                            place,
+                        ));
                         return false;
                     }
                     if now >= *deadline {
@@ -397,10 +407,11 @@ mod tests {
     #[test]
     fn a_long_network_is_not_taken_for_overload() {
         let limit_after = |round_trip_ms| {
-            let mut state =
-                State { delivered_bytes: 2 * MIN_BYTES, ..State::new(TARGET, 48 << 20) };
-            state.adjust(BYTES, 5 * TARGET / 2, Duration::from_millis(round_trip_ms), 0);
-            state.limit_bytes
+            let mut state = State::new(TARGET, 48 << 20);
+            state.pace.pass(2 * MIN_BYTES + 1);
+            state.pace.set_network_time(ROUND_TRIPS * Duration::from_millis(round_trip_ms));
+            state.pace.note(BYTES, 5 * TARGET / 2, 0, 0);
+            state.limit_bytes()
         };
         assert_eq!(limit_after(100), 48 << 20);
         assert_eq!(limit_after(1), MIN_BYTES);
@@ -409,8 +420,8 @@ mod tests {
     #[test]
     fn a_late_request_that_was_alone_is_not_taken_for_overload() {
         let mut state = State::new(TARGET, 48 << 20);
-        state.adjust(BYTES, 10 * TARGET, Duration::ZERO, 0);
-        assert_eq!(state.limit_bytes, 48 << 20);
+        state.pace.note(BYTES, 10 * TARGET, 0, 0);
+        assert_eq!(state.limit_bytes(), 48 << 20);
     }
 
     #[test]
@@ -436,16 +447,17 @@ mod tests {
     }
 
     #[test]
-    fn a_slow_leader_does_not_keep_the_limit_at_its_floor() {
-        let limit_after_late_writes = |order_time| {
-            let mut state =
-                State { limit_bytes: MIN_BYTES, order_time, ..State::new(TARGET, 8 * MIN_BYTES) };
-            for _ in 0..1000 {
-                state.adjust(BYTES, TARGET * 4 / 3, Duration::ZERO, state.delivered_bytes);
-            }
-            state.limit_bytes
-        };
-        assert_eq!(limit_after_late_writes(Duration::ZERO), MIN_BYTES);
-        assert!(limit_after_late_writes(TARGET * 3 / 4) > 2 * MIN_BYTES);
+    fn a_delay_that_the_floor_does_not_shorten_does_not_keep_the_limit_there() {
+        let mut state = State::new(TARGET, 8 * MIN_BYTES);
+        state.pace.narrow(MIN_BYTES);
+        for _ in 0..1000 {
+            state.pace.note(
+                BYTES,
+                TARGET * 4 / 3,
+                state.pace.delivered_bytes(),
+                state.limit_bytes(),
+            );
+        }
+        assert!(state.limit_bytes() > 2 * MIN_BYTES);
     }
 }

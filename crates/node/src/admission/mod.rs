@@ -30,7 +30,7 @@ use futures::FutureExt;
 use parking_lot::Mutex;
 use shardwright_api::fair::{self, Semaphore, Sharing};
 use shardwright_api::{Client, Error, Result, WriteClass};
-use shardwright_env::{Moment, MovingAverage};
+use shardwright_env::Moment;
 use shardwright_runtime::budget::Budget;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::rpc::message::WriteClasses;
@@ -78,8 +78,6 @@ pub(crate) struct WriteAdmission {
     turnstile: Arc<Turnstile>,
     small_turnstile: Arc<Turnstile>,
     departures: Arc<Departures>,
-    /// How long the leader has lately taken to order a batch.
-    order_time: MovingAverage,
 }
 
 /// The writes of one class.
@@ -119,7 +117,6 @@ impl WriteAdmission {
                 FIRST_SMALL_WINDOW_BYTES,
             ),
             departures: Departures::new(&context.env),
-            order_time: MovingAverage::default(),
         })
     }
 
@@ -142,7 +139,8 @@ impl WriteAdmission {
     }
 
     /// Notes that so many `links` now carry `cost` bytes for each that is written. A gateway may then have
-    /// in flight what its own link carries in `queue_delay_ms`. If the cost is unusually high, its bytes
+    /// on its way to the holders what its own link carries in half of `queue_delay_ms`. The other half is for
+    /// ordering, whose messages cross the same links. If the cost is unusually high, its bytes
     /// are spread over all the links, and the gateways that have writes divide those.
     pub(crate) fn fit_cost(&self, cost: f64, links: usize) {
         let Context { peers, settings, .. } = &*self.context;
@@ -150,21 +148,13 @@ impl WriteAdmission {
         let window_bytes = |rate| {
             let gateways = || peers.write_classes().iter().filter(|it| it.live).count().max(1);
             let own_links = if cost > USUAL_COST { links as f64 / gateways() as f64 } else { 1.0 };
-            let time = settings.queue_delay() + network_time;
+            let time = settings.queue_delay() / 2 + network_time;
             (rate as f64 * time.as_secs_f64() * own_links / cost) as u64
         };
         let window_bytes = peers.outbound.bytes_per_s().map(window_bytes);
-        let fixed_time = network_time.max(self.order_time.get());
-        self.turnstile.fit_network(window_bytes, fixed_time);
+        self.turnstile.fit_network(window_bytes, network_time);
         // A small value weighs at least twice its bytes.
-        self.small_turnstile.fit_network(window_bytes.map(|bytes| 2 * bytes), fixed_time);
-    }
-
-    /// Notes how long a batch took to be ordered. A slow leader makes every write late, and refusing some would
-    /// make no other quicker. So that time is excused, but only up to `queue_delay_ms`: beyond that it may be overload.
-    pub(crate) fn note_order_time(&self, time: Duration) {
-        self.order_time.add(time.min(self.context.settings.queue_delay()), 1.0 / 8.0);
-        self.live.limiter.allow_for_order(self.order_time.get());
+        self.small_turnstile.fit_network(window_bytes.map(|bytes| 2 * bytes), network_time);
     }
 
     /// The classes of write that this gateway has had lately.

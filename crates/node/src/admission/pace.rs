@@ -1,38 +1,39 @@
-//! How many bytes the cluster has lately stored in good time, which bounds the turnstile's window.
+//! How many bytes to have in flight: the one rule by which every window and limit moves.
 //!
-//! The limiter refuses what exceeds its limit, so that must stay high enough for any burst. Servers
-//! that are short of processors need seconds for so much. At the turnstile a burst only waits, so this
-//! bound may fall much further. It follows Little's law too.
+//! A request shows how many bytes the cluster delivers in the target's time, by Little's law. If it was late,
+//! the window falls to that. If it was quick, the window returns to that, and then grows slowly.
 //!
-//! No window makes a write quicker than it is alone, as on a slow disk. So that time is not counted.
+//! Less in flight helps only if it lowers the delay. So if the window has fallen to a few requests and they are
+//! late all the same, as on a slow disk, their time is not counted until one is quicker.
 
 use std::time::Duration;
-
-/// Every gateway of a set may have this much in flight, and one more value. A smaller pack costs the
-/// processors nearly as much, so a smaller window would store less, and be no quicker.
-const MIN_BYTES: u64 = 256 << 10;
 
 pub(super) struct Pace {
     target: Duration,
     window_bytes: u64,
+    /// The window that late requests have taken away, and quick ones may give back at once.
+    former_bytes: u64,
+    min_bytes: u64,
     max_bytes: u64,
-    /// The bytes of all the writes that have been measured.
+    /// The bytes of all the requests that have been measured.
     delivered_bytes: u64,
-    /// The shortest time that a write has taken, from the last one that was nearly alone.
+    /// The shortest time that a request has taken, from the last one that was nearly alone.
     unloaded: Duration,
-    /// The round trips of a write, which are known before any has been alone.
+    /// The round trips of a request, which are known before any has been alone.
     network_time: Duration,
 }
 
 impl Pace {
-    pub(super) fn new(target: Duration, max_bytes: u64) -> Pace {
-        let (max_bytes, unloaded) = (max_bytes.max(MIN_BYTES), Duration::ZERO);
+    pub(super) fn new(target: Duration, min_bytes: u64, max_bytes: u64) -> Pace {
+        let max_bytes = max_bytes.max(min_bytes);
         Pace {
             target,
             window_bytes: max_bytes,
+            former_bytes: max_bytes,
+            min_bytes,
             max_bytes,
             delivered_bytes: 0,
-            unloaded,
+            unloaded: Duration::ZERO,
             network_time: Duration::ZERO,
         }
     }
@@ -41,19 +42,30 @@ impl Pace {
         self.window_bytes
     }
 
+    pub(super) fn is_narrowed(&self) -> bool {
+        self.window_bytes < self.max_bytes
+    }
+
     pub(super) fn set_network_time(&mut self, time: Duration) {
         self.network_time = time;
     }
 
+    /// Lowers the window, from which it can only grow slowly.
     pub(super) fn narrow(&mut self, bytes: u64) {
-        self.window_bytes = bytes.clamp(MIN_BYTES, self.window_bytes);
+        self.window_bytes = bytes.clamp(self.min_bytes, self.window_bytes);
+        self.former_bytes = bytes.clamp(self.min_bytes, self.former_bytes);
     }
 
     pub(super) fn delivered_bytes(&self) -> u64 {
         self.delivered_bytes
     }
 
-    /// Takes in a write that has ended, and has left `other_bytes` in the window.
+    /// Counts a request whose time says nothing.
+    pub(super) fn pass(&mut self, bytes: u64) {
+        self.delivered_bytes += bytes;
+    }
+
+    /// Takes in a request that has ended, and has left `other_bytes` in the window.
     pub(super) fn note(
         &mut self,
         bytes: u64,
@@ -63,31 +75,21 @@ impl Pace {
     ) {
         let passed_bytes = self.delivered_bytes - delivered_before;
         self.delivered_bytes += bytes;
-        let was_alone = passed_bytes + other_bytes <= 2 * MIN_BYTES;
+        let was_alone = passed_bytes + other_bytes <= 2 * self.min_bytes;
         self.unloaded = if was_alone { latency } else { self.unloaded.min(latency) };
         let lateness = latency.div_duration_f64(self.target + self.unloaded.max(self.network_time));
-        // The writes of one batch end together, and the first of them has seen none pass.
-        let concurrent_bytes = bytes + passed_bytes.max(other_bytes);
-        let window_bytes = next_bound(self.window_bytes, bytes, concurrent_bytes, lateness);
-        // One more value goes in than fits. Unless that is taken off, a window of a few values stops
-        // falling, and no write is ever alone to show that it could rise.
-        let overfill_bytes = if lateness > 1.0 { bytes } else { 0 };
-        self.window_bytes =
-            window_bytes.saturating_sub(overfill_bytes).clamp(MIN_BYTES, self.max_bytes);
-    }
-}
-
-/// A bound on the bytes in flight, after a request that took `lateness` times its target. A late one sets it
-/// to what was delivered in the target's time, which is Little's law. A quick one raises it.
-pub(super) fn next_bound(
-    bound_bytes: u64,
-    bytes: u64,
-    concurrent_bytes: u64,
-    lateness: f64,
-) -> u64 {
-    match lateness > 1.0 {
-        true => (concurrent_bytes as f64 / lateness) as u64,
-        false => (bound_bytes as f64 + bytes as f64 * (1.0 - lateness)) as u64,
+        let in_time = |beside_bytes: u64| ((bytes + beside_bytes) as f64 / lateness) as u64;
+        let window_bytes = if lateness > 1.0 {
+            // The requests of one batch end together, and the first of them has seen none pass.
+            // One more goes in than fits. Unless that is taken off, a window of a few values stops
+            // falling, and no request is ever alone to show that it could rise.
+            in_time(passed_bytes.max(other_bytes)).saturating_sub(bytes)
+        } else {
+            let grown_bytes = self.window_bytes + (bytes as f64 * (1.0 - lateness)) as u64;
+            grown_bytes.max(in_time(passed_bytes).min(self.former_bytes))
+        };
+        self.window_bytes = window_bytes.clamp(self.min_bytes, self.max_bytes);
+        self.former_bytes = self.former_bytes.max(self.window_bytes);
     }
 }
 
@@ -99,7 +101,7 @@ mod tests {
     const MAX_BYTES: u64 = 96 << 20;
 
     fn pace() -> Pace {
-        Pace::new(Duration::from_millis(250), MAX_BYTES)
+        Pace::new(Duration::from_millis(250), 256 << 10, MAX_BYTES)
     }
 
     /// Stores batches of up to `offered` writes, each in the milliseconds that `time` gives for its
@@ -166,5 +168,16 @@ mod tests {
         let mut pace = pace();
         store(&mut pace, 3, 1, |_| 5000);
         assert_eq!(pace.window_bytes(), MAX_BYTES);
+    }
+
+    #[test]
+    fn what_a_stall_has_taken_returns_with_the_next_batch_but_not_what_was_given_up() {
+        let mut pace = pace();
+        store(&mut pace, 5, 40, |_| 25);
+        store(&mut pace, 1, 40, |_| 500);
+        assert!(store(&mut pace, 1, 200, |_| 25) < 40);
+        assert_eq!(store(&mut pace, 1, 200, |_| 25), 200);
+        pace.narrow(20 * BYTES);
+        assert!(store(&mut pace, 2, 200, |_| 25) <= 42);
     }
 }

@@ -5,6 +5,9 @@
 //! *window* of values is dispersed at once. The others wait here, where they cost the links nothing,
 //! even if their clients leave. A burst therefore only waits, however small the window is.
 //!
+//! A value leaves the window once most holders have it. It has then used its links, processors and disks, and
+//! only waits for stragglers and the leader. Holding others back would not make that any shorter.
+//!
 //! Once the line is long and late, or a client has left it, the newest value goes first, since its
 //! client will still be there for the answer. Only a value that has been passed over for seconds, in
 //! a line that is still long, is refused. That wait also keeps its body from coming again at once.
@@ -27,6 +30,9 @@ use tokio::sync::oneshot;
 use super::limiter::MIN_BYTES;
 use super::pace::Pace;
 
+/// Every gateway of a set may have this much in flight, and one more value. A smaller pack costs the
+/// processors nearly as much, so a smaller window would store less, and be no quicker.
+const LEAST_WINDOW_BYTES: u64 = 256 << 10;
 /// A line is long if it has more of the links' windows than this, or more than the limiter takes for load.
 const LONG_WINDOWS: u64 = 8;
 /// A client that asks first waits for so many times `queue_delay_ms`.
@@ -182,7 +188,11 @@ impl State {
     fn new(settings: &Settings) -> State {
         State {
             link_window_bytes: None,
-            pace: Pace::new(settings.queue_delay(), settings.write_memory_bytes),
+            pace: Pace::new(
+                settings.queue_delay(),
+                LEAST_WINDOW_BYTES,
+                settings.write_memory_bytes,
+            ),
             late_after: settings.queue_delay(),
             patience: settings.request_timeout() * 3 / 8,
             lines: BTreeMap::new(),

@@ -15,13 +15,14 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::seal::whole_blocks;
 use shardwright_core::policy::health::Work;
-use shardwright_env::Rank;
+use shardwright_env::{Lane, Rank};
 use shardwright_erasure::{Code, CodeRow, PackLayout};
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::CallId;
 
 use super::Reader;
 use super::fetch::{lane_of, transfer_time};
+use super::overdue::Late;
 
 /// Fewer than K servers gave these columns.
 pub(super) struct TooFew;
@@ -139,6 +140,8 @@ pub(super) struct StripeRead<'a> {
     asks: Vec<Ask>,
     /// Each comes with the index of its request.
     replies: FuturesUnordered<BoxFuture<'static, (usize, Reply)>>,
+    /// The servers that are keeping it waiting, by the indexes of their requests.
+    late: Vec<(usize, Late<'a>)>,
 }
 
 impl<'a> StripeRead<'a> {
@@ -149,7 +152,16 @@ impl<'a> StripeRead<'a> {
         rank: Rank,
     ) -> StripeRead<'a> {
         let (found, replies) = (vec![None; stripe.pieces.len()], FuturesUnordered::new());
-        StripeRead { reader, extent, stripe, rank, found, asks: Vec::new(), replies }
+        StripeRead {
+            reader,
+            extent,
+            stripe,
+            rank,
+            found,
+            asks: Vec::new(),
+            replies,
+            late: Vec::new(),
+        }
     }
 
     /// Returns the stripe's bytes, in the pack's order.
@@ -173,6 +185,9 @@ impl<'a> StripeRead<'a> {
                 reply = self.replies.next() => Some(reply.ok_or(TooFew)?),
                 () = &mut timer => None,
             };
+            if reply.is_none() && lane == Lane::Read {
+                self.note_late();
+            }
             if let Some(reply) = reply {
                 degraded |= !self.take(reply);
             } else if self.is_only_queued(last_wait) {
@@ -235,6 +250,19 @@ impl<'a> StripeRead<'a> {
         let queued = self.asks.iter().filter(|ask| peers.is_under_way(ask.call));
         let queued = BTreeSet::from_iter(queued.map(|ask| ask.row)).len();
         queued > if has_asked_all { 0 } else { (self.found.len() / 2).max(1) }
+    }
+
+    /// Lets other reads avoid the servers that have yet to answer, if most others have.
+    fn note_late(&mut self) {
+        let asks = self.asks.iter().enumerate();
+        let silent =
+            Vec::from_iter(asks.filter(|it| matches!(it.1.state, State::Coming | State::Late)));
+        if 2 * silent.len() < self.asks.len() {
+            let note = |(index, ask): (usize, &Ask)| {
+                (index, self.reader.overdue.note(self.server(ask.row)))
+            };
+            self.late = silent.into_iter().map(note).collect();
+        }
     }
 
     fn cost_of_hedging(&self, missing: &Range<usize>) -> u64 {
@@ -305,6 +333,7 @@ impl<'a> StripeRead<'a> {
 
     /// Takes in a reply, and says whether it had the bytes.
     fn take(&mut self, (index, reply): (usize, Reply)) -> bool {
+        self.late.retain(|it| it.0 != index);
         let state = self.open(&self.asks[index], reply).map_or(State::Failed, State::Came);
         let ask = &mut self.asks[index];
         ask.state = state;
@@ -343,8 +372,11 @@ impl<'a> StripeRead<'a> {
     }
 
     fn is_worth_asking(&self, row: CodeRow, avoids_slow: bool) -> bool {
-        let work = if avoids_slow { Work::Optional } else { Work::Necessary };
-        self.reader.context.peers.can_do(self.server(row), work)
+        let (peers, server) = (&self.reader.context.peers, self.server(row));
+        match avoids_slow {
+            true => peers.is_quick(server) && !self.reader.overdue.has(server),
+            false => peers.can_do(server, Work::Necessary),
+        }
     }
 
     fn server(&self, row: CodeRow) -> ServerId {

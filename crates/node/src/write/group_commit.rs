@@ -169,7 +169,8 @@ async fn flush_group(
     let mut batch = Err(Error::Corrupted);
     for _ in 0..PACKINGS {
         let packed = Packed::new(writes.iter().map(|write| write.pending.clone()).collect());
-        batch = gateway.commit_batch(packed, class, &mut window).await;
+        let on_spread = || writes.iter().flat_map(|it| &it.permit).for_each(Permit::note_spread);
+        batch = gateway.commit_batch(packed, class, &mut window, &on_spread).await;
         if !matches!(batch, Err(Error::Corrupted)) {
             break;
         }

@@ -36,7 +36,8 @@ impl StagedMoves {
         let Packed { pack, mut writes } =
             env.blocking(move || Packed::new(vec![PendingWrite::moving(copy, level)])).await;
         let (rank, started) = (gateway.rank_of_pack(Lane::Background, &pack.bytes), env.now());
-        let covered = gateway.in_time(gateway.cover_pack(set, id, &pack, Purpose::Upkeep, rank));
+        let covered =
+            gateway.in_time(gateway.cover_pack(set, id, &pack, Purpose::Upkeep, rank, &|| ()));
         let covered = covered.await?.map_err(|_| not_stored())?;
         gateway.have_verified(set, id, &covered, env.since(started)).await?;
         writes.all.iter_mut().flat_map(|it| &mut it.slices).for_each(|it| it.number = id.number);

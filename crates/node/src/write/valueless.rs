@@ -106,7 +106,7 @@ impl Gateway {
         let packed = Packed::new(writes);
         let (gateway, (client, committed)) = (self.clone(), oneshot::channel());
         self.context.env.spawn(async move {
-            let batch = gateway.commit_batch(packed, Class::Live, &mut None).await;
+            let batch = gateway.commit_batch(packed, Class::Live, &mut None, &|| ()).await;
             drop(memory);
             drop(client.send(batch.map(|(_, results)| results)));
         });

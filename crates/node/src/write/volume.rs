@@ -200,7 +200,8 @@ impl Gateway {
                 return Err(abandoned("its set has begun to be drained"));
             } else {
                 let rank = self.rank_of_pack(Lane::Background, bytes);
-                let Ok(pack) = self.cover_pack(set, id, &volume, Purpose::Upkeep, rank).await?
+                let Ok(pack) =
+                    self.cover_pack(set, id, &volume, Purpose::Upkeep, rank, &|| ()).await?
                 else {
                     continue;
                 };

@@ -18,7 +18,7 @@ use crate::cluster::Cluster;
 use crate::history::Value;
 use crate::network::Link;
 
-async fn assert_is_read(cluster: &Cluster, reader: usize, value: Value) {
+pub(super) async fn assert_is_read(cluster: &Cluster, reader: usize, value: Value) {
     let node = cluster.process(reader).expect("it runs").1;
     let name = Name::Key(Key { bucket: PERMANENT_BUCKET.into(), key: value.seed.to_string() });
     let download = node.get(Default::default(), &name, None).await.unwrap();

@@ -65,6 +65,7 @@ mod slow_servers;
 mod slow_sources;
 mod snapshots;
 mod stalls;
+mod starved_gateways;
 mod starved_holders;
 mod streams;
 mod succession;
@@ -78,6 +79,7 @@ mod uploads;
 mod versions;
 mod volumes;
 mod waiting;
+mod waits_elsewhere;
 
 use std::io::Write;
 use std::panic;

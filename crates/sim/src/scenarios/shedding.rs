@@ -23,26 +23,31 @@ async fn slow_disks(cluster: &Arc<Cluster>, delay_ms: u64) {
     cluster.ids().for_each(|id| cluster.server(id).timing.lock().disk_delay = delay);
 }
 
-/// Sends 2,000 writes a second, each of which counts as 16 KiB. Returns how long each refusal took.
-async fn flood(cluster: &Cluster, numbers: Range<u64>) -> Vec<Option<Duration>> {
+/// Sends 2,000 writes a second, each of which counts as 16 KiB more. Returns how long each refusal took.
+async fn flood(cluster: &Cluster, numbers: Range<u64>, size: u64) -> Vec<Option<Duration>> {
     let refusal = async |seed: u64| {
         cluster.sleep(Duration::from_micros(500 * (seed - numbers.start))).await;
         let began = cluster.world.now();
-        let outcome = put(cluster, 0, Value { seed, size: 100 }, false).await;
+        let outcome = put(cluster, 0, Value { seed, size }, false).await;
         outcome.is_err().then(|| cluster.world.now() - began)
     };
     join_all(numbers.clone().map(refusal)).await
 }
 
+/// The link carries half of the flood, and its rate is unknown.
 #[test]
 fn once_a_gateway_is_overloaded_it_refuses_quickly_and_afterwards_not_at_all() {
     run_on_sizes(&[(3, 2)], Settings::default(), |cluster| async move {
-        slow_disks(&cluster, 150).await;
-        let waits = Vec::from_iter(flood(&cluster, 0..8000).await.drain(4000..).flatten());
+        slow_disks(&cluster, 0).await;
+        cluster.network.limit_links(4_000_000);
+        let waits = Vec::from_iter(flood(&cluster, 0..8000, 4000).await.drain(4000..).flatten());
         let slow = waits.iter().filter(|wait| wait.as_millis() > 100).count();
         assert!((500..3700).contains(&waits.len()), "{} of 4000 are refused", waits.len());
         assert!(slow * 20 < waits.len(), "{slow} of {} refusals are slow", waits.len());
-        assert!(flood(&cluster, 8000..8200).await.iter().all(Option::is_none), "it still refuses");
+        assert!(
+            flood(&cluster, 8000..8200, 4000).await.iter().all(Option::is_none),
+            "it still refuses"
+        );
     });
 }
 
@@ -55,8 +60,12 @@ fn a_write_counts_as_load_after_its_client_has_left() {
         let write = |seed| put(&cluster, 0, Value { seed, size: 100 }, false);
         let patience = Box::pin(cluster.sleep(Duration::from_millis(200)));
         drop(select(join_all((0..300).map(write)), patience).await);
-        let refused =
-            flood(&cluster, 300..400).await.iter().flatten().filter(|it| it.as_secs() < 1).count();
+        let refused = flood(&cluster, 300..400, 100)
+            .await
+            .iter()
+            .flatten()
+            .filter(|it| it.as_secs() < 1)
+            .count();
         assert_eq!(refused, 100);
     });
 }

@@ -20,7 +20,7 @@ use crate::network::Link;
 const SERVERS: usize = 9;
 
 /// Slows a disk to half a second an operation, and waits until all know its server to be slow.
-async fn make_slow(cluster: &Cluster, slow: usize) {
+pub(super) async fn make_slow(cluster: &Cluster, slow: usize) {
     cluster.server(slow).timing.lock().disk_slowdowns = 1;
     until(cluster, || cluster.ids().all(|id| seems_slow(cluster, slow, id))).await;
 }

@@ -36,7 +36,7 @@ impl Peers {
     /// towards it.
     pub fn reserve_for_optional_work(&self, server: ServerId) -> bool {
         if !self.identity.is_foreign(server) {
-            return self.can_do(server, Work::Optional);
+            return self.is_quick(server);
         }
         let now = self.env.now();
         let contacts = &mut *self.contacts.lock();

@@ -205,6 +205,12 @@ impl Peers {
         self.health(server).can_do(work)
     }
 
+    /// Whether a server of this set can do optional work, and has not declared itself slow, even in vain.
+    pub fn is_quick(&self, server: ServerId) -> bool {
+        self.can_do(server, Work::Optional)
+            && self.with_report(server, |report, _| report.status.slow) == Some(false)
+    }
+
     /// Whether this server is seconds behind in applying the log, and so slow to learn any outcome.
     pub fn is_self_lagging(&self) -> bool {
         self.health(self.identity.me).is_lagging
