@@ -53,6 +53,8 @@ const FIRST_WAITS: [Duration; 3] =
 /// Later probes come this often while bytes queue for the link, and a tenth as often otherwise.
 const INTERVAL: Duration = Duration::from_secs(30);
 const IDLE_INTERVALS: u32 = 10;
+/// A link that is busy for more of its time than this may be held back by its pace.
+const FULL: f64 = 0.9;
 const PROBES_KEPT: usize = 4;
 /// A link that seems faster than this, about 2.6 Gbit/s, is not paced.
 const FASTEST_BYTES_PER_S: u64 = 320_000_000;
@@ -102,7 +104,7 @@ pub async fn estimate(context: Arc<Context>) {
             (Some(_), _) if count < PROBES_KEPT && is_doubted => {
                 env.sleep(jittered(INTERVAL / 3)).await
             }
-            _ => until_next_probe(&context, jittered).await,
+            _ => until_next_probe(&context, are_agreed(&rates), jittered).await,
         }
         if until_most_serve(&context).await {
             env.sleep(jittered(FIRST_WAITS[0])).await;
@@ -173,12 +175,28 @@ async fn unless_held_back(context: &Context, wait: Duration) {
     }
 }
 
-/// Waits for an interval in which bytes had to wait for the link, or for many in which none did.
-async fn until_next_probe(context: &Context, jittered: impl Fn(Duration) -> Duration) {
+/// Whether the last probes are within a tenth of each other, which those of busy processors seldom are.
+fn are_agreed(rates: &VecDeque<Option<u64>>) -> bool {
+    let (Some(&Some(least)), Some(&Some(most))) = (rates.iter().min(), rates.iter().max()) else {
+        return false;
+    };
+    rates.len() > 1 && least >= most / 10 * 9
+}
+
+/// Waits for an interval in which bytes had to wait for the link, or for many in which none did. A probe
+/// delays clients, so a rate that is agreed on is doubted only once the link has been full.
+async fn until_next_probe(
+    context: &Context,
+    is_agreed: bool,
+    jittered: impl Fn(Duration) -> Duration,
+) {
     let (env, link) = (&context.env, &context.peers.outbound);
     for _ in 0..IDLE_INTERVALS {
-        env.sleep(jittered(INTERVAL)).await;
-        if link.queue_delay() > context.settings.queue_delay() / 10 {
+        let (wait, busy_before) = (jittered(INTERVAL), link.busy_time());
+        env.sleep(wait).await;
+        let was_full = link.busy_time() - busy_before > wait.mul_f64(FULL);
+        let has_queue = link.queue_delay() > context.settings.queue_delay() / 10;
+        if was_full || has_queue && !is_agreed {
             return;
         }
     }
