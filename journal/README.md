@@ -60,6 +60,7 @@ In this order, they explain why the system is as it is.
 
 ### Overload
 
+- [Refusing only when that helps, and starved gateways](decisions/useful-refusals.md)
 - [A budget for repeats, and asking before a body is sent](decisions/repeat-budget.md)
 - [Admission control, and imports beside live video](decisions/admission.md)
 - [Keeping refused bodies off the link](decisions/swamped-links.md)

@@ -79,4 +79,4 @@ nginx needed no change: each 503 takes a server out for 2 s, and its fallback re
 
 One set of separate machines took 7,600 writes a second while five servers were killed, and the lead went to a starved one. Ordering then took 180 ms in place of 40, and covering 100.
 Every write was thus later than 250 ms, so each gateway's limit stayed at its floor of 4 MiB, which is 51 such writes. Gateways refused 300 of 490 writes a second, with half of their links and cores idle, and 91,000 requests failed.
-The usual time to order a batch is now excused, up to `queue_delay_ms`. Excusing all of it would hide an overload of the leader. Under real overload a write may now take that much longer.
+The usual time to order a batch is now excused, up to `queue_delay_ms`. Excusing all of it would hide an overload of the leader. Under real overload a write may now take that much longer. [A rule](useful-refusals.md) has since replaced that excuse.

@@ -37,7 +37,7 @@ The healthy figures show how little that proves.
 
 A slow gateway could have a peer code and send its packs, as [it once did](packers.md#what-went-and-what-stayed). Under `live` its link sends 2.27 bytes of shares and 3 to readers for each that it takes, so we expected little.
 
-That was wrong. Nine servers behind 200 Mbit/s took `live` at 10 MB/s for 24 s, while one had a quarter of its link. The two variants ran side by side on a crowded machine, with [a trial](../patches/slow-gateway-passes-packs.patch):
+That was wrong. Nine servers behind 200 Mbit/s took `live` at 10 MB/s for 24 s, while one had a quarter of its link. The two variants ran side by side on a crowded machine, with a trial:
 
 | in three runs, ms | it sends its own shares | a peer does |
 |---|---|---|
@@ -45,4 +45,4 @@ That was wrong. Nine servers behind 200 Mbit/s took `live` at 10 MB/s for 24 s, 
 | get p99 | 3,342; 2,523; 1,843 | 1,196; 1,491; 1,262 |
 | worst p99 of the other servers' clients | 1,158; 1,126; 1,921 | 427; 396; 416 |
 
-Neither holds the limit of 250 ms. The trial is not in the product, since a cover that a peer of the gateway's own set has made has never run in the simulator. It is the next thing to build.
+Neither holds the limit of 250 ms. It is [now in the product](useful-refusals.md#starved-gateways).

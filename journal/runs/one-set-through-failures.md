@@ -58,5 +58,5 @@ No build held even 60 MB/s. In the runs of A and B the median server lost 0.6 to
 ## What to try next
 
 - Let written values use the machine's free memory by default, and judge that by what is held, not by the size of the process.
-- Pass a starved gateway's packs to a peer ([a patch](../patches/slow-gateway-passes-packs.patch)), and let clients that route by key leave a server that refuses them.
+- Pass a starved gateway's packs to a peer ([since built](../decisions/useful-refusals.md)), and let clients that route by key leave a server that refuses them.
 - Give fronts machines with cores to spare, and let a client hedge between two fronts.

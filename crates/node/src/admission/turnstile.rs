@@ -34,7 +34,7 @@ use super::pace::Pace;
 /// processors nearly as much, so a smaller window would store less, and be no quicker.
 const LEAST_WINDOW_BYTES: u64 = 256 << 10;
 /// A line is long if it has more of the links' windows than this, or more than the limiter takes for load.
-const LONG_WINDOWS: u64 = 8;
+const LONG_WINDOWS: u64 = 16;
 /// A client that asks first waits for so many times `queue_delay_ms`.
 const ASKING_PERIODS: u32 = 2;
 /// A late line of more values than this is an overload. One SDK has 10 in flight by default.
