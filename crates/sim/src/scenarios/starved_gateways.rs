@@ -61,8 +61,10 @@ fn while_one_read_waits_for_its_memory_the_next_go_round_it() {
         end_disk_stalls(&cluster);
         check::recovers(&cluster).await;
         let value = |seed| Value { seed, size: 512 << 10 };
-        let writes = (0..READS).map(|seed| put(&cluster, 0, value(seed), false));
-        assert!(join_all(writes).await.iter().all(Result::is_ok));
+        // Each has a pack of its own. A value that lies in one fragment costs too much to rebuild unasked.
+        for seed in 0..READS {
+            put(&cluster, 0, value(seed), false).await.unwrap();
+        }
         cluster.network.stall(&[Link { from: 0, to: 1, lane: Lane::Read }]);
         let read = async |seed| {
             cluster.sleep(Duration::from_millis(10 * seed)).await;
