@@ -22,4 +22,4 @@ Three of about 30 more runs stalled in the same way. In the one whose log was re
 - Shaka Packager cuts audio and video at different times, 0.4 s apart in this test. So at each new period one track has a hole. dash.js jumps a hole only from within 0.3 s of it, and Chromium, once it has run dry, wants more audio than that before it starts again. It stood at 30.96 s with audio up to 32.2 s. A period now ends with its audio, but the next one's audio may still begin after its video.
 - In the last two runs the packager ran slower than real time. dash.js began at the live edge by the clock, which the media did not reach within 30 s. Without `join` it would fall back to the timeline, which the longer `timeShiftBufferDepth` prevents.
 
-Each playlist now shares a segment with the last: `a_version_that_brings_a_whole_window_shares_a_segment_with_the_last`.
+Each playlist now shares a segment with the last: `a_version_that_brings_a_whole_window_shares_a_segment_with_the_last`. With that, 7 of 7 runs passed, on two cores of a machine with a load of 55 to 120. The stall had come in about one run of ten, so that does not yet show it to be gone.

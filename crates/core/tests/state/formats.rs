@@ -2,8 +2,8 @@
 
 use bytes::Bytes;
 use shardwright_api::{
-    BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, Policy, Position,
-    PrefixPattern, Time,
+    BucketConfig, BucketSetting, Command, CorsRule, LifecycleRule, Lifetime, NotificationRule, Op,
+    Policy, Position, PrefixPattern, Stamp, Time, Writer,
 };
 use shardwright_core::model::ids::{
     BatchId, Incarnation, Owner, PackId, Serial, ServerId, SessionId, SetId,
@@ -14,13 +14,14 @@ use shardwright_core::model::retained::Caps;
 use shardwright_core::model::schedule::ExpiryRule;
 use shardwright_core::model::seal::{BLOCK_BYTES, Label, Sealed, checksum};
 use shardwright_core::model::session::Release;
+use shardwright_core::model::stamps::{self, Stamps};
 use shardwright_core::model::stored;
 use shardwright_core::model::stored::Format;
 use shardwright_core::model::watermarks::Watermarks;
 use shardwright_core::recovery::snapshot::is_valid_row;
 
 use crate::repeats::once;
-use crate::story::{Story, append, delete, put};
+use crate::story::{Story, append, delete, key, put};
 use crate::uploads::{begin, complete, part};
 
 const PACK: PackId = PackId { batch: BatchId { session: SessionId(1), sequence: 2 }, number: 3 };
@@ -137,6 +138,34 @@ fn configuration_is_encoded_as_it_always_was() {
     settings.iter().for_each(|setting| config.set(setting.clone()));
     let bytes = postcard::to_extend(&(settings, config), Vec::new()).unwrap();
     assert_eq!((bytes.len(), checksum(&bytes)), (139, 1755369768));
+}
+
+#[test]
+fn notification_rules_and_their_notices_are_encoded_as_they_always_were() {
+    let mut story = Story::new();
+    let (events, prefix) = (vec!["s3:ObjectCreated:*".into()], Some("p".into()));
+    let rule = NotificationRule { id: "i".into(), queue: "q".into(), events, prefix, suffix: None };
+    story.configure("b", BucketSetting::Notifications(vec![rule])).unwrap();
+    let catalog = &story.state.meta.catalog;
+    let config = BucketConfig::clone(catalog.configs.get("b").unwrap());
+    let bytes = postcard::to_extend(&config, Vec::new()).unwrap();
+    assert!(
+        bytes.starts_with(b"\0\0\0\0\0\x02\0\x01\x01i\x01q\x01\x12s3:ObjectCreated:*\x01\x01p\0"),
+        "{bytes:?}"
+    );
+    assert_eq!(postcard::from_bytes(&bytes), Ok(config));
+
+    let lines = ["k", "p", "k"].map(|it| Op::Put { key: key(it), size: 0, etag: <_>::default() });
+    let mut row = Stamps::of(Writer::Unknown, 0);
+    row.judge(&lines, catalog);
+    let row = row.finish(lines.len());
+    assert!(row.ends_with(b"\0\x03\x7f\x01\0\x01q\x01i\0\x02\x01\0"), "{row:?}");
+
+    let notice = stamps::read(&row, 3).unwrap().1[1].1.as_ref().map(|it| it.to_owned());
+    let stamp = Stamp { notice, ..Writer::Expiry.at(0) };
+    let bytes = postcard::to_extend(&stamp, Vec::new()).unwrap();
+    assert!(bytes.ends_with(b"\x04\x03\0\x01q\x01i\0"), "{bytes:?}");
+    assert_eq!(postcard::from_bytes(&bytes), Ok(stamp));
 }
 
 #[test]
