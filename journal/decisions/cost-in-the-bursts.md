@@ -92,8 +92,58 @@ These are s/GB, from one profile each of that plain build, before the requests' 
 
 At 400 MB/s, with servers 2 ms apart, the plain build's median PUT took 44 to 46 ms against 49 to 50, and its median GET 15.8 to 16.5 against 16.9 to 17.2.
 
+## The budget, with the new path for requests
+
+`benchmarks/budget` took these, in s/GB, once, of a plain build. It charges the function that was running, so library code counts by itself. The host was busier than usual, and the totals are a tenth above other runs'.
+
+| | `live`, 700 MB/s | `mix`, 7,000 |
+|---|---|---|
+| TCP: sending; delivery on loopback; receiving | 3.7; 2.1; 1.9 | 4.1; 3.5; 2.6 |
+| the rest of the kernel: files and other; faults; waiting | 2.4; 0.5; 0.6 | 3.2; 0.2; 1.0 |
+| copies and zeroing | 3.0 | 3.9 |
+| the cipher | 2.1 | 2.2 |
+| MD5; CRC; BLAKE3; coding | 1.4; 1.7; 0.5; 0.9 | 1.6; 1.6; 0.4; 0.9 |
+| index and Raft | 2.9 | 5.5 |
+| links and RPC; loops and futures | 1.2; 1.9 | 2.0; 3.5 |
+| HTTP and S3; gateway, reader and holder | 1.2; 0.5 | 3.6; 0.9 |
+| the allocator; other library code | 0.9; 3.7 | 1.9; 7.9 |
+| **the servers** | **33.0** | **50.6** |
+| the generator | 4.2 | 9.4 |
+
+**Code that touches no value's bytes is 37% of `live` and half of `mix`,** and no module of it reaches 2%. It waits for memory. So we went on with what speeds all of it at once: [huge pages](huge-pages.md), and [a profile for every release build](profile-guided-build.md).
+
+A profile of nine servers on Ice Lake shows why the copies were left. These are % of the servers' time under `live`, and under `mix`.
+
+| copy | | why it stays |
+|---|---|---|
+| into a record that is to be encrypted | 2.3; 1.2 | It is [gone with AVX-512](cipher.md). |
+| from a decrypted record into its frame | 2.4; 1.6 | Most of it is the wait for cold memory, which the kernel's copy would then have. |
+| a body into its pack | 0.5; 0.3 | The same. |
+| joining values, and interleaving them | 0.4; 0.7 | |
+| zeroing, mostly of parity | 0.5; 0.4 | It needs `unsafe` code. |
+| futures of requests | 0.5; 1.4 | They are spread over ten places. |
+
+There a write of `mix` cost 51 packets with its reads, half of them to and from clients. A third were bare acknowledgements. Each pair of servers sent a small message every 9 ms and a large one as often, so one connection could join few of them. It was not built.
+
+## The tail of large reads was the client's
+
+`hyper` hands over one piece of a body at a time, from the connection's task to the reader's. So 4 MiB waited about 30 times behind everything else that a busy thread of the generator had to do.
+The reader now polls the connection itself (`client/src/driver.rs`). All of our commands share that client. **This makes no server faster,** so compare servers with one generator.
+
+These are `live` at 750 MB/s, three runs of 6 s in turn, with nothing deleted. Each row below the second adds one thing to that. The host was busiest during each first run.
+
+| | s/GB | p99 of a PUT, ms | of a GET | of a GET of 4 MiB |
+|---|---|---|---|---|
+| before | 31.6, 28.2, 29.0 | 383, 289, 328 | 365, 243, 258 | 700, 410, 492 |
+| **the reader polls** | 31.0, 28.8, 28.6 | 387, 297, 322 | 246, 184, 188 | **254, 179, 189** |
+| Reno in place of BBR | 31.4, 28.5, 28.6 | 379, 305, 319 | 246, 186, 190 | 248, 194, 195 |
+| every socket starts with buffers of 4 MiB | 30.0, 28.3, 27.9 | 336, 287, 297 | 208, 164, 198 | 204, 171, 182 |
+| an upload yields after 1 MiB, not 256 KiB | 31.7, 27.6, 26.4 | 399, 270, 220 | 268, 139, 108 | 279, 154, 117 |
+| huge pages from the first touch | 27.3, 26.8, 25.9 | 230, 272, 225 | 121, 167, 126 | 119, 167, 144 |
+
+We had suspected BBR's pacing, and closed windows. The larger buffers cut those from 13,000 in a run to 70, and saved only 2%. They remain the operator's choice (`tcp_rmem`), since a program that sets them loses the kernel's tuning.
+
 ## Left to try
 
-- **The reads of 4 MiB.** With a profile they were the worst class in every run of `live` that missed, at 340 to 430 ms, while their median was 30. The PUT's p99 was 270 to 310.
 - Patience for the busiest servers too, and one connection for each peer on links that are known to be fast.
 - Hashing a pack's values together, for MD5.
