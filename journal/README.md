@@ -54,7 +54,7 @@ In this order, they explain why the system is as it is.
 - [What grows with the number of sets](decisions/forty-sets.md), and [a write whose relay is late](decisions/late-relay.md)
 - [One event loop, and more only while work waits](decisions/event-loops.md)
 - [Fewer threads and wake-ups while processors are scarce](decisions/calm-loops.md)
-- [What a GB costs in the bursts](decisions/cost-in-the-bursts.md), [a build that is optimized with a profile](decisions/profile-guided-build.md), and [the cipher between servers](decisions/cipher.md)
+- [What a GB costs in the bursts](decisions/cost-in-the-bursts.md), [a build that is optimized with a profile](decisions/profile-guided-build.md), [the cipher between servers](decisions/cipher.md), and [huge pages that no loop waits for](decisions/huge-pages.md)
 - [Reusing the block that was freed last](decisions/warm-blocks.md)
 - [The paths beside the main job](decisions/side-paths.md)
 

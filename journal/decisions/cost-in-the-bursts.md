@@ -110,7 +110,7 @@ At 400 MB/s, with servers 2 ms apart, the plain build's median PUT took 44 to 46
 | **the servers** | **33.0** | **50.6** |
 | the generator | 4.2 | 9.4 |
 
-**Code that touches no value's bytes is 37% of `live` and half of `mix`,** and no module of it reaches 2%. It waits for memory. So we went on with what speeds all of it at once: [huge pages](huge-pages.md), and [a profile for every release build](profile-guided-build.md).
+**Code that touches no value's bytes is 37% of `live` and half of `mix`,** and no module of it reaches 2%. It waits for memory. Only [huge pages](huge-pages.md) and [a profile](profile-guided-build.md) speed all of it at once.
 
 A profile of nine servers on Ice Lake shows why the copies were left. These are % of the servers' time under `live`, and under `mix`.
 
@@ -145,5 +145,6 @@ We had suspected BBR's pacing, and closed windows. The larger buffers cut those 
 
 ## Left to try
 
+- Longer turns for uploads. They won two of the three runs above, and lost the first.
 - Patience for the busiest servers too, and one connection for each peer on links that are known to be fast.
 - Hashing a pack's values together, for MD5.
