@@ -29,6 +29,11 @@ Filing such an event away after an hour was planned. It was left out: it breaks 
 
 A filter on the server for one queue's lines was left out too. A reader's position would then advance only with heartbeats, and a trim just behind the end would look like a gap.
 
+## Figures
+
+The aim is 30,000 events a second from one process, at a p99 under 250 ms. [The one run](../../docs/notifications.md#speed) had 2,000, since two cores cannot take 30,000 puts. A request then had 1.1 events, so its cost says little about full batches.
+`benchmarks/notify` has that rate as its default. [A patch](../patches/notify-benchmark-deletes.patch), which has never been run, makes the events with DeleteObjects, for a small machine.
+
 ## Tests
 
 `tests/cluster/notify` has `every_write_is_announced_in_order_under_kills_with_versions_locks_quotas_expiry_trims_a_mirror_and_a_restore`, and `tests/interop/notify.rs` has boto3 and the AWS CLI.
