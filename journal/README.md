@@ -647,6 +647,7 @@ the [known issues](../docs/known-issues.md).
 - [A bucket took 300 MB before its quota of 1 kB refused them](bugs/wrong-answers/quota-takes-whole-body.md)
 - [Commands took slips in a hosts file, and ignored the cluster's variable](bugs/wrong-answers/slips-in-hosts-file.md)
 - [Harmless requests got 403 or 501](bugs/wrong-answers/viewers-refused-too-much.md)
+- [`rm -r --versions` brought deleted objects back, and forms mishandled users' text](bugs/wrong-answers/rm-versions-revives-objects.md)
 - [A retry appended twice after a million other keys](bugs/wrong-answers/idempotency-keys-forgotten-by-count.md)
 - [A slow clock holds dates back](bugs/wrong-answers/slow-clock-holds-dates-back.md), and [still does after an outage](bugs/wrong-answers/slow-clock-after-an-outage.md)
 - [A new leader dated writes from before its own pause](bugs/wrong-answers/stale-ping-dates-writes-early.md)
@@ -696,6 +697,7 @@ the [known issues](../docs/known-issues.md).
 - [One bad request made HAProxy drop other encoders' segments](bugs/security/stranger-drops-segments-in-haproxy.md)
 - [A client with no credential stopped a front's writes](bugs/security/stranger-holds-up-front.md)
 - [A token that old disks have forgotten outlives its bucket](bugs/security/forgotten-token-outlives-its-bucket.md)
+- [A key that could only write could test guesses at a value](bugs/security/write-only-key-tests-guesses.md)
 - [A cut-off server names the buckets to a revoked key](bugs/security/cut-off-server-names-buckets.md)
 
 ### Hangs, and repair that does not end

@@ -40,3 +40,4 @@ reverse on both counts, and a key that may only upload is the commonest kind. So
 
 `tests/interop/delegation.py` draws parents and policies, and compares 25 to 32 operations each with a model of IAM that is written apart from the server.
 `crates/core/tests/state/delegation.rs` has the races that only the voters can decide.
+`tests/cluster/security/temporary_keys.rs` crosses them with a server's failure, a front, the log's authors, quotas, expiry, the mirror and a restore.

@@ -112,6 +112,14 @@ assert s3.list_objects_v2(Bucket="plain", Prefix="no")["Contents"][0]["Key"] == 
 status, _, headers = post(sign("plain", "a b", {"success_action_redirect": "http://127.0.0.1/done?x=1#top"}), b"")
 assert (status, headers["Location"]) == (303, f"http://127.0.0.1/done?x=1&bucket=plain&key=a%20b&etag=%22{hashlib.md5().hexdigest()}%22#top")
 
+typed = {"x-amz-meta-title": " Café 🎬\t", "Content-Disposition": 'attachment; filename="${filename}"'}
+form = sign("plain", "typed", {}, *(["starts-with", f"${name}", ""] for name in typed))
+assert post(form, b"12", EDGE + b"--", **typed)[0] == 204
+kept = s3.head_object(Bucket="plain", Key="typed")
+assert kept["Metadata"]["title"].encode("latin-1").decode() == "Café 🎬", kept
+assert kept["ContentDisposition"] == 'attachment; filename="a; b.mp4"', kept
+refused("InvalidArgument", post(form, b"12", EDGE + b"--", **{"x-amz-meta-title": "a\r\nset-cookie: b"}))
+
 film = DRAW.randbytes(20_000_000)
 Path("film.mp4").write_bytes(film)
 for url in URLS:

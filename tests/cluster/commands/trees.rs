@@ -72,8 +72,31 @@ async fn rm_empties_a_bucket_with_versions_but_for_what_is_locked() {
     let held = &left[random::within(0..left.len())];
     client.set_legal_hold("kept", &held.key, &held.version_id, true).await.unwrap();
     assert!(fails(&mut up.command("rm -r --versions kept")).await.contains("kept/dir.beside: "));
-    assert_eq!(versions().await.len(), 1);
+    let stayed = Vec::from_iter(versions().await.into_iter().map(|it| it.version_id));
+    let mut wanted = vec![left[0].version_id.clone(), held.version_id.clone()];
+    wanted.dedup();
+    assert_eq!(stayed, wanted, "the held version stays, and the newest above it");
     client.set_legal_hold("kept", &held.key, &held.version_id, false).await.unwrap();
     succeeds(&mut up.command("rm -r --versions kept")).await;
     succeeds(&mut up.command("rm kept")).await;
+}
+
+#[tokio::test]
+async fn rm_brings_back_no_deleted_object_whose_old_version_is_locked() {
+    let up = Up::new(1, "").await;
+    let client = up.client();
+    let create = up.request("PUT", 0, "/kept").header("x-amz-bucket-object-lock-enabled: true");
+    assert_eq!(create.signed(&up.founding_key()).send().await.0, 200);
+    client.put("kept", "film", "taken down").await.unwrap();
+    let held = client.list_all_versions("kept", "").await.unwrap().remove(0);
+    client.set_legal_hold("kept", "film", &held.version_id, true).await.unwrap();
+    client.delete("kept", "film").await.unwrap();
+    // The marker ends the listing's first page, and the held version begins its second.
+    let puts = stream::iter(0..999).map(|_| client.put("kept", "before", "v"));
+    puts.buffer_unordered(64).for_each(async |put| drop(put.unwrap())).await;
+    for _ in ["on two pages", "on one"] {
+        assert!(fails(&mut up.command("rm -r --versions kept")).await.contains("kept/film: "));
+        assert!(client.get("kept", "film").await.unwrap().is_none());
+        assert_eq!(client.list_all_versions("kept", "").await.unwrap().len(), 2);
+    }
 }

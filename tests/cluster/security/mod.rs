@@ -8,6 +8,7 @@ mod rights;
 mod rotation;
 mod secrets;
 mod strangers;
+mod temporary_keys;
 mod tokens;
 
 use crate::harness::Up;

@@ -1,9 +1,11 @@
 //! `shardwright rm`: deleting an object, a version, a bucket, or all that is under a prefix.
 
+use std::collections::BTreeSet;
 use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Result, bail, ensure};
 use clap::Args;
+use indicatif::ProgressBar;
 use shardwright_client::{
     Client, ListOptions, Listed, ListedVersion, Listing, Undeleted, VersionListing, Versioning,
     VersionsOptions,
@@ -14,6 +16,9 @@ use super::objects::{Name, at};
 use crate::progress::bar;
 use crate::terminal::printable;
 use crate::units;
+
+/// The limit of DeleteObjects.
+const MOST_AT_ONCE: usize = 1000;
 
 #[derive(Args)]
 pub struct Rm {
@@ -80,19 +85,11 @@ impl Rm {
             self.ask(client).await?;
         }
         let bar = bar("{pos} {msg}", 0).with_prefix("Deleting").with_message(self.things());
-        let mut refused = 0;
-        let delete = async |page: &[Entry]| {
-            bar.inc_length(page.len() as u64);
-            let names = Vec::from_iter(page.iter().map(|it| (&*it.key, it.version_id.as_deref())));
-            let undeleted = client.delete_many(bucket, &names).await.map_err(write_failed)?;
-            bar.inc(page.len().saturating_sub(undeleted.len()) as u64);
-            refused += undeleted.len();
-            for Undeleted { key, message } in undeleted {
-                bar.suspend(|| eprintln!("{}", printable(&format!("{bucket}/{key}: {message}"))));
-            }
-            Ok(())
-        };
-        self.for_each_page(client, delete).await?;
+        let (newest, stuck) = Default::default();
+        let mut sweep = Sweep { client, bucket, bar, newest, stuck, refused: 0 };
+        self.for_each_page(client, async |page| sweep.take(page, true).await).await?;
+        sweep.take(&[], false).await?;
+        let Sweep { bar, refused, .. } = sweep;
         let (count, things) = (bar.position(), self.things());
         bar.finish_and_clear();
         writeln!(io::stdout(), "deleted {count} {things} from {name}")?;
@@ -214,7 +211,64 @@ impl Rm {
     }
 }
 
+/// Deletes what a listing gives. A key's newest version goes last, and only if all its others have gone.
+/// An older one would otherwise be served again, for good if that is locked.
+struct Sweep<'a> {
+    client: &'a Client,
+    bucket: &'a str,
+    bar: ProgressBar,
+    /// The newest version of a key whose others may go on in the next page.
+    newest: Option<Entry>,
+    /// The keys that keep an older version, among those whose newest has not had its turn.
+    stuck: BTreeSet<String>,
+    refused: usize,
+}
+
+impl Sweep<'_> {
+    async fn take(&mut self, page: &[Entry], may_go_on: bool) -> Result<()> {
+        self.bar.inc_length(page.len() as u64);
+        let (mut newest, mut older) = (Vec::from_iter(self.newest.take()), Vec::new());
+        for entry in page.iter().cloned() {
+            match newest.last() {
+                Some(last) if last.key == entry.key => older.push(entry),
+                _ => newest.push(entry),
+            }
+        }
+        self.newest = newest.pop_if(|last| may_go_on && last.version_id.is_some());
+        let stuck = self.delete(&older).await?;
+        self.stuck.extend(stuck);
+        let (kept, due): (Vec<_>, _) =
+            newest.into_iter().partition(|it| self.stuck.remove(&it.key));
+        for Entry { key, .. } in kept {
+            self.refuse(&key, "its newest version stays, or an older one would be served again");
+        }
+        self.delete(&due).await.map(drop)
+    }
+
+    /// Returns the keys of those that stay.
+    async fn delete(&mut self, entries: &[Entry]) -> Result<Vec<String>> {
+        let names = Vec::from_iter(entries.iter().map(|it| (&*it.key, it.version_id.as_deref())));
+        let mut stuck = Vec::new();
+        for names in names.chunks(MOST_AT_ONCE) {
+            let undeleted = self.client.delete_many(self.bucket, names).await;
+            let undeleted = undeleted.map_err(write_failed)?;
+            self.bar.inc(names.len().saturating_sub(undeleted.len()) as u64);
+            for Undeleted { key, message } in undeleted {
+                self.refuse(&key, &message);
+                stuck.push(key);
+            }
+        }
+        Ok(stuck)
+    }
+
+    fn refuse(&mut self, key: &str, why: &str) {
+        self.refused += 1;
+        self.bar.suspend(|| eprintln!("{}", printable(&format!("{}/{key}: {why}", self.bucket))));
+    }
+}
+
 /// An object, or one of its versions.
+#[derive(Clone)]
 struct Entry {
     key: String,
     version_id: Option<String>,

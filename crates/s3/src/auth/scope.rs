@@ -5,7 +5,7 @@
 
 use hyper::Method;
 use hyper::StatusCode;
-use hyper::header::IF_MATCH;
+use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -189,8 +189,9 @@ impl Scope {
         let Some(action) = Action::on_object(request) else { return false };
         let has_tags = head.headers.get_all(TAGS_HEADER).iter().any(|it| !it.is_empty());
         // A write's condition would let its sender test guesses at a value.
-        let reads_too = action == GetObjectAttributes
-            || head.method != Method::GET && head.headers.contains_key(IF_MATCH);
+        let names_etag = head.headers.contains_key(IF_MATCH)
+            || head.headers.get_all(IF_NONE_MATCH).iter().any(|it| it != "*");
+        let reads_too = action == GetObjectAttributes || head.method != Method::GET && names_etag;
         let further = [has_tags.then_some(PutObjectTagging), reads_too.then_some(GetObject)];
         further.into_iter().flatten().chain([action]).all(|it| self.allows_object(it, bucket, key))
     }

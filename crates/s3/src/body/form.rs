@@ -12,7 +12,7 @@ use super::raw::RawBody;
 use crate::request::head::header;
 
 /// As in S3. It also bounds what may follow the file.
-const MAX_FIELDS_BYTES: usize = 20 << 10;
+pub const MAX_FIELDS_BYTES: usize = 20 << 10;
 /// As in RFC 2046.
 const MAX_BOUNDARY_BYTES: usize = 70;
 

@@ -11,12 +11,13 @@ use s3s::{S3Result, s3_error};
 use shardwright_api::{TAGS_HEADER, tags_header};
 
 use super::{stored, tags};
-use crate::body::form::Fields;
+use crate::body::form::{Fields, MAX_FIELDS_BYTES};
 use crate::reply::Reply;
 use crate::reply::document::{self, Document};
 use crate::request::query::{ESCAPED, ESCAPED_IN_PATH};
 use crate::request::virtual_hosts::as_sent;
 
+const FILE_NAME: &str = "${filename}";
 /// The fields that stand for headers, besides the standard ones that are stored. Those of a feature that
 /// we lack are here so that they are refused. Others, such as a copy's source, mean nothing in a form.
 const HEADER_PREFIXES: [&str; 10] = [
@@ -34,11 +35,17 @@ const HEADER_PREFIXES: [&str; 10] = [
 
 /// Fills in the bucket and the file's name, so that the policy judges what will be written.
 pub fn complete(fields: &mut Fields, bucket: &str, file_name: &str) -> S3Result<()> {
-    let key = fields.get("key").map(|key| key.replace("${filename}", file_name));
-    let key = key.filter(|key| !key.is_empty());
-    let key =
-        key.ok_or_else(|| s3_error!(InvalidArgument, "the form needs a key before its file"))?;
-    fields.insert("key".into(), key);
+    let mut added_bytes = 0;
+    for (_, value) in fields.iter_mut().filter(|(name, _)| *name == "key" || is_header(name)) {
+        added_bytes += value.matches(FILE_NAME).count() * file_name.len();
+        if added_bytes > MAX_FIELDS_BYTES {
+            return Err(s3_error!(InvalidArgument, "{FILE_NAME} makes the fields too long"));
+        }
+        *value = value.replace(FILE_NAME, file_name);
+    }
+    if fields.get("key").is_none_or(String::is_empty) {
+        return Err(s3_error!(InvalidArgument, "the form needs a key before its file"));
+    }
     match fields.insert("bucket".into(), bucket.into()) {
         Some(other) if other != bucket => Err(s3_error!(AccessDenied, "the form is for {other:?}")),
         _ => Ok(()),
@@ -66,8 +73,9 @@ pub fn as_put(post: &Parts, fields: &Fields) -> S3Result<(Parts, String)> {
             name if is_header(name) => (name, value.clone()),
             _ => continue,
         };
-        let (Ok(header), Ok(value)) = (HeaderName::try_from(name), HeaderValue::try_from(value))
-        else {
+        // As in a PUT, it may be UTF-8, and blanks around it are no part of it.
+        let value = HeaderValue::from_bytes(value.trim_matches([' ', '\t']).as_bytes());
+        let (Ok(header), Ok(value)) = (HeaderName::try_from(name), value) else {
             return Err(s3_error!(InvalidArgument, "the field {name:?} is not valid as a header"));
         };
         put.headers.append(header, value);
