@@ -792,6 +792,7 @@ the [known issues](../docs/known-issues.md).
 - [An overwrite cut a download that was slow, or that met a rolling restart](bugs/availability/leases-lapse-too-soon.md)
 - [With 4 of 25 down, 400 bytes of key and headers take the disk over 2.5 times](bugs/availability/long-keys-over-the-bound.md)
 - [One long upload stopped a front for all encoders](bugs/availability/long-upload-stops-front.md)
+- [A steering client with few requests never asked before it sent a body](bugs/availability/light-client-never-asks-first.md)
 - [`may-stop` counted on a disk whose reads hung, or that was frozen](bugs/availability/may-stop-counts-a-hung-disk.md)
 - [A move to reused machines made the cluster's directory unreadable](bugs/availability/move-to-reused-machines.md)
 - [Moved voters could be formatted again](bugs/availability/moved-voters-formatted-again.md)

@@ -12,7 +12,7 @@ Behind 1 Gbit/s the servers sent 6.0 bytes for each one stored, where 5.3 are ne
 | question | options | choice |
 |---|---|---|
 | How does the generator steer? | A copy of the logic would measure something that no user has. | It calls the Rust client, and the router that went by the key alone is gone. Its default is still any server, since that is the main job. |
-| When is a `SlowDown` an overload? | Every one was, and that stopped all hedges while any server refused. A request's second refusal happens every few seconds with a quarter of the servers starved. | When half of the servers have refused within 0.5 s. |
+| When is a `SlowDown` an overload? | Every one was, and that stopped all hedges while any server refused. A request's second refusal happens every few seconds with a quarter of the servers starved. | When half of the servers have refused within 0.5 s. But a client [asks before it sends a body](../bugs/availability/light-client-never-asks-first.md) after any. |
 | How does a server without an index refer? | To ask a voter first costs every read a round. | It refers after the lookup that the read needs anyway. So does a voter that had not applied the write yet, which may have been the unexplained part of the 6.0 bytes. |
 | When does a read leave its keeper? | With one margin for all requests, 12 to 15% took detours, and each such read is relayed. | The margin grows with what relaying costs on that link. A delete leaves sooner than before. |
 | How is a weak machine remembered? | A lag fades within a second or two, and starvation lasts a minute. | A running mean, the *drag*. That was not enough: one of 56 clients sends a server five puts a second, and the mean hardly moved. Starved servers kept 30 to 70 puts a second, which took 460 to 630 ms. |

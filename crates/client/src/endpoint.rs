@@ -269,7 +269,8 @@ impl Endpoint {
         sent_bytes: &AtomicU64,
         extensions: usize,
     ) -> Result<(hyper::Response<Incoming>, Connection)> {
-        let asks = self.is_strained() && self.level() != Some(0);
+        let asks =
+            self.0.budget.as_ref().is_some_and(RepeatBudget::asks_first) && self.level() != Some(0);
         let invitation = asks.then(|| Invitation::ask_for(&mut message)).flatten();
         let is_check = message.uri().path() == HEALTH_PATH;
         loop {

@@ -5,6 +5,8 @@
 //! - After a `SlowDown` or a timeout, the client is *strained* for a moment. Its
 //!   [endpoints](crate::Endpoint::sharing) then ask before they send a body, and wait longer for a server
 //!   that is serving. It sends no hedges.
+//! - A steering client is strained only if many servers refuse. But one with few requests cannot tell, so it
+//!   asks first after any `SlowDown`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -43,6 +45,7 @@ struct Account {
     hedges: f64,
     updated_at: Instant,
     strained_until: Instant,
+    asks_until: Instant,
 }
 
 /// Leave to repeat one refused request. It is spent unless it is given back.
@@ -56,7 +59,18 @@ impl RepeatBudget {
 
     /// Counts a `SlowDown` or a timeout.
     pub fn note_strain(&self) {
+        self.note_refusal();
         self.0.account.lock().strained_until = Instant::now() + STRAIN;
+    }
+
+    /// Counts a `SlowDown` that may be one server's alone.
+    pub fn note_refusal(&self) {
+        self.0.account.lock().asks_until = Instant::now() + STRAIN;
+    }
+
+    /// Whether a body is to wait until its server has asked for it.
+    pub fn asks_first(&self) -> bool {
+        Instant::now() < self.0.account.lock().asks_until
     }
 
     /// Whether there has just been a `SlowDown` or a timeout.
@@ -108,7 +122,13 @@ impl Ticket {
 impl Default for Account {
     fn default() -> Account {
         let now = Instant::now();
-        Account { tickets: RESERVE, hedges: FIRST_HEDGES, updated_at: now, strained_until: now }
+        Account {
+            tickets: RESERVE,
+            hedges: FIRST_HEDGES,
+            updated_at: now,
+            strained_until: now,
+            asks_until: now,
+        }
     }
 }
 

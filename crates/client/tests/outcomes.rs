@@ -56,17 +56,21 @@ impl Servers {
     async fn start(script: impl IntoIterator<Item = Step>) -> Servers {
         let mut servers = Servers::default();
         servers.script.lock().extend(script);
-        for server in 0..2 {
+        servers.add(2).await;
+        servers
+    }
+
+    async fn add(&mut self, count: usize) {
+        for server in (self.addresses.len()..).take(count) {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-            servers.addresses.push(listener.local_addr().unwrap().to_string());
-            let servers = servers.clone();
+            self.addresses.push(listener.local_addr().unwrap().to_string());
+            let servers = self.clone();
             tokio::spawn(async move {
                 while let Ok((stream, _)) = listener.accept().await {
                     tokio::spawn(servers.clone().converse(server, stream));
                 }
             });
         }
-        servers
     }
 
     async fn converse(self, server: usize, stream: TcpStream) -> Option<()> {
@@ -408,4 +412,18 @@ async fn after_a_slow_down_a_body_is_sent_only_once_it_is_asked_for() {
         stream.write_all(response(200, level, "").as_bytes()).await.unwrap();
     };
     tokio::join!(client.put("b", "k", vec![7; BYTES]), serve).0.unwrap();
+}
+
+#[tokio::test]
+async fn a_steering_client_asks_first_though_only_one_server_of_many_has_refused() {
+    let level = "x-shardwright-level: 13\r\n";
+    let refusal = response(503, level, "<Error><Code>SlowDown</Code></Error>");
+    let mut servers = Servers::start([Step::Answer(refusal), answer(200, "")]).await;
+    servers.add(7).await;
+    let retries = Retries { repeat_overwrites: true, ..Retries::default() };
+    let client = Client::with_retries(&servers.addresses, &config(), retries).unwrap();
+    client.routing_by_key().put("b", "k", vec![7; 100_000]).await.unwrap();
+    let asked =
+        Vec::from_iter(servers.seen.lock().iter().map(|it| header(&it.head, "expect").is_some()));
+    assert_eq!(asked, [false, true]);
 }

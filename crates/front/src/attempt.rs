@@ -75,7 +75,7 @@ pub struct Message<'a> {
     pub repeat: Repeat,
     /// It asks that the write never take effect, unless it has.
     pub calls_off: bool,
-    pub is_strained: bool,
+    pub asks_first: bool,
 }
 
 impl Attempt {
@@ -127,7 +127,7 @@ impl Message<'_> {
     /// An unproven write asks before it sends its body. The server's `100 Continue` then shows that it
     /// accepts the credential, and a refusal does not wait for the body's end.
     fn request(self, player: &Player) -> http::Request<Option<Pieces>> {
-        let Message { head, tape, repeat, calls_off, is_strained } = self;
+        let Message { head, tape, repeat, calls_off, asks_first } = self;
         let mut request = http::Request::from_parts(head.clone(), None);
         if calls_off {
             request.headers_mut().insert(CALL_OFF_HEADER, HeaderValue::from_static("true"));
@@ -142,11 +142,11 @@ impl Message<'_> {
             && credentials::can_be_proven(head);
         if asks || calls_off {
             request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
-        } else if is_strained {
+        } else if asks_first {
             // The endpoint then asks by itself, and holds the body back.
             request.headers_mut().remove(EXPECT);
         }
-        if asks && is_strained {
+        if asks && asks_first {
             request.headers_mut().insert(REPEATS_HEADER, HeaderValue::from_static("true"));
         }
         if asks {
@@ -158,7 +158,7 @@ impl Message<'_> {
             });
         }
         let invited = async move {
-            if asks && is_strained {
+            if asks && asks_first {
                 let _ = timeout(CONTINUE_WAIT, tape.proven()).await;
             } else if asks {
                 let _ = timeout(CONTINUE_WAIT, tape.proven_or_ready()).await;

@@ -333,7 +333,9 @@ impl Conversation<'_> {
             let is_followed = unanswered.fetch_sub(1, Ordering::Relaxed) > 1;
             let is_strangers = owed.is_spooled && !owed.tape.is_proven() && !status.is_success();
             self.is_strangers.fetch_or(is_strangers, Ordering::Relaxed);
-            if is_strangers || !is_followed || !owed.is_spooled {
+            if is_strangers {
+                link.note_stranger();
+            } else if !is_followed || !owed.is_spooled {
                 link.note_encoders_write(false);
             }
             let framing = Framing::of(status, &headers, &owed.method, owed.version);

@@ -390,8 +390,8 @@ impl<'a> Delivery<'a> {
         let calls_off =
             self.is_in_doubt() && departed_signer(self.head).is_some_and(|it| !it.has_own_id);
         let Delivery { servers, head, tape, repeat, .. } = *self;
-        let is_strained = servers.budget.is_strained();
-        let message = Message { head, tape, repeat, calls_off, is_strained };
+        let asks_first = servers.budget.asks_first();
+        let message = Message { head, tape, repeat, calls_off, asks_first };
         self.attempts.push(Attempt { copy, ..Attempt::begin(message, server, trip) });
     }
 }

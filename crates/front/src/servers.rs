@@ -130,8 +130,9 @@ impl Servers {
         Some(self.choose(worst, |_| true, |offers| errand.begin(offers))?.0)
     }
 
-    /// Strains the budget, unless most servers still have room.
+    /// Has bodies wait to be asked for. It strains the budget too, unless most servers still have room.
     pub fn note_slow_down(&self) {
+        self.budget.note_refusal();
         let Members { servers, preferred } = &*self.members.read();
         let usable = servers[..*preferred].iter().filter(|(_, it)| it.health() == Health::Good);
         if are_overloaded(&self.steering, usable.map(|(_, server)| &server.gauge)) {

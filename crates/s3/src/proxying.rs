@@ -116,6 +116,11 @@ impl Link<'_> {
         self.connection.note_encoders_write(is_under_way);
     }
 
+    /// Notes that a write has been refused whose credential no server had accepted.
+    pub fn note_stranger(&self) {
+        self.connection.note_stranger();
+    }
+
     /// Notes that every request has been answered.
     pub fn note_idle(&self) {
         self.connection.note_answered();

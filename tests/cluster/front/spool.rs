@@ -275,6 +275,28 @@ async fn unfinished_writes_with_a_wrong_token_keep_no_connection_from_others() {
     origin.front.until("stored_writes", 1).await;
 }
 
+#[tokio::test]
+async fn idle_connections_make_way_though_encoders_have_over_half_of_them() {
+    let mut origin = Origin::new("").await;
+    origin.run_front_under(Command::new("prlimit").arg("--nofile=400"), "").await;
+    let (mut uploads, mut idle) = (Vec::new(), Vec::new());
+    for number in 0..70 {
+        let mut start = origin.put(&format!("{number}.ts"), &[7; KIB]);
+        let end = start.split_off(KIB);
+        uploads.push((origin.send(&start).await, end));
+    }
+    origin.front.until("spooled_writes", uploads.len()).await;
+    for _ in 0..200 {
+        idle.push(origin.send(b"GET /shardwright/front HTTP/1.1\r\nHost: h\r\n\r\n").await);
+    }
+    drop(origin.send(&origin.put("last.ts", b"x")).await);
+    origin.front.until("stored_writes", 1).await;
+    for (stream, end) in &mut uploads {
+        stream.write_all(end).await.unwrap();
+    }
+    origin.front.until("stored_writes", 1 + uploads.len()).await;
+}
+
 /// The client pipelines its segments on one connection, and sends its deletes on another.
 #[tokio::test]
 async fn a_put_that_a_full_spool_has_left_unread_does_not_undo_its_delete() {

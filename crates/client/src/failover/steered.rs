@@ -91,6 +91,7 @@ impl Carrier for Round<'_> {
                 _ if trip.has_lost() => {}
                 // Steering leaves it, for as short a time as it takes to have room again.
                 Some(Error::Overloaded(_)) => {
+                    route.budget.note_refusal();
                     if are_overloaded(&steering, offers(&servers).map(|(_, gauge)| gauge)) {
                         route.budget.note_strain();
                     }

@@ -5,7 +5,8 @@
 //! client that has the most connections loses some, the idle ones first (see [`crate::transport::eviction`]).
 //!
 //! An encoder sends nothing twice. So a front *spares* a connection that has an encoder's write under way, or a
-//! request that nobody has read yet. While most are spared, new connections wait in the kernel's queue.
+//! request that nobody has read yet. While most are spared, so is one on which such a write may be about to arrive.
+//! If no other is left, new connections wait in the kernel's queue.
 //!
 //! If an idle connection is closed just as a request is sent on it, the client cannot tell whether
 //! the request was carried out. So at a stop every answer says `Connection: close`, which ends the
@@ -78,6 +79,8 @@ pub struct Connection {
     /// Its socket, if bytes that lie unread there spare it.
     watched: OnceLock<RawFd>,
     has_encoders_write: AtomicBool,
+    /// It has had an encoder's write, and none that was refused as a stranger's.
+    is_encoders: AtomicBool,
 }
 
 #[derive(Clone, Copy)]
@@ -139,10 +142,10 @@ impl Connections {
     fn signal_close(&mut self, count: usize) {
         let staying = self.staying.values().map(|(connection, _)| connection);
         let newest = staying.clone().map(|connection| connection.opened_at).max();
-        let (spared, others): (Vec<_>, Vec<_>) = staying.partition(|one| one.is_spared());
-        // The others may be the same encoders', with a write about to arrive.
+        let (spared, mut others): (Vec<_>, Vec<_>) = staying.partition(|one| one.is_spared());
+        // Encoders have most of the connections, and would lose the writes that are about to arrive.
         if spared.len() > others.len() {
-            return;
+            others.retain(|one| !one.may_await_encoder());
         }
         let older = others.into_iter().filter(|one| Some(one.opened_at) != newest);
         let candidates = older.filter_map(|one| one.candidate(one.client(), 1)).collect();
@@ -153,6 +156,9 @@ impl Connections {
             self.staying.remove(&id);
             chosen.push(Arc::downgrade(&connection));
             self.leaving.insert(id, connection);
+        }
+        if chosen.is_empty() {
+            return;
         }
         // Whatever these connections do from now on, their grace ends.
         tokio::spawn(async move {
@@ -190,6 +196,7 @@ impl Connections {
             is_evicted: AtomicBool::new(false),
             watched: OnceLock::new(),
             has_encoders_write: AtomicBool::new(false),
+            is_encoders: AtomicBool::new(false),
         });
         let (sender, receiver) = oneshot::channel();
         let signal = CloseSignal { receiver: Some(receiver), silence: Duration::ZERO };
@@ -317,6 +324,17 @@ impl Connection {
 
     pub fn note_encoders_write(&self, is_under_way: bool) {
         self.has_encoders_write.store(is_under_way, Ordering::Relaxed);
+        self.is_encoders.fetch_or(is_under_way, Ordering::Relaxed);
+    }
+
+    pub fn note_stranger(&self) {
+        self.has_encoders_write.store(false, Ordering::Relaxed);
+        self.is_encoders.store(false, Ordering::Relaxed);
+    }
+
+    /// A new one may be in its handshake, or be being challenged for its token.
+    fn may_await_encoder(&self) -> bool {
+        self.is_encoders.load(Ordering::Relaxed) || self.opened_at.elapsed() < GRACE
     }
 
     fn is_spared(&self) -> bool {
