@@ -37,3 +37,20 @@ The hot key was a millisecond slower in turn too, and we guessed at a timer. It 
 | an append | 5.1, 4.1 | 3.5, 2.8 | 2.0, 1.6 | 3.7, 2.7 |
 
 So nothing was changed for the hot key. A listing stays 8 to 27% slower for four clients at once, and we have not found why.
+
+## Against `ef3e5266`
+
+A plain build of `7049efb8` ran beside it once, on six cores of a machine with a load average of 210. These are its ratios. One run there cannot show a difference of a tenth.
+
+| | CPU | median | | CPU | median |
+|---|---|---|---|---|---|
+| `live` on 3 servers | 0.98 | 1.01 | a hot key | 1.06 | 1.05 |
+| on 5 | 0.97 | 1.02 | a playlist | 1.00 | 1.04 |
+| on 9 | 0.97 | **1.19** | a listing | 0.99 | 1.02 |
+| signed PUT | 0.97 | 0.88 | an append, with followers | 0.84 | 0.89 |
+| PUT over HTTPS | 0.98 | 1.03 | `put` of 64 MiB | 1.07 | **1.12** |
+| GET over HTTPS | 0.96 | 0.94 | `get` of 64 MiB | 1.00 | 1.03 |
+| boto3, checksum in a header | 1.08 | 1.06 | PUT through `front` | 1.04 | 0.99 |
+| boto3, chunked | 0.99 | 0.96 | | | |
+
+The two in bold have not been explained, and need three runs on an idle machine.
