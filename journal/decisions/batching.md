@@ -64,5 +64,6 @@ In single runs, letting deletes leave at once gave 32.8 ms, and so did threshold
 
 ## Not measured
 
-Separate machines, several sets, and closed loops on small sets. A host that takes processors away makes timers late even on a server that is half idle, and that server then has the longest batches. Whether that costs more than it saves is open.
+Closed loops on small sets, and calm separate machines. Where hosts took 14% of the median server's processors, servers that were 44% idle had a lateness of 2.2 ms under `live` and 3.8 under `mix`. **So nearly all had the longest batches,** and the rule gains nothing there.
+A run with a quarter of both settings had a median PUT of 116 ms, against 131 for `ef3e5266`; the run with the defaults was lost. Counting lateness only while the loops are busy is the next thing to try, and needs new thresholds.
 Thrift still follows the machine's pressure.

@@ -15,6 +15,7 @@ At the same time a healthy set paid for two stragglers in every pack, which is 2
 
 - **The wait** at a level is the longer of two. One is the average over about 32 packs of the time from the majority's answer until only that many servers lacked the pack. The other is how late the holders are, at this moment, with earlier packs.
 - **The price** of twice the bytes is eight times what the majority usually takes, and at least three times `straggler_wait_ms`. Full links, disks or processors slow the majority, and so make bytes dear.
+- **The gateway's own link** raises that price once it is half full, and a thousandfold at three quarters. A link that is not paced does not count.
 
 Late holders are still sent their shares, so nothing has to be repaired. Fan-out keeps its own level. Safety rests on the acknowledgements, as before.
 
@@ -51,3 +52,8 @@ The p99 stayed at 290 ms during it. Clients use the stalling servers there, and 
 | each second's p99 of puts, ms | 480 to 1,080 | 160 to 380 |
 
 **So that tail is no straggler's.** A write and its reads take a gateway's link for about 70 ms, and with five away the links are 70% full. Writes queue at whichever gateway has just had a few too many. One server was not paced in the first run, so the slack may not be all of the difference.
+
+## On starved machines
+
+The rule first had no part for the link. In one run of `mix` on four sets, with four servers of each away, sound gateways sent 229 MB/s of about 240 that they can. Covers took 178 ms, and they refused 336 writes a second.
+The build before it, on slightly calmer hosts, sent 194, covered in 102 ms and refused none. **We had thought that a full link would raise the price by itself, but the stragglers' waits seem to grow with it.** The link's part has not run on such machines.

@@ -19,6 +19,12 @@ const MEMORY_PACKS: u32 = 32;
 const PRICE_IN_MAJORITIES: u32 = 8;
 /// And this many times the shortest wait for stragglers.
 const LEAST_PRICE_IN_WAITS: u32 = 3;
+/// Bytes grow dearer once the gateway's link is this full, and at that none are worth their price.
+const DEAR_LINK: f64 = 0.5;
+const FULL_LINK: f64 = 0.75;
+const DEAREST: f64 = 1000.0;
+/// The link's use is averaged over about this long.
+const LINK_MEMORY: Duration = Duration::from_millis(500);
 
 /// A gateway's record of its holders' answers.
 #[derive(Debug)]
@@ -32,6 +38,10 @@ pub struct Stragglers {
     usual_waits: Vec<Duration>,
     /// The average time from sending a pack until a majority had answered.
     usual_majority: Duration,
+    /// When the link was last noted, and for how long it had been busy by then.
+    link_noted: (Duration, Duration),
+    /// The part of the time for which it has lately been busy.
+    link_use: f64,
 }
 
 /// Names the wait for one pack's last answers.
@@ -56,7 +66,16 @@ impl Stragglers {
             last_watch: Watch::default(),
             usual_waits: vec![Duration::ZERO; shape.threshold()],
             usual_majority: Duration::ZERO,
+            link_noted: Default::default(),
+            link_use: 0.0,
         }
+    }
+
+    /// Notes for how long the gateway's outbound link has been busy in all.
+    pub fn note_link(&mut self, now: Duration, busy_time: Duration) {
+        let (then, busy_then) = std::mem::replace(&mut self.link_noted, (now, busy_time));
+        let busy = LINK_MEMORY.mul_f64(self.link_use) + busy_time.saturating_sub(busy_then);
+        self.link_use = busy.div_duration_f64(LINK_MEMORY + now.saturating_sub(then));
     }
 
     /// Notes that a majority has just answered a pack that was sent at `sent_at`.
@@ -93,7 +112,9 @@ impl Stragglers {
 
     /// The wait that is as bad as sending twice the bytes.
     pub fn price(&self) -> Duration {
-        self.least_price.max(self.usual_majority * PRICE_IN_MAJORITIES)
+        let room = (FULL_LINK - self.link_use) / (FULL_LINK - DEAR_LINK);
+        let price = self.least_price.max(self.usual_majority * PRICE_IN_MAJORITIES);
+        price.div_f64(room.clamp(1.0 / DEAREST, 1.0))
     }
 
     /// Raises a new pack's level, as far as that saves more time than its bytes cost. A level is expected to
@@ -171,6 +192,19 @@ mod tests {
         assert_eq!(level(&used_to(5, 3, 2), 5, 0), 8);
         assert_eq!(level(&used_to(5, 3, 50), 5, 0), 6, "the links or processors are full");
         assert_eq!(level(&used_to(5, 6, 2), 5, 0), 6, "that would take 3.5 times the bytes");
+    }
+
+    #[test]
+    fn no_level_is_raised_while_the_link_is_nearly_full() {
+        let (mut stragglers, mut now_ms, mut busy_ms) = (used_to(5, 3, 2), 0, 0);
+        let levels = [4, 8, 4].map(|tenths| {
+            for _ in 0..300 {
+                (now_ms, busy_ms) = (now_ms + 10, busy_ms + tenths);
+                stragglers.note_link(ms(now_ms), ms(busy_ms));
+            }
+            level(&stragglers, 5, now_ms)
+        });
+        assert_eq!(levels, [8, 6, 8]);
     }
 
     #[test]
