@@ -44,6 +44,46 @@ So the drag has shown no gain on one machine, where slow servers change every 3 
 With nine servers on five crowded cores, `benchmarks/starved-outage --rate 400 --slow 2` compared the new generator with the one that went by the key. While two servers stalled, a typical second's p99 of PUT was 56 and 98 ms against 207 and 221. With two more away it was the same for both, 260 to 290 ms, since no cover can then do without a stalling holder.
 With a quarter of a core, one pair of runs was worse for steering: 223 ms against 160.
 
+### Why fronts had the longer tail is not known
+
+Nine servers behind 400 Mbit/s ran `live` at 50 MB/s, once each, on five cores of a crowded machine. The wide gap did not come back.
+
+| | worst p99, ms | the same while one server stalls | referrals |
+|---|---|---|---|
+| the generator steers | 469 | 553 | |
+| through one front | 469 | 831 | 0.1% |
+| through four | 545 | 664 | 12.4% |
+
+The two ways differ in more than the hop. One generator knows every value's keeper and all of the load, as one front does. And the client hedges a late body, which a front does not even time.
+The next run should have one front and four at full size, on an idle machine.
+
+## Overload
+
+`SERVERS=9 benchmarks/overload --peak 160` ran on the same crowded cores, up to five at a time. Each figure is one run's percent of the peak that was stored.
+
+| clients | stored |
+|---|---|
+| one generator, in turn to each server | 99 |
+| 24 of those | 95 |
+| 24 that steer, before they [asked first after any refusal](../bugs/availability/light-client-never-asks-first.md) | 70, 91 |
+| and since | 88, 92 |
+| **one that steers** | **76, 83, 72, 84** |
+
+So steering brings no collapse, but one busy client that steers stores a fifth less than one that does not. That is open. With 24 clients, steering or not, the p99 was still over 6 s ten seconds after the flood, since each has a budget of its own.
+
+| tried, for one client that steers | stored |
+|---|---|
+| shunning nobody while half are shunned or refusing | 74, 67 |
+| going by the key alone | 82 |
+| not leaving a server for a second after a timeout | 88 |
+| both of the last two | 89 |
+| always the server with the fewest requests in flight | 96 |
+| and not leaving one after a timeout | 74 |
+| the fewest in flight, only while half of the servers refuse | 91, 74 |
+| or while a third do | 91, 86 |
+
+Uneven load seems to be the cause: a server that is offered a burst refuses, while another's link idles. None of these was merged. The best gives up the keys' servers altogether, and the others are within the noise.
+
 ## What a front costs
 
 On an idle machine `benchmarks/http-cost` gave, in one run: 1.2 core-seconds a GB for GETs and 1.9 for PUTs, and with HTTPS on both sides 2.3 and 3.4. The aim is 1.5 with HTTPS.
