@@ -39,3 +39,24 @@ The last two runs were aimed at this. The others have not been repeated with the
 - An upgrade of 25 servers, of several sets, or from below level 12.
 - The other 21 drills, which are mostly on backups, mirrors, recoveries, drives and full disks.
 - A leader that wakes from a pause and orders a write before any fresh ping. By the code, that write is still dated in doubt.
+
+## Again, with takeovers and passed packs
+
+Another model repeated the check on `7049efb8`, where a leader that stalls is replaced and a slow gateway passes its packs on. It read the documents and the tests, and none of the servers' code.
+The runs shared ten cores of a machine with load averages of 170 to 190, so they say nothing about speed. All had seed 1.
+
+The checker had no short stalls. The new fault `stall_leaders` freezes whoever leads for 30 to 200 ms, 30 times, half of them with F-1 others down. In each of the first three runs, the leader changed 9 to 15 times from one stall to the next.
+
+| run | requests | verdict |
+|---|---|---|
+| 25 servers: stalls, killed leaders, 12 down and then 12 others, 13 paused, rot on 12 | 53,601 | passed. The disks settled at 1.96 times 1,918 MB, which is under the 2 GB that `disk` needs. |
+| 25 servers behind two fronts: stalls, 12 down and then 12 others | 8,737 | passed, and 41 hedges won |
+| 9 servers, from `ef3e5266` through mixed releases to level 13, then stalls, F down and rot | 192,076 | passed |
+
+These checks found no evidence in any of the runs, since their faults or clients were left out: `replacement`, `sets`, `fan_out`, `at_the_bound`, `small_writes`, `comes_back`, `lost_shares`, `hidden_logs`, `snapshots`, `archive`, `lagging`, `drives`,
+`advice`, `mirror`, `recovery`, `lost_values`, `front`, `backups`, `provisional_reads`, `blocking_reloads`, `published_bytes` and `video`. No record shows whether a gateway passed a pack on.
+
+The promises gained rows for `join`, notifications, clips, temporary keys, forms, customers, fronts and backups. The checker drives almost none of those, so each row names a test of the suite, or says "not checked".
+Rows 3.56 to 3.60 have what the documents no longer promise, and 4.23 to 4.25 where they disagree.
+
+`rm_empties_a_bucket_with_versions_but_for_what_is_locked` was changed in `0fe520aa`, and is as strict. It had counted one version left. It now names those that must be left, which are the held one and the newest, as docs/undoing.md says.

@@ -233,7 +233,7 @@ def add_run_options(command):
     command.add_argument("--previous", type=Path, metavar="PROGRAM", help="begin with this release, and upgrade under faults")
     command.add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
     command.add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
-    command.add_argument("--faults", nargs="+", choices=faults.NAMES, default=faults.NAMES)
+    command.add_argument("--faults", nargs="+", choices=faults.NAMES + faults.ON_REQUEST, default=faults.NAMES)
     command.add_argument("--whole-deck", action="store_true", help="when the time is up, deal the rest of the deck")
     command.add_argument("--openings", type=int, default=1, help="how often to deal the faults that precede the deck")
     command.add_argument("--uncached", action="store_true", help="so that only the disks can answer a read")

@@ -25,6 +25,7 @@ from restarts import Restarts
 from upkeep import Upkeep
 
 RECOVERY_S = 60
+STALLS = 15
 OPENING = [
     "fan_out_then_lose_the_holders", "restore_an_old_disk", "rot_the_end_of_a_log", "start_without_indexes",
     "forbid_all_shares", "find_a_lost_disk", "outlast_the_log_in_memory", "rot_the_archives", "interrupt_snapshots",
@@ -128,6 +129,24 @@ class Faults(Operations, Aimed, Restarts, Upkeep, drives.Drives):
         with self.asking(victims):
             time.sleep(0.3)
             self.do("resume", victims)
+
+    def stall_leaders(self) -> None:
+        """Whoever leads stalls for 30 to 200 ms, about as long as it takes to replace it. Then the same with F-1 others down."""
+        leaders = []
+        for count in (0, self.tolerated - 1):
+            absent = self.pick(count, sparing=[self.leader()])
+            self.do("kill", absent)
+            for _ in range(STALLS):
+                leader = self.leader()
+                if leader >= 0 and leader not in absent:
+                    leaders.append(leader)
+                    self.cluster.pause([leader])
+                    time.sleep(self.random.uniform(0.03, 0.2))
+                    self.cluster.resume([leader])
+                time.sleep(self.random.uniform(0.1, 0.5))
+            self.do("restart", absent)
+        print(f"{'':8}  stalled {leaders}", flush=True)
+        note(self.directory, "stalled", servers=leaders)
 
     def kill_half_then_the_other(self):
         """What was written while F were away must be readable from those F and one more."""
@@ -393,3 +412,5 @@ NAMES = [
     "revoke_behind_their_backs", "rolling_restart", "replace_machines", "add_and_drain_a_set", "strike_during_small_writes",
     *OPENING,
 ]  # fmt: skip
+ON_REQUEST = ["stall_leaders"]
+"""Dealt only if `--faults` names them, so that each seed keeps its deck."""

@@ -127,3 +127,18 @@ def hedge_through_two_fronts(drill: Drill) -> None:
         drill.heal()
     drill.felt("hedges that won", _count(drill, fronts, "won_hedges_total"))
     drill.felt("reads that were referred", _count(drill, fronts, "referrals_total"))
+
+
+@plan(nodes=9, tuning={"recent_bytes": 64 << 20})
+def stall_leaders_behind_fronts(drill: Drill) -> None:
+    """Leaders are replaced while they only stall, and wake with requests that fronts have hedged. Then F servers are down, and F others."""
+    fronts = [FRONT, "127.0.0.1:8081"]
+    for number, address in enumerate(fronts):
+        drill.cleanups.callback(drill.cluster.spawn(f"front-{number}", "front", "--listen", address, "--cluster", drill.cluster.directory).kill)
+    drill.felt("fronts that served", wait_for(lambda: all(map(drill.target.healthy, fronts)), READ_S))
+    stop = threading.Event()
+    with background.running([partial(_churn, drill, fronts, number, stop) for number in range(CHURNERS)], stop):
+        time.sleep(2)
+        for strike in (drill.stall_leaders, drill.kill_half_then_the_other, drill.heal):
+            strike()
+    drill.felt("hedges that won", _count(drill, fronts, "won_hedges_total"))
