@@ -281,6 +281,7 @@ the [known issues](../docs/known-issues.md).
 - [One flipped bit in memory destroyed or altered a value](bugs/data-loss/bit-flip-in-memory.md)
 - [Nothing could be moved while a server was down](bugs/data-loss/no-move-with-a-server-down.md)
 - [The search around miscoded shares could accept wrong bytes](bugs/data-loss/search-matches-by-chance.md)
+- [A canvass could pass over the only voter that still had a write](bugs/data-loss/canvass-passes-over-the-only-holder.md)
 - [A repair can spread a change to a pack's dead bytes](bugs/data-loss/repair-spreads-changed-dead-bytes.md)
 - [A cut segment ended cleanly through a balancer](bugs/data-loss/balancer-ends-cut-segment-cleanly.md)
 - [The balancers repeated a change of tags](bugs/data-loss/balancer-repeats-tags.md)

@@ -30,7 +30,7 @@ An election is safe at any time, since no read rests on a lease. So the only que
 ### The canvass's 60 ms
 
 A wide election waited 60 ms for any silent voter, and the stalled leader is one. That covers several voters that go back in time together.
-We first passed over the last three of 25. But the guarantees cover twelve such voters if the rest are prompt, and an entry may have only 14 holders. Passing over one loses nothing, unless an earlier quorum was named, which those whom it left out know.
+We first passed over the last three of 25. But the guarantees cover twelve such voters if the rest are prompt, and an entry may have only 14 holders. Passing over one loses nothing, unless an earlier quorum was named, which those whom it left out know, or [another holder has restarted](../bugs/data-loss/canvass-passes-over-the-only-holder.md).
 So an election still takes the 60 ms if a second voter has stalled. The canvass also ends at the last answer now, and not at the next tick.
 
 ## A starved leader

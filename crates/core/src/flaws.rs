@@ -125,6 +125,8 @@ pub enum Flaw {
     CountForgottenVote,
     /// A voter lets its vote stand without asking the others what they know.
     SkipCanvass,
+    /// A canvass does without its last voter, although another may have lost an entry in a restart.
+    SpareBesideRestart,
     /// Any majority counts as a wide quorum.
     TrustBareMajority,
     /// A canvass gives a holder no more time for the pieces of its tail than for its answer.
@@ -285,7 +287,7 @@ pub fn closes_gaps() -> bool {
 
 impl Flaw {
     /// Every flaw.
-    pub const ALL: [Flaw; 92] = [
+    pub const ALL: [Flaw; 93] = [
         Flaw::CommitOnMajority,
         Flaw::AnnounceBeforeSync,
         Flaw::CountLostDisk,
@@ -340,6 +342,7 @@ impl Flaw {
         Flaw::InquireWithoutFence,
         Flaw::CountForgottenVote,
         Flaw::SkipCanvass,
+        Flaw::SpareBesideRestart,
         Flaw::TrustBareMajority,
         Flaw::RushPieces,
         Flaw::IgnoreNames,

@@ -88,6 +88,8 @@ pub struct Canvass {
     check: Option<VoteCheck>,
     /// The voters that have neither agreed, nor been waited for long enough.
     awaited: BTreeSet<ServerId>,
+    /// Whether it may [do without the last](Canvass::spare_the_last) of them.
+    may_spare: bool,
     waited: Duration,
     /// For how long every named voter has known of the bid, and so has been warning the others.
     notice: Duration,
@@ -96,13 +98,15 @@ pub struct Canvass {
 impl Canvass {
     /// The state of a voter whose log ends at `own_end`, and which has asked none of its `peers`.
     pub fn new(bid: Bid, own_end: LogEnd, peers: impl Iterator<Item = ServerId>) -> Canvass {
+        let awaited = BTreeSet::from_iter(peers.filter(|_| !is_switched_off()));
         Canvass {
             bid,
             is_contested: false,
             own_end,
             age: Duration::ZERO,
             check: None,
-            awaited: peers.filter(|_| !is_switched_off()).collect(),
+            may_spare: bid.quorum == Quorum::Wide && awaited.len() >= 2 * LEAST_FAULTS_TO_SPARE,
+            awaited,
             waited: Duration::ZERO,
             notice: Duration::ZERO,
         }
@@ -120,9 +124,10 @@ impl Canvass {
     }
 
     /// Notes that a voter has agreed to a bid.
-    pub fn record(&mut self, voter: ServerId, bid: Bid) {
+    pub fn record(&mut self, voter: ServerId, bid: Bid, is_recovered: bool) {
         if bid == self.bid {
             self.awaited.remove(&voter);
+            self.may_spare &= is_recovered || Flaw::SpareBesideRestart.is_planted();
         }
     }
 
@@ -167,10 +172,11 @@ impl Canvass {
     /// Stops waiting for the last running voter of a wide bid, unless it has objected.
     ///
     /// Its silence is harmless only if the quorums that matter were wide. Each had F+2 members, and those
-    /// beside this voter are more than can be faulty. With many absent, the bid may need it to stay wide.
+    /// beside this voter are more than can be faulty. But a sound member may have had an entry only in
+    /// memory, so none that has agreed may still be recovering from a restart. With many absent, the bid
+    /// may need the last to stay wide.
     pub fn spare_the_last(&mut self, faults: usize, silence_of: impl Fn(ServerId) -> Silence) {
-        let most = if faults < LEAST_FAULTS_TO_SPARE { 0 } else { faults / 2 };
-        if self.is_open() && self.bid.quorum == Quorum::Wide && self.awaited.len() <= most {
+        if self.is_open() && self.may_spare && self.awaited.len() <= faults / 2 {
             let silences = self.awaited.iter().map(|&voter| silence_of(voter));
             if let [] | [Silence::Harmless] =
                 Vec::from_iter(silences.filter(|&it| it != Silence::Absent))[..]
@@ -223,7 +229,8 @@ mod tests {
         let bid = Bid { term: 1, candidate: ServerId(24), end, quorum: Quorum::Wide };
         let alone = Membership { voters: vec![24], ..Membership::default() };
         let (_, check) = Tally::new(24, Run(0), 1, Quorum::Wide).check(&alone, end)[0];
-        let mut canvass = Canvass::new(bid, end, (0..silences.len() as u16).map(ServerId));
+        let mut canvass = Canvass::new(bid, end, (0..24).map(ServerId));
+        (silences.len() as u16..24).for_each(|voter| canvass.record(ServerId(voter), bid, true));
         canvass.begin(check);
         canvass.spare_the_last(12, |voter| silences[usize::from(voter.0)]);
         canvass.conclude(true).is_some()

@@ -481,7 +481,9 @@ impl Recovery {
                 actions.extend(asked.into_iter().map(|to| Action::Send(to, Message::Canvass(bid))));
             }
             Message::Canvass(bid) => return self.answer_canvass(raft, from, bid),
-            Message::Agrees(bid, _) => self.note_bid(raft, bid, &mut actions).record(from, bid),
+            Message::Agrees(bid, witness) => {
+                self.note_bid(raft, bid, &mut actions).record(from, bid, witness.is_some())
+            }
             Message::Rival(bid) => {
                 self.note_bid(raft, bid, &mut actions);
                 actions.extend((bid.term > raft.term).then_some(Action::EnterTerm(bid.term, None)));

@@ -53,6 +53,14 @@ fn skip_canvass() {
 }
 
 #[test]
+fn pass_over_a_holder() {
+    for flaw in [Flaw::SpareBesideRestart, Flaw::IgnoreWarning] {
+        shardwright_core::flaws::plant(Some(flaw));
+        assert!(crate::passed_over::first_mishap().is_some(), "{flaw:?}");
+    }
+}
+
+#[test]
 fn trust_bare_majority() {
     assert_found(Flaw::TrustBareMajority, unnoticed::follower(1, &[2]));
     assert_found(Flaw::TrustBareMajority, unnoticed::follower(0, &[0, 2]));

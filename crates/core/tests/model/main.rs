@@ -16,7 +16,7 @@
 //! Read the modules in this order: [`disk`], [`server`], [`world`], [`search`], [`timed`],
 //! [`progress`], [`scenario`], and then the tests in [`scenarios`], [`moving_faults`],
 //! [`late_holders`], [`resuming`], [`unnoticed`], [`later_selves`], [`left_out`],
-//! [`pieces`], [`polls`], [`rests`], [`sick_leaders`] and `flaws`.
+//! [`passed_over`], [`pieces`], [`polls`], [`rests`], [`sick_leaders`] and `flaws`.
 //! `journal/decisions/model-checking.md` has the results, and says what the model leaves out.
 //!
 //! ```text
@@ -32,6 +32,7 @@ mod late_holders;
 mod later_selves;
 mod left_out;
 mod moving_faults;
+mod passed_over;
 mod pieces;
 mod polls;
 mod progress;
