@@ -23,7 +23,7 @@ use super::rebuild::Sources;
 pub(super) type Testimony = (CodeRow, Vec<Fingerprint>);
 
 impl Reader {
-    /// Whether a further share contradicts a pack. If there is none, F servers are faulty already.
+    /// Whether a further share or layer contradicts a pack. If there is none, F servers are faulty already.
     pub(super) async fn is_contradicted(
         &self,
         whole: &Extent,
@@ -33,17 +33,16 @@ impl Reader {
         if Flaw::RepairWithoutWitness.is_planted() {
             return false;
         }
-        let heard = match sources {
-            Some(sources) => Vec::from_iter(self.hear_witness(whole, &sources).await),
-            None => {
-                let all = self.hear_all(whole).await;
-                if !has_spare(self.context.identity.shape, &all) {
-                    return false;
-                }
-                all
-            }
+        let shares = match &sources {
+            Some(sources) => match self.hear_witness(whole, sources).await {
+                Some(witness) => return self.agreeing(whole, bytes, &[witness]).await.is_empty(),
+                // The rest may only have missed the write. The sources then have upper layers.
+                None => self.hear_rows(whole, sources.iter().copied()).await,
+            },
+            None => self.hear_all(whole).await,
         };
-        self.agreeing(whole, bytes, &heard).await.len() < heard.len()
+        has_spare(self.context.identity.shape, &shares)
+            && self.agreeing(whole, bytes, &shares).await.len() < shares.len()
     }
 
     /// The fingerprint of one fragment that is not among the `sources`. Reads take the first rows, so
@@ -69,7 +68,14 @@ impl Reader {
     }
 
     pub(super) async fn hear_all(&self, whole: &Extent) -> Vec<Testimony> {
-        let rows = self.context.identity.shape.rows();
+        self.hear_rows(whole, self.context.identity.shape.rows()).await
+    }
+
+    async fn hear_rows(
+        &self,
+        whole: &Extent,
+        rows: impl Iterator<Item = CodeRow>,
+    ) -> Vec<Testimony> {
         join_all(rows.map(|row| self.hear(whole, row))).await.into_iter().flatten().collect()
     }
 

@@ -7,8 +7,10 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use futures::future::join_all;
 use shardwright_api::{Command, Condition, Key, Name, Service, Span};
+use shardwright_core::model::ids::Place;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::stored::Format;
+use shardwright_erasure::Code;
 use shardwright_node::Settings;
 
 use super::admission::put;
@@ -284,6 +286,62 @@ fn a_tie_over_dead_bytes_waits_for_the_servers_that_are_away() {
     run_on_sizes(&[(7, 6), (9, 2)], settings(), |cluster| {
         let away = usize::from(cluster.shape.faults()) - 2;
         repair_with_some_away(cluster, away)
+    });
+}
+
+/// F servers miss a write, so its holders are just enough to decode it. One of those is then changed.
+#[test]
+fn servers_that_missed_a_write_do_not_copy_a_change_to_its_dead_bytes() {
+    run_on_sizes(&[(3, 8), (7, 6)], settings(), async |cluster: Arc<Cluster>| {
+        let (shape, code) = (cluster.shape, Code::new(cluster.shape));
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let absent = shape.threshold()..shape.servers();
+        for id in absent.clone() {
+            cluster.stop(id, End::Kill);
+            cluster.server(id).holds += 1;
+        }
+        let values = Vec::from_iter((0..8).map(|seed| Value { seed, size: 3000 }));
+        let puts = join_all(values.iter().map(|&value| put(&cluster, 0, value, false))).await;
+        assert!(puts.iter().all(Result::is_ok));
+        let placed = values.iter().map(|&it| (it, extents_of(&cluster, it)[0]));
+        let layout = |it: &Extent| it.pack.layout(shape, it.pack_len as usize);
+        let is_held = |(_, it): &(Value, Extent)| {
+            let start = it.offset as usize;
+            let row = layout(it).pieces(start..start + 1).next().expect("it is in the pack").0;
+            usize::from(it.pack.place(shape, row).0) < absent.start
+        };
+        let (dead, extent) = placed.filter(is_held).max_by_key(|it| it.1.pack_len).expect("some");
+        let Name::Key(key) = name(dead) else { unreachable!() };
+        let delete = Request::Write(Command::Delete { key, condition: Condition::Always });
+        Client::new(&cluster).retry(0, || delete.clone()).await;
+
+        let pack = extent.pack;
+        let row = |id: usize| pack.row(shape, Place(id as u8));
+        let share = |id| {
+            let sealed = open_shares(cluster.disk(id).copy(), id).read(pack, 0, 0..usize::MAX);
+            sealed.map(|it| it.bytes)
+        };
+        let held = Vec::from_iter((0..absent.start).map(|id| (row(id), Vec::from_iter(share(id)))));
+        let fragments = code.decode(layout(&extent).padded_len(), &held).expect("K shares");
+        let right =
+            |id| code.encode_rows(&fragments, row(id).0..row(id).0 + 1, 0).shares[0][0].clone();
+        let changed = forge(&cluster, &extent, 0);
+        for id in absent {
+            cluster.server(id).holds -= 1;
+            cluster.start(id);
+        }
+        for _ in 0..400 {
+            cluster.sleep(Duration::from_millis(500)).await;
+            let differing =
+                Vec::from_iter(cluster.ids().filter(|&id| share(id) != Some(right(id))));
+            let spread = differing.iter().find(|&&id| id != changed && share(id).is_some());
+            assert_eq!(spread, None, "altered: another server's share is wrong");
+            if differing.is_empty() {
+                return;
+            }
+        }
+        panic!("the shares have not been mended");
     });
 }
 
