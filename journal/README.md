@@ -738,6 +738,7 @@ the [known issues](../docs/known-issues.md).
 - [Returning voters stalled every write](bugs/availability/returning-voters-stall-writes.md)
 - [A holder that dripped its tail kept a sound majority from electing](bugs/availability/dripping-holder-has-a-veto.md)
 - [A record that takes seconds on the link can stretch a failover past 20 s](bugs/availability/large-record-holds-up-pings.md)
+- [One large new record deposes leader after leader on slow links](bugs/availability/large-record-deposes-leaders.md) (open)
 - [A lookup waited for a stalled disk, since it asked only one other voter](bugs/availability/lookup-hedged-once.md)
 - [With megabytes uncommitted on slow links, a failover could take over a minute](bugs/availability/large-tail-slows-failover.md)
 - [After a recovery, `status --wait-up` waits for a set that was removed](bugs/availability/status-waits-for-a-removed-set.md)

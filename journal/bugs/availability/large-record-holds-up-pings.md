@@ -19,6 +19,6 @@ The leader sends that follower no other append meanwhile, or a refusal would hav
 
 Parts alone made it worse: all 8 seeds failed. A part of 128 KB still delays the leader's pings by 0.3 s on such a link. So it declared itself slow and handed over, and its successor began again, 17 times. A leader that has parts to send now stays.
 
-**What it leaves.** A record that is new goes to all followers at once and whole, as before. The fix has run only in the simulator.
+**What it leaves.** A record that is new goes to all followers at once and whole, as before, and [that is a bug too](large-record-deposes-leaders.md). The fix has run only in the simulator.
 
 **Test.** `a_record_that_takes_seconds_on_the_link_holds_up_no_failover` was expected to fail, and now passes.

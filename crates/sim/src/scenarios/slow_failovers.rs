@@ -178,6 +178,23 @@ async fn leave_a_megabyte(cluster: &Cluster, leader: usize, behind: &[usize]) {
     select(pin!(write), pin!(cluster.sleep(Duration::from_millis(300)))).await;
 }
 
+/// No server fails. The leader's link of 20 Mbit/s takes 2 s to carry a new record to eight followers.
+#[test]
+fn a_large_new_record_on_slow_links_deposes_no_leader() {
+    super::expect_failure("large-record-deposes-leaders", "elections followed", || {
+        run_on_sizes(&[(9, 2)], Settings::default(), async |cluster: Arc<Cluster>| {
+            end_disk_stalls(&cluster);
+            check::recovers(&cluster).await;
+            let leader = cluster.leader().expect("a leader");
+            let term = cluster.term(leader);
+            cluster.network.limit_links(2_500_000);
+            let write = pin!(write_a_megabyte(&cluster, leader));
+            select(write, pin!(cluster.sleep(MAJORITY_LIMIT))).await;
+            assert_eq!(cluster.term(leader), term, "elections followed");
+        })
+    });
+}
+
 /// Deletes 1,000 long keys in one record, and says whether that was acknowledged.
 async fn write_a_megabyte(cluster: &Cluster, gateway: usize) -> bool {
     let mut rng = cluster.world.with_rng(SimRng::fork);
