@@ -72,6 +72,23 @@ A freeze takes some 50 ms until the complaints, 30 more for each arbiter that is
 
 **What stands in the way** after a freeze is no longer the leader. Puts stay slow for 1.3 s with either build, which is about when pings call the five down. Probably their covers wait for those holders. Neither run was at the peak.
 
+## Attacks on real servers
+
+Nine servers shared four processors of a busy machine, unless a row says otherwise. Each figure is of one run. Every answer was checked for staleness, order and its bytes, and none was wrong.
+
+| elections | `5e84dde6` | with takeovers |
+|---|---|---|
+| nearly idle, 90 s | 0 | 0 |
+| 80 ms apart, 60 s | 0 | 0 |
+| syncs of 5 to 200 ms, 60 s | 0 | 0 |
+| full links of 50 Mbit/s, 30 s | 0 | 0 |
+| 25 servers far beyond their processors, 35 s | 0 | 1, a hand-over |
+| one follower loses 30% of its packets, or all from the leader | 0 | 0 |
+| whoever leads is stalled for 30 to 250 ms, time after time, 60 s | 37 | 41 |
+| 17 stalls of the leader of 30 to 70 ms; 7 of 71 to 97 ms | not run | 0; 7, and no write took over 110 ms |
+
+**The history has no bound.** By reading, each election adds about 28 bytes to the row that every checkpoint writes whole. One an hour is 250 KB a year. One a second would be 880 MB, and the worst row above is near that with either build.
+
 ## What else was weighed
 
 - **A commit by the quickest majority** is what we had: any F+1 disks and F+2 memories, of which the leader's disk need not be one.
