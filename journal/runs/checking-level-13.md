@@ -43,7 +43,7 @@ The last two runs were aimed at this. The others have not been repeated with the
 ## Again, with takeovers and passed packs
 
 Another model repeated the check on `7049efb8`, where a leader that stalls is replaced and a slow gateway passes its packs on. It read the documents and the tests, and none of the servers' code.
-The runs shared ten cores of a machine with load averages of 170 to 190, so they say nothing about speed. All had seed 1.
+The runs shared ten cores of a machine with load averages of 125 to 270, so they say nothing about speed. All had seed 1.
 
 The checker had no short stalls. The new fault `stall_leaders` freezes whoever leads for 30 to 200 ms, 30 times, half of them with F-1 others down. In each of the first three runs, the leader changed 9 to 15 times from one stall to the next.
 
@@ -52,6 +52,13 @@ The checker had no short stalls. The new fault `stall_leaders` freezes whoever l
 | 25 servers: stalls, killed leaders, 12 down and then 12 others, 13 paused, rot on 12 | 53,601 | passed. The disks settled at 1.96 times 1,918 MB, which is under the 2 GB that `disk` needs. |
 | 25 servers behind two fronts: stalls, 12 down and then 12 others | 8,737 | passed, and 41 hedges won |
 | 9 servers, from `ef3e5266` through mixed releases to level 13, then stalls, F down and rot | 192,076 | passed |
+| The first again, with more stalls and a crash of all, for more data | 64,620 | passed. The disks settled in 14 s, at 1.97 times 2,473 MB. |
+| The second again | 8,496 | passed, and 46 hedges won |
+| The third, with fewer clients, and only stalls and rot after the upgrade | 80,141 | passed |
+| 25 servers from `ef3e5266`, stopped for lack of time with 12 upgraded | 44,864 | incomplete, so no verdict |
+
+`check` says that the incomplete record violates `survives`: nine copies got 503, "the source changed". docs/s3.md allows that, but the check knows of such changes only from the final log, which that record lacks.
+Each of the nine overlapped an acknowledged write of its source. No other check found a violation there. An upgrade of 25 servers is still not checked to its end.
 
 These checks found no evidence in any of the runs, since their faults or clients were left out: `replacement`, `sets`, `fan_out`, `at_the_bound`, `small_writes`, `comes_back`, `lost_shares`, `hidden_logs`, `snapshots`, `archive`, `lagging`, `drives`,
 `advice`, `mirror`, `recovery`, `lost_values`, `front`, `backups`, `provisional_reads`, `blocking_reloads`, `published_bytes` and `video`. No record shows whether a gateway passed a pack on.
