@@ -121,3 +121,9 @@ Two or three clients lost over half of their time in each run, and fell behind b
 - Beside starved holders, a sound gateway's cover took three to five times as long as on calm machines.
 - At 1,900 MB/s the leader had lost 27%, and kept the lead. The order took 46 ms and a GET 46, which is longer than at 2,700 under a sound leader.
 - Overlapping lookups show no gain here. The hosts' noise is larger than what they can save.
+
+## The questions after that
+
+7. Batches now follow each server's own lateness. Does stolen time alone push half-idle servers to the long batches?
+8. A stalled or starved leader is now replaced. Does the lead settle on such machines, or flap?
+9. Do early hedges at starved servers end the writes of over 2 s?
