@@ -60,6 +60,16 @@ fn compact_index(cluster: &Cluster, id: usize) {
     while index.compact().expect("it is sound") || index.compact_thoroughly().expect("as before") {}
 }
 
+/// An idle leader keeps what it had archived before it missed a voter, who could catch up from that.
+/// So this writes until it has none, and returns the keys.
+async fn empty_archive(cluster: &Arc<Cluster>, leader: usize) -> Vec<String> {
+    let mut keys = Vec::new();
+    while cluster.gauge(leader, "log_archive_bytes") > 0.0 {
+        keys.extend(put_keys(cluster, leader, 1).await);
+    }
+    keys
+}
+
 /// Leaves a voter behind, with room for the others' index only in place of its own. Returns it once it
 /// says so, and all the keys.
 async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
@@ -70,10 +80,7 @@ async fn strand(cluster: &Arc<Cluster>) -> (usize, Vec<String>) {
     if !is_behind(cluster, late, leader) {
         cluster.sleep(Duration::from_secs(7)).await;
     }
-    // An idle leader keeps what it had archived before it missed the voter, who could catch up from that.
-    while cluster.gauge(leader, "log_archive_bytes") > 0.0 {
-        keys.extend(put_keys(cluster, leader, 1).await);
-    }
+    keys.extend(empty_archive(cluster, leader).await);
     compact_index(cluster, late);
     let used_bytes = cluster.disk(late).used_bytes();
     let room_bytes = index_bytes(cluster, leader) / 2;
@@ -314,6 +321,7 @@ fn a_full_voter_drops_the_shares_of_values_that_were_deleted_while_it_was_away()
         cluster.stop(late, End::Kill);
         delete_all(&cluster, wiped).await;
         put_keys(&cluster, leader, 120).await;
+        empty_archive(&cluster, cluster.leader().expect("a leader")).await;
 
         cluster.limit_disk(late, cluster.disk(late).used_bytes() + 20_000);
         cluster.start(late);
