@@ -31,6 +31,13 @@ So such a restore goes by a point of its own, which hashes the head's with the b
 
 Adding the head's keys was rejected: one may name other buckets too, and a token's number may be taken. Revocations are made, since they are right at any time.
 
+## What has been measured
+
+Little. `benchmarks/backup-sizes` was cut off at its time limits: after 200 s at 10^6 values and 440 s at 10^7, with no step finished. At 2 × 10^5, neither this build nor `ef3e5266` got beyond the idle run in 100 s. The cause is not known.
+So the memory at those sizes is bounded by design, and not yet by measurement. One run of 22,365 values on two busy cores took 166 MiB at most; writing them took 5 s, `run` 11 s and `restore` 10 s, beside the other commands.
+
+The backup tests were also run with parts of one key, and with sorts that spill after 1,000 bytes. 152 of 155 passed. Two then exceeded their time, and one expects two keys' old versions to be written together.
+
 ## What is left
 
 - A manifest lists its pages, at 150 bytes for 10,000 values, and several manifests are in memory at once. Near 10^10 values that list needs pages of its own.

@@ -210,6 +210,11 @@ CPU-seconds for a million keys and one voter. Tables name their owner, so voters
 - `live` writes under a prefix of its own, so the generated tables' key ranges rule most of its lookups out. It shows that a large index
   costs the main job nothing by its mere size. It does not show the deep compactions that a full day of writes would set off.
 
+### What a key takes
+
+The generator had left out each extent's hash. With it, 25 million realistic keys take 81 bytes each, against 62. Half a million real values of 200 bytes, with names of 27 bytes and no headers, took 68 bytes each, and 93 with their history, which is capped. Those were single runs.
+The MD5, the hash and the checksum are 36 bytes that nothing compresses. Leaving out the extent's length, its option's tag and the checksum's varint would save about 5, for a second encoding of rows that would have to be read for ever. That was not done.
+
 ### Wrong guesses at this size
 
 - We had left shared prefixes to LZ4. Storing only the rest of each key changed nothing by itself (16.7 bytes a generated key), since each row still

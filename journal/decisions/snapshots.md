@@ -60,6 +60,18 @@ the leader was killed, and after 20 s and 1.07 copies when the source was.
 Three without a limit had 26, 27 and 28 ms, and took 6 to 7 s. Neither a link nor a disk can be saturated in this setting. The limit stays because a real
 source's link and a real receiver's disk also carry the Raft log, but its default has not been measured on either.
 
+**The rate now follows what is spare** (`snapshot/pace.rs`). These are five voters with 25 million realistic keys, in tmpfs, under `live` at 50 MB/s, by `benchmarks/snapshot --mbit`. No request failed.
+
+| build, and each link | MB/s copied | of the link | put p99 meanwhile, ms: the median second, and the worst |
+|---|---|---|---|
+| `ef3e5266`, 5 Gbit/s | 113, 120 | 19% | 52, 43; 80, 53 |
+| now, 5 Gbit/s | 385, 393, 385 | 62% | 51, 42, 39; 69, 62, 175 |
+| now, 10 Gbit/s | 467 | 37% | 37; 59 |
+
+The aim of 70% was missed. These copies took 4 to 5 s, of which the first is spent rising from 128 MiB/s, so a long one should do better; none has been run, and no disk was the limit.
+A rate that always rose by half in each step took 1.27 times what was spare in a unit test, since lags are heard late. It now rises by a twentieth once a lag has grown.
+Several sources were not built. Their tables differ, so they would have to pin one Raft index in every pass, and cut their tables at agreed keys.
+
 ## What failed
 
 - **Finished tables did not survive a power cut.** Their receipts and names were left for the kernel to write, on the guess that losing one only costs
@@ -80,7 +92,7 @@ source's link and a real receiver's disk also carry the Raft log, but its defaul
 ## What is left
 
 - The list of tables is sent in pages, but both sides hold all of it, as they hold their manifests.
-- One source serves the whole copy. At the default rate that is 2.2 hours for each TB, for which the other voters must keep the log.
+- One source serves the whole copy. At the least rate that is 2.2 hours for each TB, for which the other voters must keep the log.
 - A source does not learn that a table which it sent was rotten. Its own scrub must find that.
 
 The steps of this mechanism are in [the design](../../docs/design/catching-up.md#a-snapshot).
