@@ -1,7 +1,7 @@
 # A build that is optimized with a profile
 
-**What holds now.** `deploy/build-program` builds the program twice, with thin link-time optimization (LTO). The first build counts its branches under `benchmarks/train`, and the second is laid out by those counts.
-The package and the image hold that build. A plain `cargo build --release` has neither a profile nor LTO.
+**What holds now.** `cargo build --release` is optimized with a profile that is kept in `.cargo`. `scripts/make-profile` renews it, and the package holds that same build.
+The [last section](#a-profile-for-every-release-build) has that design. The others describe its forerunner, in which only `deploy/build-program` made a profile, and built with thin link-time optimization (LTO).
 
 ## The problem
 
@@ -37,3 +37,14 @@ A mapped profile is unreadable ("truncated profile data") unless LLVM's profilin
 - **The training has faults and side paths,** since the compiler makes whatever never ran small rather than fast. It leaves out `backup`, `mirror`, `join`, many sets, and the merging of old packs. Their speed in this build was not measured.
 - **No profile is kept in the repository.** It would go stale with each change, and silently. The price is that two builds of one commit differ.
 - **The suite runs the plain build,** since it is too slow already. `SHARDWRIGHT_BINARY=$(deploy/build-program) scripts/test` runs it on what ships.
+
+## A profile for every release build
+
+Most people build with `cargo build --release`, and that had hardly gained. Nor did the suite run what shipped. So we reversed the last two choices, as Go does with its `default.pgo`. The profile takes 8 MB, or 2 compressed.
+
+- **Cargo cannot name a profile by a relative path,** since it compiles each dependency in that one's directory. So a small wrapper adds the option. Whoever sets `RUSTC_WRAPPER`, or builds incrementally, gets a build without a profile.
+- **The wrapper also fixes the symbols' hashes,** which Cargo would change with any dependency. So an edit costs the profile of the functions that it changes, and perhaps of private ones.
+- **Private functions go by their code generation unit,** which an edit may renumber. They are 29% of those that ran. With one unit that could not happen, but each large crate would then be optimized by one thread, so the default stays.
+- **A third silent trap:** an incremental build names its units otherwise. Our first profile came from one.
+- **It does not go stale silently.** `deploy/build-program` fails unless the profile names a fifth of the functions of each of eleven parts.
+- Code that never ran is no longer made small, since a changed function would count as such. Cold blocks leave their functions, and the busiest code lies together in 1.4 MB. Neither was measured by itself.
