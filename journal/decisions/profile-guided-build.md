@@ -48,3 +48,10 @@ Most people build with `cargo build --release`, and that had hardly gained. Nor 
 - **A third silent trap:** an incremental build names its units otherwise. Our first profile came from one.
 - **It does not go stale silently.** `deploy/build-program` fails unless the profile names a fifth of the functions of each of eleven parts.
 - Code that never ran is no longer made small, since a changed function would count as such. Cold blocks leave their functions, and the busiest code lies together in 1.4 MB. Neither was measured by itself.
+
+Two builds that differ only in a fresh profile ran in turn, on 32 cores of a Zen 3. They were built side by side, in 279 s without it and 288 with. The first run of `live` was on cold memory, and in the second pair the host took over a core.
+
+| the servers' core-seconds a GB | without | with |
+|---|---|---|
+| `live` at 750 MB/s | 39.9, 30.3, 28.5; held in none | 27.1, 28.7, 25.6; held in one |
+| `mix` at 8,000 | 44.4, 48.6, 43.5; held in two | 39.2, 41.9, 38.6; held in all |

@@ -127,3 +127,18 @@ Two or three clients lost over half of their time in each run, and fell behind b
 7. Batches now follow each server's own lateness. Does stolen time alone push half-idle servers to the long batches?
 8. A stalled or starved leader is now replaced. Does the lead settle on such machines, or flap?
 9. Do early hedges at starved servers end the writes of over 2 s?
+
+These ran `4c302ed4`, on a third cluster of the same size. Its hosts took 14% from the median server, 40% at the 90th percentile and up to 64%. Its servers streamed 23,500 MB/s in all.
+That build has the new batches and levels, the takeover and the early hedges. It lacks the new admission, the passing of packs, and the rule that a full link raises no level.
+The run of `live` with its defaults measured nothing, since our script started it late. Each row gives the clients that lost under 30%, as above. **No run met the limits.**
+
+| median; p99, in ms | all: PUT | failed | the others: PUT | GET | slowest write | refused | failed |
+|---|---|---|---|---|---|---|---|
+| `live` 1,900 MB/s, `ef3e5266` by key | 142; 3,539 | 5 | 131; 3,523 | 46; 762 | 10,748 | 2,018 | 4 |
+| the same, steered, with `pack_wait_ms=15` and `round_interval_ms=5` | 126; 1,004 | 0 | 116; 397 | 41; 189 | 1,196 | 0 | 0 |
+| `mix` through failures, steered, with defaults | one client gave no report | | 200; 7,471 | 67; 557 | 14,090 | 383,967 | 14,440 |
+
+- **Stolen time does push half-idle servers to the longest batches.** The median server's timers were 2.2 ms late in `live` and 3.8 in `mix`, and the longest batches begin at 2.2. So the rule gains nothing on such machines.
+- **The lead settled.** There was no election in `live`, and one in `mix`, for the kill. Each leader had lost 5% or less.
+- **`mix` was far worse than with build S.** While servers were away, sound gateways sent 229 MB/s of the 240 that they can stream. Their covers took 178 ms, and they refused 336 writes a second. With S they had sent 194, and refused none.
+  The hosts took more, but we suspect the levels too: late holders raise them, which fills the link. Hence the rule about full links.
