@@ -204,7 +204,8 @@ async fn until_next_probe(
 
 /// The link's rate, unless no window was large enough to fill it, or the peers did not answer.
 async fn probe(context: &Context, expected: Option<u64>) -> Option<u64> {
-    let round_trip = context.peers.round_trip();
+    // The latest round trips may have queued behind other servers' probes.
+    let round_trip = context.peers.least_round_trip();
     let replies = |rate: u64| (rate as f64 * WINDOW_TIME.as_secs_f64()) as usize / REPLY_BYTES;
     let mut window = expected.map_or(FIRST_WINDOW, replies).clamp(LEAST_WINDOW, FIRST_WINDOW);
     while window <= LARGEST_WINDOW {
