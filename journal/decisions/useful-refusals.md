@@ -32,6 +32,7 @@ In the simulator, a flood of twice what an unpaced link carries had 3,157 to 4,0
 - We took a gateway for calm 250 ms after its last refusal, or once a quarter of its limit was in flight. But the limit now jumps with a quick batch, and up to 38% of the refusals then came late. It is now a round longer, and a sixteenth.
 
 One scenario demanded refusals from disks that took 150 ms for any amount. All of its writes are now stored on some seeds, so it floods a link instead, with the same limits.
+The disks have a scenario of their own, in which no write may time out. With disks of 2 s, on which a write takes most of its 8 s, the 3,054 writes that a first burst gets in mostly do time out. Later ones are refused in 25 ms.
 
 ## Starved gateways
 

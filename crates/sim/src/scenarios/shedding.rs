@@ -51,6 +51,26 @@ fn once_a_gateway_is_overloaded_it_refuses_quickly_and_afterwards_not_at_all() {
     });
 }
 
+/// Disks that take 150 ms for any amount may store the whole flood. Those that take 600 cannot.
+#[test]
+fn with_slow_disks_a_write_is_stored_or_refused_early_and_none_times_out() {
+    for (delay_ms, least_refused) in [(150, 0), (600, 500)] {
+        run_on_sizes(&[(3, 2)], Settings::default(), move |cluster| async move {
+            slow_disks(&cluster, delay_ms).await;
+            let mut waits = flood(&cluster, 0..8000, 100).await;
+            let longest = waits.iter().flatten().max().map_or(0, Duration::as_millis);
+            assert!(longest < 500, "a write fails after {longest} ms");
+            let waits = Vec::from_iter(waits.drain(4000..).flatten());
+            let slow = waits.iter().filter(|wait| wait.as_millis() > 100).count();
+            assert!(waits.len() >= least_refused, "{} of 4000 are refused", waits.len());
+            assert!(delay_ms > 150 || waits.len() < 3700, "{} of 4000 are refused", waits.len());
+            assert!(slow * 20 < waits.len().max(1), "{slow} of {} refusals are slow", waits.len());
+            let afterwards = flood(&cluster, 8000..8200, 100).await;
+            assert!(afterwards.iter().all(Option::is_none), "it still refuses");
+        });
+    }
+}
+
 /// Otherwise clients that time out and come back would have the gateway take on more and more.
 #[test]
 fn a_write_counts_as_load_after_its_client_has_left() {
