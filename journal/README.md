@@ -732,6 +732,7 @@ the [known issues](../docs/known-issues.md).
 - [A subscriber went back early to a relay that it had twice had to leave](bugs/availability/search-returns-to-weak-relay.md)
 - [A drive that hung while it was opened kept its server down for 60 s](bugs/availability/hung-drive-delays-start.md)
 - [Servers that probed their links together found no rate](bugs/availability/probes-mislead-each-other.md)
+- [Values kept in free memory got a server killed](bugs/availability/kept-values-get-a-server-killed.md)
 - [A drive that replaced one that hung was never used](bugs/availability/hung-drive-never-replaced.md)
 - [Retiring every drive filled the flash](bugs/availability/retiring-fills-flash.md)
 - [A sound majority never served, because a large tail took no detour](bugs/availability/large-tail-without-detour.md)

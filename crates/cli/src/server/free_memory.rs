@@ -34,16 +34,18 @@ fn unclaimed_under(root: &Path) -> Option<u64> {
         };
         // A parent's limit is shared with others. In a container, only the mount itself may exist.
         let groups = Path::new(group.trim_start_matches('/')).ancestors();
-        let spare = groups.filter_map(|it| unclaimed_in(&root.join(mount).join(it), &files));
+        let spare =
+            groups.filter_map(|it| unclaimed_in(&root.join(mount).join(it), &files, total << 10));
         least = spare.fold(least, u64::min);
     }
     Some(least)
 }
 
-/// The same for one group, if it has a limit.
-fn unclaimed_in(group: &Path, files: &Files) -> Option<u64> {
+/// The same for one group, if it has a limit that is less than the machine's memory.
+fn unclaimed_in(group: &Path, files: &Files, machine_bytes: u64) -> Option<u64> {
     let number = |name| fs::read_to_string(group.join(name)).ok()?.trim().parse::<u64>().ok();
-    let limit = files.limits.iter().copied().filter_map(number).min()?;
+    let limit = files.limits.iter().copied().filter_map(number).min();
+    let limit = limit.filter(|&limit| limit < machine_bytes)?;
     let statistics = fs::read_to_string(group.join("memory.stat")).unwrap_or_default();
     let cached = ["active_file", "inactive_file"]
         .map(|name| field(&statistics, &format!("{}{name}", files.prefix)).unwrap_or(0));

@@ -15,6 +15,9 @@ use super::free_memory;
 
 const GIB: u64 = 1 << 30;
 const INTERVAL: Duration = Duration::from_millis(250);
+/// A server that has borrowed its machine's memory looks so often in each interval whether that has run short.
+/// Another program can take a GB in a second, and the kernel then kills the largest process.
+const LOOKS_IN_INTERVAL: u32 = 5;
 
 /// Sets the budgets that `given` leaves out. If it leaves out `memory_bytes`, that grows by whatever
 /// it adds to the budgets, and written values may go beyond it. A `recent_bytes` that is given does not grow.
@@ -81,8 +84,26 @@ pub async fn watch(node: Arc<Node>, memory_bytes: u64) {
             tracing::warn!(resident_bytes, "this server needs more memory than memory_bytes");
             worst_bytes = counted_bytes + counted_bytes / 4;
         }
-        tokio::time::sleep(INTERVAL).await;
+        if is_machine_short {
+            // It goes on giving back an eighth, until that is enough or it has nothing more.
+            tokio::task::yield_now().await;
+        } else if uncounted_bytes > 0 {
+            is_machine_short = runs_short(free_memory::unclaimed_bytes).await;
+        } else {
+            tokio::time::sleep(INTERVAL).await;
+        }
     }
+}
+
+/// Waits for an interval, unless the machine runs short first.
+async fn runs_short(mut unclaimed_bytes: impl FnMut() -> u64) -> bool {
+    for _ in 0..LOOKS_IN_INTERVAL {
+        tokio::time::sleep(INTERVAL / LOOKS_IN_INTERVAL).await;
+        if unclaimed_bytes() == 0 {
+            return true;
+        }
+    }
+    false
 }
 
 fn resident_bytes() -> u64 {
@@ -120,6 +141,13 @@ mod tests {
         assert_eq!(mib("memory_bytes = '512 MiB'"), 8);
         assert_eq!(mib("memory_bytes = '64 GiB'"), 32);
         assert_eq!(mib("memory_bytes = '2 GiB'"), 16);
+    }
+
+    #[tokio::test]
+    async fn a_shortage_ends_the_wait_for_the_next_interval() {
+        let mut unclaimed = [9, 4, 0].into_iter();
+        assert!(runs_short(|| unclaimed.next().expect("it has looked once too often")).await);
+        assert!(!runs_short(|| 1).await);
     }
 
     #[test]

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering;
 use shardwright_runtime::settings::Settings;
 
 use super::Reader;
+use crate::written::RECENT;
 
 /// The allocator keeps freed memory for 30 s. So what written values had is forgotten over this many fits.
 const FITS_REMEMBERED: u64 = 256;
@@ -18,7 +19,9 @@ impl Reader {
     pub(crate) fn fit_memory(&self, resident: u64, unclaimed_bytes: impl FnOnce() -> u64) -> u64 {
         let (settings, held) = (&self.context.settings, self.recent.bytes());
         let borrowed = held.saturating_sub(settings.recent_bytes);
-        let unclaimed = if borrowed > 0 { unclaimed_bytes() } else { u64::MAX };
+        // Only new values have a claim to `recent_bytes`. That of many servers may be more than their machine has.
+        let has_old = self.recent.oldest_age(self.context.env.now()) > 2 * RECENT;
+        let unclaimed = if borrowed > 0 || has_old { unclaimed_bytes() } else { u64::MAX };
         let (spare, counted, cached_beside) = if settings.uses_free_memory() {
             // The allocator takes up to half as much again as the values' bytes.
             let before = self.uncounted_bytes.load(Ordering::Relaxed);

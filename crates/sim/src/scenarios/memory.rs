@@ -114,12 +114,10 @@ fn old_values_are_read_from_their_gateway_while_they_live_and_memory_is_spare() 
         (0..20).for_each(|_| _ = gateway.fit_memory(cluster.settings.memory_bytes, || u64::MAX));
         assert!(memory_bytes(&gateway, "recent") >= 36_000);
 
-        // The machine runs short. The reader is told once, and then asks the two holders for the
-        // seven values that are gone. By its own clock, it may take the other two for gone as well.
+        // The machine runs short. The reader is told once, and then asks the two holders for each value.
         (0..20).for_each(|_| _ = gateway.fit_memory(0, || 0));
-        assert_eq!(memory_bytes(&gateway, "recent"), 8000);
-        let requests = read_all().await.1;
-        assert!((1 + 7 * 2 + 2..=1 + 9 * 2).contains(&requests), "{requests}");
+        assert_eq!(memory_bytes(&gateway, "recent"), 0);
+        assert_eq!(read_all().await.1, 1 + 9 * 2);
     });
 }
 
