@@ -63,6 +63,11 @@ We suspect that bodies which crowd the link arrive too slowly to fill the window
 
 Being well again in 3 s is out of reach while the flood's writes are kept. boto3 gives up almost none, so half a peak of 15 s is still to be stored, in the half that is free.
 
+**Disks that are all too slow got worse.** `SERVERS=5 benchmarks/overload --mbit 0 --device 3 --seconds 10 --peak 118` ran on crowded cores, three times side by side with a build from before the new rule.
+That stored 92, 95 and 97%, and half the peak had a p99 under 0.8 s again after 3 to 4 s. With the rule it was 68, 72 and 73%, and the p99 was still 4.7 to 8.6 s after ten seconds.
+In the run with metrics no pack was passed on, but 36% of the covers were late and 9% had a higher level, against none. So the likely cause is that the quicker half of the disks sets the window, and the queues of the others grow until further layers are sent, which load them more.
+A straggler is not a few servers there. Holding the turn until the cover once covers keep being late has not been tried. The simulator's disks have no rate, so no scenario shows this.
+
 **A return.** We sampled every link twice a second in `benchmarks/returns killed`:
 
 1. The five's log filled the leader's link for 1.5 s, since the newest MiB for each was not rationed. It then counted as slow, and handed over. Older entries now wait for clients' bytes on a paced link, and in one run the leader's link then stayed under 45 Mbit/s of 50.
