@@ -142,3 +142,7 @@ The run of `live` with its defaults measured nothing, since our script started i
 - **The lead settled.** There was no election in `live`, and one in `mix`, for the kill. Each leader had lost 5% or less.
 - **`mix` was far worse than with build S.** While servers were away, sound gateways sent 229 MB/s of the 240 that they can stream. Their covers took 178 ms, and they refused 336 writes a second. With S they had sent 194, and refused none.
   The hosts took more, but we suspect the levels too: late holders raise them, which fills the link. Hence the rule about full links.
+
+## With the new admission
+
+10. Do the new admission and the rule about full links end those refusals, and how does `ef3e5266` fare on the same machines?
