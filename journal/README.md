@@ -822,6 +822,7 @@ the [known issues](../docs/known-issues.md).
 - [`put` gave up on a part before its turn had come](bugs/availability/put-gives-up-before-its-turn.md)
 - [With a short request timeout, a merge was written and abandoned again and again](bugs/availability/short-timeout-abandons-moves.md)
 - [The shares of abandoned volumes kept a set full for ten seconds](bugs/availability/abandoned-volumes-keep-a-set-full.md)
+- [The last repairs of a full server freed nothing on the others](bugs/availability/last-repairs-are-not-vouched-for.md)
 - [Flash that has just been emptied makes the cluster "full"](bugs/availability/emptied-flash-seems-full.md)
 - [A fast ffmpeg with persistent connections stalled at a server, and its deletes came before their puts](bugs/availability/persistent-ffmpeg-stalls.md)
 - [A move of the voters forgot that one had been outvoted](bugs/availability/move-forgets-an-outvoted-voter.md)

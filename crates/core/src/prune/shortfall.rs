@@ -187,7 +187,11 @@ impl Shortfall {
         // The newest packs are always waiting for a few shares. Runs that double in length,
         // backwards from the newest, keep those apart from an old backlog.
         let doubling = (0..u64::BITS).map_while(|power| last.checked_sub(1 << power));
-        let runs = watermarks::runs(equal.chain(doubling).chain([last]).map(Serial));
+        // A run also ends where repair has got to, or the packs just before would count as unrepaired.
+        let least_held = self.groups.iter().filter(|(group_key, _)| group_key.held == whole.level);
+        let firsts = least_held.filter_map(|(_, group)| group.serials.range(..).next());
+        let reached = firsts.map(|(serial, ())| serial.0 - 1).min();
+        let runs = watermarks::runs(equal.chain(doubling).chain(reached).chain([last]).map(Serial));
         let gaps: Vec<Gap> = runs.filter_map(|run| self.gap_within(run)).collect();
         Watermarks::around(through, &gaps)
     }

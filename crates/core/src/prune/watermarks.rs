@@ -25,13 +25,19 @@ impl Watermarks {
     /// Joins the ascending gaps in `short` into at most 16.
     ///
     /// Splitting at the widest spaces lets new packs be pruned while an old backlog awaits repair.
-    /// Splitting by count lets the repaired part of that backlog be pruned before the rest.
+    /// Splitting by count lets the repaired part of that backlog be pruned before the rest. One of the
+    /// former cuts goes to the place that repair has reached, since a full server may stop there for good.
     pub(crate) fn around(through: Serial, short: &[Gap]) -> Watermarks {
         let is_before = |a: &Gap, b: &Gap| a.serials.end() < b.serials.start();
         assert!(short.is_sorted_by(is_before), "gaps are given in order");
         let space_before = |at: usize| short[at].serials.start().0 - short[at - 1].serials.end().0;
         let mut cuts: Vec<usize> = (1..short.len()).filter(|&at| space_before(at) > 1).collect();
         cuts.sort_by_key(|&at| std::cmp::Reverse(space_before(at)));
+        let reached = (0..short.len()).min_by_key(|&at| short[at].level);
+        if let Some(reached @ 1..) = reached {
+            cuts.retain(|&at| at != reached);
+            cuts.insert(0, reached);
+        }
         cuts.truncate(CUTS);
         cuts.extend((0..=CUTS).map(|cut| short.len() * cut / CUTS));
         cuts.sort_unstable();

@@ -249,6 +249,20 @@ fn new_packs_are_vouched_for_behind_a_backlog_of_any_length() {
     );
 }
 
+/// A server that runs out of room may stop after any of them, and the others must be able to prune.
+#[test]
+fn every_pack_that_has_been_repaired_in_turn_is_vouched_for() {
+    let mut world = World::loaded(300, None);
+    for _ in 0..300 {
+        let want = world.planner.most_urgent(1, &ALL_UP, Serial(300), 1)[0];
+        world.shares.set(want.id, Some(1));
+        world.planner.review(want.id);
+        world.check_watermarks();
+        let vouched = world.planner.watermarks().at(world.set_view.span.shape, want.pack.serial);
+        assert_eq!(vouched, Some(1), "{:?}", want.pack.serial);
+    }
+}
+
 #[test]
 fn packs_that_cannot_be_rebuilt_take_turns_and_keep_no_other_waiting() {
     let mut world = World::loaded(2000, None);
