@@ -872,8 +872,6 @@ the [known issues](../docs/known-issues.md).
 - [`join` did not copy DASH that finds its segments by the clock](bugs/live-video/dash-by-the-clock-is-not-copied.md)
 - [`join` missed an init segment that came late](bugs/live-video/late-init-segment-is-missed.md)
 - [Joined renditions gave one run different discontinuity numbers](bugs/live-video/joined-renditions-number-a-run-differently.md)
-- [An encoder's restart stopped a growing clip](bugs/live-video/restart-stops-a-growing-clip.md)
-- [A clip can be wrong where an encoder restarted from 0](bugs/live-video/clip-trusts-a-restart-from-0.md)
 - [A player stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 
 ### Tests that failed by chance

@@ -28,7 +28,7 @@ use crate::files::refusal;
 use crate::live::{self, Live};
 use crate::pages::{PageName, ROOT, turn_key};
 use crate::rendition::{ClipOptions, Rendition};
-use crate::selection::{Hole, Selection, Wanted, select};
+use crate::selection::{Selection, Wanted, select};
 
 const NAMES: Names = Names("clip");
 /// Playlists round their dates and durations.
@@ -40,8 +40,6 @@ const MOST_SILENCE_MS: i64 = 20_000;
 const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// A segment that was waited for may be taken as it is after a while, with no line in the log.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
-/// How long a growing clip lets `record`, or its standby, tell a restart from a hole.
-const RECORD_PATIENCE: Duration = Duration::from_secs(10);
 
 /// One copy of the command `clip`.
 pub struct Clip {
@@ -173,7 +171,9 @@ impl Clip {
             let extend = async {
                 loop {
                     watch.heard_at.lock().swap(0, 1);
-                    if let Some(summary) = self.extend(stream).await?.filter(|it| it.has_ended) {
+                    if let Some(summary) =
+                        self.advance(stream, true).await?.filter(|it| it.has_ended)
+                    {
                         return Ok(summary);
                     }
                     watch.heard_at.lock()[1] = None;
@@ -185,20 +185,6 @@ impl Clip {
                 gap = watch.follower.run(hear) => gap.map(|_| self.gaps.inc())?,
                 ended = self.watch.during(&watch, extend) => return ended,
             }
-        }
-    }
-
-    /// Only `record` has read every version of a playlist, so only it knows that a jump has skipped nothing.
-    async fn extend(&self, stream: &Stream) -> Result<Option<Summary>> {
-        let began_at = Instant::now();
-        loop {
-            match self.advance(stream, true).await {
-                Err(error) if error.is::<Hole>() && began_at.elapsed() < RECORD_PATIENCE => {
-                    self.warnings.retrying(&error)
-                }
-                outcome => return outcome,
-            }
-            sleep(LOOK_INTERVAL).await;
         }
     }
 

@@ -1,7 +1,6 @@
 //! Finding a playlist's segments for a span of time.
 
 use std::collections::HashMap;
-use std::fmt;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -44,16 +43,6 @@ pub struct Selection {
     pub edge_ms: Option<i64>,
     /// No more will come in the span.
     pub is_complete: bool,
-}
-
-/// The error for a jump in a playlist's numbers. It may be a restart that `record` has yet to read.
-#[derive(Debug)]
-pub struct Hole(String);
-
-impl fmt::Display for Hole {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
-    }
 }
 
 /// The pages that may have segments of the span, and the one after them, which says whether any are missing.
@@ -176,8 +165,9 @@ fn check_holes(source: &Source, entries: &[Entry], wanted: Wanted) -> Result<()>
                 ),
                 None => format!("before its segment {number}, at {until}"),
             };
-            let hole = Hole(format!("{source} has segments missing {which}"));
-            return Err(refusal("they are gone, or `record` did not see them".into()).context(hole));
+            return Err(refusal(format!(
+                "{source} has segments missing {which}: they are gone, or `record` did not see them"
+            )));
         }
         last = Some(*moment);
     }

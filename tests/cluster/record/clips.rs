@@ -7,9 +7,7 @@ use super::{
     CLIP, Encoder, PAGES, RECORD, assert_empty, clip, shown, span, start, text, time,
     until_recorded, until_shown,
 };
-use crate::harness::{
-    BUCKET, Cluster, Following, eventually, expect_failure, fails, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, Following, eventually, fails, shardwright, succeeds};
 
 #[tokio::test]
 async fn a_clip_has_what_has_left_the_playlists_and_a_copy_outlasts_it() {
@@ -156,68 +154,6 @@ async fn start_over_grows_with_the_stream_through_a_kill_and_ends_with_it() {
             .starts_with(&begun)
     );
     assert_empty(&client, ".shardwright-record/live/again/index.m3u8/").await;
-}
-
-#[tokio::test]
-async fn start_over_goes_on_if_it_reads_a_restart_before_record_does() {
-    let cluster = Cluster::new(1).await;
-    let mut encoder = Encoder::new(&cluster, 3);
-    let record = start(&cluster);
-    encoder.add(2).await;
-    until_recorded(&cluster).await;
-    let _clip = CLIP.start(&cluster, &span("again", 0, None));
-    CLIP.says(&cluster, "It grows with the stream").await;
-
-    record.pause();
-    encoder.restart(4);
-    encoder.numbered_from = 1000;
-    encoder.add(1).await;
-    CLIP.says(&cluster, "between its segments 1 and 1000").await;
-    record.signal(Signal::CONT);
-    until_shown(&cluster, "@/again/index.m3u8", "[1]0;2;|[2]8;").await;
-}
-
-#[tokio::test]
-async fn unrecorded_segments_before_a_restart_from_0_are_named() {
-    let cluster = Cluster::new(1).await;
-    let mut encoder = Encoder::new(&cluster, 3);
-    let mut record = start(&cluster);
-    encoder.add(2).await;
-    until_recorded(&cluster).await;
-    assert!(record.stop(Signal::TERM).await.success());
-    encoder.add(5).await;
-    encoder.restart(0);
-    encoder.add(1).await;
-    let _record = start(&cluster);
-    eventually("the second recorder to listen", async || {
-        ensure!(RECORD.log(&cluster).matches("metrics on ").count() == 2);
-        Ok(())
-    })
-    .await;
-    until_recorded(&cluster).await;
-    let verdict = is_refused(&cluster, 16).await;
-    expect_failure("clip-trusts-a-restart-from-0", "it shows [1]0;2;|[2]14;.", verdict);
-}
-
-#[tokio::test]
-async fn a_segment_that_was_never_stored_is_not_taken_from_the_next_run() {
-    let cluster = Cluster::new(1).await;
-    let mut encoder = Encoder { overwrites: true, ..Encoder::new(&cluster, 3) };
-    encoder.add(3).await;
-    cluster.client().delete(BUCKET, "live/index-1-0.m4s").await.unwrap();
-    let _record = start(&cluster);
-    until_recorded(&cluster).await;
-    encoder.put("index-1-0.m4s", "next;".into()).await;
-    let verdict = is_refused(&cluster, 4).await;
-    expect_failure("clip-trusts-a-restart-from-0", "it shows [1]next;2;.", verdict);
-}
-
-/// Fails if a clip from the stream's beginning is published.
-async fn is_refused(cluster: &Cluster, to_s: u64) -> anyhow::Result<()> {
-    let mut command = tokio::process::Command::from(clip(cluster, "out", 0, to_s));
-    let is_published = command.output().await?.status.success();
-    ensure!(!is_published, "it shows {}", shown(&cluster.client(), "@/out/index.m3u8").await?);
-    Ok(())
 }
 
 #[tokio::test]

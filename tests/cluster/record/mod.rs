@@ -105,8 +105,6 @@ struct Encoder {
     window: u64,
     /// Whether a restart uses its names again.
     overwrites: bool,
-    /// The number of this run's first segment.
-    numbered_from: u64,
     run: u64,
     began_s: u64,
     count: u64,
@@ -119,7 +117,6 @@ impl Encoder {
             rendition: "index",
             window,
             overwrites: false,
-            numbered_from: 0,
             run: 1,
             began_s: 0,
             count: 0,
@@ -158,9 +155,8 @@ impl Encoder {
     async fn list(&self, end: &str) {
         let first = self.count.saturating_sub(self.window);
         let mut text = format!(
-            "#EXTM3U\n#EXT-X-TARGETDURATION:{SEGMENT_S}\n#EXT-X-MEDIA-SEQUENCE:{}\n#EXT-X-MAP:URI=\"{}\"\n\
+            "#EXTM3U\n#EXT-X-TARGETDURATION:{SEGMENT_S}\n#EXT-X-MEDIA-SEQUENCE:{first}\n#EXT-X-MAP:URI=\"{}\"\n\
              #EXT-X-PROGRAM-DATE-TIME:{}\n",
-            self.numbered_from + first,
             self.name("init.mp4"),
             time(self.began_s + first * SEGMENT_S)
         );
