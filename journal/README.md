@@ -873,6 +873,7 @@ the [known issues](../docs/known-issues.md).
 - [`join` missed an init segment that came late](bugs/live-video/late-init-segment-is-missed.md)
 - [Joined renditions gave one run different discontinuity numbers](bugs/live-video/joined-renditions-number-a-run-differently.md)
 - [A player stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
+- [`clip` guessed at holes and at files](bugs/live-video/clip-guesses.md)
 
 ### Tests that failed by chance
 

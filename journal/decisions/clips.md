@@ -24,11 +24,11 @@ A restart from 0 overwrites names, and a clip of those would play other frames u
 
 A listing would give `clip` 1,000 ETags at once. But `seg1000` and `seg1001` may have a week's other segments between them, so it sends one HEAD for each file, 64 at a time for each rendition.
 
-A playlist can overtake its last segment, whose key may still hold the last run's. So that one is left out while it is older than the one before it, for up to 10 s. A wrong fingerprint after that makes a clip fail, and never plays wrong frames.
+A playlist can overtake its last segment, whose key may still hold the last run's. So that one is left out while it is older than the one before it, for up to 10 s. A wrong fingerprint after that makes a clip fail once the segment has come. If it never does, [the clip has wrong frames](../bugs/live-video/clip-guesses.md).
 
 ### A hole or a restart
 
-An encoder that numbers from the clock skips numbers when it restarts, and so does a stream that went on while `record` was down. The first is a discontinuity, and the second must fail a clip. The playlists cannot tell them apart, but the log can: `record` knows whether it has read every version. If it has not, and the new numbers do not begin at 0 or 1, it marks the segment.
+An encoder that numbers from the clock skips numbers when it restarts, and so does a stream that went on while `record` was down. The first is a discontinuity, and the second must fail a clip. The playlists cannot tell them apart, but the log can: `record` knows whether it has read every version. If it has not, it marks the segment, [whatever its number](../bugs/live-video/clip-guesses.md).
 
 ### Undated streams
 

@@ -32,7 +32,8 @@ use crate::sorter::{Sorted, Sorter};
 use crate::spool::Spool;
 use crate::store::{Damage, OBJECTS_IN_FLIGHT, PAGE_RECORDS, Store, json, sound};
 
-const UNSOUND: &str = "nothing is deleted, since a head that is to stay is not sound";
+const UNSOUND: &str =
+    "nothing is deleted, since a head that is to stay has not been shown to be sound";
 
 /// What a prune has done.
 pub struct Pruned {

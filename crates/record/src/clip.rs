@@ -27,8 +27,8 @@ use crate::entry::{Moment, Source};
 use crate::files::refusal;
 use crate::live::{self, Live};
 use crate::pages::{PageName, ROOT, turn_key};
-use crate::rendition::{ClipOptions, Rendition};
-use crate::selection::{Selection, Wanted, select};
+use crate::rendition::{ClipOptions, Expected, Rendition};
+use crate::selection::{LOOK_INTERVAL, Selection, Wanted, select};
 
 const NAMES: Names = Names("clip");
 /// Playlists round their dates and durations.
@@ -37,7 +37,6 @@ const ROUNDING_MS: i64 = 5;
 const OTHER_CUTS_MS: i64 = 250;
 /// An end that has just passed is waited for while the playlist is younger than three segments, or this.
 const MOST_SILENCE_MS: i64 = 20_000;
-const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 /// A segment that was waited for may be taken as it is after a while, with no line in the log.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -313,8 +312,10 @@ impl Clip {
         };
 
         let multivariant = stream.multivariant.as_ref().filter(|_| top.published.is_none());
-        let session_files =
-            multivariant.iter().flat_map(|it| &it.files).map(|it| (File::whole(it.clone()), None));
+        let session_files = multivariant
+            .iter()
+            .flat_map(|it| &it.files)
+            .map(|it| (File::whole(it.clone()), Expected::Current));
         let session = top.check(session_files.collect()).await?;
         let checked = try_join_all(
             all.iter().zip(&selections).map(|(it, new)| it.check_entries(&new.entries)),

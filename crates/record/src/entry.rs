@@ -79,7 +79,7 @@ pub struct Entry {
     pub segment: Segment,
     /// Segments before it may have been listed while nobody looked.
     pub follows_unseen: bool,
-    /// That of each of its files, if that was stored when it was recorded.
+    /// That of each of its files, unless that was missing or newer than the playlist when it was recorded.
     pub fingerprints: Vec<Option<String>>,
 }
 

@@ -13,7 +13,7 @@ use shardwright_playlist::{Playlist, dates};
 use crate::entry::{Entry, Moment, Source, TAG};
 use crate::files::{Found, find_all};
 
-/// A playlist may overtake its last segment. For this long, that is waited for.
+/// A playlist may overtake its last segment, and its record. For this long, those are waited for.
 const OVERTAKING_MS: i64 = 10_000;
 /// Some encoders give dates in whole seconds.
 const DATE_SLACK_MS: i64 = 1000;
@@ -66,6 +66,10 @@ impl Live {
             .filter_map(|(sequence, it)| Some((Moment::of(sequence, it)?, it)))
     }
 
+    pub fn is_fresh(&self) -> bool {
+        dates::now_ms() - self.modified_ms < OVERTAKING_MS
+    }
+
     pub fn lists(&self, moment: Moment) -> bool {
         self.moments().any(|it| it.0.is(moment))
     }
@@ -89,8 +93,8 @@ impl Live {
             };
             if !known.last().is_some_and(goes_on) {
                 first.segment.breaks = first.segment.breaks.max(1);
-                // Encoders begin with 0 or 1.
-                first.follows_unseen = !is_watched && sequence > 1;
+                // Encoders begin with 0 or 1, but that says nothing of how an earlier run ended.
+                first.follows_unseen = !is_watched && (sequence > 1 || !known.is_empty());
             }
         }
         new
@@ -104,8 +108,8 @@ impl Live {
         mut entries: Vec<Entry>,
     ) -> Result<Added> {
         let all = Vec::from_iter(self.moments());
-        let is_fresh = !self.media.has_ended && dates::now_ms() - self.modified_ms < OVERTAKING_MS;
-        let is_doubtful = is_fresh
+        let is_doubtful = !self.media.has_ended
+            && self.is_fresh()
             && entries.last().zip(all.last()).is_some_and(|(it, last)| it.moment.is(last.0));
         let before = all
             .iter()
@@ -118,8 +122,14 @@ impl Live {
         let found = find_all(client, &source.bucket, files).await?;
         let is_waiting = is_doubtful
             && entries.pop_if(|last| !self.is_as_listed(last, before, source, &found)).is_some();
+        // Any other file that is newer than the playlist may be of the next run. One with ranges grows.
+        let overtaken = all.last().and_then(|it| it.1.whole.as_ref()).map(|it| &it.file);
+        let fingerprint = |file: File| {
+            let Found { info, fingerprint, .. } = found.get(&file)?;
+            let may_be_newer = file.range.is_some() || Some(&file) == overtaken;
+            (may_be_newer || info.position < Some(self.position)).then(|| fingerprint.clone())
+        };
         for entry in &mut entries {
-            let fingerprint = |file| Some(found.get(&file)?.fingerprint.clone());
             entry.fingerprints = entry.files(source).into_iter().map(fingerprint).collect();
         }
         Ok(Added { entries, is_waiting })

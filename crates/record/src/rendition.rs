@@ -62,6 +62,15 @@ pub struct Rendition<'a> {
     pub published: Option<(Document, Note)>,
 }
 
+/// What a stored file is compared with.
+#[derive(Clone, Copy)]
+pub enum Expected<'a> {
+    /// It is of no particular time, as a multivariant playlist's files are.
+    Current,
+    /// Without a fingerprint, no file can be shown to be the one that was listed.
+    Recorded(Option<&'a String>),
+}
+
 /// The files that a next version needs, all of which are as they were recorded.
 pub struct Checked(HashMap<File, Found>);
 
@@ -102,18 +111,23 @@ impl<'a> Rendition<'a> {
             .transpose()
     }
 
-    /// Fails unless each file is stored, and has its fingerprint if one is given.
-    pub async fn check(&self, wanted: Vec<(File, Option<&String>)>) -> Result<Checked> {
+    /// Fails unless each file is stored, and is the one that is expected.
+    pub async fn check(&self, wanted: Vec<(File, Expected<'_>)>) -> Result<Checked> {
         let bucket = &self.source.bucket;
         let found =
             find_all(self.client, bucket, wanted.iter().map(|it| it.0.clone()).collect()).await?;
-        let mut faults = wanted.iter().filter_map(|(file, fingerprint)| match found.get(file) {
-            None => Some((file, "is missing")),
-            Some(found) if fingerprint.is_some_and(|it| *it != found.fingerprint) => {
-                Some((file, "is missing: its key has been overwritten"))
-            }
-            Some(_) => None,
-        });
+        let mut faults =
+            wanted.iter().filter_map(|(file, expected)| match (found.get(file), *expected) {
+                (None, _) => Some((file, "is missing")),
+                (_, Expected::Recorded(None)) => Some((
+                    file,
+                    "is missing: its key was written after its playlist, perhaps by a later run",
+                )),
+                (Some(found), Expected::Recorded(Some(it))) if *it != found.fingerprint => {
+                    Some((file, "is missing: its key has been overwritten"))
+                }
+                _ => None,
+            });
         let Some((first, fault)) = faults.next() else { return Ok(Checked(found)) };
         let others =
             HashSet::<&File>::from_iter(faults.map(|it| it.0).filter(|&it| it != first)).len();
@@ -128,8 +142,9 @@ impl<'a> Rendition<'a> {
     pub async fn check_entries(&self, entries: &[Entry]) -> Result<Checked> {
         let files = |entry: &'_ Entry| entry.files(&self.source).into_iter().enumerate();
         let wanted = entries.iter().flat_map(|entry| {
-            files(entry)
-                .map(|(at, file)| (file, entry.fingerprints.get(at).and_then(Option::as_ref)))
+            files(entry).map(|(at, file)| {
+                (file, Expected::Recorded(entry.fingerprints.get(at).and_then(Option::as_ref)))
+            })
         });
         self.check(wanted.collect()).await
     }

@@ -1,18 +1,22 @@
 //! Finding a playlist's segments for a span of time.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use anyhow::Result;
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_client::Client;
 use shardwright_playlist::dates;
 use shardwright_playlist::media::Media;
+use tokio::time::sleep;
+use tracing::info;
 
 use crate::entry::{Entry, Moment, Source};
 use crate::files::refusal;
 use crate::live::Live;
 use crate::pages::{Page, PageName};
 
+pub const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PAGES_AT_ONCE: usize = 32;
 /// So many of the last recorded segments are looked for in the playlist.
 const RECENT: usize = 256;
@@ -94,6 +98,26 @@ pub async fn select(
     live: Option<&Live>,
     wanted: Wanted,
 ) -> Result<Selection> {
+    let mut has_waited = false;
+    loop {
+        if let Some(selection) = look(client, source, live, wanted).await? {
+            return Ok(selection);
+        }
+        if !std::mem::replace(&mut has_waited, true) {
+            info!("{source} has jumped; waiting for `record` to say whether segments are missing");
+        }
+        sleep(LOOK_INTERVAL).await;
+    }
+}
+
+/// It returns nothing while the playlist has a jump that the record has yet to reach. Only `record` can tell a
+/// restart from segments that nobody has seen.
+async fn look(
+    client: &Client,
+    source: &Source,
+    live: Option<&Live>,
+    wanted: Wanted,
+) -> Result<Option<Selection>> {
     let is_listed = wanted.after.zip(live).is_some_and(|(last, live)| live.lists(last));
     let (mut head, mut entries) = match is_listed {
         true => Default::default(),
@@ -105,6 +129,12 @@ pub async fn select(
         let recent = entries[entries.len().saturating_sub(RECENT)..].iter().map(|it| it.moment);
         let known = Vec::from_iter(wanted.after.into_iter().chain(recent));
         let mut new = live.after(&known, false);
+        if let (Some(&last), Some(next)) = (known.last(), new.first())
+            && live.is_fresh()
+            && is_after_hole(Some(last), next, wanted)
+        {
+            return Ok(None);
+        }
         // Only those of the span are looked at. The one on each side of it shows where a hole is.
         let first =
             new.iter().position(|it| it.moment.end_ms > wanted.from_ms).unwrap_or(new.len());
@@ -139,23 +169,28 @@ pub async fn select(
         is_broken = !is_wanted;
         is_wanted
     });
-    Ok(Selection {
+    Ok(Some(Selection {
         head,
         entries,
         edge_ms: edge.map(|it| it.end_ms),
         is_complete: is_over || edge.is_some_and(reaches),
-    })
+    }))
+}
+
+/// Whether segments of the span may be missing between these two.
+fn is_after_hole(last: Option<Moment>, next: &Entry, wanted: Wanted) -> bool {
+    let hole = Moment {
+        sequence: 0,
+        start_ms: last.map_or(i64::MIN / 2, |it| it.end_ms),
+        end_ms: next.moment.start_ms,
+    };
+    next.follows_unseen && hole.end_ms - hole.start_ms > next.moment.half_ms() && wanted.has(hole)
 }
 
 fn check_holes(source: &Source, entries: &[Entry], wanted: Wanted) -> Result<()> {
     let mut last = wanted.after;
-    for Entry { moment, follows_unseen, .. } in entries {
-        let hole = Moment {
-            sequence: 0,
-            start_ms: last.map_or(i64::MIN / 2, |it| it.end_ms),
-            end_ms: moment.start_ms,
-        };
-        if *follows_unseen && hole.end_ms - hole.start_ms > moment.half_ms() && wanted.has(hole) {
+    for entry @ Entry { moment, .. } in entries {
+        if is_after_hole(last, entry, wanted) {
             let (until, number) = (dates::format(moment.start_ms), moment.sequence);
             let which = match last {
                 Some(last) => format!(

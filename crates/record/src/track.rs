@@ -38,6 +38,8 @@ pub struct Track {
     tail: Option<Tail>,
     /// Why the playlist was last refused, so that it is said once.
     complaint: Option<String>,
+    /// Some version has gone unread or unused since the playlist last listed the end of the record.
+    has_missed: bool,
     swept_at: Option<Instant>,
     /// Pages up to this one have lost some segments and kept others, and are swept only each interval.
     partly_kept: Option<PageName>,
@@ -64,7 +66,15 @@ pub enum Outcome {
 impl Track {
     pub fn new(context: Arc<Context>, key: String) -> Track {
         let source = Source { bucket: context.directory.bucket.clone(), key };
-        Track { context, source, tail: None, complaint: None, swept_at: None, partly_kept: None }
+        Track {
+            context,
+            source,
+            tail: None,
+            complaint: None,
+            has_missed: false,
+            swept_at: None,
+            partly_kept: None,
+        }
     }
 
     /// Every version of the playlist before the one at `watched` has had a step.
@@ -73,7 +83,8 @@ impl Track {
         let document = Document::read(&context.client, &source.bucket, &source.key).await;
         let document = document.with_context(|| format!("reading {source}"))?;
         let live = document.as_ref().and_then(|it| self.usable(it));
-        let is_watched = document.as_ref().map(|it| it.version.position) == watched;
+        let is_next = document.as_ref().is_some_and(|it| Some(it.version.position) == watched);
+        self.has_missed |= !is_next || live.is_none();
         let mut tail = match self.tail.take() {
             Some(tail) => tail,
             None => self.read_tail().await?,
@@ -81,10 +92,11 @@ impl Track {
         let (mut is_waiting, last_page) = (false, tail.page.as_ref().map(|it| it.name));
         if let Some(live) = &live {
             let Added { entries, is_waiting: waits } = live
-                .describe(&context.client, &source, live.after(&tail.moments, is_watched))
+                .describe(&context.client, &source, live.after(&tail.moments, !self.has_missed))
                 .await?;
             self.append(&mut tail, live, entries).await?;
             is_waiting = waits;
+            self.has_missed &= !tail.moments.last().is_some_and(|&it| live.lists(it));
         }
         let is_due = self.swept_at.is_none_or(|it| it.elapsed() >= SWEEP_INTERVAL);
         if is_due {

@@ -6,7 +6,7 @@ use shardwright_client::{DefaultRetention, Period, RetentionMode, Versioning};
 
 use super::{
     CLIP, Encoder, PAGES, RECORD, SEGMENT_S, assert_empty, clip, shown, span, start, text, time,
-    until_shown,
+    until_recorded, until_shown,
 };
 use crate::harness::{
     BUCKET, Cluster, backup, eventually, fails, mirror, random, shardwright, succeeds,
@@ -133,6 +133,8 @@ async fn every_clip_is_whole_under_kills_with_versions_locks_quotas_expiry_trims
     succeeds(&mut backup::command(&restored, there, "restore")).await;
     check_a_clip(&store, &written, "mirrored").await;
     let _record = start(&restored);
+    // No clip crosses a restart that `record` has not watched.
+    until_recorded(&restored).await;
     encoder.client = restored.client();
     encoder.restart(2);
     add(&restored, &mut encoder, &mut written).await;

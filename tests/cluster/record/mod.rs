@@ -2,6 +2,7 @@
 
 mod clips;
 mod crossing;
+mod doubts;
 mod refusals;
 
 use std::process::Command;
