@@ -159,11 +159,10 @@ impl Dispersal {
         Some((level, absent))
     }
 
-    /// Whether over two thirds of the servers that are not absent have acknowledged a share. With only
-    /// half, the queues of the other half's disks would grow unnoticed when all are too slow.
+    /// Whether over half of the servers that are not absent have acknowledged a share.
     pub fn have_most_answered(&self) -> bool {
         let answered = self.present().filter(|&place| self.held[place].is_some());
-        3 * answered.count() > 2 * self.present().count()
+        2 * answered.count() > self.present().count()
     }
 
     /// Whether too many servers are absent for any level to be a cover.

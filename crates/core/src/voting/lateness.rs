@@ -19,6 +19,10 @@ const MEMORY: Duration = Duration::from_secs(1);
 const LEAST_GAIN: Duration = Duration::from_millis(2);
 /// A leader is too late at this many times the lateness that a quarter of its followers are within.
 const FACTOR: u32 = 2;
+/// If those are this late too, all are overloaded, and a successor would be no better.
+const OVERLOADED: Duration = Duration::from_millis(5);
+/// A busy machine's longest waits are about this many times its mean.
+const LONGEST_WAIT_IN_MEANS: u32 = 16;
 /// It must be so in this many judgements in a row. Followers' answers are one judgement old.
 const JUDGEMENTS: u32 = 3;
 /// By this long after taking office, it knows what leading costs.
@@ -42,6 +46,11 @@ impl Lateness {
         let waited = late.as_micros() * (period + late / 2).as_micros();
         let sum = self.mean.as_micros() * MEMORY.as_micros() + waited;
         self.mean = Duration::from_micros((sum / (MEMORY + elapsed).as_micros()) as u64);
+    }
+
+    /// How much longer this voter bears with a silent leader. If it is late itself, all may be.
+    pub fn allowance(&self) -> Duration {
+        self.mean.saturating_sub(LEAST_GAIN) * LONGEST_WAIT_IN_MEANS
     }
 
     /// The average.
@@ -85,8 +94,9 @@ impl Tenure {
         let own = own.saturating_sub(self.cost.unwrap_or(own));
         let mut others = Vec::from_iter(self.judged.values().copied());
         others.sort_unstable();
-        let is_too_late =
-            others.len() > faults && own > others[others.len() / 4] * FACTOR + LEAST_GAIN;
+        let is_too_late = others.len() > faults
+            && others[others.len() / 4] < OVERLOADED
+            && own > others[others.len() / 4] * FACTOR + LEAST_GAIN;
         self.too_late_in = if is_too_late { self.too_late_in + 1 } else { 0 };
         own > LEAST_GAIN
     }
