@@ -95,3 +95,8 @@ Nine servers shared four processors of a busy machine, unless a row says otherwi
 - **Sets of three and five** keep the old rules. F+2 complaints are impossible in one, and take every follower in the other.
 - **A higher priority for the leader's thread** does nothing against a host that takes the whole processor.
 - **A hand-over without an election** would need a new rule for voters that go back in time. The election is five round trips and three syncs.
+
+## When all voters are overloaded
+
+With nine servers on one core and a crowd over HTTPS, the test found that the leader had changed in two runs of nine. The logs were not kept, so we do not know which rule did that, and guarded both.
+A follower that is over 2 ms late itself bears with silence for 16 times the excess longer. A leader does not hand over unless a quarter of its followers are under 5 ms late. Neither number was tuned, and the figures above are from before them.

@@ -1,6 +1,6 @@
 # Refusing only when that helps, and starved gateways
 
-**What holds now.** A write's turn ends once most holders have it. Every window and limit moves by one rule, in `admission/pace.rs`.
+**What holds now.** A write's turn ends once most holders have it, unless covers have lately been very late. Every window and limit moves by one rule, in `admission/pace.rs`.
 A slow gateway passes its packs to a peer, and readers go round a server that is keeping one of them waiting.
 
 ## The problem
@@ -66,7 +66,16 @@ Being well again in 3 s is out of reach while the flood's writes are kept. boto3
 **Disks that are all too slow got worse.** `SERVERS=5 benchmarks/overload --mbit 0 --device 3 --seconds 10 --peak 118` ran on crowded cores, three times side by side with a build from before the new rule.
 That stored 92, 95 and 97%, and half the peak had a p99 under 0.8 s again after 3 to 4 s. With the rule it was 68, 72 and 73%, and the p99 was still 4.7 to 8.6 s after ten seconds.
 In the run with metrics no pack was passed on, but 36% of the covers were late and 9% had a higher level, against none. So the likely cause is that the quicker half of the disks sets the window, and the queues of the others grow until further layers are sent, which load them more.
-A straggler is not a few servers there. Holding the turn until the cover once covers keep being late has not been tried. The simulator's disks have no rate, so no scenario shows this.
+A straggler is not a few servers there. The simulator's disks have no rate, so no scenario shows this, and only the benchmark guards it.
+
+| then, in the same benchmark | stored, % | the p99 ten seconds after the flood |
+|---|---|---|
+| the turn ends at two thirds of the holders | 91, 89, 63 | 7 to 9 s |
+| no level rises; no pack is passed | 70; 66 | over 8 s |
+| the turn always lasts until the cover, which gives up the gain beside starved holders | 102 | 0.2 s |
+| **it lasts until the cover while covers take over twice the queue's delay** | 93, 97, 90 | 0.2 to 0.7 s |
+
+The last is what holds now. What it costs beside starved holders has not been measured, and nor has a set of 25 with slow disks.
 
 **A return.** We sampled every link twice a second in `benchmarks/returns killed`:
 

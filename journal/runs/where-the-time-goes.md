@@ -146,3 +146,23 @@ The run of `live` with its defaults measured nothing, since our script started i
 ## With the new admission
 
 10. Do the new admission and the rule about full links end those refusals, and how does `ef3e5266` fare on the same machines?
+
+This was a fourth cluster of that size, whose hosts took 8 to 12% from the median server and up to 65%. Build N is `84e34498`, in which a write's turn ended once two thirds of its holders had it. [The rule has changed since.](../decisions/useful-refusals.md#what-still-stands-in-the-way)
+**The clients' records were lost,** since they were too large to copy, and we had given the machines back before we noticed. So these are the servers' own figures. They give no p99, and do not say whether requests failed or answers were right.
+
+| a server's mean in ms: half; 90%; the last | PUT | GET | stored a second | refused a second | MB/s that each sent |
+|---|---|---|---|---|---|
+| `live` 1,900, `ef3e5266` by key | 111; 188; 512 | 31; 54; 252 | 7,103 | 41 | 102 |
+| N, steered | 122; 162; 210 | 38; 58; 129 | 7,095 | 0 | 112 |
+| `mix` before the kill, `ef3e5266` | 166; 368; 1,031 | 49; 124; 515 | 29,811 | 1,047 | 151 |
+| N | 181; 239; 1,548 | 44; 66; 93 | 29,891 | 0 | 136 |
+| `mix` while they were away, `ef3e5266` | 466; 679; 1,095 | 120; 269; 603 | **17,575** | 27,345 | 164 |
+| N | 226; 333; 1,121 | 63; 110; 186 | **30,500** | 7 | 195 |
+
+N carried the whole load through the outage, where `ef3e5266` stored 59% of it. A hedged write may count at two servers.
+
+## What stands in the way
+
+- **The typical request is no quicker on starved machines,** which were still half idle. A PUT of `live` took 122 ms there, eight times its limit, and 53 of those were its body and the wait for a pack. Stolen time makes timers late, and late timers choose the longest batches. The rule needs a signal that tells work from theft.
+- **Covers take three times as long as on calm machines,** and the higher levels that would shorten them cost link.
+- **Clients that lose half of their time fall behind by themselves.** A run that is to meet the limits needs more of them.
