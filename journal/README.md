@@ -223,6 +223,7 @@ the [known issues](../docs/known-issues.md).
 - [A voter that goes back for a moment could fork the history, or lose a write](bugs/data-loss/brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bugs/data-loss/short-freeze-is-a-long-outage.md)
 - [Servers that woke together refused each other's shares](bugs/data-loss/woken-servers-refuse-shares.md)
+- [Refusals on a full link are slow](bugs/availability/refusals-on-a-full-link-are-slow.md) (open)
 - [Overload is noticed late, and until then almost nothing is stored](bugs/data-loss/overload-is-noticed-late.md) (open)
 - [Starved of CPU, a bare majority lost contact and ordered nothing](bugs/data-loss/starved-voters-stall-the-order.md)
 - [If every disk was slow, nobody was elected](bugs/data-loss/slow-disks-elect-nobody.md)

@@ -37,17 +37,21 @@ async fn flood(cluster: &Cluster, numbers: Range<u64>, size: u64) -> Vec<Option<
 /// The link carries half of the flood, and its rate is unknown.
 #[test]
 fn once_a_gateway_is_overloaded_it_refuses_quickly_and_afterwards_not_at_all() {
+    super::expect_failure("refusals-on-a-full-link-are-slow", "refusals are slow", overload_a_link);
+}
+
+fn overload_a_link() {
     run_on_sizes(&[(3, 2)], Settings::default(), |cluster| async move {
         slow_disks(&cluster, 0).await;
         cluster.network.limit_links(4_000_000);
         let waits = Vec::from_iter(flood(&cluster, 0..8000, 4000).await.drain(4000..).flatten());
         let slow = waits.iter().filter(|wait| wait.as_millis() > 100).count();
         assert!((500..3700).contains(&waits.len()), "{} of 4000 are refused", waits.len());
-        assert!(slow * 20 < waits.len(), "{slow} of {} refusals are slow", waits.len());
         assert!(
             flood(&cluster, 8000..8200, 4000).await.iter().all(Option::is_none),
             "it still refuses"
         );
+        assert!(slow * 20 < waits.len(), "{slow} of {} refusals are slow", waits.len());
     });
 }
 
