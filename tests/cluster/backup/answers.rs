@@ -62,3 +62,24 @@ async fn a_refusal_by_the_other_store_is_reported_with_its_cause() {
     let complaint = fails(&mut command_through(&source, (&proxy, &store), "run")).await;
     assert!(complaint.contains("sent to HTTPS port"), "{complaint}");
 }
+
+/// Strangers share a read of the keyring, which is made 20 times a second at most.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_backups_requests_do_not_wait_for_the_read_that_strangers_share() {
+    const VALUES: usize = 100;
+    let (mut source, store) = (Cluster::formatted(1).await, Cluster::new(1).await);
+    let mut node = source.command("node", 0);
+    source.start_with(0, node.env("RUST_LOG", "info,shardwright_node::keyring=debug"));
+    source.serving().await;
+    let client = source.client();
+    client.create_bucket(BUCKET).await.unwrap();
+    for number in 0..VALUES {
+        client.put(BUCKET, &number.to_string(), "value").await.unwrap();
+    }
+    let shared_reads = || source.log(0).matches("confirmed the keyring").count();
+    let before = shared_reads();
+    assert!(before > 0, "the log shows them");
+    ok(&source, &store, "run --parallel 1").await;
+    let made = shared_reads() - before;
+    assert!(made < VALUES, "{made} shared reads");
+}

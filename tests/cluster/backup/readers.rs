@@ -122,6 +122,34 @@ async fn an_earlier_owners_objects_stay_out_of_a_restored_bucket_but_its_own_com
 }
 
 #[tokio::test]
+async fn a_later_owners_objects_stay_out_of_an_open_bucket_however_often_the_restore_is_run() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    open(&source).await;
+    let mut second = None;
+    let later = async |it: &Cluster| {
+        pass_on(it).await;
+        second = Some(issue(it).await);
+        put(it, "secret", "value").await;
+    };
+    lose(&mut source, &store, later).await;
+    // The cluster goes on by itself, so any bucket's settings may be its own.
+    let client = source.client();
+    client.create_bucket("video").await.unwrap();
+    client.open_bucket("video", &["s".into()]).await.unwrap();
+    client.put("video", "own", "value").await.unwrap();
+    for _ in 0..2 {
+        let report = ok(&source, &store, "restore --keep").await;
+        assert_eq!(public(&source, "secret").await, 404);
+        assert_eq!(statuses(&source, second.as_ref().unwrap()).await, [403; 2]);
+        assert!(report.contains(&format!("{BUCKET}/secret is left out")), "{report}");
+    }
+    client.close_bucket(BUCKET).await.unwrap();
+    ok(&source, &store, "restore --keep").await;
+    assert_eq!(public(&source, "secret").await, 403);
+    assert_holds(&source, "secret=value").await;
+}
+
+#[tokio::test]
 async fn a_key_that_waits_for_a_name_does_not_get_an_earlier_heads_bucket() {
     let (source, store) = source_and_store(Versioning::Enabled).await;
     let (client, new) = (source.client(), empty_cluster().await);

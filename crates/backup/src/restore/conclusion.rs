@@ -34,7 +34,7 @@ impl Restore<'_> {
     pub(super) async fn conclude(
         &self,
         (planned, before, traces): (&Held<'_>, Cluster, Sorted<Slot, Fact>),
-        (Plan { adopted, foreign, mut doubtful, .. }, withheld): (Plan, Withheld),
+        (Plan { adopted, closed, foreign, mut doubtful, .. }, withheld): (Plan, Withheld),
         Report { kept, missing, buckets, facts, .. }: Report,
         restored: Restored,
     ) -> Result<Restored> {
@@ -59,6 +59,7 @@ impl Restore<'_> {
 
         if self.scope.is_all() {
             doubtful.extend(others.anywhere.intersection(&adopted).cloned());
+            doubtful.extend(closed.intersection(&adopted).cloned());
             for bucket in self.writer.uploading(adopted.iter()).await? {
                 let what = "has unfinished uploads, which may be another owner's";
                 restored.kept.push(&format!("{} {what}", Subject::Bucket(bucket.clone())))?;
@@ -68,7 +69,8 @@ impl Restore<'_> {
                 Limits { is_stale: planned.cluster != self.head.cluster, foreign, doubtful };
             (restored.absent_credentials, restored.has_suspended) =
                 self.credentials.add(client, self.attempt, &limits).await?;
-            self.adopt_all(&adopted, &now).await?;
+            // The next restore would put the head's values into a closed bucket, if that passed for the head's.
+            self.adopt_all(adopted.difference(&closed), &now).await?;
         }
         let was_suspended = |bucket: &str| planned.snapshot.suspended.contains(bucket);
         self.open_all((&withheld, others.unfit), was_suspended, is_finished, &mut restored.kept)

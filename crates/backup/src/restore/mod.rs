@@ -16,6 +16,7 @@ mod check;
 mod conclusion;
 mod credentials;
 mod history;
+mod level;
 mod locks;
 mod mending;
 mod notes;
@@ -153,6 +154,7 @@ pub async fn restore(
             }
             let cannot = || format!("cannot restore head {}", name.number);
             let head = scope.of_head(catalog.manifest(name).await.with_context(cannot)?)?;
+            level::check(client, &head).await?;
             let index = Index::read((store, catalog), name, |slot| scope.has(slot)).await;
             let index = index.with_context(cannot)?;
             if let Some(damage) = index.damage.clone().filter(|_| !options.allows_missing) {

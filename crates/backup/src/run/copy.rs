@@ -16,7 +16,7 @@ use tracing::warn;
 use crate::format::{DATA, Entry, Piece, Slot};
 use crate::progress::Progress;
 use crate::store::{OBJECTS_IN_FLIGHT, Store};
-use crate::tasks::spawned;
+use crate::tasks::{in_turn, spawned};
 
 /// The largest object that is written.
 const OBJECT_BYTES: u64 = 8 << 20;
@@ -41,7 +41,7 @@ pub struct Copier {
     source: Client,
     store: Store,
     number: u64,
-    reads: Semaphore,
+    reads: Arc<Semaphore>,
     progress: Progress,
 }
 
@@ -57,7 +57,7 @@ impl Copier {
             source: source.clone(),
             store: store.clone(),
             number,
-            reads: Semaphore::new(parallel),
+            reads: Semaphore::new(parallel).into(),
             progress: progress.clone(),
         })
     }
@@ -87,7 +87,6 @@ impl Copier {
     }
 
     async fn read(&self, version: &Version, range: Range<u64>) -> Result<(Bytes, Metadata)> {
-        let _turn = self.reads.acquire().await?;
         match self.source.read_version(version, range).await {
             Err(error) if error.is_transient() => {
                 // If the whole cluster is away, the run fails instead of lacking every value.
@@ -98,7 +97,7 @@ impl Copier {
         }
     }
 
-    async fn copy_small(&self, batch: Vec<Wanted>) -> Result<Vec<Copied>> {
+    async fn copy_small(self: &Arc<Self>, batch: Vec<Wanted>) -> Result<Vec<Copied>> {
         let reads = Vec::from_iter(batch.iter().map(|(version, _)| self.read_small(version)));
         let values = future::try_join_all(reads).await?;
         let bytes = Vec::from_iter(values.iter().flatten().map(|(bytes, _)| &bytes[..])).concat();
@@ -120,14 +119,20 @@ impl Copier {
         Ok(batch.into_iter().zip(values).map(describe).collect())
     }
 
-    async fn read_small(&self, version: &Version) -> Result<Option<(Bytes, Metadata)>> {
-        let value = readable(self.read(version, 0..version.size).await)?;
-        if let Some((bytes, _)) = &value {
-            let mut tag = Tag::new(version);
-            tag.update(bytes);
-            tag.check()?;
-        }
-        Ok(value)
+    async fn read_small(self: &Arc<Self>, version: &Version) -> Result<Option<(Bytes, Metadata)>> {
+        let read = || {
+            let (copier, version) = (self.clone(), version.clone());
+            async move {
+                let value = readable(copier.read(&version, 0..version.size).await)?;
+                if let Some((bytes, _)) = &value {
+                    let mut tag = Tag::new(&version);
+                    tag.update(bytes);
+                    tag.check()?;
+                }
+                Ok(value)
+            }
+        };
+        in_turn(&self.reads, read).await
     }
 
     async fn copy_large(self: &Arc<Self>, version: &Version) -> Result<Entry> {
@@ -136,7 +141,10 @@ impl Copier {
         let read = |start: u64| {
             let (copier, version) = (self.clone(), shared.clone());
             let range = start..version.size.min(start + OBJECT_BYTES);
-            spawned(async move { Ok(copier.read(&version, range).await?.0) })
+            spawned(async move {
+                let _turn = copier.reads.acquire().await?;
+                Ok(copier.read(&version, range).await?.0)
+            })
         };
         let mut tag = Tag::new(version);
         let write = |bytes: Bytes| {

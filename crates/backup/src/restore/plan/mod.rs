@@ -54,7 +54,7 @@ pub struct Plan {
     /// The buckets that keep their configuration, but get the versioning that the head's versions need.
     pub versioned: Vec<(String, Versioning)>,
     /// The buckets that get none of the head's values.
-    closed: BTreeSet<String>,
+    pub closed: BTreeSet<String>,
     seen: Seen,
 }
 
