@@ -79,7 +79,7 @@ pub struct Entry {
     pub segment: Segment,
     /// Segments before it may have been listed while nobody looked.
     pub follows_unseen: bool,
-    /// That of each of its files, unless that was missing or newer than the playlist when it was recorded.
+    /// That of each of its files, unless that was missing when it was recorded, or may have been of another run.
     pub fingerprints: Vec<Option<String>>,
 }
 
@@ -99,6 +99,12 @@ impl Entry {
             .map(|it| it.file.clone())
             .chain(lasting)
             .collect()
+    }
+
+    /// Its init segment, if that was in doubt.
+    pub fn map_without_fingerprint(&self) -> Option<&File> {
+        let fingerprint = self.fingerprints.get(usize::from(!self.whole().is_gap));
+        self.segment.map.as_ref().map(|it| &it.file).filter(|_| fingerprint == Some(&None))
     }
 
     pub fn stored(&self) -> Segment {

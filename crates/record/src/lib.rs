@@ -3,7 +3,7 @@
 //! A record holds no media. It has an `entry` for each segment, with its date and the fingerprints of its files, so
 //! a clip can tell whether those still hold the same bytes.
 //!
-//! 1. `live` reads a playlist, and finds the entries that it adds.
+//! 1. `live` reads a playlist, and finds the entries that it adds. `runs` says which of their files are their own.
 //! 2. `recorder` follows the log, and has a `track` append those to that playlist's `pages`.
 //! 3. `selection` finds the entries of a span of time, in the pages and then in the playlist itself.
 //! 4. `clip` checks all their `files`, copies them if it is told to, and only then publishes each `rendition`.
@@ -15,6 +15,7 @@ mod live;
 mod pages;
 mod recorder;
 mod rendition;
+mod runs;
 mod selection;
 mod track;
 

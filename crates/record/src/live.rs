@@ -1,9 +1,7 @@
 //! A playlist as its encoder last wrote it, and what that adds to its record.
 
-use std::collections::HashMap;
-
 use anyhow::{Result, ensure};
-use shardwright_client::{Client, Info, Position};
+use shardwright_client::{Client, Position};
 use shardwright_follower::Document;
 use shardwright_playlist::media::{File, Media, Segment, milliseconds, with_iv};
 use shardwright_playlist::place::Directory;
@@ -11,12 +9,14 @@ use shardwright_playlist::tag::Tag;
 use shardwright_playlist::{Playlist, dates};
 
 use crate::entry::{Entry, Moment, Source, TAG};
-use crate::files::{Found, find_all};
+use crate::runs::Listing;
 
 /// A playlist may overtake its last segment, and its record. For this long, those are waited for.
 const OVERTAKING_MS: i64 = 10_000;
 /// Some encoders give dates in whole seconds.
 const DATE_SLACK_MS: i64 = 1000;
+/// So many segments may overtake one, and it is still known to be of their run.
+const MOST_ANCHORS: usize = 32;
 /// What says how to read segments, and so holds for any part of a playlist.
 const KEPT_TAGS: [&str; 3] = ["-X-VERSION", "-X-INDEPENDENT-SEGMENTS", "-X-I-FRAMES-ONLY"];
 
@@ -43,7 +43,7 @@ pub struct Live {
 #[derive(Default)]
 pub struct Added {
     pub entries: Vec<Entry>,
-    /// Its last segment is left out for now.
+    /// Its last segments are left out for now.
     pub is_waiting: bool,
 }
 
@@ -100,61 +100,55 @@ impl Live {
         new
     }
 
-    /// Gives some of those their fingerprints.
+    /// Gives the first of those their fingerprints. They follow the `known` entries.
     pub async fn describe(
         &self,
         client: &Client,
         source: &Source,
+        known: &[Entry],
         mut entries: Vec<Entry>,
     ) -> Result<Added> {
         let all = Vec::from_iter(self.moments());
-        let is_doubtful = !self.media.has_ended
-            && self.is_fresh()
-            && entries.last().zip(all.last()).is_some_and(|(it, last)| it.moment.is(last.0));
-        let before = all
-            .iter()
-            .rev()
-            .nth(1)
-            .and_then(|it| it.1.whole.as_ref())
-            .filter(|_| is_doubtful)
-            .map(|it| &it.file);
-        let files = entries.iter().flat_map(|it| it.files(source)).chain(before.cloned()).collect();
-        let found = find_all(client, &source.bucket, files).await?;
-        let is_waiting = is_doubtful
-            && entries.pop_if(|last| !self.is_as_listed(last, before, source, &found)).is_some();
-        // Any other file that is newer than the playlist may be of the next run. One with ranges grows.
-        let overtaken = all.last().and_then(|it| it.1.whole.as_ref()).map(|it| &it.file);
-        let fingerprint = |file: File| {
-            let Found { info, fingerprint, .. } = found.get(&file)?;
-            let may_be_newer = file.range.is_some() || Some(&file) == overtaken;
-            (may_be_newer || info.position < Some(self.position)).then(|| fingerprint.clone())
+        let (Some(edge), Some(last)) = (all.last(), entries.last()) else {
+            return Ok(Added::default());
         };
-        for entry in &mut entries {
-            entry.fingerprints = entry.files(source).into_iter().map(fingerprint).collect();
-        }
-        Ok(Added { entries, is_waiting })
-    }
+        let may_wait = !self.media.has_ended && self.is_fresh();
+        let awaits_last = may_wait && last.moment.is(edge.0);
+        let wholes = all.iter().filter_map(|it| it.1.whole.as_ref());
+        let files = wholes.filter(|it| !it.is_gap).map(|it| &it.file).collect();
+        let listing = Listing { client, source, position: self.position, files };
 
-    /// Whether the files of its last segment are stored, and are neither of the run before nor of the next.
-    fn is_as_listed(
-        &self,
-        last: &Entry,
-        before: Option<&File>,
-        source: &Source,
-        found: &HashMap<File, Found>,
-    ) -> bool {
-        let is_own = |file: &File, info: &Info| match before {
-            _ if *file != last.whole().file => {
-                file.range.is_some() || info.position < Some(self.position)
-            }
-            Some(before) => found.get(before).is_none_or(|it| it.info.position <= info.position),
-            None => {
-                let age_ms = self.modified_ms - 1000 * info.modified_s.unwrap_or_default();
-                age_ms <= 2 * last.moment.half_ms() + DATE_SLACK_MS
-            }
+        // One known segment is enough while they come in order.
+        let (mut found, mut is_anchored) = listing.vouch(known, 1, &mut entries).await?;
+        let settled = &entries[..entries.len() - usize::from(awaits_last)];
+        let is_in_doubt = |it: &Entry| it.fingerprints.first() == Some(&None);
+        if !known.is_empty() && (!is_anchored || settled.iter().any(is_in_doubt)) {
+            (found, is_anchored) = listing.vouch(known, MOST_ANCHORS, &mut entries).await?;
+        }
+
+        // A run's first segment has no other to be compared with, but its playlist follows it at once.
+        if let ([only], [_], false) =
+            (&mut entries[..], &all[..], is_anchored || self.media.has_ended)
+            && let Some(stored) = found.get(&only.whole().file).filter(|_| !only.whole().is_gap)
+            && self.modified_ms - 1000 * stored.info.modified_s.unwrap_or_default()
+                > 2 * only.moment.half_ms() + DATE_SLACK_MS
+        {
+            only.fingerprints[0] = None;
+        }
+
+        // A file of ranges that has grown since is vouched for by the next version.
+        let has_grown = |file: &File| {
+            let position = found.get(file).and_then(|it| it.info.position);
+            file.range.is_some() && position > Some(self.position)
         };
-        last.files(source)
-            .iter()
-            .all(|file| found.get(file).is_some_and(|it| is_own(file, &it.info)))
+        let count = entries.len();
+        if may_wait
+            && let Some(at) = entries.iter().position(|it| it.files(source).iter().any(has_grown))
+        {
+            entries.truncate(at);
+        } else if awaits_last {
+            entries.pop_if(|it| it.fingerprints.contains(&None));
+        }
+        Ok(Added { is_waiting: entries.len() < count, entries })
     }
 }

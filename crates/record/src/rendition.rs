@@ -121,7 +121,7 @@ impl<'a> Rendition<'a> {
                 (None, _) => Some((file, "is missing")),
                 (_, Expected::Recorded(None)) => Some((
                     file,
-                    "is missing: its key was written after its playlist, perhaps by a later run",
+                    "is missing: its key was written after its playlist or before its run, perhaps by another run",
                 )),
                 (Some(found), Expected::Recorded(Some(it))) if *it != found.fingerprint => {
                     Some((file, "is missing: its key has been overwritten"))

@@ -13,7 +13,7 @@ use tracing::info;
 
 use crate::entry::{Entry, Moment, Source};
 use crate::files::refusal;
-use crate::live::Live;
+use crate::live::{Added, Live};
 use crate::pages::{Page, PageName};
 
 pub const LOOK_INTERVAL: Duration = Duration::from_millis(200);
@@ -126,8 +126,9 @@ async fn look(
     let reaches = |moment: Moment| moment.end_ms.saturating_add(wanted.slack_ms) >= wanted.to_ms;
     let (mut is_over, mut beyond) = (live.is_none_or(|it| it.media.has_ended), None);
     if let Some(live) = live.filter(|_| !entries.last().is_some_and(|it| reaches(it.moment))) {
-        let recent = entries[entries.len().saturating_sub(RECENT)..].iter().map(|it| it.moment);
-        let known = Vec::from_iter(wanted.after.into_iter().chain(recent));
+        let recent = &entries[entries.len().saturating_sub(RECENT)..];
+        let known =
+            Vec::from_iter(wanted.after.into_iter().chain(recent.iter().map(|it| it.moment)));
         let mut new = live.after(&known, false);
         if let (Some(&last), Some(next)) = (known.last(), new.first())
             && live.is_fresh()
@@ -135,15 +136,24 @@ async fn look(
         {
             return Ok(None);
         }
-        // Only those of the span are looked at. The one on each side of it shows where a hole is.
+        // Those before the span show where the run stands, and the one after it where a hole is.
         let first =
             new.iter().position(|it| it.moment.end_ms > wanted.from_ms).unwrap_or(new.len());
         let end =
             new.iter().rposition(|it| wanted.has(it.moment)).map_or(first, |it| it + 1).max(first);
         beyond = new.split_off(end).into_iter().next();
-        let within = new.split_off(first);
-        let added = live.describe(client, source, within).await?;
-        entries.extend(new.into_iter().chain(added.entries));
+        let added = if is_listed {
+            let mut published = live.after(&[], true);
+            let last = published.iter().rposition(|it| it.moment.is(known[0]));
+            published.truncate(last.map_or(0, |it| it + 1));
+            published.retain(|it| wanted.has(it.moment));
+            live.describe(client, source, &published, new).await?
+        } else if first < end {
+            live.describe(client, source, recent, new).await?
+        } else {
+            Added { entries: new, is_waiting: false }
+        };
+        entries.extend(added.entries);
         is_over &= !added.is_waiting;
         head = Media {
             header: live.media.header.clone(),

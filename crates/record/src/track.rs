@@ -12,7 +12,7 @@ use shardwright_playlist::place::Directory;
 use tokio::time::Instant;
 use tracing::{error, warn};
 
-use crate::entry::{Entry, Moment, Source};
+use crate::entry::{Entry, Source};
 use crate::files::find_all;
 use crate::live::{self, Added, Live};
 use crate::pages::{Page, PageName};
@@ -50,7 +50,7 @@ pub struct Track {
 struct Tail {
     page: Option<Page>,
     /// Those of that page, and of the one before.
-    moments: Vec<Moment>,
+    entries: Vec<Entry>,
 }
 
 /// How a step has left a track.
@@ -91,12 +91,13 @@ impl Track {
         };
         let (mut is_waiting, last_page) = (false, tail.page.as_ref().map(|it| it.name));
         if let Some(live) = &live {
-            let Added { entries, is_waiting: waits } = live
-                .describe(&context.client, &source, live.after(&tail.moments, !self.has_missed))
-                .await?;
+            let known = Vec::from_iter(tail.entries.iter().map(|it| it.moment));
+            let new = live.after(&known, !self.has_missed);
+            let Added { entries, is_waiting: waits } =
+                live.describe(&context.client, &source, &tail.entries, new).await?;
             self.append(&mut tail, live, entries).await?;
             is_waiting = waits;
-            self.has_missed &= !tail.moments.last().is_some_and(|&it| live.lists(it));
+            self.has_missed &= !tail.entries.last().is_some_and(|it| live.lists(it.moment));
         }
         let is_due = self.swept_at.is_none_or(|it| it.elapsed() >= SWEEP_INTERVAL);
         if is_due {
@@ -149,7 +150,7 @@ impl Track {
         for &name in &names[names.len().saturating_sub(2)..] {
             let page = Page::read(&self.context.client, &self.source, name).await?;
             let page = page.context("a page of its record has just been deleted")?;
-            tail.moments.extend(page.entries.iter().map(|it| it.moment));
+            tail.entries.extend(page.entries.iter().cloned());
             tail.page = Some(page);
         }
         Ok(tail)
@@ -169,14 +170,13 @@ impl Track {
             let mut page = match tail.page.take() {
                 Some(page) if page.has_room_for(first) => page,
                 last => {
-                    tail.moments =
-                        last.iter().flat_map(|it| &it.entries).map(|it| it.moment).collect();
+                    tail.entries = last.iter().flat_map(|it| &it.entries).cloned().collect();
                     Page::new(last.map_or(0, |it| it.name.number + 1), first, &live.media)
                 }
             };
             let count = page.entries.len();
             while let Some(entry) = entries.next_if(|it| page.has_room_for(it)) {
-                tail.moments.push(entry.moment);
+                tail.entries.push(entry.clone());
                 page.entries.push(entry);
             }
             page.write(client, &self.source).await?;

@@ -6,10 +6,30 @@
 |---|---|---|
 | A growing clip stopped at an encoder's restart with numbers from the clock, in 2 of 4 runs. | It read the playlist before `record` had, and took the jump for a hole. | It waits for the record to reach the jump, until that playlist is 10 s old. |
 | A clip silently lacked 16 of its 28 s. | A run that began at 0 or 1 was taken to mean that nothing had been missed. That says nothing of the last run's end. | A jump is a hole unless `record` has used every version since the last recorded segment. |
-| A clip played the next run's bytes. | A file with no fingerprint matched anything, and one that was newer than its playlist got a fingerprint. | Neither passes. Only a playlist's last segment, and a file of ranges, may be newer. |
+| A clip played the next run's bytes. | A file with no fingerprint matched anything, and one that was newer than its playlist got a fingerprint. | Neither passes. [More rules](#a-file-of-another-run) followed. |
 
 **Cost.** No clip crosses a pause that `record` has not watched, even if nothing was missed. A segment that comes after the next one is listed is lost to clips.
 
-**Still open.** If an encoder uses its names again, a fingerprint can be of the wrong run from the start. A segment's upload fails, and its key still has the run before's. Or the next run overwrites a playlist's last segment, or a file of ranges, before anyone has looked. Nothing stored says which run a file is of.
+## A file of another run
 
-**Tests.** `tests/cluster/record/doubts.rs`. Its last is the expected failure.
+If an encoder uses its names again, a fingerprint could be of the wrong run from the start. Nothing stored says which run a file is of, but the order of the writes nearly always does (`record/src/runs.rs`). A file gets no fingerprint unless it passes these rules.
+
+| the file | the rule |
+|---|---|
+| A segment that may be the last run's | It is no older than the oldest segment of its own run, among the last 32 that are known. A run's first is newer than the last run's last. Segments with no version of the playlist between them may come in any order. After a known restart, that holds only for those that the next version lists. |
+| The same, with no known segment of its run | The log is read from the oldest listed file on. If a listed key has had other bytes, all up to that write is of an earlier run. What is older than the log is in doubt. |
+| An init segment | After the numbers have gone back, it is newer than the last run's segments. A doubt lasts until it is written again. |
+| A last segment that is newer than its playlist | The segment before it is sound, and the log has no other write of its key in this run, and no newer playlist before it. Otherwise it waits for the next version. |
+| A file of ranges that is newer than its playlist | It waits for the next version. |
+
+We first wanted each segment to be newer than the one before. But a front sends its spool in parallel, so that would lose segments after each outage.
+
+The first rule at first pardoned only segments that one version listed together. A tester then ran plain ffmpeg through a front, which stored segment 1 before segment 0. `clip` refused 11 of 12 streams that began in an outage, and 9 of 20 that were encoded faster than real time.
+The wider pardon has a price. If a run that nobody recorded dies with a segment that it has not listed, and the next run's upload of that name fails, the old file can pass. A tester showed that in 4 of 14 cases made for it, which the first rule had all refused.
+
+**Cost.** A file that was stored before its run began, such as an advertisement, can count as missing. A run's start and a late segment each cost a read of the log.
+
+**Still open.** A run writes segment 0 and a playlist. The next run's upload of segment 0 fails, and it writes segment 1 and a playlist that lists both. The log is then just that of one sound run, and the first playlist's bytes are gone.
+So if `record` did not read that playlist, the only safe answer is to refuse whatever it has not watched from the first byte, which includes every stream's first segment. The same goes for an init segment whose name is used again while the numbers go on. Live viewers were given the same wrong file.
+
+**Tests.** `tests/cluster/record/doubts.rs` and `runs.rs`. The latter's last is the expected failure.

@@ -10,3 +10,13 @@
 
 **What has narrowed it.** `TCP_INFO` has the time of the last data without the close. It counts the kernel's ticks, which a stalled processor can hold up for 50 ms, and a wrong time would misorder the common client. So it is trusted to 0.1 s.
 Writes that are over 0.2 s apart now keep their order (`puts_that_are_well_apart_keep_their_order_though_their_connections_close_in_another`). The case that is left is of writes that are closer.
+
+## A second reading
+
+A model that had not written the argument attacked it, and found two holes.
+
+**The case first listed did not leave just the same.** There the client kept the later write's connection open, and got 200 for a write that was then undone. The common client has closed each connection before it opens the next.
+So `d4964879` gave a write 409 if its connection outlasted one that was opened after it, and the times proved nothing. **We took that back.** It also refused a put that was still arriving when its key's delete came on a connection that was closed at once (`a_segments_delete_follows_its_put_that_is_still_arriving`). That dropped the write of a client that keeps the rules, and helped only one that reads its answers.
+
+**The kernel can be made to keep the order.** With `TCP_DEFER_ACCEPT`, a connection joins the listener's queue at its first bytes. Over loopback, on Linux 7.3, the case above came out in the order of writing in 100 of 100 trials with it, and in none without.
+We did not take it. It gives up the order of opening, on which all of ffmpeg's writes rest. By reading, one lost packet with a request's head would then let ffmpeg's next write pass it. Now that takes the loss of the handshake's last packet too. That would harm the common client for one that we have never seen.

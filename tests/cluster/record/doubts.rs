@@ -4,10 +4,9 @@ use anyhow::ensure;
 use rustix::process::Signal;
 
 use super::{
-    CLIP, Encoder, PAGES, RECORD, assert_empty, clip, shown, span, start, until_recorded,
-    until_shown,
+    CLIP, Encoder, PAGES, RECORD, assert_empty, clip, span, start, until_recorded, until_shown,
 };
-use crate::harness::{BUCKET, Cluster, eventually, expect_failure, fails, run, succeeds};
+use crate::harness::{BUCKET, Cluster, eventually, fails, succeeds};
 
 #[tokio::test]
 async fn a_growing_clip_waits_for_a_record_that_is_behind_at_a_restart() {
@@ -76,21 +75,4 @@ async fn a_later_runs_file_does_not_stand_in_for_one_without_a_fingerprint() {
     refuses("index-1-0.m4s", 0).await;
     refuses("index-1-1.m4s", 2).await;
     succeeds(&mut clip(&cluster, "out", 4, 8)).await;
-}
-
-#[tokio::test]
-async fn a_segment_that_never_came_is_not_taken_from_the_run_before() {
-    let cluster = Cluster::new(1).await;
-    let mut encoder = Encoder { overwrites: true, ..Encoder::new(&cluster, 3) };
-    encoder.add(2).await;
-    encoder.restart(0);
-    encoder.count = 1;
-    encoder.add(1).await;
-    let (status, ..) = run(&mut clip(&cluster, "out", 4, 8)).await;
-    let shown = shown(&cluster.client(), "@/out/index.m3u8").await;
-    let verdict = || {
-        ensure!(!status.success(), "it has published {shown:?}");
-        Ok(())
-    };
-    expect_failure("clip-guesses", "]0;6;.", verdict());
 }

@@ -4,6 +4,7 @@ mod clips;
 mod crossing;
 mod doubts;
 mod refusals;
+mod runs;
 
 use std::process::Command;
 
