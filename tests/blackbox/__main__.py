@@ -122,6 +122,8 @@ def run(options):
         raise SystemExit("--grow cannot be combined with --sets or --away")
     if options.previous and options.away:
         raise SystemExit("--previous cannot be combined with --away")
+    if not 1 <= options.at_once <= max(1, options.nodes // 2):
+        raise SystemExit("--at-once must be from 1 to the number of failures that a set survives")
     with tempfile.TemporaryDirectory(prefix="shardwright-blackbox-", dir=options.data) as data:
         logs = Path(f"{options.record}-logs")
         settings = {**options.tuning, **(drills.UNCACHED if options.uncached else {}), **dict(s.split("=") for s in options.tune)}
@@ -143,7 +145,7 @@ def run(options):
                     injector.keep_away(options.away, options.away_after, options.seconds)
                 else:
                     if options.previous:
-                        Upgrade(injector, options.binary).run()
+                        Upgrade(injector, options.binary, options.at_once).run()
                     for size in options.grow:
                         injector.kill_leader()
                         injector.heal()
@@ -231,6 +233,7 @@ def add_run_options(command):
     command.add_argument("--nodes", type=int, default=25, help="in each set")
     command.add_argument("--grow", type=int, nargs="+", default=[], metavar="N", help="before the faults, replace the only set with one of each size")
     command.add_argument("--previous", type=Path, metavar="PROGRAM", help="begin with this release, and upgrade under faults")
+    command.add_argument("--at-once", type=int, default=1, metavar="N", help="with --previous, restart this many together, as by racks")
     command.add_argument("--drives", type=int, default=0, help="for each server; their faults need at least 2")
     command.add_argument("--port", type=int, default=21000, help="the first of some hundreds; the tests use 12000 to 18499")
     command.add_argument("--faults", nargs="+", choices=faults.NAMES + faults.ON_REQUEST, default=faults.NAMES)

@@ -100,6 +100,14 @@ def _churn(drill: Drill, fronts: list[str], number: int, stop: threading.Event) 
             recorder.get(front(), key)
 
 
+def _start_two_fronts(drill: Drill) -> list[str]:
+    fronts = [FRONT, "127.0.0.1:8081"]
+    for number, address in enumerate(fronts):
+        drill.cleanups.callback(drill.cluster.spawn(f"front-{number}", "front", "--listen", address, "--cluster", drill.cluster.directory).kill)
+    drill.felt("fronts that served", wait_for(lambda: all(map(drill.target.healthy, fronts)), READ_S))
+    return fronts
+
+
 def _count(drill: Drill, fronts: list[str], name: str) -> int:
     with contextlib.closing(Client("", "", READ_S)) as client:
         pages = [client.request(front, "GET", "/shardwright/front/metrics", credential=()).body.decode() for front in fronts]
@@ -109,10 +117,7 @@ def _count(drill: Drill, fronts: list[str], name: str) -> int:
 @plan(nodes=5, tuning={"recent_bytes": 64 << 20})
 def hedge_through_two_fronts(drill: Drill) -> None:
     """One server after another stalls, and wakes with copies of writes whose keys have since been deleted or overwritten."""
-    fronts = [FRONT, "127.0.0.1:8081"]
-    for number, address in enumerate(fronts):
-        drill.cleanups.callback(drill.cluster.spawn(f"front-{number}", "front", "--listen", address, "--cluster", drill.cluster.directory).kill)
-    drill.felt("fronts that served", wait_for(lambda: all(map(drill.target.healthy, fronts)), READ_S))
+    fronts = _start_two_fronts(drill)
     stop = threading.Event()
     with background.running([partial(_churn, drill, fronts, number, stop) for number in range(CHURNERS)], stop):
         time.sleep(2)
@@ -132,10 +137,7 @@ def hedge_through_two_fronts(drill: Drill) -> None:
 @plan(nodes=9, tuning={"recent_bytes": 64 << 20})
 def stall_leaders_behind_fronts(drill: Drill) -> None:
     """Leaders are replaced while they only stall, and wake with requests that fronts have hedged. Then F servers are down, and F others."""
-    fronts = [FRONT, "127.0.0.1:8081"]
-    for number, address in enumerate(fronts):
-        drill.cleanups.callback(drill.cluster.spawn(f"front-{number}", "front", "--listen", address, "--cluster", drill.cluster.directory).kill)
-    drill.felt("fronts that served", wait_for(lambda: all(map(drill.target.healthy, fronts)), READ_S))
+    fronts = _start_two_fronts(drill)
     stop = threading.Event()
     with background.running([partial(_churn, drill, fronts, number, stop) for number in range(CHURNERS)], stop):
         time.sleep(2)

@@ -2,7 +2,6 @@
 
 import threading
 import time
-from collections.abc import Iterable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -17,8 +16,8 @@ MIXED_FAULTS = ["kill_leader", "pause_leader", "kill_half_then_the_other", "kill
 class Upgrade:
     """The cluster was made by the previous release, and runs it."""
 
-    def __init__(self, faults: Faults, program: Path) -> None:
-        self.faults, self.cluster = faults, faults.cluster
+    def __init__(self, faults: Faults, program: Path, at_once: int) -> None:
+        self.faults, self.cluster, self.at_once = faults, faults.cluster, at_once
         self.old, self.new = faults.cluster.binary, program
 
     def run(self) -> None:
@@ -47,19 +46,20 @@ class Upgrade:
         faults.saw("upgrades", "repeated", self._raise_level(), 0)
         self._start_the_old_release()
 
-    def _roll(self, servers: Iterable[int], program: Path) -> None:
-        """One at a time, under a client that retries."""
+    def _roll(self, servers: list[int], program: Path) -> None:
+        """In turn, under a client that retries."""
         faults, stop = self.faults, threading.Event()
         print(f"rolling to {program}", flush=True)
         with ThreadPoolExecutor(1) as pool:
             client = pool.submit(readback.retry_until, stop, faults.target, faults.directory)
             try:
-                for server in servers:
-                    faults.do("terminate", [server])
-                    faults.await_exits("stopped", [server])
-                    self.cluster.programs[server] = program
-                    faults.do("restart", [server])
-                    faults.await_recovery([server])
+                for first in range(0, len(servers), self.at_once):
+                    rack = servers[first : first + self.at_once]
+                    faults.do("terminate", rack)
+                    faults.await_exits("stopped", rack)
+                    self.cluster.programs.update(dict.fromkeys(rack, program))
+                    faults.do("restart", rack)
+                    faults.await_recovery(rack)
             finally:
                 stop.set()
             client.result()

@@ -21,6 +21,8 @@ pub enum Ask {
     Prompt,
     /// The same, and a read may be referred to the server that has its value in memory.
     Nearest,
+    /// As any other, but a put whose body waits to be asked for is declined if the backlog is longer than this.
+    Within(Duration),
 }
 
 /// Why a server has not begun a request.
@@ -30,6 +32,8 @@ pub enum Referral {
     Keeper(u16),
     /// The request cannot be [prompt](Ask::Prompt).
     NotPrompt,
+    /// The backlog is not [within](Ask::Within) what was asked for.
+    Busy,
 }
 
 /// What a server says of itself.
@@ -45,6 +49,8 @@ pub struct Report {
     pub refers: bool,
     /// It has found that it is far slower than its peers.
     pub is_slow: bool,
+    /// It is the leader, behind whose link and processors all requests wait.
+    pub leads: bool,
 }
 
 /// The facts from which a server's [`Report`] is made.
@@ -54,22 +60,35 @@ pub struct Station {
     pub id: u16,
     /// The rate at which it paces its link, if it does.
     pub link_bytes_per_s: Option<u64>,
+    /// Whether it is the leader.
+    pub leads: bool,
+}
+
+impl fmt::Display for Ask {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Ask::Plain => f.write_str("plain"),
+            Ask::Prompt => f.write_str("prompt"),
+            Ask::Nearest => f.write_str("nearest"),
+            Ask::Within(backlog) => write!(f, "within {}", backlog.as_micros()),
+        }
+    }
 }
 
 impl Ask {
-    /// Its text in a header.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Ask::Plain => "plain",
-            Ask::Prompt => "prompt",
-            Ask::Nearest => "nearest",
+    /// A word of a later release counts as `Plain`.
+    pub fn parse(text: &[u8]) -> Ask {
+        let us = || str::from_utf8(text.strip_prefix(b"within ")?).ok()?.parse().ok();
+        match text {
+            b"prompt" => Ask::Prompt,
+            b"nearest" => Ask::Nearest,
+            _ => us().map_or(Ask::Plain, |us| Ask::Within(Duration::from_micros(us))),
         }
     }
 
-    /// A word of a later release counts as `Plain`.
-    pub fn parse(text: &[u8]) -> Ask {
-        let known = [Ask::Prompt, Ask::Nearest];
-        known.into_iter().find(|it| it.as_str().as_bytes() == text).unwrap_or(Ask::Plain)
+    /// Whether the request must neither wait nor be streamed.
+    pub fn is_prompt(self) -> bool {
+        matches!(self, Ask::Prompt | Ask::Nearest)
     }
 }
 
@@ -78,14 +97,16 @@ impl fmt::Display for Referral {
         match self {
             Referral::Keeper(server) => write!(f, "{server}"),
             Referral::NotPrompt => f.write_str("not-prompt"),
+            Referral::Busy => f.write_str("busy"),
         }
     }
 }
 
 impl Referral {
-    /// Any word but an id has the request sent again as a plain one.
+    /// A word of a later release has the request sent again as a plain one.
     pub fn parse(text: &str) -> Referral {
-        text.parse().map_or(Referral::NotPrompt, Referral::Keeper)
+        let word = if text == "busy" { Referral::Busy } else { Referral::NotPrompt };
+        text.parse().map_or(word, Referral::Keeper)
     }
 }
 
@@ -98,10 +119,11 @@ impl Report {
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Report { server, backlog, per_mib, refers, is_slow } = *self;
+        let Report { server, backlog, per_mib, refers, is_slow, leads } = *self;
         let us = |time: Duration| u32::try_from(time.as_micros()).unwrap_or(u32::MAX);
         write!(f, "{server} {} {} {}", us(backlog), us(per_mib), u8::from(refers))?;
-        f.write_str(if is_slow { " slow" } else { "" })
+        f.write_str(if is_slow { " slow" } else { "" })?;
+        f.write_str(if leads { " leads" } else { "" })
     }
 }
 
@@ -115,7 +137,9 @@ impl FromStr for Report {
         let server = word().parse()?;
         let mut time = || word().parse().map(|us: u32| Duration::from_micros(us.into()));
         let (backlog, per_mib) = (time()?, time()?);
-        Ok(Report { server, backlog, per_mib, refers: word() == "1", is_slow: word() == "slow" })
+        let refers = word() == "1";
+        let [is_slow, leads] = ["slow", "leads"].map(|flag| words.clone().any(|it| it == flag));
+        Ok(Report { server, backlog, per_mib, refers, is_slow, leads })
     }
 }
 
@@ -126,15 +150,25 @@ mod tests {
     #[test]
     fn the_texts_are_pinned_and_leave_room_for_later_releases() {
         let [backlog, per_mib] = [1500, 44_000].map(Duration::from_micros);
-        let report = Report { server: 7, backlog, per_mib, refers: true, is_slow: false };
+        let report = Report { server: 7, backlog, per_mib, refers: true, ..Report::default() };
         assert_eq!(report.to_string(), "7 1500 44000 1");
         assert_eq!("7 1500 44000 1 more".parse(), Ok(report));
         assert_eq!("7 1500 44000 1 slow".parse(), Ok(Report { is_slow: true, ..report }));
         assert_eq!(Report { is_slow: true, ..report }.to_string(), "7 1500 44000 1 slow");
+        assert_eq!(Report { leads: true, ..report }.to_string(), "7 1500 44000 1 leads");
+        let both = Report { is_slow: true, leads: true, ..report };
+        assert_eq!("7 1500 44000 1 slow leads".parse(), Ok(both));
         assert!("7 1500".parse::<Report>().is_err());
         for (referral, text) in [(Referral::Keeper(7), "7"), (Referral::NotPrompt, "not-prompt")] {
             assert_eq!((referral.to_string().as_str(), Referral::parse(text)), (text, referral));
         }
         assert_eq!([&b"nearest"[..], b"new"].map(Ask::parse), [Ask::Nearest, Ask::Plain]);
+        assert_eq!(Ask::Within(backlog).to_string(), "within 1500");
+        let asks = [&b"within 1500"[..], b"within -1"].map(Ask::parse);
+        assert_eq!(asks, [Ask::Within(backlog), Ask::Plain]);
+        assert_eq!(
+            (&*Referral::Busy.to_string(), Referral::parse("busy")),
+            ("busy", Referral::Busy)
+        );
     }
 }

@@ -4,6 +4,7 @@
 //! behind all that a busy thread has to do, and leave the processor's cache meanwhile.
 
 use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
@@ -11,6 +12,7 @@ use std::task::{Context, Poll, Waker};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use parking_lot::Mutex;
+use shardwright_loops::hosted;
 use tokio::task::AbortHandle;
 
 /// Dropping it closes the connection.
@@ -27,15 +29,16 @@ struct Work {
 
 impl Driver {
     pub fn spawn(connection: impl Future<Output: Send> + Send + 'static) -> Driver {
-        let connection = connection.map(drop).boxed().fuse();
+        // In a front it runs on the loops, whose threads must outlast a panic.
+        let connection = AssertUnwindSafe(connection).catch_unwind().map(drop).boxed().fuse();
         let work = Arc::new(Mutex::new(Work { connection, task: Waker::noop().clone() }));
         let shared = work.clone();
-        let task = tokio::spawn(poll_fn(move |cx| {
+        let task = tokio::spawn(hosted(poll_fn(move |cx| {
             let mut work = shared.lock();
             work.task.clone_from(cx.waker());
             _ = work.connection.poll_unpin(cx);
             if work.connection.is_terminated() { Poll::Ready(()) } else { Poll::Pending }
-        }));
+        })));
         Driver { work, task: task.abort_handle() }
     }
 

@@ -14,11 +14,10 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use hyper::body::Incoming;
 use hyper::client::conn::http1;
-use hyper::header::HeaderValue;
 use hyper_util::rt::TokioIo;
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
-use shardwright_api::{Ask, MAX_STORED_HEADERS, SETTLED_HEADER, STEERING_HEADER};
+use shardwright_api::{Ask, MAX_STORED_HEADERS, SETTLED_HEADER};
 use shardwright_steering::{Outcome, Trip};
 use tokio::io::{AsyncRead, AsyncWrite, BufReader};
 use tokio::net::TcpStream;
@@ -247,7 +246,7 @@ impl Endpoint {
         let mut message = self.sign(request, &sent_bytes)?;
         // It is not signed, since a front on the way sets its own.
         if let Some(ask) = ask {
-            message.headers_mut().insert(STEERING_HEADER, HeaderValue::from_static(ask.as_str()));
+            routing::tell(ask, message.headers_mut());
         }
         let extensions = if request.is_bulk() { BULK_EXTENSIONS } else { 0 };
         let sent = self.transmit(message, &sent_bytes, extensions).await;
@@ -271,7 +270,9 @@ impl Endpoint {
     ) -> Result<(hyper::Response<Incoming>, Connection)> {
         let asks =
             self.0.budget.as_ref().is_some_and(RepeatBudget::asks_first) && self.level() != Some(0);
-        let invitation = asks.then(|| Invitation::ask_for(&mut message)).flatten();
+        let invitation = (asks || routing::may_be_declined(message.headers()))
+            .then(|| Invitation::ask_for(&mut message, asks))
+            .flatten();
         let is_check = message.uri().path() == HEALTH_PATH;
         loop {
             let pooled = self.reuse().await;

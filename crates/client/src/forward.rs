@@ -51,7 +51,9 @@ impl Forwarded {
 
     /// The next bytes of the body, however long they take.
     pub async fn piece(&mut self) -> Result<Option<Bytes>> {
-        while let Some(frame) = self.response.frame().await {
+        while let Some(connection) = &self.connection
+            && let Some(frame) = connection.driver.fetch(self.response.frame()).await
+        {
             if let Ok(bytes) = frame.map_err(|error| self.endpoint.broke(&error))?.into_data() {
                 return Ok(Some(bytes));
             }

@@ -30,8 +30,9 @@ pub(crate) struct Invitation {
 }
 
 impl Invitation {
-    /// Makes a request ask first, unless its body is short, or it asks already.
-    pub(crate) fn ask_for(request: &mut Request<Body>) -> Option<Arc<Invitation>> {
+    /// Makes a request ask first, unless its body is short, or it asks already. One that `repeats` may be
+    /// refused where it would wait.
+    pub(crate) fn ask_for(request: &mut Request<Body>, repeats: bool) -> Option<Arc<Invitation>> {
         let declared = request.headers().get(CONTENT_LENGTH);
         let is_long = match declared.and_then(|it| it.to_str().ok()?.parse::<u64>().ok()) {
             Some(bytes) => bytes >= LEAST_BYTES,
@@ -41,7 +42,9 @@ impl Invitation {
             return None;
         }
         request.headers_mut().insert(EXPECT, HeaderValue::from_static("100-continue"));
-        request.headers_mut().insert(REPEATS_HEADER, HeaderValue::from_static("true"));
+        if repeats {
+            request.headers_mut().insert(REPEATS_HEADER, HeaderValue::from_static("true"));
+        }
         let invitation = Arc::<Invitation>::default();
         let (heard, awaited) = (invitation.clone(), invitation.clone());
         hyper::ext::on_informational(request, move |interim| {

@@ -59,7 +59,7 @@ pub trait Runtime: Send + Sync + 'static {
     /// Makes do with fewer threads and wake-ups, by a degree from 0 to 3. Tasks may wait 3 ms for each.
     fn set_thrift(&self, _degree: f64) {}
 
-    /// How late this server's timers have been in the last seconds, on average.
+    /// How late this server's timers have been in the last seconds, on average, without what a host has taken.
     fn lateness(&self) -> Duration {
         Duration::ZERO
     }

@@ -10,7 +10,7 @@ use futures::{FutureExt, StreamExt};
 use http::header::EXPECT;
 use http::request::Parts;
 use http::{HeaderValue, StatusCode};
-use shardwright_api::{CALL_OFF_HEADER, REPEATS_HEADER, Referral, Report, STEERING_HEADER};
+use shardwright_api::{Ask, CALL_OFF_HEADER, REPEATS_HEADER, Referral, Report, STEERING_HEADER};
 use shardwright_client::{Error, Forwarded, routing};
 use shardwright_steering::Trip;
 use tokio::sync::SemaphorePermit;
@@ -81,9 +81,7 @@ pub struct Message<'a> {
 impl Attempt {
     pub fn begin(message: Message, server: Arc<Server>, trip: Trip) -> Attempt {
         let player = Player::default();
-        let mut request = message.request(&player);
-        let ask = HeaderValue::from_static(trip.ask().as_str());
-        request.headers_mut().insert(STEERING_HEADER, ask);
+        let request = message.request(&player, trip.ask());
         let Message { repeat, calls_off, head, .. } = message;
         let wants_report = head.headers.contains_key(STEERING_HEADER);
         let (asked, _trip, _player) = (server.clone(), trip.clone(), player.clone());
@@ -126,9 +124,14 @@ pub fn own_report() -> HeaderValue {
 impl Message<'_> {
     /// An unproven write asks before it sends its body. The server's `100 Continue` then shows that it
     /// accepts the credential, and a refusal does not wait for the body's end.
-    fn request(self, player: &Player) -> http::Request<Option<Pieces>> {
+    fn request(self, player: &Player, ask: Ask) -> http::Request<Option<Pieces>> {
         let Message { head, tape, repeat, calls_off, asks_first } = self;
         let mut request = http::Request::from_parts(head.clone(), None);
+        // A server may decline late, when the body has begun to go unasked.
+        let can_resend = http1::declared_bytes(&head.headers).is_some_and(|it| tape.can_keep(it));
+        let ask = if matches!(ask, Ask::Within(_)) && !can_resend { Ask::Plain } else { ask };
+        routing::tell(ask, request.headers_mut());
+        let holds_body = asks_first || routing::may_be_declined(request.headers());
         if calls_off {
             request.headers_mut().insert(CALL_OFF_HEADER, HeaderValue::from_static("true"));
         }
@@ -142,7 +145,7 @@ impl Message<'_> {
             && credentials::can_be_proven(head);
         if asks || calls_off {
             request.headers_mut().entry(EXPECT).or_insert(HeaderValue::from_static("100-continue"));
-        } else if asks_first {
+        } else if holds_body {
             // The endpoint then asks by itself, and holds the body back.
             request.headers_mut().remove(EXPECT);
         }
@@ -158,7 +161,7 @@ impl Message<'_> {
             });
         }
         let invited = async move {
-            if asks && asks_first {
+            if asks && holds_body {
                 let _ = timeout(CONTINUE_WAIT, tape.proven()).await;
             } else if asks {
                 let _ = timeout(CONTINUE_WAIT, tape.proven_or_ready()).await;
@@ -169,5 +172,28 @@ impl Message<'_> {
             body
         };
         request.map(|_| Some(invited.flatten_stream().boxed()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use http::header::CONTENT_LENGTH;
+
+    use super::*;
+    use crate::spool::Spool;
+    use crate::tape::Recorder;
+
+    #[tokio::test]
+    async fn only_a_body_that_can_be_sent_again_may_be_declined() {
+        let recorder = Recorder::new(Some(Spool::new(8 << 20).room(false)));
+        let may_be_declined = |bytes: u64| {
+            let put = http::Request::put("/video/1.ts").header(CONTENT_LENGTH, bytes).body(());
+            let (head, tape) = (&put.unwrap().into_parts().0, recorder.tape());
+            let repeat = Repeat::UntilJudged;
+            let message = Message { head, tape, repeat, calls_off: false, asks_first: false };
+            let request = message.request(&Player::default(), Ask::Within(Duration::ZERO));
+            routing::may_be_declined(request.headers())
+        };
+        assert_eq!([4 << 20, (4 << 20) + 1].map(may_be_declined), [true, false]);
     }
 }

@@ -149,6 +149,8 @@ impl<'a> Delivery<'a> {
             match self.judge(&trip, outcome) {
                 Verdict::Stands => return failure.map(Body::Whole),
                 Verdict::InDoubt if !lacks_room(&failure) => return self.give_up(failure),
+                // A busy server would have stored it just now, even if its client has left.
+                Verdict::Follow if outcome == Outcome::Referred(Referral::Busy) => continue,
                 Verdict::Follow if !self.is_forsaken() => continue,
                 Verdict::Wait if matches!(outcome, Outcome::Referred(_)) => continue,
                 _ => {}

@@ -1,6 +1,7 @@
 //! What becomes of one request: it is answered here, spooled, or passed on.
 
 use std::io;
+use std::panic::AssertUnwindSafe;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -12,7 +13,9 @@ use http::request::Parts;
 use http::{HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
+use shardwright_loops::hosted;
 use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Turn, is_playlist};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::attempt::{Pieces, Repeat};
@@ -153,7 +156,7 @@ impl Gateway {
         let place = self.order.enter(write, is_checkable, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
         let (gateway, began) = (self.clone(), Instant::now());
-        let stored = tokio::spawn(async move {
+        let storing = async move {
             let write = async {
                 let Some(refusal) = refusal.await else {
                     return gateway.writer.write(&head, &tape, &place).await;
@@ -168,7 +171,11 @@ impl Gateway {
             gateway.count(place.path(), &reply);
             gateway.metrics.count(&head.method, reply.status, began.elapsed());
             reply.map(download::whole)
-        });
+        };
+        // The loops' threads must outlast a panic, which drops the sender.
+        let (answer, stored) = oneshot::channel();
+        let storing = AssertUnwindSafe(storing.map(|reply| _ = answer.send(reply)));
+        tokio::spawn(hosted(storing.catch_unwind().map(drop)));
         let panicked = |_| Reply::unavailable("the front has failed").map(download::whole);
         (recorder, stored.map(move |reply| reply.unwrap_or_else(panicked)).boxed())
     }

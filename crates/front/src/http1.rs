@@ -10,6 +10,10 @@ pub fn has_body(headers: &HeaderMap) -> bool {
         || headers.get(CONTENT_LENGTH).is_some_and(|length| length != "0")
 }
 
+pub fn declared_bytes(headers: &HeaderMap) -> Option<u64> {
+    headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok()
+}
+
 /// Removes the headers that are about one connection.
 pub fn remove_hop_headers(headers: &mut HeaderMap) {
     for name in [CONNECTION.as_str(), TE.as_str(), UPGRADE.as_str(), "keep-alive"] {

@@ -1,6 +1,5 @@
 //! What steering is told of a request, and of its answers.
 
-use http::header::CONTENT_LENGTH;
 use http::request::Parts;
 use http::{Method, StatusCode};
 use shardwright_api::{Ask, Refusal, STEERING_HEADER};
@@ -13,7 +12,7 @@ use crate::reply::Reply;
 pub fn errand_of(steering: &Steering, head: &Parts, repeat: Repeat) -> Errand {
     let mut errand = Errand::new(steering, job_of(head, repeat));
     // Its client is timing it, and may send it to another front too.
-    if head.headers.get(STEERING_HEADER).is_some_and(|it| Ask::parse(it.as_bytes()) != Ask::Plain) {
+    if head.headers.get(STEERING_HEADER).is_some_and(|it| Ask::parse(it.as_bytes()).is_prompt()) {
         errand.insist_on_prompt();
     }
     errand
@@ -21,7 +20,7 @@ pub fn errand_of(steering: &Steering, head: &Parts, repeat: Repeat) -> Errand {
 
 fn job_of(head: &Parts, repeat: Repeat) -> Job {
     let (path, query) = (head.uri.path(), head.uri.query());
-    let declared = || head.headers.get(CONTENT_LENGTH)?.to_str().ok()?.parse().ok();
+    let declared = || crate::http1::declared_bytes(&head.headers);
     // A path of one name is a bucket's, or a key's if the host names the bucket.
     let is_object = || {
         let has_two_names = path.trim_matches('/').contains('/');

@@ -63,7 +63,7 @@ impl Metrics {
         for (name, help, count) in [
             (
                 "referrals_total",
-                "Reads that were referred to their value's server.",
+                "Reads that were referred to their value's server, and puts to a less busy one.",
                 &counts.referrals,
             ),
             ("detours_total", "Attempts that passed a late server by.", &counts.detours),

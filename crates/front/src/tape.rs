@@ -79,7 +79,11 @@ impl State {
     }
 
     fn is_too_large(&self) -> bool {
-        self.held_bytes() > self.room.as_deref().map_or(PASSING_BYTES, Room::limit_bytes)
+        self.held_bytes() > self.limit_bytes()
+    }
+
+    fn limit_bytes(&self) -> usize {
+        self.room.as_deref().map_or(PASSING_BYTES, Room::limit_bytes)
     }
 
     fn can_end(&self) -> bool {
@@ -262,6 +266,11 @@ impl Tape {
             state.is_proven = true;
             state.room.iter().for_each(|room| room.note_proven());
         });
+    }
+
+    /// Whether a body of this size can be kept whole, and so be sent again.
+    pub fn can_keep(&self, bytes: u64) -> bool {
+        bytes <= self.0.borrow().limit_bytes() as u64
     }
 
     pub fn is_proven(&self) -> bool {

@@ -112,7 +112,7 @@ impl Loops {
         self.0.crew.state.lock().set_thrift(degree);
     }
 
-    /// How late timers have been in the last seconds, on average. The first call begins to measure that.
+    /// How late work has made timers in the last seconds, on average. The first call begins to measure that.
     pub fn lateness(&self) -> Duration {
         let begin = || {
             let lateness = Arc::<Lateness>::default();

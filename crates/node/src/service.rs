@@ -415,6 +415,8 @@ impl Service for Node {
         Station {
             id: self.context.identity.me.0,
             link_bytes_per_s: self.context.peers.outbound.bytes_per_s(),
+            leads: self.serving.get().and_then(|it| it.order.leader())
+                == Some(self.context.identity.me),
         }
     }
 

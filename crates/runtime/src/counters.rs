@@ -105,7 +105,7 @@ impl Counters {
         );
         let covers = all.counters(
             "covers_total",
-            "Packs that this server dispersed, by the level of their cover.",
+            "Packs that this server dispersed, by the depth of their cover.",
             &["level"],
         );
         let cache =

@@ -48,6 +48,10 @@ use crate::rng::SimRng;
 pub use crate::trace::Counts;
 use crate::world::World;
 
+/// Here it serves the command and all the tests.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A correct run takes far fewer turns for each server, so reaching this means a busy loop.
 const MAX_TURNS_PER_SERVER: u64 = 2_000_000;
 
@@ -72,6 +76,10 @@ pub struct Options {
     pub fill: bool,
     /// Whether every run gives servers drives. Otherwise one seed in four does.
     pub drives: bool,
+    /// Whether servers also stall for moments. Only sets of nine or more replace a leader for that.
+    pub stalls: bool,
+    /// Whether packs are so large that values get hash trees.
+    pub large_packs: bool,
     /// Whether the servers have `trust_disks_after_boot`, which is off by default.
     pub trust_disks: bool,
     /// The targeted schedule that every run begins with.

@@ -8,9 +8,6 @@ use clap::Parser;
 use shardwright_erasure::Shape;
 use shardwright_sim::{Counts, Flaw, Options, Schedule, run_seeds};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs whole Shardwright clusters through faults, in virtual time, and checks every promise.
 #[derive(Parser)]
 struct Arguments {
@@ -50,6 +47,12 @@ struct Arguments {
     /// Gives servers drives in every run, and not just in one of four.
     #[arg(long)]
     drives: bool,
+    /// Stalls servers for moments too. Only sets of nine or more replace a leader for that.
+    #[arg(long)]
+    stalls: bool,
+    /// Makes packs so large that values get hash trees.
+    #[arg(long, conflicts_with = "fill")]
+    large_packs: bool,
     /// Gives the servers `trust_disks_after_boot`.
     #[arg(long)]
     trust_disks: bool,
@@ -84,13 +87,28 @@ impl Arguments {
         let garble = self.garble.then(|| " --garble".into());
         let fill = self.fill.then(|| " --fill".into());
         let drives = self.drives.then(|| " --drives".into());
+        let stalls = self.stalls.then(|| " --stalls".into());
+        let large = self.large_packs.then(|| " --large-packs".into());
         let trust = self.trust_disks.then(|| " --trust-disks".into());
         let schedule = self.schedule.map(|schedule| format!(" --schedule {schedule:?}"));
-        let options: String =
-            [servers, sets, flaw, defer_frees, spoil, flips, garble, fill, drives, trust, schedule]
-                .into_iter()
-                .flatten()
-                .collect();
+        let options: String = [
+            servers,
+            sets,
+            flaw,
+            defer_frees,
+            spoil,
+            flips,
+            garble,
+            fill,
+            drives,
+            stalls,
+            large,
+            trust,
+            schedule,
+        ]
+        .into_iter()
+        .flatten()
+        .collect();
         let features = if cfg!(feature = "flaws") { " --features flaws" } else { "" };
         format!("cargo run --release -p shardwright-sim{features} -- --replay {seed}{options}")
     }
@@ -112,6 +130,8 @@ fn main() -> ExitCode {
         garble: arguments.garble,
         fill: arguments.fill,
         drives: arguments.drives,
+        stalls: arguments.stalls,
+        large_packs: arguments.large_packs,
         trust_disks: arguments.trust_disks,
         schedule: arguments.schedule,
         verbose: arguments.replay.is_some(),

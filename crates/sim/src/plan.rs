@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, maybe_done, select};
 use shardwright_api::Command;
+use shardwright_core::model::tree::MAX_TREELESS_BYTES;
 use shardwright_erasure::Shape;
 use shardwright_node::Settings;
 
@@ -17,7 +18,7 @@ use crate::client::{Client, PERMANENT_BUCKET, Workload};
 use crate::cluster::Cluster;
 use crate::faults::{
     Disabled, FaultMix, Schedule, fill_voters, fork, lose_too_many_disks, lose_voters_and_recover,
-    outlast_gray_minorities, tell_bare_majorities_to_go_on,
+    outlast_gray_minorities, stall_until, tell_bare_majorities_to_go_on,
 };
 use crate::history::Request;
 use crate::operator::Operator;
@@ -44,6 +45,7 @@ pub struct RunPlan {
     has_waiters: bool,
     /// Whether some values are read while they are being put.
     pub has_streams: bool,
+    has_stalls: bool,
 }
 
 /// What follows the faults.
@@ -74,7 +76,7 @@ impl RunPlan {
         let servers = rng.weighted(&[(1, 2), (3, 110), (5, 80), (7, 6), (25, 2)]);
         let shape = options.shape.unwrap_or(Shape::new(servers).expect("an odd size"));
         let sets = options.sets.unwrap_or(rng.weighted(&[(1, 10), (2, 6), (3, 3), (4, 1)]));
-        let settings = Settings { trust_disks_after_boot: options.trust_disks, ..settings(rng) };
+        let settings = settings(rng, options);
         let operator = Operator::random(rng, sets);
         let mut plan = RunPlan {
             shape,
@@ -97,10 +99,14 @@ impl RunPlan {
             ]),
             has_waiters: rng.chance(0.3),
             has_streams: false,
+            has_stalls: options.stalls,
         };
         plan.schedule = options.schedule.or(plan.schedule);
         if options.fill {
             plan.ending = Ending::Filled;
+        } else if options.large_packs && plan.ending == Ending::Filled {
+            // The reserve of a disk with megabytes of shares is more than that ending leaves free.
+            plan.ending = Ending::Healed;
         }
         plan
     }
@@ -127,6 +133,9 @@ impl RunPlan {
         let streams = || cluster.world.launch(Client::new(&cluster).keep_streaming(until));
         let streams = self.has_streams.then(streams);
         let operator = cluster.world.launch(self.operator.work(cluster.clone(), until));
+        if self.has_stalls {
+            cluster.world.spawn(Pid::HARNESS, stall_until(cluster.clone(), until));
+        }
         let mut waiters = Waiters::default();
         let ordeal = async {
             let faults = self.fault_mix.inject_until(&cluster, until);
@@ -214,11 +223,13 @@ async fn exceed_fault_bound(cluster: &Arc<Cluster>) {
 
 /// Random settings, with sizes so small that a few seconds reach snapshots, checkpoints, reclaiming
 /// and every cap.
-fn settings(rng: &mut SimRng) -> Settings {
-    let pack_bytes = rng.weighted(&[(64, 3), (500, 6), (3000, 3), (40_000, 1)]);
+fn settings(rng: &mut SimRng, options: Options) -> Settings {
+    let small = rng.weighted(&[(64, 3), (500, 6), (3000, 3), (40_000, 1)]);
+    let pack_bytes = if options.large_packs { 2 * MAX_TREELESS_BYTES as u64 } else { small };
     let log_memory_bytes = rng.pick(&[1000, 8000, 32_000]);
     let log_keep_bytes = log_memory_bytes * rng.pick(&[1, 4, 1000]);
     Settings {
+        trust_disks_after_boot: options.trust_disks,
         request_timeout_ms: rng.pick(&[1000, 3000, 8000]),
         election_timeout_ms: rng.pick(&[200, 600, 600]),
         link_mbit: rng.pick(&[0, 50, 1000]),

@@ -24,9 +24,22 @@ pub struct Timing {
     pub disk_slowdowns: u32,
     /// How much longer every request to the disk takes.
     pub disk_delay: Duration,
+    /// How fast the disk's files can grow, if that has a limit.
+    pub disk_bytes_per_s: Option<u64>,
+    /// When the disk will have written all that it has taken, at that rate.
+    pub disk_busy_until: Duration,
     /// Turns off the disk's rare stalls of up to half a second, for a scenario that measures
     /// shorter delays.
     pub never_stalls: bool,
+}
+
+impl Timing {
+    fn charge_disk(&mut self, now: Duration, bytes: u64) {
+        if let Some(rate) = self.disk_bytes_per_s {
+            let time = Duration::from_secs_f64(bytes as f64 / rate as f64);
+            self.disk_busy_until = self.disk_busy_until.max(now) + time;
+        }
+    }
 }
 
 #[derive(Clone)]
@@ -92,13 +105,21 @@ impl Runtime for ServerRuntime {
     }
 
     fn spawn_blocking(&self, work: Box<dyn FnOnce() + Send>) {
-        let latency =
-            self.world.with_rng(|rng| self.disk_latency(rng)) + self.timing.lock().disk_delay;
+        let Timing { disk_delay, disk_busy_until, .. } = *self.timing.lock();
+        let latency = self.world.with_rng(|rng| self.disk_latency(rng))
+            + disk_delay
+            + disk_busy_until.saturating_sub(self.world.now());
+        let timing = self.timing.clone();
         let (cluster, server) = (self.cluster.clone(), self.server);
         let slowed = (self.timing.lock().disk_slowdowns > 0).then(|| self.timing.clone());
         after_latency(self.world.clone(), self.pid, latency, slowed, move || {
             let cluster = cluster.upgrade().expect("the cluster outlives its processes");
+            let disk = cluster.disk(server);
+            let before = disk.used_bytes();
             work();
+            timing
+                .lock()
+                .charge_disk(cluster.world.now(), disk.used_bytes().saturating_sub(before));
             let meta = cluster.process(server).and_then(|(_, node)| node.applied_meta());
             let mut oracle = cluster.oracle.lock();
             oracle.end_round(meta.as_deref());

@@ -57,6 +57,8 @@ struct Process {
     alive: bool,
     /// While the process is paused, the turns that it would have taken.
     held: Option<Vec<Turn>>,
+    /// It takes no turn before this, whatever pauses begin or end meanwhile.
+    stalled_until: Duration,
 }
 
 enum Turn {
@@ -150,7 +152,12 @@ impl World {
             serial: 0,
             turns: 0,
             fingerprint: 0,
-            processes: vec![Process { server: None, alive: true, held: None }],
+            processes: vec![Process {
+                server: None,
+                alive: true,
+                held: None,
+                stalled_until: Duration::ZERO,
+            }],
             tasks: Slab::new(),
             ready: Vec::new(),
             timers: BinaryHeap::new(),
@@ -183,7 +190,12 @@ impl World {
 
     pub fn start_process(&self, server: u16) -> Pid {
         let processes = &mut self.0.lock().processes;
-        processes.push(Process { server: Some(server), alive: true, held: None });
+        processes.push(Process {
+            server: Some(server),
+            alive: true,
+            held: None,
+            stalled_until: Duration::ZERO,
+        });
         Pid(processes.len() - 1)
     }
 
@@ -255,6 +267,12 @@ impl World {
         self.0.lock().processes[pid.0].held.get_or_insert_default();
     }
 
+    pub fn stall(&self, pid: Pid, time: Duration) {
+        let state = &mut *self.0.lock();
+        let until = &mut state.processes[pid.0].stalled_until;
+        *until = (state.now + time).max(*until);
+    }
+
     pub fn is_paused(&self, pid: Pid) -> bool {
         self.0.lock().processes[pid.0].held.is_some()
     }
@@ -286,6 +304,11 @@ impl World {
         };
         if let Some(held) = &mut state.processes[pid.0].held {
             held.push(turn);
+            return true;
+        }
+        let stall = state.processes[pid.0].stalled_until.saturating_sub(state.now);
+        if !stall.is_zero() {
+            state.postpone(pid, stall, turn);
             return true;
         }
         if pid != Pid::HARNESS && state.rng.chance(PREEMPTION) {

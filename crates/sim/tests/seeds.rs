@@ -183,6 +183,22 @@ fn servers_with_drives_pass_and_meet_every_fault_of_drives(part: u64, parts: u64
     passes_and_reaches(Part(part, parts), 200, options, &expected);
 }
 
+#[test_matrix(1..=2, 2)]
+fn nine_servers_that_stall_pass_and_replace_their_leaders(part: u64, parts: u64) {
+    let expected = [
+        "server: no leader has answered most voters, so this one stands",
+        "stalls: spells with passed_packs_total",
+    ];
+    let (shape, sets) = (Shape::new(9).ok(), Some(1));
+    let options = Options { shape, sets, stalls: true, ..Options::default() };
+    passes_and_reaches(Part(part, parts), 24, options, &expected);
+}
+
+#[test]
+fn values_with_hash_trees_pass() {
+    passes(0..12, Options { sets: Some(1), large_packs: true, ..Options::default() });
+}
+
 fn twenty_five(sets: usize) -> Options {
     Options { shape: Shape::new(25).ok(), sets: Some(sets), ..Options::default() }
 }
@@ -190,6 +206,12 @@ fn twenty_five(sets: usize) -> Options {
 #[test_matrix(1..=4, 4)]
 fn twenty_five_servers_pass(part: u64, parts: u64) {
     passes_and_reaches(Part(part, parts), 12, twenty_five(1), &[]);
+}
+
+#[test_matrix(1..=2, 2)]
+fn twenty_five_servers_pass_when_disks_are_trusted_after_a_boot(part: u64, parts: u64) {
+    let options = Options { trust_disks: true, ..twenty_five(1) };
+    passes_and_reaches(Part(part, parts), 4, options, &[]);
 }
 
 #[test_matrix(1..=2, 2)]

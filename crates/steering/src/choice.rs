@@ -5,7 +5,7 @@
 //! requests go to the first, unless:
 //!
 //! - the value's *keeper* is known, which then comes first;
-//! - it is a segment, and another has less to do;
+//! - it is a segment, and another has less to do, or the first is the leader of many;
 //! - the first is late, slow or refusing, and the next is not;
 //! - the key is hot, and its reads take turns among more servers the hotter it is;
 //! - the first has far more requests than the others (Mirrokni, Thorup and Zadimoghaddam, 2016).
@@ -22,6 +22,8 @@ use crate::shared::Steering;
 
 /// So many servers are compared. With a few slow ones in a set, two would too often both be slow.
 const COMPARED: usize = 3;
+/// With so many servers, the leader gets no segment. It answers soonest, and would otherwise get the most.
+const SPARING_LEADER: usize = 16;
 /// A server may have up to 150% of the average number of requests in flight.
 const BOUND_PERCENT: usize = 150;
 /// It may always have this many, or under a light load any two requests that overlap would part.
@@ -30,8 +32,6 @@ const MIN_BOUND: usize = 8;
 const HEAT_PER_SERVER: u32 = 8;
 /// A lag counts for nothing up to this.
 const LEAST_MARGIN: Duration = Duration::from_millis(10);
-/// A read that passes its keeper by has its value relayed. So it bears as much more lag as placing this costs.
-const RELAYED_BYTES: u64 = 2 << 20;
 /// In an overload, a server that is refusing is taken to be this late.
 const REFUSAL_LAG: Duration = Duration::from_millis(100);
 /// A segment leaves its first server only to gain this much, since its readers must then be referred.
@@ -80,6 +80,12 @@ pub(crate) fn choose<'a>(
     let is_shunned = |(_, (_, gauge)): &(_, Offer)| gauge.is_shunned(now);
     if job.is_put() && 2 * ranked.iter().filter(|it| is_shunned(it)).count() < ranked.len() {
         ranked.retain(|it| !is_shunned(it));
+    }
+    if job.placed_bytes().is_some()
+        && ranked.len() >= SPARING_LEADER
+        && let Some(at) = ranked.iter().position(|(_, (_, gauge))| gauge.leads())
+    {
+        ranked.swap_remove(at);
     }
     let count = ranked.len();
 
@@ -132,9 +138,8 @@ pub(crate) fn choose<'a>(
 /// The lag that a request bears at its first server. It is the larger, the more it costs to go elsewhere.
 fn margin_for(steering: &Steering, job: &Job, first: &Reading) -> Duration {
     let reads = &steering.0.usual[0];
-    let relaying = first.report.unwrap_or_default().cost_of(RELAYED_BYTES);
     LEAST_MARGIN.max(match job.kind {
-        _ if job.may_have_keeper() => reads.late_after().unwrap_or_default() + relaying,
+        _ if job.may_have_keeper() => reads.late_after().unwrap_or_default() + first.relaying(),
         Kind::Read | Kind::Delete => reads.median(),
         Kind::Put(_) | Kind::Other => reads.late_after().unwrap_or_default(),
     })

@@ -8,7 +8,7 @@ use shardwright_api::{Ask, Referral};
 use crate::Moment;
 use crate::choice::{Choice, choose};
 use crate::doubt::{Doubt, Outcome, Verdict};
-use crate::gauge::Gauge;
+use crate::gauge::{Gauge, Reading};
 use crate::job::{Job, Kind};
 use crate::keys::Slot;
 use crate::shared::{Steering, count};
@@ -20,6 +20,8 @@ const LONGEST_ARRIVAL: Duration = Duration::from_millis(500);
 const LONGEST_USUAL_WAIT: Duration = Duration::from_millis(500);
 /// A hedge that could not be sent is considered again after this long at least.
 const LEAST_PAUSE: Duration = Duration::from_millis(5);
+/// Neither a segment that takes less of a link than this, nor such an error in a backlog, does much harm.
+const SLIGHT_BACKLOG: Duration = Duration::from_millis(20);
 
 /// A request. Its owner sends each [`Trip`] that this gives, and reports how that ends.
 ///
@@ -102,7 +104,7 @@ impl Errand {
             self.slot.keeper = Some(keeper.address_hash);
             keys.set_keeper(self.job.key, keeper.address_hash);
         }
-        let Choice { offer, is_home, is_detour, .. } =
+        let Choice { offer, reading, is_home, is_detour } =
             choose(&self.steering, (&self.job, self.slot), offers)?;
         if is_detour {
             count(&self.steering.counts().detours);
@@ -115,9 +117,18 @@ impl Errand {
             }
             Kind::Read => Ask::Prompt,
             _ if self.must_be_prompt => Ask::Prompt,
-            _ => Ask::Plain,
+            _ => self.backlog_to_bear(&reading).map_or(Ask::Plain, Ask::Within),
         };
         Some(self.send(Trip::new(&self.steering, offer, ask, self.job.is_put(), false)))
+    }
+
+    /// Other clients may have placed segments at a server since its last report. So the first is asked to decline a costly
+    /// one if its backlog has grown. That takes a round trip, which is at most what a read usually waits.
+    fn backlog_to_bear(&self, reading: &Reading) -> Option<Duration> {
+        let Kind::Put(Some(_)) = self.job.kind else { return None };
+        let cost = reading.report?.cost_of(self.job.placed_bytes()?);
+        let is_costly = cost >= SLIGHT_BACKLOG.max(2 * self.steering.0.usual[0].median());
+        (is_costly && self.referral.is_none()).then_some(reading.backlog + SLIGHT_BACKLOG)
     }
 
     /// When to call [`Errand::hedge`], if at all.
@@ -142,6 +153,11 @@ impl Errand {
         let late = self.running[0].gauge();
         // A server that answers others is only busy. A hedge would seldom win, unless it waits twice as long.
         if doubted_at.is_none() && now < due + wait && now < late.heard_at() + wait / 2 {
+            return None;
+        }
+        // Nor would that of a read whose server is behind with its link, since the value would still come from there.
+        let reading = late.read(now);
+        if self.job.may_have_keeper() && now < due + reading.backlog.min(reading.relaying()) {
             return None;
         }
         // Only a server that has given a report declines to stream a second copy to readers.
@@ -179,7 +195,7 @@ impl Errand {
             Outcome::Referred(referral) if !trip.is_hedge() => {
                 self.referral = Some(referral);
                 match referral {
-                    Referral::Keeper(_) => _ = count(&counts.referrals),
+                    Referral::Keeper(_) | Referral::Busy => _ = count(&counts.referrals),
                     Referral::NotPrompt => self.job.kind = Kind::Other,
                 }
             }
@@ -228,9 +244,11 @@ impl Errand {
     }
 
     fn time(&mut self, trip: &Trip) {
-        // A server that gives no report may be holding a read until its key is put.
+        // A server that gives no report may be holding a read until its key is put. Nor would it refer the
+        // readers of a value that had passed it by. So only writes are timed there, and only until it has answered.
         let has_report = trip.gauge().id().is_some();
-        let class = self.job.class().filter(|_| has_report || self.job.kind != Kind::Read);
+        let is_timed = has_report || self.job.kind != Kind::Read && !trip.gauge().has_answered();
+        let class = self.job.class().filter(|_| is_timed);
         class.inspect(|&class| trip.start_clock(class));
         let due = trip.due().filter(|&(_, wait)| has_report && wait <= LONGEST_USUAL_WAIT);
         self.hedge_at = due.map(|(due, _)| trip.doubted_at().unwrap_or(due));
@@ -240,6 +258,7 @@ impl Errand {
 fn fits(referral: Referral, ask: Ask) -> bool {
     match referral {
         Referral::Keeper(_) => ask == Ask::Nearest,
-        Referral::NotPrompt => ask != Ask::Plain,
+        Referral::NotPrompt => ask.is_prompt(),
+        Referral::Busy => matches!(ask, Ask::Within(_)),
     }
 }

@@ -9,7 +9,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -33,6 +33,8 @@ const SHUNNING: Duration = Duration::from_millis(250);
 const MOST_STRIKES: u32 = 5;
 /// A server that says it is slow has at least so many.
 const SLOW_STRIKES: u32 = 4;
+/// A read that passes its keeper by has its value relayed. So it bears as much more lag as placing this costs.
+const RELAYED_BYTES: u64 = 2 << 20;
 
 /// One server's load. It outlasts changes to the list of servers.
 pub struct Gauge {
@@ -41,6 +43,8 @@ pub struct Gauge {
     /// For other requests, and for puts. A server that has no room for those may well serve reads.
     refuses_until_us: [AtomicU64; 2],
     shunned_until_us: AtomicU64,
+    /// What its last report has said.
+    leads: AtomicBool,
     state: Mutex<State>,
 }
 
@@ -48,7 +52,7 @@ pub struct Gauge {
 struct State {
     /// Its last answer's. An earlier release and another store give none.
     report: Option<Report>,
-    heard_at: Moment,
+    heard_at: Option<Moment>,
     busy_until: Moment,
     /// When the worst recent lag will have faded.
     lags_until: Moment,
@@ -72,15 +76,23 @@ pub(crate) struct Reading {
     pub report: Option<Report>,
 }
 
+impl Reading {
+    /// The wait that is worth bearing, to spare the server relaying a value.
+    pub fn relaying(&self) -> Duration {
+        self.report.unwrap_or_default().cost_of(RELAYED_BYTES)
+    }
+}
+
 impl Gauge {
     /// For the server at this `host:port`. All clients that know the same addresses rank them alike.
     pub fn new(address: &str) -> Gauge {
-        let (in_flight, refuses_until_us, shunned_until_us, state) = Default::default();
+        let (in_flight, refuses_until_us, shunned_until_us, leads, state) = Default::default();
         Gauge {
             address_hash: xxh3_64(address.as_bytes()),
             in_flight,
             refuses_until_us,
             shunned_until_us,
+            leads,
             state,
         }
     }
@@ -98,7 +110,8 @@ impl Gauge {
     /// Notes what came with any answer to a request that had an [`Ask`](shardwright_api::Ask).
     pub fn note_report(&self, report: Option<Report>, now: Moment) {
         let mut state = self.state.lock();
-        (state.report, state.heard_at) = (report, now);
+        (state.report, state.heard_at) = (report, Some(now));
+        self.leads.store(report.is_some_and(|it| it.leads), Relaxed);
         // What this client has placed there may still be on its way.
         state.busy_until = state.busy_until.max(now + report.unwrap_or_default().backlog);
         if report.is_some_and(|it| it.is_slow) {
@@ -117,9 +130,17 @@ impl Gauge {
         self.state.lock().report.map(|report| report.server)
     }
 
+    pub(crate) fn leads(&self) -> bool {
+        self.leads.load(Relaxed)
+    }
+
     /// When it last answered anything.
     pub(crate) fn heard_at(&self) -> Moment {
-        self.state.lock().heard_at
+        self.state.lock().heard_at.unwrap_or_default()
+    }
+
+    pub(crate) fn has_answered(&self) -> bool {
+        self.state.lock().heard_at.is_some()
     }
 
     pub(crate) fn read(&self, now: Moment) -> Reading {

@@ -25,7 +25,7 @@ pub(crate) struct Shared {
 pub struct Counts {
     /// Attempts of any kind.
     pub trips: AtomicU64,
-    /// Reads that a server has referred to their value's keeper.
+    /// Reads that a server has referred to their value's keeper, and puts that it was too busy for.
     pub referrals: AtomicU64,
     /// Requests that passed their key's server by, since that was late.
     pub detours: AtomicU64,

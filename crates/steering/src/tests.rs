@@ -59,8 +59,13 @@ impl Client {
 
     fn hear(&self, trip: &Trip, status: u16, backlog_ms: u64) {
         let [backlog, per_mib] = [backlog_ms, 1].map(Duration::from_millis);
-        let report =
-            Report { server: trip.server() as u16, backlog, per_mib, refers: true, is_slow: false };
+        let report = Report {
+            server: trip.server() as u16,
+            backlog,
+            per_mib,
+            refers: true,
+            ..Report::default()
+        };
         trip.hear(status, self.are_new.then_some(report));
     }
 
@@ -188,6 +193,56 @@ fn what_may_wait_or_be_streamed_is_never_hedged() {
 }
 
 #[test]
+fn a_key_stays_at_a_late_server_that_gives_no_reports() {
+    let (client, put) = (Client::new(false), Kind::Put(Some(MIB)));
+    let (_, late) = client.begin("/b/key", put);
+    client.pass(300);
+    assert_eq!(client.server_for("/b/key", put), late.server());
+    client.hear(&late, 200, 0);
+    for kind in [put, Kind::Read, Kind::Delete] {
+        assert_eq!(client.server_for("/b/key", kind), late.server());
+    }
+}
+
+/// A report from behind a link on which a MiB costs 44 ms.
+fn paced(server: usize, backlog_ms: u64) -> Option<Report> {
+    let [backlog, per_mib] = [backlog_ms, 44].map(Duration::from_millis);
+    Some(Report { server: server as u16, backlog, per_mib, refers: true, ..Report::default() })
+}
+
+#[test]
+fn a_costly_segment_may_be_declined_once_by_a_server_that_is_busier_than_it_was() {
+    let (client, put) = (Client::new(true), Kind::Put(Some(MIB)));
+    assert_eq!(client.begin("/b/1.ts", put).1.ask(), Ask::Plain, "the link is fast");
+    client.offers().for_each(|(id, it)| it.note_report(paced(id, 30), client.steering.now()));
+    for (path, kind) in [("/b/a.m3u8", put), ("/b/2.ts", Kind::Put(Some(MIB / 4)))] {
+        assert_eq!(client.begin(path, kind).1.ask(), Ask::Plain);
+    }
+    let (mut errand, first) = client.begin("/b/3.ts", put);
+    assert_eq!(first.ask(), Ask::Within(Duration::from_millis(50)));
+    first.hear(421, paced(first.server(), 200));
+    let busy = Outcome::Referred(Referral::Busy);
+    assert_eq!(errand.judge(&first, busy), Verdict::Follow);
+    let second = errand.begin(client.offers()).unwrap();
+    assert!(second.server() != first.server() && second.ask() == Ask::Plain);
+    assert_eq!(errand.judge(&second, busy), Verdict::Failed, "it must not go round in circles");
+}
+
+#[test]
+fn a_segments_read_is_not_hedged_while_its_servers_backlog_explains_the_wait() {
+    for (path, waits) in [("/b/1.ts", true), ("/b/a.m3u8", false)] {
+        let client = Client::new(true);
+        let (mut errand, first) = client.begin(path, Kind::Read);
+        client.gauges[first.server()]
+            .note_report(paced(first.server(), 200), client.steering.now());
+        client.pass(4 * USUAL_MS);
+        assert_eq!(errand.hedge(client.offers(), || true).is_none(), waits);
+        client.pass(4 * USUAL_MS);
+        assert_eq!(errand.hedge(client.offers(), || true).is_some(), waits);
+    }
+}
+
+#[test]
 fn a_server_that_answers_others_gets_twice_as_long() {
     let client = Client::new(true);
     let (mut errand, first) = client.begin("/b/key", Kind::Delete);
@@ -226,6 +281,25 @@ fn keys_spread_evenly_and_only_those_of_a_failed_server_move() {
     }
     assert!(counts.iter().all(|count| (850..1150).contains(count)), "{counts:?}");
     assert!(route(&router, "key", |_| false).is_none());
+}
+
+#[test]
+fn the_leader_of_many_servers_gets_no_segment_but_keeps_its_other_requests() {
+    for (servers, is_spared) in [(25, true), (9, false)] {
+        let (steering, gauges) = strangers(0..servers);
+        let chosen = |path, kind| {
+            let mut errand = Errand::new(&steering, Job::new(path, kind));
+            errand.begin(gauges.iter().enumerate()).unwrap().server()
+        };
+        let (home, put) = (chosen("/b/1.ts", Kind::Read), Kind::Put(Some(MIB)));
+        for leads in [true, false] {
+            let report = Report { refers: true, leads, ..Report::default() };
+            gauges[home].note_report(Some(report), steering.now());
+            assert_eq!(chosen("/b/1.ts", put) != home, leads && is_spared);
+            assert_eq!(chosen("/b/1.ts", Kind::Put(Some(1000))), home);
+            assert_eq!(chosen("/b/1.ts", Kind::Read), home);
+        }
+    }
 }
 
 #[test]

@@ -13,12 +13,13 @@ use tokio::time::{sleep, timeout};
 
 use super::Origin;
 use crate::harness::front::Front;
-use crate::harness::monitoring::total;
+use crate::harness::monitoring::{total, watch};
 use crate::harness::{
     BUCKET, Cluster, PATIENCE, Request, Value, eventually, last_release, shardwright, succeeds,
 };
 
 const SEGMENT_BYTES: usize = 100_000;
+const DECLINED_PUTS: &str = r#"requests_total{operation="put",status="421"}"#;
 
 fn client_of(front: &Front, cluster: &Cluster) -> SingleClient {
     SingleClient::single(&front.address, &cluster.credentials()).unwrap()
@@ -91,6 +92,48 @@ async fn a_front_finds_the_server_that_took_a_segment_without_it() {
         Ok(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_segment_goes_on_from_a_server_that_others_have_made_busy() {
+    let cluster = Cluster::tuned(3, &[("link_mbit", 40)]).await;
+    let (front, steered) =
+        (Front::start(&cluster.site, "").await, cluster.client().routing_by_key());
+    let mut create = shardwright(&format!("token create --bucket {BUCKET} --prefix live/"));
+    let token = succeeds(create.arg("--cluster").arg(cluster.site.dir())).await;
+    let declined = async || {
+        let mut counts = Vec::new();
+        for id in cluster.all() {
+            let metrics = watch(&cluster, id, "metrics").await;
+            counts.push(metrics.lines().find(|it| it.contains(DECLINED_PUTS)).map(str::to_owned));
+        }
+        counts
+    };
+    let mut number = 0;
+    for way in ["signed", "token", "client"] {
+        let before = declined().await;
+        eventually("a declined put", async || {
+            number += 1;
+            let (key, value) = (format!("live/{number}.ts"), Value::fresh(SEGMENT_BYTES).bytes());
+            for id in cluster.all() {
+                cluster.at(id).put(BUCKET, "other.ts", value.clone()).await?;
+            }
+            if way == "token" {
+                let put = Request::new("PUT", &front.url(&format!("/{BUCKET}/{key}")));
+                let put = put.header(&format!("authorization: Bearer {}", token.trim()));
+                let put = put.header(&format!("content-length: {SEGMENT_BYTES}"));
+                assert_eq!(put.chunked(value.clone()).send().await.0, 200);
+            } else if way == "signed" {
+                client_of(&front, &cluster).put(BUCKET, &key, value.clone()).await.unwrap();
+            } else {
+                steered.put(BUCKET, &key, value.clone()).await.unwrap();
+            }
+            assert!(cluster.client().get(BUCKET, &key).await?.unwrap().bytes == value);
+            ensure!(declined().await != before);
+            Ok(())
+        })
+        .await;
+    }
 }
 
 #[tokio::test]

@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use super::{ALL, NOTIFY, rule, set_rules, try_rules};
-use crate::harness::{BUCKET, Cluster, eventually, fails, last_release};
+use crate::harness::{BUCKET, Cluster, backup, eventually, fails, last_release, succeeds};
 
 #[tokio::test]
 async fn a_rule_that_cannot_be_honoured_is_refused_and_the_old_ones_stay() {
@@ -83,4 +83,24 @@ async fn rules_wait_for_the_level_that_the_last_release_lacks() {
     assert!(status == 501 && text.contains("cluster upgrade"), "{text}");
     eventually("the raise", async || Ok(cluster.client().raise_level(13, false).await?)).await;
     set_rules(&cluster, BUCKET, &rule("jobs", ALL, "*")).await;
+}
+
+#[tokio::test]
+async fn a_backup_with_rules_is_refused_by_name_before_it_changes_the_last_release() {
+    let (source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let there = (store.endpoint(0), &store.credentials());
+    set_rules(&source, BUCKET, &rule("jobs", ALL, "*")).await;
+    source.client().create_bucket("plain").await.unwrap();
+    succeeds(&mut backup::command(&source, there, "run")).await;
+
+    let mut cluster = Cluster::formatted(1).await;
+    let mut old = Command::new(last_release());
+    cluster.start_with(0, old.args(["node", "--config"]).arg(cluster.config(0)));
+    cluster.serving().await;
+    let complaint = fails(&mut backup::command(&cluster, there, "restore")).await;
+    let cause = format!("{BUCKET} has notification rules, which need level 13");
+    assert!(complaint.contains(&cause), "{complaint}");
+    assert!(cluster.client().buckets().await.unwrap().is_empty());
+    succeeds(&mut backup::command(&cluster, there, "restore --only plain")).await;
+    assert_eq!(cluster.client().buckets().await.unwrap(), ["plain"]);
 }

@@ -1,7 +1,6 @@
 //! `shardwright front`: the way into a cluster for encoders, readers and SDKs.
 
 use std::io;
-use std::mem::ManuallyDrop;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -9,12 +8,14 @@ use anyhow::{Context, Result, bail, ensure};
 use shardwright_bench::parse_bytes;
 use shardwright_client::membership::Addresses;
 use shardwright_front::{MIN_SPOOL_BYTES, Options};
+use shardwright_loops::Loops;
 use shardwright_s3::{Https, Limits};
 use tokio::sync::{oneshot, watch};
 use tracing::info;
 
 use super::config::default_domains;
 use super::logging::{self, LogFormat, LogLevel};
+use super::node::default_threads;
 use super::port::ReservedPort;
 use crate::client::connect::Connect;
 use crate::process;
@@ -78,7 +79,7 @@ pub fn run(args: Args) -> Result<()> {
         https,
     };
     let serving = serve(&listen, options, has_panicked);
-    ManuallyDrop::new(tokio::runtime::Runtime::new()?).block_on(serving)
+    Loops::start(default_threads())?.block_on(serving)
 }
 
 /// Whatever ends a front, if that can be caught, it first stores what it holds.

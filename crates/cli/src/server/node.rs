@@ -110,7 +110,7 @@ pub fn run(args: Args) -> Result<()> {
 }
 
 /// As for any program built on Tokio: its variable, or else one for each core.
-fn default_threads() -> NonZero<usize> {
+pub(super) fn default_threads() -> NonZero<usize> {
     let given = env::var("TOKIO_WORKER_THREADS").ok().and_then(|count| count.parse().ok());
     given.or(thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN)
 }

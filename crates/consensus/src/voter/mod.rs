@@ -65,6 +65,7 @@ use shardwright_core::state::read::State;
 use shardwright_core::voting::disk_budget::may_use_last_room;
 use shardwright_core::voting::poll::Standing;
 use shardwright_core::voting::takeover;
+use shardwright_env::MovingAverage;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::crew::Crew;
 use shardwright_runtime::rpc::message::{
@@ -101,6 +102,9 @@ const LARGE_INDEX_BYTES: u64 = 4 << 20;
 /// constant.
 const FIRST_RETRY: Duration = Duration::from_millis(500);
 const LAST_RETRY: Duration = Duration::from_secs(4);
+/// But it first waits this many times as long as proposals have lately taken. If all are late, none is lost,
+/// and their copies would enter the log and make them later. See `journal/runs/overload-on-free-cores.md`.
+const USUAL_WAITS: u32 = 3;
 
 /// A running voter, as the rest of the server sees it.
 pub struct Voter {
@@ -111,6 +115,8 @@ pub struct Voter {
     snapshot_source: Arc<SnapshotSource>,
     threads: QueryThreads,
     joiner: Mutex<Joiner>,
+    /// How long its proposals have lately taken to be applied.
+    usual_wait: MovingAverage,
 }
 
 impl Voter {
@@ -152,6 +158,7 @@ impl Voter {
             snapshot_source,
             threads,
             joiner: Mutex::default(),
+            usual_wait: MovingAverage::default(),
         });
         voter.crew().spawn(voter.clone().compare_states());
         voter
@@ -292,11 +299,15 @@ impl Voter {
 
     /// The same for a record that has an [`Effect`]. It stays cheap however many are in flight.
     pub async fn decide(&self, record: Arc<Record>) -> Effect {
-        tokio::select! {
+        let env = &self.shared.context.env;
+        let began = env.now();
+        let effect = tokio::select! {
             biased;
             effect = self.proposers.effect_of(&record) => effect,
             never = self.keep_proposing(&record) => match never {},
-        }
+        };
+        self.usual_wait.add(env.since(began).min(LAST_RETRY), 1.0 / 8.0);
+        effect
     }
 
     /// Sends a record to the leader once. The caller must notice by itself if the record is lost.
@@ -308,7 +319,7 @@ impl Voter {
 
     async fn keep_proposing(&self, record: &Record) -> std::convert::Infallible {
         let _waiting = self.shared.count_as_waiting();
-        let mut retry = FIRST_RETRY;
+        let mut retry = (self.usual_wait.get() * USUAL_WAITS).clamp(FIRST_RETRY, LAST_RETRY);
         loop {
             let (leader, deposed) = self.await_leader().await;
             self.shared.context.peers.notify(leader, Notice::Propose(record.clone()));

@@ -78,6 +78,11 @@ impl Stragglers {
         self.link_use = busy.div_duration_f64(LINK_MEMORY + now.saturating_sub(then));
     }
 
+    /// Whether the link has lately been so busy that bytes cost more than usual.
+    pub fn is_link_dear(&self) -> bool {
+        self.link_use > DEAR_LINK
+    }
+
     /// Notes that a majority has just answered a pack that was sent at `sent_at`.
     pub fn begin(&mut self, now: Duration, sent_at: Duration, dispersal: &Dispersal) -> Watch {
         assert!(dispersal.has_majority(), "at most F servers lack the pack");

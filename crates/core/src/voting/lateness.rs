@@ -48,7 +48,7 @@ impl Lateness {
         self.mean = Duration::from_micros((sum / (MEMORY + elapsed).as_micros()) as u64);
     }
 
-    /// How much longer this voter bears with a silent leader. If it is late itself, all may be.
+    /// How much longer this voter waits for a heartbeat that it has asked for. If it is late itself, all may be.
     pub fn allowance(&self) -> Duration {
         self.mean.saturating_sub(LEAST_GAIN) * LONGEST_WAIT_IN_MEANS
     }
@@ -159,6 +159,7 @@ mod tests {
         assert_eq!(leaves_at(|_| 9, 1), Some(2));
         assert_eq!(leaves_at(|second| if second < 7 { 1 } else { 9 }, 1), Some(7));
         assert_eq!(leaves_at(|_| 9, 6), None);
+        assert_eq!([4, 5].map(|others_ms| leaves_at(|_| 30, others_ms)), [Some(2), None]);
         assert_eq!(leaves_at(|second| if second < 1 { 4 } else { 14 }, 4), None);
     }
 }

@@ -72,6 +72,8 @@ pub struct Usual {
     pub round_trip: Duration,
     /// What else makes an election worth avoiding, such as slow syncs.
     pub added: Duration,
+    /// How much longer a heartbeat may take, since all voters may be [overloaded](super::lateness).
+    pub allowance: Duration,
 }
 
 /// What a follower must do now.
@@ -150,6 +152,7 @@ impl Takeover {
     pub fn due(&self, usual: Usual, is_waiting: bool) -> Option<Duration> {
         let wait = match self.silence.steps {
             0 => QUIET + usual.round_interval + usual.round_trip * 2 + usual.added,
+            1 => self.patience(usual) + usual.allowance,
             _ => self.patience(usual),
         };
         let due = self.excused_until.max(self.silence.since + wait);
@@ -205,7 +208,8 @@ mod tests {
         Duration::from_millis(ms)
     }
 
-    const USUAL: Usual = Usual { round_interval: ms(5), round_trip: ms(2), added: ms(0) };
+    const USUAL: Usual =
+        Usual { round_interval: ms(5), round_trip: ms(2), added: ms(0), allowance: ms(0) };
 
     /// How long after its last message a leader is first complained of.
     fn first_complaint(takeover: &mut Takeover, heard: Duration) -> Duration {
@@ -228,6 +232,13 @@ mod tests {
         assert_eq!(waits, [203, 111, 65, 42].map(ms));
         takeover.excuse(ms(12_000));
         assert_eq!(first_complaint(&mut takeover, ms(12_000)), ms(1023));
+    }
+
+    #[test]
+    fn a_late_voter_gives_the_heartbeat_longer_however_long_the_leader_was_idle() {
+        let (mut takeover, usual) = (Takeover::default(), Usual { allowance: ms(80), ..USUAL });
+        assert_eq!(takeover.step(ms(1000)), Step::Ask);
+        assert_eq!(takeover.due(usual, true), Some(ms(1103)));
     }
 
     #[test]

@@ -67,7 +67,8 @@ fn a_batch_of_an_earlier_build_is_dated_by_its_gateway_alone() {
     story.write_at(NOW_MS, [put("k"), put("j"), delete("j")]);
     story.write_at(5, [put("k")]);
     let row = story.state.view().get(&rows::object(&key("k"))).unwrap().unwrap();
-    assert_eq!(rows::decode::<Value>(&row).unwrap().info.modified.later_ms(), 5);
+    let date = rows::decode::<Value>(&row).unwrap().info.modified;
+    assert_eq!([date.earliest_ms(), date.latest_ms(), date.later_ms()], [5; 3]);
     let meta = &story.state.meta;
     assert_eq!(
         [meta.passed_ms, meta.tombstones, meta.tombstones_from_ms, meta.forgotten_ms],

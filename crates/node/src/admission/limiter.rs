@@ -53,10 +53,12 @@ struct State {
     pace: Pace,
     /// How long the last request to end had taken.
     latest_time: Duration,
-    /// When a request was last shed, and whose it was.
+    /// When a request was last shed, and whose it was. The time moves on while the gateway is still filling up.
     last_shed: Option<(Moment, Client)>,
     /// When a request of any other principal was last shed.
     other_shed_at: Option<Moment>,
+    /// The most that has been in flight since the last request was shed.
+    fullest_bytes: u64,
 }
 
 /// A request's place among those in flight, until this is dropped.
@@ -112,7 +114,9 @@ impl Limiter {
         admission: impl Future<Output = T> + Unpin,
     ) -> Result<T> {
         self.within(timeout, client, admission).await.ok_or_else(|| {
-            self.state.lock().note_shed(client, self.context.env.now());
+            let mut state = self.state.lock();
+            state.note_shed(client, self.context.env.now());
+            state.fullest_bytes = self.in_flight.used_bytes();
             Error::Overloaded
         })
     }
@@ -200,10 +204,11 @@ impl Permit {
     /// Starts the clock. Call it once the request no longer waits for its client, whose speed says
     /// nothing about the cluster's.
     pub(crate) fn start(mut self) -> Permit {
-        self.start = Some((
-            self.limiter.context.env.now(),
-            self.limiter.state.lock().pace.delivered_bytes(),
-        ));
+        let Limiter { context, in_flight, state } = &*self.limiter;
+        let (now, mut state) = (context.env.now(), state.lock());
+        state.note_start(now, || in_flight.used_bytes());
+        self.start = Some((now, state.pace.delivered_bytes()));
+        drop(state);
         self
     }
 
@@ -264,7 +269,8 @@ impl Drop for Permit {
 impl State {
     fn new(target: Duration, max_bytes: u64) -> State {
         let pace = Pace::new(target, MIN_BYTES, max_bytes);
-        State { target, pace, latest_time: Duration::ZERO, last_shed: None, other_shed_at: None }
+        let latest_time = Duration::ZERO;
+        State { target, pace, latest_time, last_shed: None, other_shed_at: None, fullest_bytes: 0 }
     }
 
     fn limit_bytes(&self) -> u64 {
@@ -284,14 +290,29 @@ impl State {
         }
     }
 
+    /// One quick batch may raise the limit so far that a flood takes a second to reach it. Nothing is shed
+    /// meanwhile, but the overload goes on for as long as ever more is in flight.
+    fn note_start(&mut self, now: Moment, in_flight_bytes: impl FnOnce() -> u64) {
+        let Some((_, client)) = self.last_shed.filter(|&(at, _)| self.is_recent(at, now)) else {
+            return;
+        };
+        let bytes = in_flight_bytes();
+        if bytes > self.fullest_bytes {
+            (self.last_shed, self.fullest_bytes) = (Some((now, client)), bytes);
+        }
+    }
+
+    /// Requests end in batches, and none is shed while the next batch is being let in.
+    fn is_recent(&self, shed_at: Moment, now: Moment) -> bool {
+        now < shed_at + self.target + self.latest_time.min(self.target * TARGETS_IN_WRITE)
+    }
+
     fn queue_timeout(&self, client: Client, now: Moment) -> Duration {
         let shed_at = match self.last_shed {
             Some((at, last)) if is_same_principal(client, last) => Some(at),
             _ => self.other_shed_at,
         };
-        // Requests end in batches, and none is shed while the next batch is being let in.
-        let round = self.latest_time.min(self.target * TARGETS_IN_WRITE);
-        let is_overloaded = shed_at.is_some_and(|at| now < at + self.target + round);
+        let is_overloaded = shed_at.is_some_and(|at| self.is_recent(at, now));
         if is_overloaded { self.target / 10 } else { self.target }
     }
 
@@ -439,6 +460,17 @@ mod tests {
             assert_eq!(state.queue_timeout(client, now), TARGET / 10);
             assert_eq!(state.queue_timeout(client, now + TARGET), TARGET);
         }
+    }
+
+    #[test]
+    fn an_overload_lasts_while_ever_more_is_in_flight_and_no_longer() {
+        let (mut state, client) = (State::new(TARGET, 48 << 20), Client::default());
+        state.note_shed(client, Moment::ZERO);
+        let timeouts = [1, 2, 3, 4, 4, 4, 9].into_iter().zip(1..).map(|(mib, step)| {
+            state.note_start(TARGET / 2 * step, || mib << 20);
+            state.queue_timeout(client, TARGET / 2 * step).as_millis()
+        });
+        assert_eq!(Vec::from_iter(timeouts), [25, 25, 25, 25, 25, 250, 250]);
     }
 
     #[test]

@@ -40,7 +40,12 @@ pub(super) async fn run(repairer: Arc<Repairer>) {
     let (mut written_at, mut owes_since) = (None, None);
     loop {
         let (now, strain) = (env.now(), strain.measure(context, holder.disk_lag()));
-        if std::mem::replace(&mut written_bytes, holder.clients_bytes()) < written_bytes {
+        // A server that is returning is sent no shares, so it goes by what the gateways say.
+        let misses_writes = peers.is_returning()
+            && peers.write_classes().iter().any(|classes| classes.live || classes.bulk);
+        if std::mem::replace(&mut written_bytes, holder.clients_bytes()) < written_bytes
+            || misses_writes
+        {
             written_at = Some(now);
         }
         // A slow server is sent no shares.

@@ -328,7 +328,7 @@ pub async fn authorise(
         Need::Watch => {}
         // Refuse a revoked key before reading the body. The voters check the key again when they
         // apply the change.
-        Need::Cluster => caller.confirm_now(service).await?,
+        Need::Cluster => caller.confirm_admin(service).await?,
         _ if *is_confirmed => {}
         _ => caller.confirm(service).await?,
     }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
-    Author, Credential, Fence, Grant, Grantee, HeldKeyring, Keyring, Right, Secret, Service, Time,
-    WriteClass,
+    Author, Credential, Fence, Grant, Grantee, HeldKeyring, Keyring, Position, Right, Secret,
+    Service, Time, WriteClass,
 };
 
 use super::expiry;
@@ -172,6 +172,13 @@ impl Caller {
     /// Like [`Caller::confirm`], but always does the linearizable read, which costs a round trip.
     pub async fn confirm_now(&self, service: &dyn Service) -> S3Result<()> {
         let keyring = service.current_keyring().await.map_err(from_service)?;
+        self.check_in(&keyring, service.time())
+    }
+
+    /// The same for an admin, whose signature has been verified. So it need not wait for the rate-limited read
+    /// that strangers share, which would allow each connection of a backup only 20 requests a second.
+    pub async fn confirm_admin(&self, service: &dyn Service) -> S3Result<()> {
+        let keyring = service.keyring_at(Position::MAX).await.map_err(from_service)?;
         self.check_in(&keyring, service.time())
     }
 }

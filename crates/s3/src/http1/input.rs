@@ -67,13 +67,17 @@ impl<R: AsyncRead + Unpin> Input<R> {
     }
 
     /// The next bytes of the body, and whether they are its last. Only the last can be empty. They are
-    /// copied, so as to keep no more memory than their length.
+    /// copied unless they fill their block, so as to keep no more memory than their length.
     pub async fn piece(&mut self) -> io::Result<(Bytes, bool)> {
         let mut pieces = vec![poll_fn(|cx| self.poll_piece(cx)).await?];
         while let Some(piece) = self.decode()? {
             pieces.push(piece);
         }
-        Ok((pieces.concat().into(), self.left_bytes() == Some(0)))
+        let piece = match &pieces[..] {
+            [block] if block.len() == BODY_READ_BYTES => block.clone(),
+            _ => pieces.concat().into(),
+        };
+        Ok((piece, self.left_bytes() == Some(0)))
     }
 
     /// The end of the stream is the error `UnexpectedEof`.

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use hyper::header::CONTENT_LENGTH;
+use hyper::header::{CONTENT_LENGTH, EXPECT};
 use hyper::http::request::Parts;
 use parking_lot::Mutex;
 use s3s::S3Result;
@@ -47,10 +47,18 @@ impl Backlog {
     ) -> S3Result<()> {
         match operation {
             Operation::Put(key) => {
-                if ask_of(&head.headers).is_some_and(|ask| ask != Ask::Plain)
-                    && service.streams(&key.bucket, &key.key).is_some()
-                {
-                    return Err(refer(Referral::NotPrompt));
+                match ask_of(&head.headers) {
+                    Some(ask)
+                        if ask.is_prompt() && service.streams(&key.bucket, &key.key).is_some() =>
+                    {
+                        return Err(refer(Referral::NotPrompt));
+                    }
+                    Some(Ask::Within(most))
+                        if head.headers.contains_key(EXPECT) && self.length() > most =>
+                    {
+                        return Err(refer(Referral::Busy));
+                    }
+                    _ => {}
                 }
                 declared_bytes(head).inspect(|&bytes| self.add(service, bytes));
             }
@@ -81,10 +89,14 @@ impl Backlog {
             self.add(service, body_bytes);
         }
         if head.headers.contains_key(STEERING_HEADER) {
-            let backlog = self.until.lock().saturating_duration_since(Instant::now());
+            let backlog = self.length();
             let report = Report { backlog, is_slow: self.is_slow(service), ..idle_report(service) };
             reply.headers_mut().insert(STEERING_HEADER, reply::text(report.to_string()));
         }
+    }
+
+    fn length(&self) -> Duration {
+        self.until.lock().saturating_duration_since(Instant::now())
     }
 
     fn is_slow(&self, service: &dyn Service) -> bool {
@@ -112,5 +124,5 @@ fn idle_report(service: &dyn Service) -> Report {
     let station = service.station();
     let bytes_per_s = station.link_bytes_per_s.unwrap_or(UNPACED_BYTES_PER_S).max(1);
     let per_mib = Duration::from_secs_f64(SENT_PER_BYTE * f64::from(1 << 20) / bytes_per_s as f64);
-    Report { server: station.id, per_mib, refers: true, ..Report::default() }
+    Report { server: station.id, per_mib, refers: true, leads: station.leads, ..Report::default() }
 }

@@ -12,8 +12,8 @@ use tokio::io::{AsyncRead, AsyncWrite};
 
 use crate::http1::{Head, Input};
 
-/// A body lets other tasks run after this much, which takes about 0.4 ms.
-const TURN_BYTES: usize = 256 << 10;
+/// A body lets other tasks run after this much, which takes about 1.5 ms. After each turn it waits behind them all.
+const TURN_BYTES: usize = 1 << 20;
 const CONTINUE: &[u8] = b"HTTP/1.1 100 Continue\r\n\r\n";
 
 trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}

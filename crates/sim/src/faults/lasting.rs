@@ -65,6 +65,7 @@ impl Disabled {
                 Deaf | Mute | Isolated => cluster.network.cut(&links(cluster, id, mode)),
                 FullDisk => {
                     cluster.server(id).may_stop = true;
+                    cluster.server(id).disk_failures += 1;
                     cluster.limit_disk(id, 0);
                 }
             }
@@ -82,7 +83,10 @@ impl Disabled {
                     cluster.process(id).into_iter().for_each(|(pid, _)| cluster.world.resume(pid))
                 }
                 Deaf | Mute | Isolated => cluster.network.heal(&links(cluster, id, mode)),
-                FullDisk => cluster.disk(id).set_capacity(None),
+                FullDisk => {
+                    cluster.server(id).disk_failures -= 1;
+                    cluster.disk(id).set_capacity(None);
+                }
             }
             cluster.start(id);
         }

@@ -27,6 +27,7 @@ mod miscoding;
 mod rollbacks;
 mod shares;
 mod snapshots;
+mod stalls;
 mod stops;
 mod targeted;
 
@@ -63,6 +64,7 @@ pub use self::miscoding::{forge, miscode, miscode_by, unseen_errors};
 pub use self::rollbacks::{Backup, hide, reveal};
 #[cfg(test)]
 pub use self::shares::{OldShares, lose_shares};
+pub use self::stalls::stall_until;
 pub use self::targeted::Schedule;
 use crate::cluster::{Cluster, End};
 use crate::network::{Conditions, LANES, Link};

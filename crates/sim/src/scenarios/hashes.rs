@@ -16,7 +16,7 @@ use shardwright_node::Settings;
 use super::admission::put;
 use super::lasting::{end_disk_stalls, play_from_level, run_on_sizes};
 use super::seeds::each_seed;
-use super::upgrades::{install, raise};
+use super::upgrades::upgrade_all;
 use super::{until, wipe};
 use crate::check::{self, open_shares};
 use crate::client::{Client, PERMANENT_BUCKET};
@@ -382,15 +382,7 @@ fn changed_shares_reach_no_range_through_an_upgrade_and_merging() {
             write(&cluster, &old).await;
             forge_each(&old).await;
             assert!(counted(READ_WHOLE) > 0, "a tree was written before the raise");
-            for id in cluster.ids() {
-                install(&cluster, id, Format::CURRENT).await;
-            }
-            while !raise(&cluster, 0, false).await {
-                cluster.sleep(Duration::from_millis(100)).await;
-            }
-            let is_raised =
-                |id| cluster.own_status(id).is_some_and(|it| it.level == Format::CURRENT.0);
-            until(&cluster, || cluster.ids().all(is_raised)).await;
+            upgrade_all(&cluster).await;
             write(&cluster, &new).await;
             let read_whole = counted(READ_WHOLE);
             forge_each(&new).await;

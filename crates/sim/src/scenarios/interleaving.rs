@@ -13,8 +13,8 @@ use super::hashes::{extents_of, forge_and_read, read, write};
 use super::lasting::{play_from_level, run_on_sizes};
 use super::old_reads::{lose, served, uncached};
 use super::seeds::each_seed;
-use super::upgrades::{install, raise};
-use super::{until, wipe};
+use super::upgrades::upgrade_all;
+use super::wipe;
 use crate::check::{self, open_shares};
 use crate::cluster::Cluster;
 use crate::history::Value;
@@ -157,15 +157,7 @@ fn old_packs_stay_as_they_are_through_an_upgrade_until_they_are_merged_into_inte
             let sizes = [100, 70_000, 140_000, 150_001, 33_000, 60_000, 1_200_000];
             let (old, new) = (values(1, &sizes), values(11, &sizes));
             write(&cluster, &old).await;
-            for id in cluster.ids() {
-                install(&cluster, id, Format::CURRENT).await;
-            }
-            while !raise(&cluster, 0, false).await {
-                cluster.sleep(Duration::from_millis(100)).await;
-            }
-            let is_raised =
-                |id| cluster.own_status(id).is_some_and(|it| it.level == Format::CURRENT.0);
-            until(&cluster, || cluster.ids().all(is_raised)).await;
+            upgrade_all(&cluster).await;
             write(&cluster, &new).await;
             let count = |values: &[Value]| {
                 values.iter().filter(|&&it| is_interleaved(&cluster, it)).count()

@@ -101,9 +101,6 @@ use crate::plan::create_cluster;
 use crate::trace::counted;
 use crate::{Options, check};
 
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
-
 /// Runs a scenario on three servers, under many random settings and task orders.
 fn run<F: Future<Output = ()> + Send + 'static>(
     scenario: impl Fn(Arc<Cluster>) -> F + Copy + Send + 'static,

@@ -28,6 +28,8 @@ enum Rollback {
     /// The copy is seconds old, and the crash comes seconds after the last write. So the peers have
     /// had time to save whatever they know of the disk.
     Long,
+    /// The same, and a client writes before the holders start. A fork would give that write a used position.
+    LongAndWrittenTo,
     /// The copy is seconds old, and the crash follows the last write at once.
     LongAndCrashAtOnce,
     /// The copy lacks only the last write, which the crash follows at once. Nothing that a peer has
@@ -39,14 +41,13 @@ pub(super) fn key(name: &str) -> Key {
     Key { bucket: PERMANENT_BUCKET.into(), key: name.into() }
 }
 
+fn put(value: Value, name: &str) -> Command {
+    Command::Put { key: key(name), attributes: value.attributes(), condition: Condition::Always }
+}
+
 pub(super) async fn write(cluster: &Arc<Cluster>, gateway: usize, name: &str) -> (Value, Position) {
     let value = Value { seed: cluster.world.with_rng(SimRng::bits), size: 100 };
-    let put = Command::Put {
-        key: key(name),
-        attributes: value.attributes(),
-        condition: Condition::Always,
-    };
-    Client::prompt(cluster).retry(gateway, || Request::Write(put.clone())).await;
+    Client::prompt(cluster).retry(gateway, || Request::Write(put(value, name))).await;
     let Answer::Written(position) = last_answer(cluster) else { panic!("{name} was refused") };
     (value, position)
 }
@@ -72,7 +73,7 @@ async fn loses_nothing(cluster: Arc<Cluster>, rollback: Rollback) {
         backup = Backup::take(&cluster, faulty);
     }
     let (overwritten, last) = write(&cluster, gateway, "overwritten").await;
-    if rollback == Rollback::Long {
+    if matches!(rollback, Rollback::Long | Rollback::LongAndWrittenTo) {
         cluster.sleep(Duration::from_secs(3)).await;
     }
     let end = rng.pick(&[End::Kill, End::PowerCut]);
@@ -82,7 +83,13 @@ async fn loses_nothing(cluster: Arc<Cluster>, rollback: Rollback) {
     let cut = both_ways(&[faulty], sound_holders);
     cluster.network.cut(&cut);
     away.iter().chain([&faulty]).for_each(|&id| cluster.start(id));
-    cluster.sleep(HOLDERS_DELAY).await;
+    let holders_start = cluster.world.now() + HOLDERS_DELAY;
+    while rollback == Rollback::LongAndWrittenTo && cluster.world.now() < holders_start {
+        let put = put(Value { seed: rng.bits(), size: 100 }, "early");
+        Client::prompt(&cluster).ask(away[0], Request::Write(put), HOLDERS_DELAY / 4).await;
+        cluster.sleep(Duration::from_millis(10)).await;
+    }
+    cluster.sleep(holders_start.saturating_sub(cluster.world.now())).await;
     sound_holders.iter().for_each(|&id| cluster.start(id));
 
     check::writes_within(&cluster, &away[..1], check::MAJORITY_LIMIT).await;
@@ -121,9 +128,14 @@ fn a_disk_that_is_milliseconds_old_loses_nothing() {
     play(&EVERY_SIZE, Rollback::Brief);
 }
 
+#[test]
+fn an_old_disk_takes_no_write_before_the_holders_start() {
+    play(&[(3, 20), (5, 20)], Rollback::LongAndWrittenTo);
+}
+
 #[cfg(feature = "flaws")]
 #[test]
 fn trusting_an_old_disk_is_caught() {
-    let scenario = || play(&[(3, 20), (5, 20)], Rollback::Long);
+    let scenario = an_old_disk_takes_no_write_before_the_holders_start;
     super::fails_with(crate::Flaw::SkipRecovery, "two orders", scenario);
 }

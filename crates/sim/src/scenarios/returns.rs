@@ -10,6 +10,7 @@ use shardwright_node::Settings;
 use super::admission::put;
 use super::lasting::{end_disk_stalls, run_on_sizes};
 use super::links::read_back;
+use super::slow_failovers::write_a_megabyte;
 use super::until;
 use crate::check;
 use crate::cluster::{Cluster, End};
@@ -118,6 +119,71 @@ fn servers_that_were_only_away_count_again_before_they_are_repaired_and_f_others
         cluster.sleep(Duration::from_secs(15)).await;
         for value in values {
             read_back(&cluster, 8, value).await;
+        }
+    });
+}
+
+/// The two lack 3 MB of the log, so each retracts most of a second after its start.
+#[test]
+fn writes_do_not_count_on_restarted_servers_that_have_yet_to_retract() {
+    let settings = Settings { link_mbit: 50, ..Settings::default() };
+    run_on_sizes(&[(9, 3)], settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let leader = cluster.leader().expect("a leader");
+        let [gateway, away @ ..] = [1, 2, 3].map(|step| (leader + step) % 9);
+        away.into_iter().for_each(|id| cluster.stop(id, End::Kill));
+        for _ in 0..3 {
+            assert!(write_a_megabyte(&cluster, gateway).await);
+        }
+        cluster.network.limit_links(50_000_000 / 8);
+        away.into_iter().for_each(|id| cluster.start(id));
+        let mut sent = 0;
+        for seed in 0.. {
+            put(&cluster, gateway, Value { seed, size: 9000 }, false).await.unwrap();
+            let has_caught_up = |&id: &usize| {
+                cluster.gauge(id, "position") + 1000.0 > cluster.gauge(gateway, "position")
+            };
+            if away.iter().any(has_caught_up) {
+                break;
+            }
+            let covers = |level| covers_at(&cluster, gateway, level);
+            assert_eq!(covers(0) + covers(1), 0, "a cover counts on one of the two");
+            sent += 1;
+        }
+        assert!(sent >= 3, "only {sent} writes came before they had caught up");
+    });
+}
+
+fn covers_at(cluster: &Cluster, gateway: usize, level: usize) -> u64 {
+    let metrics = cluster.process(gateway).expect("it runs").1.metrics();
+    let covers = metrics.iter().find(|it| it.name().ends_with("covers_total")).expect("a metric");
+    covers.get_metric()[level].get_counter().get_value() as u64
+}
+
+#[test]
+fn a_leader_passes_its_packs_to_its_peers_only_while_its_link_is_busy() {
+    let settings = Settings { link_mbit: LINK_MBIT, ..Settings::default() };
+    run_on_sizes(&[(9, 3)], settings, |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        cluster.network.limit_links(LINK_MBIT * 1_000_000 / 8);
+        let leader = cluster.leader().expect("a leader");
+        let value = |seed| Value { seed, size: 64 << 10 };
+        let passed = async |gateway, seeds: std::ops::Range<u64>, apart_ms: u64| {
+            let before = cluster.counter(gateway, "passed_packs_total");
+            let write = async |seed| {
+                cluster.sleep(Duration::from_millis(apart_ms * (seed - seeds.start))).await;
+                put(&cluster, gateway, value(seed), false).await.unwrap();
+            };
+            join_all(seeds.clone().map(write)).await;
+            cluster.counter(gateway, "passed_packs_total") - before
+        };
+        assert_eq!(passed(leader, 0..4, 500).await, 0);
+        assert!(passed(leader, 4..34, 25).await > 0);
+        assert_eq!(passed((leader + 1) % 9, 34..64, 25).await, 0);
+        for seed in 0..64 {
+            read_back(&cluster, (leader + 2) % 9, value(seed)).await;
         }
     });
 }

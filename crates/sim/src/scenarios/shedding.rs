@@ -37,21 +37,17 @@ async fn flood(cluster: &Cluster, numbers: Range<u64>, size: u64) -> Vec<Option<
 /// The link carries half of the flood, and its rate is unknown.
 #[test]
 fn once_a_gateway_is_overloaded_it_refuses_quickly_and_afterwards_not_at_all() {
-    super::expect_failure("refusals-on-a-full-link-are-slow", "refusals are slow", overload_a_link);
-}
-
-fn overload_a_link() {
     run_on_sizes(&[(3, 2)], Settings::default(), |cluster| async move {
         slow_disks(&cluster, 0).await;
         cluster.network.limit_links(4_000_000);
         let waits = Vec::from_iter(flood(&cluster, 0..8000, 4000).await.drain(4000..).flatten());
         let slow = waits.iter().filter(|wait| wait.as_millis() > 100).count();
         assert!((500..3700).contains(&waits.len()), "{} of 4000 are refused", waits.len());
+        assert!(slow * 20 < waits.len(), "{slow} of {} refusals are slow", waits.len());
         assert!(
             flood(&cluster, 8000..8200, 4000).await.iter().all(Option::is_none),
             "it still refuses"
         );
-        assert!(slow * 20 < waits.len(), "{slow} of {} refusals are slow", waits.len());
     });
 }
 
@@ -73,6 +69,83 @@ fn with_slow_disks_a_write_is_stored_or_refused_early_and_none_times_out() {
             assert!(afterwards.iter().all(Option::is_none), "it still refuses");
         });
     }
+}
+
+/// Each copy would enter the log, and so make a leader whose link is full later still.
+#[test]
+fn proposals_are_not_sent_again_while_all_are_late() {
+    run_on_sizes(&[(3, 4)], Settings::default(), |cluster| async move {
+        slow_disks(&cluster, 600).await;
+        let write = || offer(&cluster, (40, 10), (100, 3), Duration::from_secs(8));
+        write().await;
+        let before = cluster.gauge(0, "applied_index");
+        let writes = write().await.iter().flatten().count();
+        let entries = (cluster.gauge(0, "applied_index") - before) as usize;
+        // The log has other records too, but one copy of each write would make two entries.
+        assert!(entries < 2 * writes, "{writes} writes took {entries} entries");
+    });
+}
+
+/// Sends writes of this size to so many gateways, from clients that leave after `patience`. Returns how long
+/// each took to be stored.
+async fn offer(
+    cluster: &Cluster,
+    (per_second, seconds): (u64, u64),
+    (size, gateways): (u64, usize),
+    patience: Duration,
+) -> Vec<Option<Duration>> {
+    let write = async |seed: u64| {
+        cluster.sleep(Duration::from_secs(seed) / per_second as u32).await;
+        let began = cluster.world.now();
+        let write = pin!(put(cluster, seed as usize % gateways, Value { seed, size }, false));
+        let patience = pin!(cluster.sleep(patience));
+        let was_stored = matches!(select(write, patience).await, Either::Left((Ok(_), _)));
+        was_stored.then(|| cluster.world.now() - began)
+    };
+    join_all((0..per_second * seconds).map(write)).await
+}
+
+/// The slowest disk takes three quarters of the writes, and the quickest twice that. If only the quicker
+/// ones sized the windows, the others' queues would grow until every client had left.
+#[test]
+fn a_flood_on_disks_of_unequal_rates_is_held_to_what_covers_it() {
+    run_on_sizes(&[(5, 2)], Settings::default(), |cluster| async move {
+        slow_disks(&cluster, 0).await;
+        for id in cluster.ids() {
+            cluster.server(id).timing.lock().disk_bytes_per_s = Some(750_000 * (4 + id as u64));
+        }
+        let waits = offer(&cluster, (177, 12), (64 << 10, 5), Duration::from_secs(3)).await;
+        let stored = waits[waits.len() / 2..].iter().flatten().count();
+        assert!(stored >= 150, "only {stored} writes of the last six seconds are stored");
+    });
+}
+
+/// Three of nine disks take 300 ms for any amount, and others every second. Covers are late, but
+/// holding writes back would make none quicker.
+#[test]
+fn no_line_forms_for_a_few_holders_that_are_slow_by_turns() {
+    super::expect_failure("starved-holders-make-a-line", "take 2 s or more", starve_by_turns);
+}
+
+fn starve_by_turns() {
+    const SECONDS: u64 = 8;
+    run_on_sizes(&[(9, 2)], Settings::default(), |cluster| async move {
+        slow_disks(&cluster, 0).await;
+        let starve = async {
+            for second in 1..=SECONDS as usize {
+                for id in cluster.ids() {
+                    let delay_ms = if (id + 3 * second) % 9 < 3 { 300 } else { 40 };
+                    cluster.server(id).timing.lock().disk_delay = Duration::from_millis(delay_ms);
+                }
+                cluster.sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let load = offer(&cluster, (300, SECONDS), (32_000, 1), Duration::from_secs(8));
+        let (waits, ()) = futures::join!(load, starve);
+        let slow = waits.iter().flatten().filter(|wait| wait.as_secs() >= 2).count();
+        let stored = waits.iter().flatten().count();
+        assert!(slow * 100 < stored, "{slow} of {stored} writes take 2 s or more");
+    });
 }
 
 /// Otherwise clients that time out and come back would have the gateway take on more and more.
@@ -116,15 +189,8 @@ fn servers_that_wake_together_do_not_have_every_pack_sent_again_and_again() {
 /// how many of each second's writes were stored in that time.
 async fn flood_a_link(cluster: &Cluster, seconds: u64) -> Vec<usize> {
     const PER_SECOND: u64 = 300;
-    let write = async |seed| {
-        cluster.sleep(Duration::from_secs(seed) / PER_SECOND as u32).await;
-        let write = pin!(put(cluster, 0, Value { seed, size: 64 << 10 }, false));
-        let patience = pin!(cluster.sleep(Duration::from_secs(1)));
-        matches!(select(write, patience).await, Either::Left((Ok(_), _)))
-    };
-    let were_stored = join_all((0..seconds * PER_SECOND).map(write)).await;
-    let count = |second: &[bool]| second.iter().filter(|&&was_stored| was_stored).count();
-    were_stored.chunks(PER_SECOND as usize).map(count).collect()
+    let waits = offer(cluster, (PER_SECOND, seconds), (64 << 10, 1), Duration::from_secs(1)).await;
+    waits.chunks(PER_SECOND as usize).map(|second| second.iter().flatten().count()).collect()
 }
 
 #[test]

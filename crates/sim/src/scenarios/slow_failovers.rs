@@ -196,7 +196,7 @@ fn a_large_new_record_on_slow_links_deposes_no_leader() {
 }
 
 /// Deletes 1,000 long keys in one record, and says whether that was acknowledged.
-async fn write_a_megabyte(cluster: &Cluster, gateway: usize) -> bool {
+pub(super) async fn write_a_megabyte(cluster: &Cluster, gateway: usize) -> bool {
     let mut rng = cluster.world.with_rng(SimRng::fork);
     let deletes = Vec::from_iter((0..1000).map(|_| delete_of_a_long_key(&mut rng)));
     let node = cluster.process(gateway).expect("it runs").1;

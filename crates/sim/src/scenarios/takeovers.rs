@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, join_all, select};
+use futures::future::{Either, join, join_all, select};
 use shardwright_api::{Command, Condition, Key};
 use shardwright_env::Lane;
 use shardwright_node::Settings;
@@ -141,5 +141,36 @@ fn a_starved_leader_hands_over_to_a_sound_voter_and_stays_if_all_are_starved() {
         let successor = cluster.leader().expect("a leader");
         assert!(followers[4..].contains(&successor), "{successor} leads, after {leader}");
         assert_eq!(cluster.term(successor), term + 1, "the lead has moved more than once");
+    });
+}
+
+/// All servers stand still for 40 ms in about every 100, and the leader for 30 ms more, since it has most to do.
+async fn overload(cluster: &Cluster, leader: usize) {
+    let followers = Vec::from_iter(cluster.ids().filter(|&id| id != leader));
+    for _ in 0..48 {
+        join(stall(cluster, &followers, ms(40)), stall(cluster, &[leader], ms(70))).await;
+        cluster.sleep(cluster.world.with_rng(|rng| rng.millis(10..=50))).await;
+    }
+}
+
+/// The clients come once the servers have felt the overload.
+#[test]
+fn voters_that_are_all_overloaded_keep_their_leader_but_not_once_it_has_frozen() {
+    run_on_sizes(&[(9, 6)], Settings::default(), async |cluster: Arc<Cluster>| {
+        let (leader, followers) = calm(&cluster).await;
+        let term = cluster.term(leader);
+        for _ in 0..30 {
+            stall(&cluster, &Vec::from_iter(cluster.ids()), ms(40)).await;
+            cluster.sleep(cluster.world.with_rng(|rng| rng.millis(20..=80))).await;
+        }
+        slowest_write(&cluster, &followers, overload(&cluster, leader)).await;
+        assert_eq!((cluster.leader(), cluster.term(leader)), (Some(leader), term));
+
+        // After so long a stall they would bear with silence for longer than the election timeout.
+        stall(&cluster, &Vec::from_iter(cluster.ids()), ms(400)).await;
+        let faults = async { stall(&cluster, &[leader], ms(3000)).await };
+        let slowest = slowest_write(&cluster, &followers[..1], faults).await;
+        println!("the election took {} ms", slowest.as_millis());
+        assert!(slowest < ms(1000), "a write took {slowest:?}");
     });
 }

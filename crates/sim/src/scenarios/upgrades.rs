@@ -42,6 +42,18 @@ pub(super) async fn raise(cluster: &Cluster, gateway: usize, ignores_down: bool)
     }
 }
 
+/// Installs this release on each server in turn, and waits until all run at its level.
+pub(super) async fn upgrade_all(cluster: &Arc<Cluster>) {
+    for id in cluster.ids() {
+        install(cluster, id, NEW).await;
+    }
+    while !raise(cluster, 0, false).await {
+        cluster.sleep(Duration::from_millis(100)).await;
+    }
+    let is_raised = |id| cluster.own_status(id).is_some_and(|it| it.level == NEW.0);
+    until(cluster, || cluster.ids().all(is_raised)).await;
+}
+
 /// Starts the old release, which must stop by itself.
 async fn is_turned_away(cluster: &Arc<Cluster>, id: usize) {
     cluster.stop(id, End::Kill);

@@ -253,6 +253,12 @@ impl Leading {
             if self.write_spacing.next().is_some() {
                 self.read_spacing.defer(now + spacing::read_period(context));
             }
+            // A round of reads asks half of the voters, and one of writes sends all of them two messages.
+            let voters = context.identity.shape.servers();
+            self.read_spacing.extend(now, spacing::on_link(context, voters / 2));
+            if !entries.is_empty() {
+                self.write_spacing.extend(now, spacing::on_link(context, voters * 2));
+            }
         }
         // A lone voter confirms a round as soon as it begins.
         self.finish_rounds(raft, confirmation, commit, &mut owed);

@@ -7,7 +7,8 @@
 //!
 //! Once the leader commits, its clients' writes would wait behind those entries too, as when several
 //! voters return together. So from then on it keeps the link's queue far shorter, and on a paced link
-//! a flight for a follower that has no client is followed by the next only when no client's bytes wait.
+//! a flight is followed by the next only when no client's bytes wait. A follower that has requests of its
+//! own, as any has that has just started, still gets a third of the link.
 //!
 //! From level 13, an entry that is larger than the whole ration goes in [parts](crate::voter::parts).
 
@@ -39,10 +40,18 @@ const LEAST_BYTES: u64 = 256 << 10;
 const RECENT_BYTES: u64 = 1 << 20;
 /// How long older entries may make new ones wait for the link.
 const SERVING_DELAY: Duration = Duration::from_millis(20);
+/// While clients' bytes wait, followers that have requests of their own get one part in this many of the link.
+const AWAITED_PART: u32 = 3;
 /// One flight raises the limit by at most this factor.
 const MOST_GROWTH: u64 = 2;
 /// An append that takes longer is presumed lost.
 const LONGEST_FLIGHT: Duration = Duration::from_secs(1);
+
+/// What the link carries in [`SERVING_DELAY`]. That has no bound unless it is paced.
+fn serving_bytes(shared: &Shared) -> u64 {
+    let rate = shared.context.peers.outbound.bytes_per_s().unwrap_or(u64::MAX);
+    (rate as f64 * SERVING_DELAY.as_secs_f64()) as u64
+}
 
 #[derive(Default)]
 pub(super) struct Rationing {
@@ -112,8 +121,7 @@ impl Rationing {
             self.took.clear();
         }
         let room_bytes = self.limit_bytes.saturating_sub(self.flying_bytes);
-        let rate = shared.context.peers.outbound.bytes_per_s().unwrap_or(u64::MAX);
-        let spared_bytes = RECENT_BYTES.min((rate as f64 * SERVING_DELAY.as_secs_f64()) as u64);
+        let spared_bytes = RECENT_BYTES.min(serving_bytes(shared));
         let recent_bytes = raft.log().bytes_after(raft.committed()) + spared_bytes;
         let older = raft.log().last_of_oldest(|_, _, bytes| bytes > recent_bytes);
         let through = self.inherited.max(older.map_or(0, |last| last.index));
@@ -202,7 +210,7 @@ impl Rationing {
             (shared.clone(), self.flying_bytes, shared.context.env.now());
         self.departures.push(sent_at);
         let queued_at = self.departures[0];
-        let yields = may_yield && !self.has_client(shared, to);
+        let has_client = self.has_client(shared, to);
         shared.crew.spawn_urgent(async move {
             let (env, peers) = (&task.context.env, &task.context.peers);
             let has_arrived =
@@ -216,9 +224,10 @@ impl Rationing {
                 took: env.since(sent_at),
                 has_arrived,
             };
-            while yields
+            let longest = if has_client { flight.took * AWAITED_PART } else { LONGEST_FLIGHT };
+            while may_yield
                 && peers.outbound.waiting_bytes(Class::Live) > 0
-                && env.since(sent_at) < LONGEST_FLIGHT
+                && env.since(sent_at) < longest.min(LONGEST_FLIGHT)
             {
                 env.sleep(SERVING_DELAY / 4).await;
             }
@@ -248,6 +257,10 @@ impl Rationing {
         // However slow the flights are, a follower must gain on the log.
         let before = raft.log().last_of_oldest(|_, arrived, _| arrived < flight.sent_at);
         let before = self.inherited.max(before.map_or(0, |last| last.index));
-        self.limit_bytes = LEAST_BYTES.max(bytes).max(3 * raft.log().bytes_after(before));
+        let least_bytes = match raft.has_committed_in_term() {
+            true => LEAST_BYTES.min(serving_bytes(shared)),
+            false => LEAST_BYTES,
+        };
+        self.limit_bytes = least_bytes.max(bytes).max(3 * raft.log().bytes_after(before));
     }
 }

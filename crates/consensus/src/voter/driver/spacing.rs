@@ -6,6 +6,8 @@
 //! grows to 20 ms as the leader's tasks come to wait for their turn. Under a light load no request waits.
 //!
 //! Reads do not wait for those rounds. They have their own, which write nothing and ask fewer voters.
+//!
+//! Rounds also cost the leader's link. So while bytes wait for a slow one, rounds leave most of it to those.
 
 use std::time::Duration;
 
@@ -15,6 +17,10 @@ use shardwright_runtime::context::Context;
 /// The setting `round_interval_ms` is for this many voters. With fewer a round is cheaper, so the
 /// interval is shorter in proportion.
 const FULL_VOTERS: usize = 25;
+/// About what a message of a round takes on the wire.
+const MESSAGE_BYTES: usize = 250;
+/// Rounds of each kind take one part in this many of a link that has a queue.
+const LINK_PART: usize = 8;
 
 /// The round interval at present: the least time between two rounds of writes under load.
 pub(super) fn period(context: &Context) -> Duration {
@@ -27,6 +33,16 @@ pub(super) fn period(context: &Context) -> Duration {
 /// server's requests for them that overlap.
 pub(in crate::voter) fn read_period(context: &Context) -> Duration {
     period(context) * 2 / 5
+}
+
+/// The least time after a round of so many messages that the link calls for. For a round of writes among 25
+/// that is at most 18 ms at 50 Mbit/s, and under 1 ms at 1 Gbit/s. It is none while the link is idle.
+pub(super) fn on_link(context: &Context, messages: usize) -> Duration {
+    let link = &context.peers.outbound;
+    let bytes = messages * MESSAGE_BYTES * LINK_PART;
+    link.bytes_per_s().map_or(Duration::ZERO, |rate| {
+        Duration::from_secs_f64(bytes as f64 / rate as f64).min(link.queue_delay() * 2)
+    })
 }
 
 pub(super) struct RoundSpacing {
@@ -50,6 +66,11 @@ impl RoundSpacing {
     /// Makes the next round wait until then.
     pub(super) fn defer(&mut self, until: Moment) {
         self.next = Some(until);
+    }
+
+    /// Makes the next round wait for at least this long, whatever the load.
+    pub(super) fn extend(&mut self, now: Moment, gap: Duration) {
+        self.next = self.next.max((!gap.is_zero()).then(|| now + gap));
     }
 
     /// Lets the next round begin at once.

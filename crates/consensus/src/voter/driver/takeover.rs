@@ -60,7 +60,8 @@ impl Driver {
         *usual = is_on.then(|| Usual {
             round_interval: spacing::period(context),
             round_trip: peers.round_trip_to_majority(),
-            added: syncs + timeout.saturating_sub(ELECTION_TIMEOUT) + lateness.allowance(),
+            added: syncs + timeout.saturating_sub(ELECTION_TIMEOUT),
+            allowance: lateness.allowance(),
         });
         tenure.take_if(|(term, _)| *term != self.raft.term() || !self.raft.is_leader());
         if is_on && self.raft.is_leader() && tenure.is_none() {

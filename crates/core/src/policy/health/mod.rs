@@ -62,6 +62,9 @@ pub struct PeerHealth {
     pub has_lost_shares: bool,
     /// It has yet to compare its label with a current state, and may then find that it has none.
     pub is_label_unchecked: bool,
+    /// It has started, and will retract as soon as it has caught up with the log. A pack that counts on it
+    /// until then may have to be ordered again.
+    pub is_returning: bool,
     /// Its room for shares.
     pub headroom: Headroom,
     /// The Raft index at which it has no share left to repair, prune or drop, if it has reached
@@ -209,7 +212,7 @@ impl SetHealth {
         Fitness::of(self.shape, phase, taking, self.roomy())
     }
 
-    /// Starts dispersing a pack. With `may_spare`, slow or stopping servers are left out and use up
+    /// Starts dispersing a pack. With `may_spare`, slow, stopping or returning servers are left out and use up
     /// some of the slack, unless that would leave out more than F/2 servers in all.
     pub fn dispersal(&self, purpose: Purpose, slack: Level, may_spare: bool) -> Dispersal {
         let absent = self.servers.iter().map(|server| !server.takes(purpose, 0)).collect();
@@ -244,7 +247,7 @@ impl SetHealth {
             .servers
             .iter()
             .zip(&absent)
-            .map(|(server, &absent)| absent || server.is_slow_or_leaving)
+            .map(|(server, &absent)| absent || server.is_slow_or_leaving || server.is_returning)
             .collect();
         if count(&left_out) > most_left_out {
             return Dispersal::new(self.shape, absent, slack);

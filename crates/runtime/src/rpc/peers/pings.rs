@@ -179,6 +179,8 @@ impl Peers {
             is_faulty: report.status.fault.is_some(),
             has_lost_shares: report.status.has_lost_shares,
             is_label_unchecked: report.is_label_unchecked,
+            // It checks its label as it catches up. But it should not miss every pack while it copies an index.
+            is_returning: report.is_label_unchecked && report.status.snapshot.is_none(),
             headroom: report.headroom,
             balanced_at: report.balanced_at,
         };
@@ -214,6 +216,11 @@ impl Peers {
     /// Whether this server is seconds behind in applying the log, and so slow to learn any outcome.
     pub fn is_self_lagging(&self) -> bool {
         self.health(self.identity.me).is_lagging
+    }
+
+    /// Whether writes do without this server, since it has yet to catch up after its start.
+    pub fn is_returning(&self) -> bool {
+        self.health(self.identity.me).is_returning
     }
 
     /// What each of the set's servers that is alive has been writing, this one included.
