@@ -32,6 +32,18 @@ def idle_and_stolen_s() -> tuple[float, float]:
     return sum(it[3] + it[4] for it in ticks), sum(it[7] for it in ticks)
 
 
+def idle_in_burst(rows: list[list[float]], result: dict[str, Any]) -> float:
+    """The idle processors in a typical period's busiest part. Each row is a time, and the idle seconds until then."""
+
+    def least_idle(period: int) -> float:
+        starts = (result["began_unix"] + period * PERIOD_S + it * SAMPLE_S for it in range(round(PERIOD_S / SAMPLE_S)))
+        ends_at = result["began_unix"] + result["seconds"]
+        bursts = ({"began_unix": it, "seconds": BURST_S} for it in starts if it + BURST_S <= ends_at)
+        return float(min(costs.growth(rows, it)[0] for it in bursts) / BURST_S)
+
+    return statistics.median(map(least_idle, range(max(1, round(result["seconds"]) // PERIOD_S))))
+
+
 def watch(cluster: Cluster, *words: Any) -> tuple[dict[str, Any], Figures]:
     """Runs `shardwright bench`. Returns its report, and the figures of the measured time."""
     load, rows = cluster.start_bench(*words), []
@@ -41,18 +53,11 @@ def watch(cluster: Cluster, *words: Any) -> tuple[dict[str, Any], Figures]:
         time.sleep(SAMPLE_S)
     result = cluster.finish_bench(load)
     servers, generator, idle, stolen = (it / result["seconds"] for it in costs.growth(rows, result))
-
-    def least_idle(period: int) -> float:
-        starts = (result["began_unix"] + period * PERIOD_S + it * SAMPLE_S for it in range(round(PERIOD_S / SAMPLE_S)))
-        ends_at = result["began_unix"] + result["seconds"]
-        bursts = ({"began_unix": it, "seconds": BURST_S} for it in starts if it + BURST_S <= ends_at)
-        return float(min(costs.growth(rows, it)[2] for it in bursts) / BURST_S)
-
     return result, {
         "cores": servers,
         "core_s_per_gb": 1000 * servers / max(result["figure"]["mb_per_s"], 1),
         "generator_cores": generator,
         "idle": idle,
-        "idle_in_burst": statistics.median(map(least_idle, range(max(1, round(result["seconds"]) // PERIOD_S)))),
+        "idle_in_burst": idle_in_burst([[row[0], row[3]] for row in rows], result),
         "stolen": stolen,
     }

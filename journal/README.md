@@ -61,6 +61,7 @@ In this order, they explain why the system is as it is.
 ### Overload
 
 - [Refusing only when that helps, and starved gateways](decisions/useful-refusals.md)
+- [Late covers: starved holders, or overloaded ones?](decisions/late-covers.md)
 - [A budget for repeats, and asking before a body is sent](decisions/repeat-budget.md)
 - [Admission control, and imports beside live video](decisions/admission.md)
 - [Keeping refused bodies off the link](decisions/swamped-links.md)
@@ -108,6 +109,7 @@ In this order, they explain why the system is as it is.
 - [A proxy of our own for encoders](decisions/front.md), [load balancers](decisions/load-balancers.md), and [which writes the client repeats](decisions/client-retries.md)
 - [Steering by load, and hedging](decisions/steering.md)
 - [Steering among starved servers](decisions/steering-among-starved-servers.md)
+- [Many fronts behind slow links](decisions/many-fronts.md)
 - [Removing the contest between redundant encoders](decisions/no-contest.md)
 - [Joining redundant encoders in a client of the log](decisions/join.md)
 - [Recording playlists, and cutting clips from the record](decisions/clips.md)
@@ -223,7 +225,8 @@ the [known issues](../docs/known-issues.md).
 - [A voter that goes back for a moment could fork the history, or lose a write](bugs/data-loss/brief-resumption-forks.md)
 - [With one server down, a short freeze of the rest was a long outage](bugs/data-loss/short-freeze-is-a-long-outage.md)
 - [Servers that woke together refused each other's shares](bugs/data-loss/woken-servers-refuse-shares.md)
-- [Refusals on a full link are slow](bugs/availability/refusals-on-a-full-link-are-slow.md) (open)
+- [Refusals on a full link are slow](bugs/availability/refusals-on-a-full-link-are-slow.md)
+- [Starved holders make writes wait in line](bugs/availability/starved-holders-make-a-line.md) (open)
 - [Overload is noticed late, and until then almost nothing is stored](bugs/data-loss/overload-is-noticed-late.md) (open)
 - [Starved of CPU, a bare majority lost contact and ordered nothing](bugs/data-loss/starved-voters-stall-the-order.md)
 - [If every disk was slow, nobody was elected](bugs/data-loss/slow-disks-elect-nobody.md)
@@ -308,6 +311,7 @@ the [known issues](../docs/known-issues.md).
 - [A bucket's deletion that was trimmed at level 11 stays a silent gap](bugs/data-loss/gap-of-level-11-stays-silent.md)
 - [A front sent its whole backlog at once](bugs/data-loss/front-sends-backlog-at-once.md)
 - [A front that is killed loses its spool](bugs/data-loss/killed-front-loses-its-spool.md)
+- [A front lost a large upload that a server had declined](bugs/data-loss/declined-upload-is-not-resent.md)
 - [Old versions expired late, or never](bugs/data-loss/old-versions-expire-late.md)
 - [A copy onto itself undid a change of tags](bugs/data-loss/self-copy-undoes-tags.md)
 - [A rewind to a time undoes a write that a fast clock dated](bugs/data-loss/rewind-believes-a-wrong-date.md)
@@ -524,6 +528,8 @@ the [known issues](../docs/known-issues.md).
 - [Expiry during a restore's survey fails it, and the writers get the blame](bugs/backups/expiry-fails-a-restore.md)
 - [The move from MinIO keeps old bytes](bugs/backups/move-from-minio-keeps-old-bytes.md)
 - [`backup run` reports a bad bucket name as "HTTP 400"](bugs/backups/refused-head-names-no-cause.md)
+- [Every request of a backup waited 50 ms](bugs/backups/every-request-waits-50-ms.md)
+- [A restore onto the last release blamed the writers for rules that it could not keep](bugs/backups/rules-on-the-last-release.md)
 
 ### Wrong answers
 
@@ -606,6 +612,7 @@ the [known issues](../docs/known-issues.md).
 - [A silent upload held its viewers](bugs/wrong-answers/silent-upload-holds-its-viewers.md)
 - [Tests that had been loosened, could not fail, or never ran](bugs/wrong-answers/tests-that-forgave.md)
 - [The test of a long tail depended on the number of cores](bugs/tests/test-failover-on-few-cores.md)
+- [A planted fork was caught only by chance](bugs/tests/fork-was-caught-by-chance.md)
 - [The upgrade from format 10 replayed an expiry differently](bugs/wrong-answers/upgrade-replays-expiry-with-a-suffix.md)
 - [Copies of a write took effect twice, or got different answers](bugs/wrong-answers/write-id-ignored.md)
 - [Listings repeated versions, and markers were misreported](bugs/wrong-answers/wrong-answers-about-versions.md)
@@ -656,6 +663,7 @@ the [known issues](../docs/known-issues.md).
 
 ### Security, and clients that harm others
 
+- [A second restore published what the first had left out](bugs/security/second-restore-fills-an-open-bucket.md)
 - [A token could read or destroy a deleted version](bugs/security/token-reads-deleted-version.md)
 - [Abandoning a history brings back the keys that it revoked](bugs/security/abandoned-history-revives-keys.md)
 - [A recovery brings back a revoked key that is still in the cluster's file](bugs/security/recovery-trusts-the-cluster-file.md)
@@ -798,6 +806,7 @@ the [known issues](../docs/known-issues.md).
 - [With 4 of 25 down, 400 bytes of key and headers take the disk over 2.5 times](bugs/availability/long-keys-over-the-bound.md)
 - [One long upload stopped a front for all encoders](bugs/availability/long-upload-stops-front.md)
 - [A steering client with few requests never asked before it sent a body](bugs/availability/light-client-never-asks-first.md)
+- [A key's writes left a late server that could refer no reader](bugs/availability/keys-left-servers-without-reports.md)
 - [`may-stop` counted on a disk whose reads hung, or that was frozen](bugs/availability/may-stop-counts-a-hung-disk.md)
 - [A move to reused machines made the cluster's directory unreadable](bugs/availability/move-to-reused-machines.md)
 - [Moved voters could be formatted again](bugs/availability/moved-voters-formatted-again.md)
@@ -901,8 +910,10 @@ the [known issues](../docs/known-issues.md).
 - [The new data plane and order on separate machines](runs/separate-machines.md)
 - [One set of separate machines, through failures and beside slow ones](runs/one-set-through-failures.md)
 - [Where the time goes, at the customer's size](runs/where-the-time-goes.md)
+- [One set of separate machines, at the round's end](runs/one-set-at-the-end.md)
 - [One set behind paced links](runs/paced-links.md)
 - [Many sets, and a year of data](runs/scaling-runs.md)
+- [The figures of the release with level 13](runs/figures-of-level-13.md), beside `ef3e5266`, the first working version and SeaweedFS
 - [The main job, measured against `16c6663`](runs/main-job.md), and [a fair comparison with SeaweedFS and the roofline](runs/seaweedfs.md)
 - [Batches of a fixed length](runs/fixed-batches.md), and [cheaper syncs at a low rate](runs/idle-syncs.md)
 - Profiles: [25 small machines](runs/small-machines.md), [CPU for each request](runs/cpu-per-request.md), [the cost of a byte](runs/cost-of-a-byte.md), and [memory](runs/memory.md)
@@ -916,7 +927,10 @@ the [known issues](../docs/known-issues.md).
 
 ### Faults
 
+- [Overload, once the processors are not the limit](runs/overload-on-free-cores.md)
 - [Failing real servers under load](runs/fault-tests.md)
 - [Trying to break the faster paths](runs/speed-under-faults.md)
 - [Checking every promise from outside](runs/checking-the-promises.md), and [again with level 12](runs/checking-the-fixes.md)
 - [Checking a record of requests against the promises, with level 13](runs/checking-level-13.md)
+- [A search of fresh seeds, with level 13](runs/seeds-of-level-13.md)
+- [Trying to break the last changes of level 13](runs/breaking-the-last-changes.md)

@@ -33,8 +33,26 @@ Adding the head's keys was rejected: one may name other buckets too, and a token
 
 ## What has been measured
 
-Little. `benchmarks/backup-sizes` was cut off at its time limits: after 200 s at 10^6 values and 440 s at 10^7, with no step finished. At 2 × 10^5, neither this build nor `ef3e5266` got beyond the idle run in 100 s. The cause is not known.
-So the memory at those sizes is bounded by design, and not yet by measurement. One run of 22,365 values on two busy cores took 166 MiB at most; writing them took 5 s, `run` 11 s and `restore` 10 s, beside the other commands.
+`benchmarks/backup-sizes` at first timed out at 10^6 values. Nothing was quadratic: [each request waited 50 ms at the server](../bugs/backups/every-request-waits-50-ms.md), in `ef3e5266` too.
+
+These are single runs, with values of 100 bytes and one server. Each cell has the seconds, and the command's peak memory in MiB. `base` is a run after a trim, which copies nothing.
+
+| values | build; cores | writing | `run` | idle `run` | `restore` | `verify` | `base` | `prune` |
+|---|---|---|---|---|---|---|---|---|
+| 10^6 | `f2a1a64e`; 4 busy | 51 | 470; 204 | 0.06; 26 | 254; 126 | 7; 100 | 74; 121 | 28; 172 |
+| 10^6 | `dfce10af`; 8 idle | 35 | 32; 149 | 0.01; 26 | 66; 158 | 4; 133 | 19; 163 | 20; 153 |
+| 3 × 10^6 | `dfce10af`; 11 idle | | 83; 160 | under 0.05; 25 | cut off in its check | 11; 168 | 65; 197 | 64; 158 |
+| 10^7 | with the fix; 4 busy | 571 | 1,239; 127 | 0.2; 26 | stopped after 4.4 million; 137 until then | 96; 168 | 530; 195 | 304; 161 |
+
+The last two had 512 writers, and their restores ran beside the later commands. Those were stopped for lack of time, so **no restore of more than 10^6 values has ended.**
+All stay far under the aim of 512 MiB. `verify` and `base` take a quarter or a fifth more than at 10^6, and nothing more from 3 × 10^6 to 10^7. The restore of 10^7 had 1.9 GB in `TMPDIR` while it wrote.
+
+**Each change by itself,** on four busy cores. The old `run` copied 1,800 values a second from the old server, and 5,800 to 7,700 from the new.
+A task for each read then took 36,000 values in 4.4, 4.6 and 5.6 s, against 4.7, 5.5 and 6.2 in alternation. The same for a restore's writes took 7.9 s against 6.8, in one run, and was left out.
+
+**A restore still takes longer than writing:** 1.9 times above, and 1.45 times with 256,000 values on three servers. The aim of no longer is missed.
+It makes the same PUT for each value, and before and after that it reads the index, plans, lists and checks. At 3 × 10^6 the first two took 32 s, the PUTs 80, the listing 16, and the check over 27.
+Its own processor time is 110 µs a value. To meet the aim, one request would have to write many values, each with its own condition and write id. That was not tried.
 
 The backup tests were also run with parts of one key, and with sorts that spill after 1,000 bytes. 152 of 155 passed. Two then exceeded their time, and one expects two keys' old versions to be written together.
 

@@ -1,6 +1,6 @@
 # One rule for batches
 
-**What holds now.** A gateway's wait for a fuller pack and the leader's round interval both follow how late that server's own timers are. Up to 1.4 ms they are a tenth of `pack_wait_ms` and `round_interval_ms`, and from 2.2 ms all of them.
+**What holds now.** A gateway's wait for a fuller pack and the leader's round interval both follow how late that server's own timers are, without [the time that its host takes](#stolen-time-does-not-count). Up to 1.4 ms they are a tenth of `pack_wait_ms` and `round_interval_ms`, and from 2.2 ms all of them.
 The leader may have four rounds in flight, where it had two. The machine's CPU pressure and thrift no longer have a part in it.
 
 ## The problem
@@ -62,8 +62,67 @@ The host took 7.5 processors during the old build's first run at 700 MB/s.
 
 In single runs, letting deletes leave at once gave 32.8 ms, and so did thresholds that were 0.4 ms higher, against 33.8 between them. Neither was kept.
 
+## Stolen time does not count
+
+Where hosts took 14% of the median server's processors, servers that were 44% idle had a lateness of 2.2 ms under `live` and 3.8 under `mix`. So nearly all had the longest batches.
+Later runs of one set show how much of that is theft. These are the means of the least and the most robbed third of its servers, from figures that were rounded to whole ms.
+
+| `live`, MB/s | least robbed: % stolen, % busy, lateness | most robbed |
+|---|---|---|
+| 250 | 3, 35, 1.0 | 40, 27, 2.3 |
+| 400 | 2, 37, 1.0 | 31, 30, 2.2 |
+| 600 | 3, 43, 2.0 | 38, 27, 2.9 |
+
+So theft adds about 1 ms to the worst third, and work alone reaches the longest batches at 600 MB/s.
+
+- Counting lateness only while the loops are busy would still count what is stolen from them then. Not built.
+- The kernel's count of stolen time moves in steps of 10 ms, and does not say how long each theft lasts. Not built.
+- **A thread that only sleeps** is late by its wait in the run queue, which the kernel counts, and by what the host took. The second part is taken off the lateness. It was 0.09 to 0.14 ms on a calm host, from 400 MB/s to overload, so the first 0.1 ms is ignored and the thresholds stay.
+
+To stand in for a host, a script stopped each of 25 servers for 16 ms, at random, for 14% of the time. The lateness was 2.2 ms, and the thread put 1.2 of that down to theft.
+The two rules took turns, six bursts each, under `live` at 250 MB/s with servers 2 ms apart:
+
+| | theft counts | it does not |
+|---|---|---|
+| median PUT, ms | 67 to 70 | 39 to 46 |
+| its p99 | 123 to 132 | 81 to 113 |
+| median GET | 22 to 24 | 14 to 17 |
+| the servers' cores | 9 to 10 | 11 to 12 |
+
+## What lengthens the tail at 400 MB/s
+
+The worst class is the PUT of 4 MiB. It fills a pack by itself, so short batches give it nothing. [A patch](../patches/batching-factors.patch) set ten switches anew before each burst, by a Plackett-Burman design, so that each was on in half of 24 bursts.
+Cells are what a switch adds: to the servers' cores; to the median PUT; and to the median and the 97th percentile of those of 4 MiB, in ms. The last is uncertain by about 3 ms in the first column, and 15 in the second.
+
+| switch | 400 MB/s, 2 ms apart, three runs | 680 MB/s, one run |
+|---|---|---|
+| a pack every 15 ms, not 6; at 680 MB/s every 60, not 24 | -0.2; +3.5; -1, -3 | -0.7; +2.1; -4, -30 |
+| a round every 5 ms, not 2; at 680 MB/s every 20, not 8 | -0.2; +0.6; 0, -2 | -0.8; +7.0; +5, -12 |
+| a round of reads every 2 ms, not 0.8 | 0.0; -0.2; -1, -2 | |
+| two rounds in flight, not four | -0.4; +0.8; +1, +4 | 0.0; -1.5; +1, +15 |
+| a slack of 2 | +0.3; 0.0; +1, 0 | +0.7; +2.5; +2, +41 |
+| late holders raise no level | +0.1; +0.3; 0, -1 | +0.2; +0.1; -2, -15 |
+| the wait grows with the packs in flight | -0.1; +0.7; 0, -5 | |
+| deletes leave at once | 0.0; -0.4; -2, -4 | +0.1; +1.3; +1, +22 |
+| the most thrift | -1.4; +3.2; **+13, +21** | -0.8; +2.7; +10, +13 |
+| **an upload yields after 1 MiB, not 256 KiB** | -0.2; 0.0; **-8, -6** | 0.0; 0.0; **-10, -11** |
+
+We had blamed the short batches and the smaller slack, and neither moves that tail much. A large upload waits behind all other work after each of its turns, and thrift makes each such wait longer.
+The longer turns were kept. They left the median GET as it was.
+
+That build, with an older profile, then ran `write-stages --rate 400 --duration 12` in turn with `ef3e5266`. The host took about a processor during the first two runs of each.
+
+| | `ef3e5266` | now |
+|---|---|---|
+| median PUT, ms | 51.2, 50.2, 48.1, 48.9, 44.3, 44.5 | 43.5, 36.4, 33.0, 31.0, 31.6, 32.3 |
+| median GET | 17.8, 17.4, 16.8, 17.0, 15.7, 15.7 | 17.2, 15.0, 14.5, 13.7, 14.0, 14.1 |
+| the worst class's p99 | 114, 104, 95, 96, 87, 87 | 181, 129, 97, 91, 91, 125 |
+| the servers' cores | 16.2, 15.8, 15.9, 15.9, 15.0, 15.0 | 16.0, 15.9, 15.9, 15.5, 15.8, 16.0 |
+
+**The CPU is about level, but the p99 is level in only three runs of six.** Our guess is thrift. It still follows the machine's pressure, which short batches raise, and its patience now goes to 10 ms where that of `ef3e5266` ended at 4.
+The next thing to try is to allow more than 4 ms only as far as the batches have grown. That must be timed under `mix`, which gains most from the patience.
+
 ## Not measured
 
-Closed loops on small sets, and calm separate machines. Where hosts took 14% of the median server's processors, servers that were 44% idle had a lateness of 2.2 ms under `live` and 3.8 under `mix`. **So nearly all had the longest batches,** and the rule gains nothing there.
-A run with a quarter of both settings had a median PUT of 116 ms, against 131 for `ef3e5266`; the run with the defaults was lost. Counting lateness only while the loops are busy is the next thing to try, and needs new thresholds.
-Thrift still follows the machine's pressure.
+Closed loops on small sets, and calm separate machines. The rule for theft has not been timed under a real host's theft.
+A kernel that keeps a container's throttled threads out of the run queue would have that wait count as theft too.

@@ -143,8 +143,9 @@ These are `live` at 750 MB/s, three runs of 6 s in turn, with nothing deleted. E
 
 We had suspected BBR's pacing, and closed windows. The larger buffers cut those from 13,000 in a run to 70, and saved only 2%. They remain the operator's choice (`tcp_rmem`), since a program that sets them loses the kernel's tuning.
 
+Uploads have since been given [the longer turns](batching.md#what-lengthens-the-tail-at-400-mbs).
+
 ## Left to try
 
-- Longer turns for uploads. They won two of the three runs above, and lost the first.
 - Patience for the busiest servers too, and one connection for each peer on links that are known to be fast.
 - Hashing a pack's values together, for MD5.

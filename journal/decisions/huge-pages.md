@@ -1,6 +1,6 @@
 # Huge pages that no loop waits for
 
-**What holds now.** Servers use no huge pages for their heap. This design is only [a patch](../patches/huge-pages.patch), since its gain has not been measured.
+**What holds now.** Servers use no huge pages for their heap. This design is only [a patch](../patches/huge-pages.patch), since [it gains at most 1%](#what-it-gains).
 With it, a [thrifty](calm-loops.md) server that has memory to spare gathers its heap into huge pages, on a thread that takes at most a sixteenth of a core (`sys/src/huge_pages.rs`).
 It needs Linux 6.1, and does nothing where huge pages are set to `never`.
 
@@ -25,3 +25,19 @@ So the thread first touches a huge page of its own and frees it, and the kernel 
 - **It waits for thrift.** Our first form began once a server used a third of a core. So 200 stalled downloads grew one by 16 MB, which a test of their memory caught.
 - `khugepaged` was not tried, since it takes eight spans in ten seconds.
 - Where huge pages are set to `always`, another thread's fault may take one during the moments in which they are allowed. We did not measure that.
+
+## What it gains
+
+The 24 followers of one cluster were divided into four groups, so that all had the same load and the same host. That was `mix` at 7,000 writes a second, twice, on 32 idle processors.
+Cells are a group's CPU as a part of the first one's: before it began to gather, and from 6 to 14 s afterwards.
+
+| gathered | first run | second run | MiB resident; in huge pages |
+|---|---|---|---|
+| nothing | | | 423; 0 |
+| as above | 1.003, 1.016 | 0.986, 0.993 | 487; 204 |
+| only the first 128 MiB | 0.996, 0.987 | 0.989, 0.989 | 470; 127 |
+| only the first 48 MiB | 0.997, 0.986 | 0.991, 0.994 | 450; 48 |
+
+**So it saves at most 1%, and takes 6 to 15% more memory.** One run of `live` collapsed on cold memory before any group had begun, and says nothing.
+The 7 to 12% were of huge pages from the first touch, for the whole heap and in the generator too. We guess that they come from the buffers of values and from spared faults, which a sixteenth of a core cannot keep ahead of.
+On a machine that owns its memory, `MIMALLOC_ALLOW_THP=2` still gives those.

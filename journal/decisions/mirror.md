@@ -67,4 +67,4 @@ of a new and empty cluster complete. It now reads the line at the position where
 
 MinIO does not allow a key such as `a//b`, and refuses to delete it too. So deleting that key from the source did not release the mirror's position, as the guide said it would.
 
-The steps of this mechanism are in [the design](../../docs/design/tools.md#what-makes-it-stop).
+The steps of this mechanism are in [the design](../../docs/design/tools.md#what-stops-a-mirror).

@@ -31,8 +31,8 @@ A filter on the server for one queue's lines was left out too. A reader's positi
 
 ## Figures
 
-The aim is 30,000 events a second from one process, at a p99 under 250 ms. [The one run](../../docs/notifications.md#speed) had 2,000, since two cores cannot take 30,000 puts. A request then had 1.1 events, so its cost says little about full batches.
-`benchmarks/notify` has that rate as its default. [A patch](../patches/notify-benchmark-deletes.patch), which has never been run, makes the events with DeleteObjects, for a small machine.
+The aim is 30,000 events a second from one process, at a p99 under 250 ms. [The runs](../../docs/notifications.md#speed) at `dfce10af` met it with a p99 of 25, 26 and 27 ms, so nothing was changed for speed. Two other benchmarks ran on the machine's other 19 cores.
+A request then had 4 or 5 events, and an event cost 16 µs. In full batches it costs 5 to 7. HTTPS receivers, and several queues at once, have not been timed.
 
 ## Tests
 

@@ -55,3 +55,11 @@ Two builds that differ only in a fresh profile ran in turn, on 32 cores of a Zen
 |---|---|---|
 | `live` at 750 MB/s | 39.9, 30.3, 28.5; held in none | 27.1, 28.7, 25.6; held in one |
 | `mix` at 8,000 | 44.4, 48.6, 43.5; held in two | 39.2, 41.9, 38.6; held in all |
+
+## A fourth silent trap
+
+The first time that `deploy/build-program` ran after a fresh profile, it failed: that named only 250 of the 1,332 functions of `s3`. In a clean build of nearly the same code it named 549 of 1,346.
+The target directory was older than the wrapper, and **Cargo does not rebuild when only its wrapper changes.** So the libraries had kept their old symbols, and a function's symbol depends on every type in its signature.
+Anyone who updated a checkout of the last release would have had such a build. The release profile now spells out one of its defaults, which makes Cargo build the libraries again. After a change to how the wrapper names symbols, run `cargo clean --release`.
+
+The first profile had gone stale within the release: it named 15% of `node::read` and 31% of `steering`. The second named 41 and 78%. Its training also steers, by itself and through failures, and puts `live` and `mix` through a front.

@@ -111,3 +111,10 @@ The simulator and the model checker get only idle time, and had hardly begun whe
 ## From a fresh clone
 
 At `3a91c1b5`, `.ci/run` took 957 s on 32 idle cores, with its installs. The test binaries were built after 323 s, and the planted flaws ended last, 150 s after everything else.
+
+## Since the load mechanisms
+
+At `68cfd66b` the suite took 1,353 s. Its tests used 24,800 processor seconds, where they had used 17,800, and the builds come on top. So 15 minutes of 32 cores would not hold them, whatever their order.
+Nearly all of the growth is the simulator's: 13,700 s, from 7,200. It has more scenarios, and three searches for planted flaws now take 630 to 860 s each before a seed shows them. Schedules that aim at those three would save about 2,000 s.
+
+The simulator's profile is flat. Its tests of seeds and flaws lacked mimalloc, but with it the allocator's share only fell from 16.5 to 14.1%, in one profile each.

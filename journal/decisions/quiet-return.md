@@ -92,3 +92,55 @@ A calm machine, 25 servers, a rolling restart and an idle refill have yet to be 
 
 **A relapse.** In the last `killed` run a server was `recovering` again for 2 s, as its repair ended. Probably another's gaps were joined across packs that it holds, which withdrew a claim. That errs on the safe side.
 Repairing the newest missed packs first might avoid it.
+
+## The leader's link
+
+**The problem.** With all of the above, the worst second after a return still had a p99 of 0.7 to 1.2 s. Our machine lost half of its time to its host, so we ran the benchmark's load in the simulator, with [a patch](../patches/returns-in-the-simulator.patch).
+It has 25 servers, links of 50 Mbit/s, 175 writes a second and their reads, and tallies each link by lane. Its clients route by key, but neither steer nor hedge, and its processors take no time.
+
+Nearly every second's p99 was that of a request **through the leader**. Its link carried 12 Mbit/s of Raft while the five were away, and 18 afterwards, on top of the 30 that every gateway had. So its queue was long already, and after the return it never emptied.
+Repair was not the cause: with none, and no probes, the p99 rose to 5.5 s. Four more things happened in the first two seconds.
+
+1. The five lacked 3.5 MB of the log, which took the leader's whole link. Catching up was meant to yield unless a follower had a client, but a server that starts asks for a read index, and so always seemed to have one.
+2. Gateways counted on the five at once. Each of those then retracted, and voided the covers in flight. There were 200 to 300 renewals, and some writes were ordered time after time.
+3. The leader's queue made it doubt its rate, and its probe delayed every request.
+4. A gateway passed a pack to a server that lagged, whose cover was void. And the pack's wait in its own queue counted as the peer's lateness, so it was sent three times.
+
+| change | the worst second's p99 of puts in the first 8 s, ms; three seeds |
+|---|---|
+| only 3 and 4 mended | 4,786, 3,121, 4,112 |
+| **all** | **264, 344, 314** |
+| all but spacing the rounds while the link has a queue | 676, 1,298, 492 |
+| all but the leader's passing its packs while its link has a queue | 514, 421, 553 |
+| all but leaving out a voter until it has caught up | 379, 338, 456 |
+| all but catching up with a third of the link, 20 ms at a time (and rounds spaced half as readily) | 589, 440, 577 |
+| all, with the five cut off and not killed | 569, 390, 450 |
+
+These are of one build with a switch for each change. The third was seen in one seed, where it made 617 ms. Neither it nor the fourth was timed by itself.
+With all, the worst second while away had 416, 410 and 314 ms, and the worst until repair ended 387, 411 and 422. The five counted again after 3 or 4 s, against 5 to 7, and were repaired after 49 to 51.
+
+**What failed.**
+
+- Letting every gateway pass its packs while its link has a queue gained nothing while the five were away, and raised a healthy set's worst second from 110–175 ms to 155–190. A passed pack crosses one more link.
+- At first the leader passed its packs whenever its link had a queue. A burst on an idle link then cost half as many bytes again, which a test forbids. Now the link must also have been over half busy.
+- Spacing the rounds of a slow link always, and not only while it has a queue, was no better, and would slow a lone client.
+- Leaving the five out hid the clients' writes from them, so they repaired at full speed for a second. They now go by what the gateways say.
+
+**On real servers.** These are three runs of `benchmarks/returns killed --limit 28` with `819f3112`, in turn with `b00cf1d2`, which lacks only these changes. The machine had 32 idle processors. No request failed, no answer was wrong, and no server relapsed.
+
+| the worst second's p99 of puts, ms | before | now |
+|---|---|---|
+| healthy | 74, 72, 71 | 78, 74, 71 |
+| while away | 166, 159, 160 | 168, 153, 190 |
+| in the first 6 s after the return | 276, 506, 297 | 197, 211, 196 |
+| in the 22 s after those | 444, 159, 126 | 602, 135, 344 |
+| seconds until the five count again | 2, 2, 4 | 2, 2, 3 |
+| MB left to repair after 28 s, of the most | 38 of 88, 34 of 88, 32 of 89 | 29 of 93, 22 of 93, 33 of 94 |
+
+The real clients steer and hedge, so the leader's queue never ran away as in the simulator. Repair would have ended after 35 to 45 s at its last rate. The machine's processor time fell from 373–400 s to 318–338, which we did not trace.
+
+**What stands in the way of 250 ms.** The return itself is now under that, though 10 to 60 ms above the absence. But in three runs of six, of either build, two or three slow seconds came 16 to 25 s later. Their cause is not known.
+The first suspect is the first probe of a returned server, which comes 15 to 45 s after its start. `killed-told`, which has no probes, would tell. The second is repair, whose pace has doubled by then.
+
+**The relapse** came in a run of an earlier trial, for 3 s, and in none of these three. The server owed one pack. By our reading another's gaps had been joined across it, which withdraws a claim that is still true.
+Real servers of the earlier build relapsed for 4 s on an overloaded machine. `status` and `may-stop` then refuse what would be safe, and never the reverse. Watermarks that never withdraw would need more than 16 gaps, or would delay the pruning of new packs. We did not build them.

@@ -1,6 +1,6 @@
 # The paths beside the main job
 
-**What holds now.** `benchmarks/side-paths` times them for two builds. None takes more CPU than in `16c6663`. Some medians are longer on a crowded machine, and they have not been timed on an idle one.
+**What holds now.** `benchmarks/side-paths` times them for two builds. None takes more CPU than in `16c6663`. [On an idle machine](../runs/figures-of-level-13.md#the-side-paths), only boto3's PUTs are slower than in `ef3e5266`.
 
 The event loops and the new checks were tuned on 25 servers under `live`, and could have cost other uses. An [earlier comparison](request-path.md#paths-that-nobody-has-tuned) had a hot key 21% dearer.
 
@@ -53,4 +53,4 @@ A plain build of `7049efb8` ran beside it once, on six cores of a machine with a
 | boto3, checksum in a header | 1.08 | 1.06 | PUT through `front` | 1.04 | 0.99 |
 | boto3, chunked | 0.99 | 0.96 | | | |
 
-The two in bold have not been explained, and need three runs on an idle machine.
+The two in bold were noise: neither came back in [three runs on an idle machine](../runs/figures-of-level-13.md#the-side-paths).

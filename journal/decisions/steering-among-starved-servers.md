@@ -55,7 +55,7 @@ Nine servers behind 400 Mbit/s ran `live` at 50 MB/s, once each, on five cores o
 | through four | 545 | 664 | 12.4% |
 
 The two ways differ in more than the hop. One generator knows every value's keeper and all of the load, as one front does. And the client hedges a late body, which a front does not even time.
-The next run should have one front and four at full size, on an idle machine.
+[A later entry](many-fronts.md) has the run at full size.
 
 ## Overload
 
@@ -89,5 +89,5 @@ Uneven load seems to be the cause: a server that is offered a burst refuses, whi
 On an idle machine `benchmarks/http-cost` gave, in one run: 1.2 core-seconds a GB for GETs and 1.9 for PUTs, and with HTTPS on both sides 2.3 and 3.4. The aim is 1.5 with HTTPS.
 In a profile of such GETs the kernel takes 42%, copies 15% and the cipher 14%. Waking threads is about a tenth, and with one thread a front took a fifth less.
 
-[Running it on the servers' loops](../patches/front-on-loops.patch) gained 0 to 10% for large values on a crowded machine, in two runs. Small GETs over HTTPS cost 1.7 times as much, perhaps for handshakes after stalls. That needs an idle machine, and is not merged.
+Running it on the servers' loops gained 0 to 10% for large values on a crowded machine, in two runs. Small GETs over HTTPS cost 1.7 times as much, perhaps for handshakes after stalls. It was [merged later](many-fronts.md#what-a-front-costs).
 `rustls`'s unbuffered interface would save two of four copies, or about 7%. Neither reaches the aim, which seems to need TLS in the kernel.

@@ -100,3 +100,12 @@ Nine servers shared four processors of a busy machine, unless a row says otherwi
 
 With nine servers on one core and a crowd over HTTPS, the test found that the leader had changed in two runs of nine. The logs were not kept, so we do not know which rule did that, and guarded both.
 A follower that is over 2 ms late itself bears with silence for 16 times the excess longer. A leader does not hand over unless a quarter of its followers are under 5 ms late. Neither number was tuned, and the figures above are from before them.
+
+A later review found three things.
+
+- **A dead leader is not kept for longer than the election timeout,** which neither guard touches. In the simulator a frozen one was replaced after 580 to 600 ms, just after all had stalled for 400.
+- **The allowance was in the wrong place.** It put off the question, which is harmless, and not the complaint. So it did nothing if the leader had been idle before a request came. It is now the heartbeat that gets longer.
+- **A starved leader can be kept for good,** if three quarters of its followers are 5 ms late too. It goes only if it stalls for longer than their allowance, or counts as slow. We left that, since we cannot tell it from a leader that overload has made late.
+
+`voters_that_are_all_overloaded_keep_their_leader_but_not_once_it_has_frozen` fails on all six seeds without either guard. With a leader that stands still for 90 ms and not 70, one seed hands over as *slow*, which is the older rule.
+Neither guard can matter to a bare majority of nine, which has too few followers to complain or to be compared.

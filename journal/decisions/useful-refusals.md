@@ -59,7 +59,7 @@ So the rule is the gain. Passing and avoiding are within the noise here, where l
 
 **Overload.** With 25 servers behind 30 Mbit/s on four to six cores, and the peak taken as 420 a second, our client had 86, 81 and 74% stored before, and 80, 74 and 78% after. boto3 had 80, 80 and 78%, and then 82, 77 and 76%.
 That is the 79% which the inbound links allow if every body crosses them once. With nine servers, and the two builds side by side on crowded cores, boto3 had 78 and 87% before, and 88 and 93% after.
-We suspect that bodies which crowd the link arrive too slowly to fill the window, so that no line forms and all are invited. [A patch](../patches/invite-bodies-in-turn.patch) invites them in turn then. It has never run.
+We suspect that bodies which crowd the link arrive too slowly to fill the window, so that no line forms and all are invited. [A patch](../patches/invite-bodies-in-turn.patch) invites them in turn then. [It gained nothing, and with more processors 25 servers collapsed.](../runs/overload-on-free-cores.md)
 
 Being well again in 3 s is out of reach while the flood's writes are kept. boto3 gives up almost none, so half a peak of 15 s is still to be stored, in the half that is free.
 
@@ -75,7 +75,7 @@ A straggler is not a few servers there. The simulator's disks have no rate, so n
 | the turn always lasts until the cover, which gives up the gain beside starved holders | 102 | 0.2 s |
 | **it lasts until the cover while covers take over twice the queue's delay** | 93, 97, 90 | 0.2 to 0.7 s |
 
-The last is what holds now. What it costs beside starved holders has not been measured, and nor has a set of 25 with slow disks.
+The last is what holds now. [It has a cost beside starved holders.](late-covers.md) A set of 25 with slow disks has not been measured.
 
 **A return.** We sampled every link twice a second in `benchmarks/returns killed`:
 

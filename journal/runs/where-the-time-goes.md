@@ -161,8 +161,45 @@ This was a fourth cluster of that size, whose hosts took 8 to 12% from the media
 
 N carried the whole load through the outage, where `ef3e5266` stored 59% of it. A hedged write may count at two servers.
 
+## The release's build, through fronts
+
+11. Do four sets carry the load through failures in three runs of three?
+
+This was `dfce10af` on a fifth cluster, with 100 clients, each behind a front of its own. `ef3e5266` ran on the same machines, routed by key. The hosts took 9 to 17% from the median server, and up to 65%.
+The servers streamed 232 MB/s in the median, and 33 at worst. No answer was wrong. **No run met the limits.**
+
+| `mix`, the leader and four of each set away for 20 s | stored a second: in all; while away | failed | PUT: median; p99, ms | clients that reported |
+|---|---|---|---|---|
+| `dfce10af` | 29,861; 28,800 | 10,751, all at one client | 268; 1,851 | 100 |
+| `ef3e5266` | 20,437; 11,500 | 775,219 | 3,359; 11,403 | 100 |
+| `dfce10af` | 26,692; 19,300 | 169,998 | 436; 10,027 at the median client | 97 |
+| `dfce10af` | 25,664; 17,600 | 219,100 | 467; 10,289 at the median client | 96 |
+
+The clients that did not report were still behind when the script ended them, so the failures of those two runs are undercounted.
+
+| `live`, MB/s | PUT: median; p99, ms | GET | refused | failed |
+|---|---|---|---|---|
+| 1,900, `dfce10af` | 133; 508 | 51; 352 | 0 | 0 |
+| 1,900, `ef3e5266` | 197; 4,194 | 74; 1,106 | 6,436 | 30 |
+| 2,700, `dfce10af`, the median of 97 clients | 218; 594 | | | 137 |
+| 2,700, `ef3e5266` | 408; 8,520 | 126; 1,581 | 51,590 | 618 |
+
+| the median server | before the kill | while away: the first run | the second and third |
+|---|---|---|---|
+| MB/s sent | 152 to 164 | 192 to 195 | 132 to 152 |
+| the mean depth of a cover | 3.6 to 4.2 | 6.0 | 5.9 |
+| ms for a cover | 106 to 123 | 260 to 308 | 342 to 369 |
+| % idle | 35 | 22 | 21 |
+
+- **The outage needs nearly all that these machines can send.** A tenth of the servers had stepped aside as slow before any was killed. With four more away in each set, a byte takes three bytes of shares, and the median server must send 195 of its 232 MB/s.
+- **Past that, the servers send less and not more,** though they are no less busy. They refused 43,000 to 55,000 attempts a second, and stored two thirds of the load. We did not find where their time went.
+- **Build N did better, on other machines:** its covers took 64 ms before the kill, at a depth of 3.1. It had 56 steering clients and no fronts. We cannot say whether the machines, the fronts or the build made the difference.
+- **A client's machine can run out too.** Failures began before the kill, at a few clients whose machines had under 15% of their time left.
+
+We would next run five sets, and N's way in beside fronts on the same machines.
+
 ## What stands in the way
 
-- **The typical request is no quicker on starved machines,** which were still half idle. A PUT of `live` took 122 ms there, eight times its limit, and 53 of those were its body and the wait for a pack. Stolen time makes timers late, and late timers choose the longest batches. The rule needs a signal that tells work from theft.
+- **The typical request is no quicker on starved machines,** which were still half idle. A PUT of `live` took 122 ms there, eight times its limit, and 53 of those were its body and the wait for a pack. Stolen time makes timers late, and late timers choose the longest batches. [Theft has since been taken off that signal.](../decisions/batching.md#stolen-time-does-not-count)
 - **Covers take three times as long as on calm machines,** and the higher levels that would shorten them cost link.
 - **Clients that lose half of their time fall behind by themselves.** A run that is to meet the limits needs more of them.

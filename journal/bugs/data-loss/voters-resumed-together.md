@@ -30,4 +30,16 @@ It would also add a third to the messages of every round of reads, and with five
 
 A hypervisor's generation counter would tell a machine that it has been resumed, and so avoid the argument above. It was not tried. Not every hypervisor has one, so it would narrow the bug and not close it.
 
+## A second reading
+
+A model that had not written the argument attacked it, and it holds: it rests only on the electors' state. Only a signal from outside the snapshot avoids it, and nothing was built for these.
+
+| signal | why it is not enough |
+|---|---|
+| A jump between the monotonic and the real clock | Both go back with the snapshot. The real one jumps only when something sets it, which may be after the election, or never if the time daemon slews. And a source of time that steps would make all voters doubt themselves at once. |
+| Linux's `vmgenid` driver | It tells programs by an event, some time after they have begun to run again, and not in a container's own network namespace. That would win most races with an election, but no test here can raise the event, so it would be an untested rule in voting. |
+| A counter that programs can map, as in `/dev/vmclock0` | A voter could read it before each answer, with no race. It is the one to try. The machine on which this was written has no such device. |
+
+These are arguments from how Linux is known to work, and none was tested. TCP narrows the case further than the known issue says: once a sound voter has had its bytes acknowledged by a later self, it cannot send them again, and that connection is dead. So the sound elector must have exchanged nothing with the two since their snapshots.
+
 **Test.** `a_leader_and_a_follower_that_are_resumed_together_unnoticed` is expected to fail.

@@ -14,4 +14,8 @@ The date that is right in one case lies in the future in the other, where `aws s
 | Carry the last agreed time across a restart by the monotonic clock. | That clock starts again at a boot, which is when a clock is likely to go wrong. |
 | Show the later bound once the third server has confirmed it. | A date would change after clients have seen it. |
 
+**A second reading.** A model that had not written the argument attacked it, and it holds. It leaves out two inputs that can differ between the two cases: the date with which a client signs its request, and whether each kernel believes that its clock is set.
+Neither may break the tie. A client often shares its machine, or its source of time, with the fast server, and a kernel believes a wrong source too. Either would then put a date in the future, which is the worse error. A token's request has no date at all.
+With one of three down and one wrong clock, the case is also beyond the fault bound.
+
 **Test.** `no_date_is_early_beside_a_clock_that_is_slow_by_less_than_an_outage` is expected to fail.
