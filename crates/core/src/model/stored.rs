@@ -21,10 +21,12 @@ pub struct Format(pub u8);
 impl Format {
     /// The first in which no prefix is redundant, and values have hash trees.
     pub const V13: Format = Format(13);
+    /// Its changes are listed in docs/upgrading.md.
+    pub const V14: Format = Format(14);
     /// The lowest level at which this program runs. It writes this format until the level is raised.
     pub const BASE: Format = Format(12);
     /// The highest, at which a new cluster begins.
-    pub const CURRENT: Format = Format::V13;
+    pub const CURRENT: Format = Format::V14;
 
     /// The format that a row or a record is marked with, and its bytes after the mark.
     pub fn of(bytes: &[u8]) -> (Format, &[u8]) {
