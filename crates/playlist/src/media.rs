@@ -5,6 +5,9 @@ use std::fmt;
 use crate::dates;
 use crate::tag::Tag;
 
+/// Stands before a segment if others may have been left out before it. This is a stored format.
+pub const FOLLOWS_UNSEEN: &str = "-X-SHARDWRIGHT-FOLLOWS-UNSEEN";
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Media {
     /// The tags of the whole playlist, but for the two sequence numbers and the target duration.
@@ -14,6 +17,8 @@ pub struct Media {
     pub first: u64,
     /// Only the last may be open, which means that it has just its first parts.
     pub segments: Vec<Segment>,
+    /// The date ranges that follow all segments.
+    pub last_ranges: Vec<Tag>,
     /// The preload hint and the rendition reports.
     pub trailer: Vec<Tag>,
     pub has_ended: bool,
@@ -79,6 +84,11 @@ impl Segment {
         self.parts.iter().take(part).map(|it| it.seconds).sum()
     }
 
+    /// Its own keys, and its map's.
+    pub fn all_keys(&self) -> impl Iterator<Item = &Tag> {
+        self.keys.iter().chain(self.map.iter().flat_map(|it| &it.keys))
+    }
+
     pub fn end_ms(&self) -> Option<i64> {
         Some(self.date_ms? + milliseconds(self.seconds()))
     }
@@ -104,6 +114,10 @@ impl Media {
 
     pub fn seconds(&self) -> f64 {
         self.segments.iter().map(Segment::seconds).sum()
+    }
+
+    pub fn date_ranges(&self) -> impl Iterator<Item = &Tag> {
+        self.segments.iter().flat_map(|it| &it.date_ranges).chain(&self.last_ranges)
     }
 
     pub fn tag(&self, name: &str) -> Option<&Tag> {
@@ -140,7 +154,10 @@ impl Media {
                 change_keys(f, &mut keys, &segment.keys)?;
                 write_segment(f, segment, &uri)?;
             }
-            self.trailer.iter().try_for_each(|tag| writeln!(f, "{tag}"))?;
+            self.last_ranges
+                .iter()
+                .chain(&self.trailer)
+                .try_for_each(|tag| writeln!(f, "{tag}"))?;
             if self.has_ended { writeln!(f, "#EXT-X-ENDLIST") } else { Ok(()) }
         })
     }

@@ -6,8 +6,9 @@ use anyhow::{Result, ensure};
 use itertools::Itertools;
 
 use crate::place::Resolve;
-use crate::tag::Line;
+use crate::tag::{Line, Tag};
 
+const MAX_PLAYLISTS: usize = 1000;
 const VARIANT: &str = "-X-STREAM-INF";
 const PLAYLIST_TAGS: [&str; 3] = ["-X-MEDIA", "-X-I-FRAME-STREAM-INF", "-X-IMAGE-STREAM-INF"];
 const FILE_TAGS: [&str; 2] = ["-X-SESSION-DATA", "-X-SESSION-KEY"];
@@ -55,7 +56,16 @@ impl Multivariant {
             all.lines.push((line, name));
         }
         ensure!(!awaits_uri, "it is cut short: its last #EXT{VARIANT} has no URI");
+        ensure!(all.playlists.len() <= MAX_PLAYLISTS, "it names over {MAX_PLAYLISTS} playlists");
         Ok(all)
+    }
+
+    /// Each tag, and whether its URI leads to a name.
+    pub(crate) fn tags(&self) -> impl Iterator<Item = (&Tag, bool)> {
+        self.lines.iter().filter_map(|(line, name)| match line {
+            Line::Tag(tag) => Some((tag, name.is_some())),
+            Line::Uri(_) => None,
+        })
     }
 
     /// Its first variant, which has the video if any does.

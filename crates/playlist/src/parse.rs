@@ -12,6 +12,9 @@ use crate::tag::{Line, Tag};
 /// These bounds keep all sums far from overflowing.
 const MAX_NUMBER: u64 = 1 << 60;
 const MAX_SECONDS: f64 = 86_400.0;
+/// Each segment carries the map and the keys that are in force, so a small file may stand for a great deal.
+const MAX_EXPANDED_BYTES: usize = 128 << 20;
+const MAX_KEY_FORMATS: usize = 16;
 
 const HEADER_TAGS: [&str; 8] = [
     "-X-VERSION",
@@ -34,6 +37,7 @@ struct Parser<'a> {
     is_gap: bool,
     /// Where the last range of a segment ended, and the last of a part.
     ends: [Option<(String, u64)>; 2],
+    expanded_bytes: usize,
 }
 
 pub fn media(lines: Vec<Line>, resolve: Resolve) -> Result<Media> {
@@ -45,6 +49,7 @@ pub fn media(lines: Vec<Line>, resolve: Resolve) -> Result<Media> {
         range: None,
         is_gap: false,
         ends: [None, None],
+        expanded_bytes: 0,
     };
     let mut has_target = false;
     for line in lines {
@@ -60,8 +65,9 @@ pub fn media(lines: Vec<Line>, resolve: Resolve) -> Result<Media> {
     let Parser { mut media, next, duration, .. } = parser;
     ensure!(duration.is_none(), "it is cut short: its last #EXTINF has no URI");
     ensure!(has_target, "it has no #EXT-X-TARGETDURATION");
-    if !next.parts.is_empty() {
-        media.segments.push(next);
+    match next.parts.is_empty() {
+        true => media.last_ranges = next.date_ranges,
+        false => media.segments.push(next),
     }
     Ok(media)
 }
@@ -83,7 +89,7 @@ impl Parser<'_> {
                 self.in_header().header.push(tag);
             }
             "INF" => self.duration = Some(tag),
-            "-X-BYTERANGE" => self.range = Some(tag.value),
+            "-X-BYTERANGE" => self.range = Some(tag.value.to_string()),
             "-X-GAP" => self.is_gap = true,
             "-X-DISCONTINUITY" => {
                 self.next.breaks += 1;
@@ -138,6 +144,23 @@ impl Parser<'_> {
         }
         self.next.keys.retain(|it| key_format(it) != key_format(&key));
         self.next.keys.push(key);
+        ensure!(self.next.keys.len() <= MAX_KEY_FORMATS, "over {MAX_KEY_FORMATS} are in force");
+        self.expand(self.carried_bytes())
+    }
+
+    /// The size of what the next segment takes over from those before it.
+    fn carried_bytes(&self) -> usize {
+        let keys = self.next.all_keys().map(|it| size_of::<Tag>() + it.value.len());
+        keys.chain(self.next.map.iter().map(|it| it.file.name.len())).sum()
+    }
+
+    fn expand(&mut self, bytes: usize) -> Result<()> {
+        self.expanded_bytes += bytes;
+        ensure!(
+            self.expanded_bytes <= MAX_EXPANDED_BYTES,
+            "its segments, each with its map and keys, come to over {} MiB",
+            MAX_EXPANDED_BYTES >> 20
+        );
         Ok(())
     }
 
@@ -148,6 +171,7 @@ impl Parser<'_> {
             seconds(tag.value.split(',').next().unwrap_or_default()).context("#EXTINF")?;
         let file = self.file(uri, range, 0)?;
         self.next.whole = Some(Piece { tag, seconds, file, is_gap: take(&mut self.is_gap) });
+        self.expand(size_of::<Segment>() + self.carried_bytes())?;
         let done = take(&mut self.next);
         self.next = Segment {
             period: done.period,
@@ -162,6 +186,7 @@ impl Parser<'_> {
 
     fn file(&mut self, uri: &str, bytes: Option<String>, kind: usize) -> Result<File> {
         let name = (self.resolve)(uri)?;
+        self.expand(name.len())?;
         let end = self.ends[kind].take().filter(|it| it.0 == name).map(|it| it.1);
         let range = bytes.map(|it| range(&it, end)).transpose()?;
         self.ends[kind] = range.map(|(offset, length)| (name.clone(), offset + length));

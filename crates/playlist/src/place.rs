@@ -12,6 +12,8 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 const IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
+const MAX_KEY_BYTES: usize = 1024;
+
 /// Gives the name that a URI leads to.
 pub type Resolve<'a> = &'a dyn Fn(&str) -> Result<String>;
 
@@ -76,6 +78,7 @@ impl Directory {
             }
         }
         match words.join("/").strip_prefix(&self.to_string()) {
+            Some(name) if name.len() > MAX_KEY_BYTES => bail!("a URI is longer than any key"),
             Some(name) if !name.is_empty() && !name.ends_with('/') => Ok(name.into()),
             _ => bail!("{path:?} is not a file under {self}"),
         }
@@ -96,6 +99,18 @@ pub fn has_scheme(uri: &str) -> bool {
     uri.split_once(':').is_some_and(|(scheme, _)| {
         scheme.chars().all(|it| it.is_ascii_alphanumeric() || "+-.".contains(it))
     })
+}
+
+/// Whether a text has a token in it, or the URL of a web server with a user or a password.
+pub fn has_credential(text: &str) -> bool {
+    let has_user = |(at, _): (usize, &str)| {
+        let scheme = text[..at].strip_suffix(':').map(|it| it.trim_end_matches(['s', 'S']));
+        let is_http =
+            |it: &str| it.as_bytes()[it.len().saturating_sub(4)..].eq_ignore_ascii_case(b"http");
+        let host = text[at + 2..].split(['/', '?', '#', '"', '<', ' ', '\n']).next();
+        scheme.is_none_or(is_http) && host.is_some_and(|it| it.contains('@'))
+    };
+    text.contains("swt_TOKEN") || text.match_indices("//").any(has_user)
 }
 
 /// The end of a name by which players judge its file, with its dot, unless that is odd.

@@ -1,6 +1,7 @@
 //! The lines of a playlist. `quick_m3u8` splits them, and is told of no tag, so each keeps its own text.
 
 use std::fmt;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use itertools::Itertools;
@@ -8,7 +9,7 @@ use quick_m3u8::config::ParsingOptionsBuilder;
 use quick_m3u8::tag::{AttributeValue, TagValue};
 use quick_m3u8::{HlsLine, Reader};
 
-use crate::place::has_scheme;
+use crate::place::{has_credential, has_scheme};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Line {
@@ -16,11 +17,12 @@ pub enum Line {
     Uri(String),
 }
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tag {
     /// What follows `#EXT`, such as `-X-MAP`.
     pub name: String,
-    pub value: String,
+    /// It is shared, since each segment has the keys that are in force.
+    pub value: Arc<str>,
 }
 
 /// The lines after `#EXTM3U`, but for comments. It allows what editors add: a BOM, spaces and CRs.
@@ -48,7 +50,7 @@ pub fn lines(text: &str) -> Result<Vec<Line>> {
 
 impl Tag {
     pub fn new(name: &str, value: impl ToString) -> Tag {
-        Tag { name: name.into(), value: value.to_string() }
+        Tag { name: name.into(), value: value.to_string().into() }
     }
 
     /// Each attribute's name and value, with any quotes.
@@ -88,9 +90,10 @@ impl Tag {
         Tag::new(&self.name, format!("{rest}{comma}{name}={value}"))
     }
 
-    /// Its URI, unless that is of another service.
+    /// Its URI, unless that is of another service. ffmpeg names its key by the URL that it writes to, with its token.
     pub fn local_uri(&self) -> Option<String> {
-        self.get("URI").filter(|uri| !has_scheme(uri) && !uri.starts_with('/'))
+        self.get("URI")
+            .filter(|uri| !has_scheme(uri) && !uri.starts_with('/') || has_credential(uri))
     }
 
     pub fn with_uri(&self, uri: &str) -> Tag {

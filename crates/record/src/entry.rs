@@ -90,10 +90,8 @@ impl Entry {
 
     /// All that a player needs for it: its own file, and any init segment and keys.
     pub fn files(&self, source: &Source) -> Vec<File> {
-        let Segment { map, keys, .. } = &self.segment;
-        let keys = keys.iter().chain(map.iter().flat_map(|it| &it.keys));
-        let lasting =
-            map.iter().map(|it| it.file.clone()).chain(keys.filter_map(|it| source.key_file(it)));
+        let keys = self.segment.all_keys().filter_map(|it| source.key_file(it));
+        let lasting = self.segment.map.iter().map(|it| it.file.clone()).chain(keys);
         iter::once(self.whole())
             .filter(|it| !it.is_gap)
             .map(|it| it.file.clone())

@@ -8,8 +8,13 @@ use itertools::Itertools;
 use md5::{Digest, Md5};
 use shardwright_client::{Client, Condition, Error, Info, Span};
 use shardwright_playlist::media::File;
+use tokio::sync::Semaphore;
 
 const LOOKS_AT_ONCE: usize = 64;
+/// A live playlist's next segment takes fewer looks than this.
+const FEW: usize = 8;
+/// The looks of the whole process: those that come a few at a time, and the others, which must not delay them.
+static LANES: [Semaphore; 2] = [Semaphore::const_new(256), Semaphore::const_new(128)];
 /// A range is known by so many of its last bytes. Its file may grow, so the ETag will not do.
 const SAMPLE_BYTES: u64 = 4096;
 
@@ -67,7 +72,10 @@ pub async fn find_all(
     bucket: &str,
     files: Vec<File>,
 ) -> Result<HashMap<File, Found>> {
+    let files = Vec::from_iter(files.into_iter().unique());
+    let lane = &LANES[usize::from(files.len() > FEW)];
     let look = |file: File| async move {
+        let _place = lane.acquire().await?;
         let found = find(client, bucket, &file).await;
         anyhow::Ok(
             found
@@ -75,7 +83,7 @@ pub async fn find_all(
                 .map(|it| (file, it)),
         )
     };
-    let all = stream::iter(files.into_iter().unique()).map(look).buffer_unordered(LOOKS_AT_ONCE);
+    let all = stream::iter(files).map(look).buffer_unordered(LOOKS_AT_ONCE);
     Ok(all.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
 }
 

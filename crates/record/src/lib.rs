@@ -5,6 +5,7 @@
 //!
 //! 1. `live` reads a playlist, and finds the entries that it adds. `runs` says which of their files are their own.
 //! 2. `recorder` follows the log, and has a `track` append those to that playlist's `pages`.
+//!    Its `sweeper` deletes those whose segments are gone.
 //! 3. `selection` finds the entries of a span of time, in the pages and then in the playlist itself.
 //! 4. `clip` checks all their `files`, copies them if it is told to, and only then publishes each `rendition`.
 
@@ -17,6 +18,7 @@ mod recorder;
 mod rendition;
 mod runs;
 mod selection;
+mod sweeper;
 mod track;
 
 pub use clip::{Clip, Summary};

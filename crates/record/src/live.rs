@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use shardwright_client::{Client, Position};
 use shardwright_follower::Document;
-use shardwright_playlist::media::{File, Media, Segment, milliseconds, with_iv};
+use shardwright_playlist::media::{FOLLOWS_UNSEEN, File, Media, Segment, milliseconds, with_iv};
 use shardwright_playlist::place::Directory;
 use shardwright_playlist::tag::Tag;
 use shardwright_playlist::{Playlist, dates};
@@ -15,6 +15,8 @@ use crate::runs::Listing;
 const OVERTAKING_MS: i64 = 10_000;
 /// Some encoders give dates in whole seconds.
 const DATE_SLACK_MS: i64 = 1000;
+/// Within one run, each date is the last one's end, but for this.
+const ROUNDING_MS: i64 = 2;
 /// So many segments may overtake one, and it is still known to be of their run.
 const MOST_ANCHORS: usize = 32;
 /// What says how to read segments, and so holds for any part of a playlist.
@@ -30,6 +32,7 @@ pub fn parse(document: &Document, source: &Source, within: &Directory) -> Result
         !matches!(&playlist, Playlist::Media(it) if it.segments.last().is_some_and(|it| it.date_ms.is_none())),
         "it has no #EXT-X-PROGRAM-DATE-TIME, which ffmpeg writes with -hls_flags program_date_time"
     );
+    playlist.check_for_credentials()?;
     Ok(playlist)
 }
 
@@ -81,20 +84,25 @@ impl Live {
         let last_known = all.iter().rposition(|it| known.iter().rev().any(|known| known.is(it.0)));
         let entry = |&(moment, segment): &(Moment, &Segment)| {
             let keys = segment.keys.iter().map(|it| with_iv(it.clone(), moment.sequence)).collect();
-            let tags: Vec<Tag> = segment.tags.iter().filter(|it| it.name != TAG).cloned().collect();
+            let follows_unseen = segment.tags.iter().any(|it| it.name == FOLLOWS_UNSEEN);
+            let is_kept = |it: &&Tag| it.name != TAG && it.name != FOLLOWS_UNSEEN;
+            let tags = segment.tags.iter().filter(is_kept).cloned().collect();
             let segment = Segment { parts: Vec::new(), keys, tags, ..segment.clone() };
-            Entry { moment, segment, follows_unseen: false, fingerprints: Vec::new() }
+            Entry { moment, segment, follows_unseen, fingerprints: Vec::new() }
         };
         let mut new = Vec::from_iter(all[last_known.map_or(0, |it| it + 1)..].iter().map(entry));
         if let Some(first) = new.first_mut().filter(|_| last_known.is_none()) {
             let Moment { sequence, start_ms, .. } = first.moment;
+            // A restart may take the very next number, but it is dated by the clock, and first lists one segment.
             let goes_on = |last: &Moment| {
-                last.sequence + 1 == sequence && (start_ms - last.end_ms).abs() <= DATE_SLACK_MS
+                last.sequence + 1 == sequence
+                    && (start_ms - last.end_ms).abs() <= ROUNDING_MS
+                    && all.len() > 1
             };
             if !known.last().is_some_and(goes_on) {
                 first.segment.breaks = first.segment.breaks.max(1);
                 // Encoders begin with 0 or 1, but that says nothing of how an earlier run ended.
-                first.follows_unseen = !is_watched && (sequence > 1 || !known.is_empty());
+                first.follows_unseen |= !is_watched && (sequence > 1 || !known.is_empty());
             }
         }
         new

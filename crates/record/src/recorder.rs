@@ -17,23 +17,27 @@ use shardwright_follower::{
     Follower, Gap, Names, Pages, QUICK_TIMEOUT, Shown, Turn, Warnings, is_conflict, require_bucket,
 };
 use shardwright_playlist::place::Directory;
-use tokio::sync::Notify;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout};
 use tracing::{info, warn};
 
 use crate::pages::{PageName, ROOT, turn_key};
-use crate::track::{Context, Outcome, SWEEP_INTERVAL, Track};
+use crate::sweeper::Sweeper;
+use crate::track::{Context, Outcome, Track};
 
 const NAMES: Names = Names("record");
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
+const READERS_AT_ONCE: usize = 256;
+const SWEEPERS_AT_ONCE: usize = 8;
+/// Of the playlists that only the listing has named. Those that are being written do not wait for them.
+const OLD_AT_ONCE: usize = 32;
 
 /// One copy of the command `record`, at work or standing by.
 pub struct Recorder {
     context: Arc<Context>,
     session: Shown<Session>,
-    failures: IntCounter,
     gaps: IntCounter,
 }
 
@@ -44,7 +48,7 @@ struct Session {
     inboxes: Mutex<HashMap<String, Inbox>>,
     /// Until the listing has ended, a playlist may have had versions that nobody has heard of.
     is_listing: AtomicBool,
-    failures: IntCounter,
+    old_places: Semaphore,
 }
 
 #[derive(Clone, Default)]
@@ -68,19 +72,16 @@ impl Recorder {
                 .routing_by_key(),
             directory,
             warnings: Warnings::default(),
+            readers: Semaphore::new(READERS_AT_ONCE),
+            sweepers: Semaphore::new(SWEEPERS_AT_ONCE),
+            failures: NAMES.counter("failures_total", "Attempts at a playlist that failed."),
             segments: NAMES.counter("segments_total", "Segments that have been recorded."),
             refused_playlists: NAMES
                 .counter("refused_playlists_total", "Playlists that cannot be recorded."),
             unseen_spans: NAMES
                 .counter("unseen_spans_total", "Times that segments left a playlist unrecorded."),
         };
-        let failures = NAMES.counter("failures_total", "Attempts at a playlist that failed.");
-        Ok(Recorder {
-            context: Arc::new(context),
-            session: Shown::default(),
-            failures,
-            gaps: NAMES.gaps(),
-        })
+        Ok(Recorder { context: Arc::new(context), session: Shown::default(), gaps: NAMES.gaps() })
     }
 
     /// Works or stands by until `stop`, through any outage. It fails only when an operator has to act.
@@ -97,11 +98,11 @@ impl Recorder {
 
     /// Its metrics.
     pub fn metrics(&self) -> Vec<MetricFamily> {
-        let Context { segments, refused_playlists, unseen_spans, .. } = &*self.context;
+        let Context { segments, refused_playlists, unseen_spans, failures, .. } = &*self.context;
         let session = self.session.get();
         let mut all = NAMES.active(session.is_some());
         all.extend(session.and_then(|it| it.lag()).into_iter().flat_map(|it| NAMES.lag(it)));
-        let counters = [segments, refused_playlists, unseen_spans, &self.failures, &self.gaps];
+        let counters = [segments, refused_playlists, unseen_spans, failures, &self.gaps];
         all.extend(counters.iter().flat_map(|it| it.collect()));
         all
     }
@@ -121,7 +122,7 @@ impl Recorder {
                 .await?,
                 inboxes: Mutex::default(),
                 is_listing: true.into(),
-                failures: self.failures.clone(),
+                old_places: Semaphore::new(OLD_AT_ONCE),
             });
             self.session.during(&session, session.clone().run()).await
         };
@@ -214,12 +215,30 @@ impl Session {
 
     /// One playlist's task. It ends once there is neither a record nor anything to record.
     async fn keep(self: Arc<Session>, key: String, bell: Arc<Notify>) {
-        let (mut track, mut delay) =
-            (Track::new(self.context.clone(), key.clone()), RETRY_DELAYS.0);
+        let track = Track::new(self.context.clone(), key);
+        let (source, sweep_bell) = (track.source.clone(), track.sweep_bell.clone());
+        tokio::select! {
+            () = self.record(track, &bell) => {}
+            never = Sweeper::new(&self.context, &source).run(&sweep_bell, &bell) => never,
+        }
+    }
+
+    async fn record(&self, mut track: Track, bell: &Notify) {
+        let (key, mut delay) = (track.source.key.clone(), RETRY_DELAYS.0);
         loop {
+            let mut place = None;
+            while place.is_none() && self.inboxes.lock()[&key].position == 0 {
+                tokio::select! {
+                    biased;
+                    () = bell.notified() => {}
+                    given = self.old_places.acquire() => place = Some(given),
+                }
+            }
             let (began_at, Inbox { versions, position, .. }) =
                 (Instant::now(), self.inboxes.lock()[&key].clone());
-            let pause = match track.step((versions <= 1).then_some(position)).await {
+            let outcome = track.step((versions <= 1).then_some(position)).await;
+            drop(place);
+            let pause = match outcome {
                 Ok(outcome) => {
                     let mut inboxes = self.inboxes.lock();
                     let inbox = inboxes.get_mut(&key).expect("only this task removes it");
@@ -235,23 +254,20 @@ impl Session {
                     match outcome {
                         Outcome::Empty if inbox.versions == 0 => return drop(inboxes.remove(&key)),
                         Outcome::Waiting => delay,
-                        _ => SWEEP_INTERVAL,
+                        _ => Duration::MAX,
                     }
                 }
                 Err(error) => {
                     if !is_conflict(&error) {
-                        self.failures.inc();
+                        self.context.failures.inc();
                         self.context.warnings.retrying(&error);
                     }
                     sleep(delay).await;
                     Duration::ZERO
                 }
             };
-            delay = if pause == SWEEP_INTERVAL {
-                RETRY_DELAYS.0
-            } else {
-                RETRY_DELAYS.1.min(2 * delay)
-            };
+            delay =
+                if pause == Duration::MAX { RETRY_DELAYS.0 } else { RETRY_DELAYS.1.min(2 * delay) };
             let _ = timeout(pause, bell.notified()).await;
         }
     }

@@ -10,6 +10,7 @@ use shardwright_follower::{Document, Version};
 use shardwright_playlist::dates;
 use shardwright_playlist::media::{File, Map, Media, Segment};
 use shardwright_playlist::place::{Directory, extension, relative_uri};
+use shardwright_playlist::ranges::Ranges;
 use shardwright_playlist::tag::Tag;
 
 use crate::entry::{Entry, Moment, Source};
@@ -220,9 +221,10 @@ impl<'a> Rendition<'a> {
             let lengths = entries.iter().map(|it| it.whole().seconds.round() as u64);
             Media { target_s: lengths.fold(head.target_s.max(1), u64::max), ..head }
         });
-        let mut span = self.span();
+        let (mut span, mut ranges) = (self.span(), Ranges::from_iter(media.date_ranges()));
         for Entry { moment, segment, .. } in entries {
             let mut segment = self.moved(segment, checked);
+            segment.date_ranges.retain(|it| ranges.admit(it));
             match media.segments.last() {
                 None => (segment.breaks, segment.period) = (0, 0),
                 Some(last) if last.map.is_some() && segment.map.is_none() => {

@@ -8,6 +8,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_client::Client;
 use shardwright_playlist::dates;
 use shardwright_playlist::media::Media;
+use shardwright_playlist::ranges::Ranges;
+use shardwright_playlist::tag::Tag;
 use tokio::time::sleep;
 use tracing::info;
 
@@ -20,6 +22,8 @@ pub const LOOK_INTERVAL: Duration = Duration::from_millis(200);
 const PAGES_AT_ONCE: usize = 32;
 /// So many of the last recorded segments are looked for in the playlist.
 const RECENT: usize = 256;
+/// Some encoders give dates in whole seconds.
+const LEAST_STEP_BACK_MS: i64 = 1000;
 
 #[derive(Clone, Copy)]
 pub struct Wanted {
@@ -49,7 +53,8 @@ pub struct Selection {
     pub is_complete: bool,
 }
 
-/// The pages that may have segments of the span, and the one after them, which says whether any are missing.
+/// The pages that may have segments of the span, and the one after them, which says whether any are missing. The
+/// one before them may have some too, if the dates went back after it.
 fn pages_for(names: &[PageName], from_ms: i64, to_ms: i64) -> Vec<usize> {
     let start = |index: usize| names.get(index).map(|it| it.start_ms);
     let has_some = |index: usize| {
@@ -58,7 +63,11 @@ fn pages_for(names: &[PageName], from_ms: i64, to_ms: i64) -> Vec<usize> {
     };
     (0..names.len())
         .filter(|&it| {
-            it == 0 && start(0) >= Some(to_ms) || has_some(it) || it > 0 && has_some(it - 1)
+            let is_before = start(it) < Some(to_ms) && it + 1 < names.len() && has_some(it + 1);
+            it == 0 && start(0) >= Some(to_ms)
+                || has_some(it)
+                || is_before
+                || it > 0 && has_some(it - 1)
         })
         .collect()
 }
@@ -162,6 +171,9 @@ async fn look(
         };
     }
     entries.extend(beyond);
+    let recorded_ranges = entries.iter().flat_map(|it| &it.segment.date_ranges);
+    let listed_ranges = live.iter().flat_map(|it| it.media.date_ranges());
+    let ranges = Vec::from_iter(recorded_ranges.chain(listed_ranges).cloned());
     if let Some(last) = wanted.after {
         match entries.iter().position(|it| it.moment.is(last)) {
             Some(at) => drop(entries.drain(..=at)),
@@ -170,6 +182,7 @@ async fn look(
         }
     }
     check_holes(source, &entries, wanted)?;
+    check_order(source, &entries, wanted)?;
     let edge = entries.last().map(|it| it.moment).or(wanted.after);
     // Where the dates go back, segments that are left out may lie between two that are not.
     let mut is_broken = false;
@@ -179,12 +192,47 @@ async fn look(
         is_broken = !is_wanted;
         is_wanted
     });
+    place_ranges(&mut entries, ranges);
     Ok(Some(Selection {
         head,
         entries,
         edge_ms: edge.map(|it| it.end_ms),
         is_complete: is_over || edge.is_some_and(reaches),
     }))
+}
+
+/// Gives each date range that reaches into the entries to the one in which it begins, or to the first.
+fn place_ranges(entries: &mut [Entry], tags: Vec<Tag>) {
+    let Some((first, last)) = entries.first().zip(entries.last()) else { return };
+    let (from_ms, to_ms, ranges) =
+        (first.moment.start_ms, last.moment.end_ms, Ranges::from_iter(&tags));
+    // One without a date has only its place.
+    let is_dated = |tag: &Tag| ranges.span(tag).is_some_and(|it| it.start_ms.is_some());
+    entries.iter_mut().for_each(|it| it.segment.date_ranges.retain(|it| !is_dated(it)));
+    for tag in tags {
+        if let Some(span) = ranges.span(&tag).filter(|it| it.is_in(from_ms, to_ms)) {
+            let at = entries.partition_point(|it| Some(it.moment.end_ms) <= span.start_ms);
+            entries[at.min(entries.len() - 1)].segment.date_ranges.push(tag);
+        }
+    }
+}
+
+/// Fails if the span has segments on both sides of a place where the dates go back by more than a segment.
+fn check_order(source: &Source, entries: &[Entry], wanted: Wanted) -> Result<()> {
+    let all = Vec::from_iter(wanted.after.into_iter().chain(entries.iter().map(|it| it.moment)));
+    let first = all.iter().position(|&it| wanted.has(it)).unwrap_or_default();
+    let end = all.iter().rposition(|&it| wanted.has(it)).map_or(0, |it| it + 1);
+    for pair in all[first..end].windows(2) {
+        let (last, next) = (pair[0], pair[1]);
+        let longest_ms = 2 * last.half_ms().max(next.half_ms());
+        if last.end_ms - next.start_ms > longest_ms.max(LEAST_STEP_BACK_MS) {
+            let (from, to) = (dates::format(last.end_ms), dates::format(next.start_ms));
+            return Err(refusal(format!(
+                "the dates of {source} go back from {from} to {to}, so that time is ambiguous: an encoder's clock was wrong"
+            )));
+        }
+    }
+    Ok(())
 }
 
 /// Whether segments of the span may be missing between these two.

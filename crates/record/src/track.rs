@@ -1,34 +1,36 @@
-//! Keeping one playlist's record: adding what it lists, and deleting the pages whose segments are gone.
+//! Adding what one playlist lists to its record.
 
+use std::collections::HashSet;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context as _, Result};
 use prometheus::IntCounter;
-use shardwright_client::{Client, Condition, Error, Position};
+use shardwright_client::{Client, Position};
 use shardwright_follower::{Document, Warnings};
 use shardwright_playlist::Playlist;
 use shardwright_playlist::place::Directory;
-use tokio::time::Instant;
+use shardwright_playlist::ranges::{Ranges, Span};
+use shardwright_playlist::tag::Tag;
+use tokio::sync::{Notify, Semaphore};
 use tracing::{error, warn};
 
 use crate::entry::{Entry, Source};
-use crate::files::find_all;
 use crate::live::{self, Added, Live};
 use crate::pages::{Page, PageName};
 use crate::rendition::Note;
-
-/// A playlist that has stopped is looked at this often, for segments that have expired.
-pub const SWEEP_INTERVAL: Duration = Duration::from_secs(3600);
 
 /// What all tracks share.
 pub struct Context {
     pub client: Client,
     pub directory: Directory,
     pub warnings: Warnings,
+    /// Each has a place here while it reads its playlist and its record.
+    pub readers: Semaphore,
+    pub sweepers: Semaphore,
     pub segments: IntCounter,
     pub refused_playlists: IntCounter,
     pub unseen_spans: IntCounter,
+    pub failures: IntCounter,
 }
 
 pub struct Track {
@@ -40,9 +42,8 @@ pub struct Track {
     complaint: Option<String>,
     /// Some version has gone unread or unused since the playlist last listed the end of the record.
     has_missed: bool,
-    swept_at: Option<Instant>,
-    /// Pages up to this one have lost some segments and kept others, and are swept only each interval.
-    partly_kept: Option<PageName>,
+    /// Rung when there may be a page to delete.
+    pub sweep_bell: Arc<Notify>,
 }
 
 /// The end of a record.
@@ -72,24 +73,28 @@ impl Track {
             tail: None,
             complaint: None,
             has_missed: false,
-            swept_at: None,
-            partly_kept: None,
+            sweep_bell: Arc::default(),
         }
     }
 
     /// Every version of the playlist before the one at `watched` has had a step.
     pub async fn step(&mut self, watched: Option<Position>) -> Result<Outcome> {
         let (context, source) = (self.context.clone(), self.source.clone());
+        let place = context.readers.acquire().await?;
         let document = Document::read(&context.client, &source.bucket, &source.key).await;
         let document = document.with_context(|| format!("reading {source}"))?;
         let live = document.as_ref().and_then(|it| self.usable(it));
         let is_next = document.as_ref().is_some_and(|it| Some(it.version.position) == watched);
         self.has_missed |= !is_next || live.is_none();
-        let mut tail = match self.tail.take() {
+        // Without a playlist, even the last page may have been swept.
+        let known = self.tail.take().filter(|_| document.is_some());
+        let last_page = known.as_ref().and_then(|it| Some(it.page.as_ref()?.name));
+        let mut tail = match known {
             Some(tail) => tail,
             None => self.read_tail().await?,
         };
-        let (mut is_waiting, last_page) = (false, tail.page.as_ref().map(|it| it.name));
+        drop(place);
+        let mut is_waiting = false;
         if let Some(live) = &live {
             let known = Vec::from_iter(tail.entries.iter().map(|it| it.moment));
             let new = live.after(&known, !self.has_missed);
@@ -99,17 +104,8 @@ impl Track {
             is_waiting = waits;
             self.has_missed &= !tail.entries.last().is_some_and(|it| live.lists(it.moment));
         }
-        let is_due = self.swept_at.is_none_or(|it| it.elapsed() >= SWEEP_INTERVAL);
-        if is_due {
-            (self.swept_at, self.partly_kept) = (Some(Instant::now()), None);
-        }
-        let page = tail.page.as_ref().map(|it| it.name);
-        // The last page says what a playlist that still exists has already added.
-        if page.is_some()
-            && (is_due || page != last_page || document.is_none())
-            && self.sweep(page.filter(|_| document.is_some())).await?
-        {
-            tail = Tail::default();
+        if tail.page.as_ref().is_some_and(|it| Some(it.name) != last_page) {
+            self.sweep_bell.notify_one();
         }
         let is_empty = tail.page.is_none()
             && live.is_none()
@@ -166,6 +162,9 @@ impl Track {
             );
         }
         let mut entries = entries.into_iter().peekable();
+        let ranges = Ranges::from_iter(live.media.date_ranges().filter(|_| entries.len() > 0));
+        let spans = live.media.date_ranges().filter_map(|it| Some((it, ranges.span(it)?)));
+        let spans = Vec::from_iter(spans);
         while let Some(first) = entries.peek() {
             let mut page = match tail.page.take() {
                 Some(page) if page.has_room_for(first) => page,
@@ -179,56 +178,26 @@ impl Track {
                 tail.entries.push(entry.clone());
                 page.entries.push(entry);
             }
+            add_ranges(&mut page, tail.entries[0].moment.start_ms, &spans);
             page.write(client, &self.source).await?;
             segments.inc_by((page.entries.len() - count) as u64);
             tail.page = Some(page);
         }
         Ok(())
     }
+}
 
-    /// Deletes the pages that have lost all their segments, until one has lost none. Returns whether all are gone.
-    async fn sweep(&mut self, spared: Option<PageName>) -> Result<bool> {
-        let (client, source) = (&self.context.client, &self.source);
-        let names = PageName::list(client, source).await?;
-        let (mut left, after) = (names.len(), self.partly_kept.filter(|_| spared.is_some()));
-        for name in names
-            .into_iter()
-            .filter(|&it| Some(it) > after)
-            .take_while(|&it| spared.is_none_or(|last| it < last))
-        {
-            let Some(page) = Page::read(client, source, name).await? else { continue };
-            let entries = Vec::from_iter(page.entries.iter().filter(|it| !it.whole().is_gap));
-            let found = find_all(
-                client,
-                &source.bucket,
-                entries.iter().map(|it| it.whole().file.clone()).collect(),
-            )
-            .await?;
-            let is_stored = |entry: &&Entry| {
-                let wanted = entry.fingerprints.first().and_then(Option::as_ref);
-                found
-                    .get(&entry.whole().file)
-                    .is_some_and(|it| wanted.is_none_or(|wanted| *wanted == it.fingerprint))
-            };
-            match entries.iter().copied().filter(is_stored).count() {
-                0 => {
-                    let unchanged =
-                        Condition::Matches(page.version.map(|it| it.etag).unwrap_or_default());
-                    match client.delete_if(&source.bucket, &name.key(source), unchanged).await {
-                        Err(Error::Refused(refusal)) if refusal.status == 404 => {}
-                        deleted => {
-                            _ = deleted.with_context(|| format!("deleting a page of {source}"))?
-                        }
-                    }
-                    left -= 1;
-                }
-                // The oldest page that a rule is eating into is followed by one that is whole.
-                count if count < entries.len() && !entries.last().is_some_and(is_stored) => {
-                    self.partly_kept = Some(name)
-                }
-                _ => break,
-            }
+/// Gives a page the date ranges that reach into it, wherever they stand in the playlist. One may be stated late, so
+/// it also gets those since `from_ms`.
+fn add_ranges(page: &mut Page, from_ms: i64, listed: &[(&Tag, Span)]) {
+    let mut known = HashSet::<Tag>::from_iter(
+        page.entries.iter().flat_map(|it| &it.segment.date_ranges).cloned(),
+    );
+    let from_ms = from_ms.min(page.name.start_ms);
+    let Some(last) = page.entries.last_mut() else { return };
+    for (tag, span) in listed {
+        if span.is_in(from_ms, last.moment.end_ms) && known.insert((*tag).clone()) {
+            last.segment.date_ranges.push((*tag).clone());
         }
-        Ok(left == 0)
     }
 }

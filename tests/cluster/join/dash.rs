@@ -110,6 +110,11 @@ async fn bad_manifests_change_nothing() {
             manifest("", "><SegmentTimeline><S d='1' r='999999999999'/></SegmentTimeline>"),
             "too long",
         ),
+        (
+            manifest("", "><SegmentTimeline><S d='1' r='199999'/></SegmentTimeline>")
+                .replace("<Representation id='v'/>", &"<Representation id='v'/>".repeat(50)),
+            "its tracks and segments come to over",
+        ),
     ] {
         client.put(BUCKET, "a/stream.mpd", bad).await.unwrap();
         says(&cluster, why).await;

@@ -176,8 +176,8 @@ async fn a_clip_spans_pages_and_a_page_goes_with_its_last_segment() {
     }
     encoder.add(100).await;
     until_recorded(&cluster).await;
-    let left = client.list_all(BUCKET, PAGES).await.unwrap();
-    assert_eq!((left.len(), &left[0].key, &left[1].key), (3, &pages[0].key, &pages[2].key));
+    let left = until_pages(&cluster, 3).await;
+    assert_eq!((&left[0], &left[1]), (&pages[0].key, &pages[2].key));
     succeeds(&mut clip(&cluster, "b", 10, 12)).await;
     assert!(
         fails(&mut clip(&cluster, "c", 300, 540))
@@ -188,8 +188,16 @@ async fn a_clip_spans_pages_and_a_page_goes_with_its_last_segment() {
     for object in client.list_all(BUCKET, "live/").await.unwrap() {
         client.delete(BUCKET, &object.key).await.unwrap();
     }
-    until_recorded(&cluster).await;
-    assert_empty(&client, PAGES).await;
+    until_pages(&cluster, 0).await;
+}
+
+async fn until_pages(cluster: &Cluster, count: usize) -> Vec<String> {
+    eventually("the sweep", async || {
+        let pages = cluster.client().list_all(BUCKET, PAGES).await?;
+        ensure!(pages.len() == count, "{pages:?}");
+        Ok(pages.into_iter().map(|it| it.key).collect())
+    })
+    .await
 }
 
 #[tokio::test]

@@ -2,9 +2,11 @@
 
 mod clips;
 mod crossing;
+mod dates;
 mod doubts;
 mod refusals;
 mod runs;
+mod starts;
 
 use std::process::Command;
 

@@ -54,6 +54,15 @@ async fn a_malformed_or_undated_playlist_is_named_and_changes_nothing() {
         (format!("{head}#EXTINF:2,\nindex-1-0.m4s\n"), "it has no #EXT-X-PROGRAM-DATE-TIME"),
         (dated.replace("-01T", "-41T"), "#EXT-X-PROGRAM-DATE-TIME: \"2020-01-41"),
         (dated.clone(), "it is cut short"),
+        (
+            format!("{head}#EXT-X-KEY:METHOD=AES-128,URI=\"data:,{}\"\n", "x".repeat(400_000))
+                + &"#EXTINF:1\n0\n".repeat(1000),
+            "its segments, each with its map and keys, come to over",
+        ),
+        (
+            format!("{dated}#EXT-X-OWN:URI=\"http://encoder:secret@host/\"\nindex-1-0.m4s\n"),
+            "#EXT-X-OWN has a password",
+        ),
     ] {
         encoder.put("index.m3u8", bad).await;
         RECORD.says(&cluster, &format!("live/index.m3u8 cannot be recorded: {why}")).await;

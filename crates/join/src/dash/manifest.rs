@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use shardwright_playlist::dates;
 use shardwright_playlist::place::{Directory, directory_of, has_scheme};
 
-use super::track::Track;
+use super::track::{Slot, Track};
 use super::xml::Element;
 use crate::content::Copies;
 use crate::step::copies_of;
@@ -16,6 +16,8 @@ const DROPPED: [&str; 2] = ["Location", "PatchLocation"];
 /// The children of the root that the schema puts before the periods.
 const BEFORE_PERIODS: [&str; 3] = ["ProgramInformation", "ServiceDescription", "InitializationSet"];
 const LEAST_TARGET_MS: i64 = 500;
+/// Templates are inherited and timelines repeat, so a small file may stand for a great deal.
+const MAX_EXPANDED_BYTES: usize = 128 << 20;
 
 #[derive(Clone)]
 pub struct Manifest {
@@ -66,6 +68,18 @@ pub fn duration_text(ms: i64) -> String {
     format!("PT{}.{:03}S", ms / 1000, ms % 1000)
 }
 
+/// How many bytes a manifest has expanded to.
+struct Budget(usize);
+
+impl Budget {
+    fn spend(&mut self, bytes: usize) -> Result<()> {
+        self.0 += bytes;
+        let most = MAX_EXPANDED_BYTES >> 20;
+        ensure!(self.0 <= MAX_EXPANDED_BYTES, "its tracks and segments come to over {most} MiB");
+        Ok(())
+    }
+}
+
 /// What a level of the manifest hands down to those below.
 #[derive(Clone, Default)]
 struct Inherited {
@@ -74,7 +88,8 @@ struct Inherited {
 }
 
 impl Inherited {
-    fn take_from(&self, element: &mut Element) -> Result<Inherited> {
+    fn take_from(&self, element: &mut Element, budget: &mut Budget) -> Result<Inherited> {
+        budget.spend(self.base.len() + self.template.as_ref().map_or(0, Element::bytes))?;
         if element.children.iter().any(|it| it.name == "SegmentList" || it.name == "SegmentBase") {
             bail!("only SegmentTemplate is supported, and neither SegmentList nor SegmentBase");
         }
@@ -106,7 +121,8 @@ impl Manifest {
         let mut root = Element::parse(text)?;
         ensure!(root.name == "MPD", "its root is {}, and not MPD", root.name);
         root.children.retain(|it| !DROPPED.contains(&&*it.name));
-        let inherited = Inherited::default().take_from(&mut root)?;
+        let budget = &mut Budget(0);
+        let inherited = Inherited::default().take_from(&mut root, budget)?;
         let resolve = |uri: &str| {
             let whole = directory.resolve(name, uri)?;
             let within = whole.strip_prefix(directory_of(name)).map(String::from);
@@ -120,12 +136,12 @@ impl Manifest {
             let id = element.get("id").unwrap_or_default().into();
             element.unset(&["id", "start", "duration"]);
             let bases = if is_output { element.take("BaseURL") } else { Vec::new() };
-            let (inherited, mut tracks) = (inherited.take_from(&mut element)?, Vec::new());
+            let (inherited, mut tracks) = (inherited.take_from(&mut element, budget)?, Vec::new());
             for set in element.all("AdaptationSet") {
-                let inherited = inherited.take_from(set)?;
-                let common = Element { children: Vec::new(), ..set.clone() };
+                let inherited = inherited.take_from(set, budget)?;
+                let common = Element { attributes: set.attributes.clone(), ..Element::default() };
                 for representation in set.all("Representation") {
-                    let own = inherited.take_from(representation)?;
+                    let own = inherited.take_from(representation, budget)?;
                     let mut described = common.clone();
                     representation
                         .attributes
@@ -134,7 +150,11 @@ impl Manifest {
                     let template =
                         own.template.clone().context("a representation has no SegmentTemplate")?;
                     let track = Track::parse(&described, template, |uri| resolve(&own.uri(uri)));
-                    tracks.push(track.context("a SegmentTemplate")?);
+                    let track = track.context("a SegmentTemplate")?;
+                    let slots =
+                        track.slots().len() * (size_of::<Slot>() + name.len() + track.media.len());
+                    budget.spend(size_of::<Track>() + described.bytes() + slots)?;
+                    tracks.push(track);
                 }
             }
             let period = Period { id, start_ms, bases, element, tracks };

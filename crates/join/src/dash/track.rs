@@ -11,6 +11,8 @@ const MAX_SLOTS: usize = 200_000;
 const MAX_NUMBER: u64 = 1 << 62;
 const MAX_DURATION_S: u64 = 86_400;
 const MAX_WIDTH: usize = 32;
+/// Of a template, and of each value that may be put into it many times.
+const MAX_URI_BYTES: usize = 8192;
 
 /// What two representations must share for one to continue the other.
 const SIGNATURE: [&str; 6] = ["id", "codecs", "mimeType", "width", "height", "audioSamplingRate"];
@@ -90,7 +92,13 @@ impl Track {
                     )
                     .join("$")
             };
-            template.get(attribute).map(|it| resolve(&uri(it))).transpose()
+            let checked = |text| {
+                let longest = ["id", "bandwidth"].iter().filter_map(|it| representation.get(it));
+                let is_short = longest.chain([text]).all(|it| it.len() <= MAX_URI_BYTES);
+                ensure!(is_short, "a URI is longer than any key");
+                resolve(&uri(text))
+            };
+            template.get(attribute).map(checked).transpose()
         };
         let (init, media) = (name("initialization")?, name("media")?.context("it has no media")?);
         let variables = Vec::from_iter(media.split('$').skip(1).step_by(2));

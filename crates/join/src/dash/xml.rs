@@ -8,6 +8,7 @@ use quick_xml::events::{BytesStart, Event};
 use quick_xml::{Reader, XmlVersion};
 
 const MAX_DEPTH: usize = 32;
+const MAX_ATTRIBUTES: usize = 128;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Element {
@@ -58,10 +59,19 @@ impl Element {
         let mut element = Element::new(tag.name().0);
         for attribute in tag.attributes() {
             let attribute = attribute?;
+            let count = element.attributes.len();
+            ensure!(count < MAX_ATTRIBUTES, "an element has over {MAX_ATTRIBUTES} attributes");
             let value = attribute.normalized_value(XmlVersion::Implicit1_0)?;
             element.attributes.push((attribute.key.0.into(), value.into()));
         }
         Ok(element)
+    }
+
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let attributes = self.attributes.iter().map(|it| size_of_val(it) + it.0.len() + it.1.len());
+        let own = size_of::<Element>() + self.name.len() + self.text.len();
+        own + attributes.chain(self.children.iter().map(Element::bytes)).sum::<usize>()
     }
 
     pub fn get(&self, name: &str) -> Option<&str> {

@@ -1,0 +1,9 @@
+# One small file aborted `join` or `record`
+
+A model, as a tester, wrote a manifest of 51 kB whose 3,000 representations shared a timeline of 200,000 segments, and a playlist of 640 kB whose segments shared a long key. They needed 14 and 8 GB, so the process and its standby aborted.
+
+Each track was bounded, but not their sum, and each segment had its own copy of the keys.
+
+Both parsers now count what a file expands to, with all that is inherited or repeated, and refuse it at 128 MiB. Tags share their text. What was searched pairwise is bounded too: 16 formats of keys, 128 attributes of an element, 1,000 playlists in a multivariant one, and names no longer than a key. The cost is those limits. They hold for each file, and not for the sum of a channel's files.
+
+The tests are `bad_manifests_change_nothing` and `a_malformed_or_undated_playlist_is_named_and_changes_nothing`.

@@ -1,0 +1,78 @@
+//! What dates say of a stream: its restarts, its ranges, and clocks that disagree.
+
+use std::ops::Range;
+
+use super::{Encoder, assert_empty, clip, shown, start, text, time, until_recorded};
+use crate::harness::{BUCKET, Cluster, fails, succeeds};
+
+/// Writes segments of 2 s, and a playlist of just those, between `top` and `bottom`. Each holds its number.
+async fn list(cluster: &Cluster, numbers: Range<u64>, date: &str, (top, bottom): (&str, &str)) {
+    let encoder = Encoder::new(cluster, 0);
+    let mut text = format!(
+        "#EXTM3U\n#EXT-X-TARGETDURATION:2\n#EXT-X-MEDIA-SEQUENCE:{}\n{top}#EXT-X-PROGRAM-DATE-TIME:{date}\n",
+        numbers.start
+    );
+    for number in numbers {
+        if encoder.client.head(BUCKET, &format!("live/{number}.ts")).await.unwrap().is_none() {
+            encoder.put(&format!("{number}.ts"), format!("{number};")).await;
+        }
+        text += &format!("#EXTINF:2,\n{number}.ts\n");
+    }
+    encoder.put("index.m3u8", text + bottom).await;
+    until_recorded(cluster).await;
+}
+
+async fn cut(cluster: &Cluster, from_s: u64, to_s: u64) -> (String, String) {
+    let out = format!("{from_s}-{to_s}");
+    succeeds(&mut clip(cluster, &out, from_s, to_s)).await;
+    let (client, playlist) = (cluster.client(), format!("{BUCKET}/{out}/index.m3u8"));
+    (shown(&client, &playlist).await.unwrap(), text(&client, &playlist).await.unwrap())
+}
+
+#[tokio::test]
+async fn a_quick_restart_that_takes_the_next_number_is_a_discontinuity() {
+    let cluster = Cluster::new(1).await;
+    let _record = start(&cluster);
+    until_recorded(&cluster).await;
+    list(&cluster, 0..2, &time(0), ("", "")).await;
+    list(&cluster, 2..3, &time(4), ("", "")).await;
+    list(&cluster, 3..5, &time(6).replace('Z', ".300Z"), ("", "")).await;
+    assert_eq!(cut(&cluster, 0, 10).await.0, "0;1;|2;|3;4;.");
+}
+
+#[tokio::test]
+async fn a_time_that_two_clocks_have_given_to_different_segments_is_refused() {
+    let cluster = Cluster::new(1).await;
+    let _record = start(&cluster);
+    until_recorded(&cluster).await;
+    list(&cluster, 0..10, &time(0), ("", "")).await;
+    list(&cluster, 100..110, &time(10), ("", "")).await;
+    for (from_s, to_s) in [(12, 14), (0, 30)] {
+        let said = fails(&mut clip(&cluster, "out", from_s, to_s)).await;
+        assert!(said.contains("that time is ambiguous"), "{said}");
+    }
+    assert_empty(&cluster.client(), "out/").await;
+    assert_eq!(cut(&cluster, 2, 6).await.0, "1;2;.");
+    assert_eq!(cut(&cluster, 22, 26).await.0, "106;107;.");
+}
+
+#[tokio::test]
+async fn a_clip_has_the_date_ranges_of_its_time_wherever_they_stood() {
+    let cluster = Cluster::new(1).await;
+    let _record = start(&cluster);
+    until_recorded(&cluster).await;
+    let range = |id: &str, s, more: &str| {
+        format!("#EXT-X-DATERANGE:ID=\"{id}\",START-DATE=\"{}\",{more}\n", time(s))
+    };
+    let running = range("show", 0, "CLASS=\"show\",END-ON-NEXT=YES");
+    list(&cluster, 0..2, &time(0), (&range("over", 0, "DURATION=2"), "")).await;
+    list(&cluster, 1..300, &time(2), (&running, &range("below", 580, "DURATION=9"))).await;
+    list(&cluster, 299..301, &time(598), ("", "")).await;
+    for (from_s, expected) in [(0, "over show"), (4, "show"), (584, "below show")] {
+        let text = cut(&cluster, from_s, from_s + 2).await.1;
+        let mut ids =
+            Vec::from_iter(text.split("ID=\"").skip(1).filter_map(|it| it.split('"').next()));
+        ids.sort();
+        assert_eq!(ids.join(" "), expected, "{text}");
+    }
+}
