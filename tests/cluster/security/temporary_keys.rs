@@ -15,13 +15,13 @@ use crate::harness::{BUCKET, Cluster, Request, eventually, mirror, random, shard
 const PREFIXES: [&str; 3] = ["ch1/", "ch10/", "ch2/"];
 const TURNS: usize = 60;
 
-struct Temporary {
-    key: Config,
-    token: String,
+pub struct Temporary {
+    pub key: Config,
+    pub token: String,
 }
 
 impl Temporary {
-    async fn new(cluster: &Cluster, parent: &Config, action: &str, prefix: &str) -> Temporary {
+    pub async fn new(cluster: &Cluster, parent: &Config, action: &str, prefix: &str) -> Temporary {
         let resource = format!("arn:aws:s3:::{BUCKET}/{prefix}*");
         let policy = serde_json::json!({ "Statement": { "Effect": "Allow", "Action": action, "Resource": resource } });
         let ask = Request::new("POST", &url(cluster, 0, ""));
@@ -34,7 +34,7 @@ impl Temporary {
         Temporary { key: Config { access_key, secret_key, ..parent.clone() }, token }
     }
 
-    async fn send(&self, request: Request) -> (u16, String) {
+    pub async fn send(&self, request: Request) -> (u16, String) {
         let token = format!("x-amz-security-token: {}", self.token);
         request.header(&token).signed(&self.key).send().await
     }
@@ -48,7 +48,7 @@ fn url(cluster: &Cluster, id: usize, path: &str) -> String {
     format!("http://{}/{path}", cluster.endpoint(id))
 }
 
-fn at(cluster: &Cluster, id: usize, key: &str) -> String {
+pub fn at(cluster: &Cluster, id: usize, key: &str) -> String {
     url(cluster, id, &format!("{BUCKET}/{key}"))
 }
 
@@ -57,7 +57,7 @@ async fn run(cluster: &Cluster, arguments: &str) -> String {
 }
 
 /// A customer's key.
-async fn parent(cluster: &Cluster) -> Config {
+pub async fn parent(cluster: &Cluster) -> Config {
     let output = run(cluster, &format!("key create --right admin --bucket {BUCKET}")).await;
     let value = |name| output.lines().find_map(|line| line.strip_prefix(name)).unwrap().into();
     let (access_key, secret_key) = (value("AWS_ACCESS_KEY_ID="), value("AWS_SECRET_ACCESS_KEY="));

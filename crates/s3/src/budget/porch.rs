@@ -11,12 +11,14 @@
 //! Nothing else waits here. In particular an encoder does not, which hangs up on writes that must be stored.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, RandomState};
 use std::mem::MaybeUninit;
+use std::sync::LazyLock;
 use std::task::{Context, Waker};
 use std::time::Duration;
 
 use futures::FutureExt;
-use hyper::header::AUTHORIZATION;
+use hyper::header::{AUTHORIZATION, HeaderValue};
 use hyper::http::request::Parts;
 use parking_lot::Mutex;
 use s3s::{S3ErrorCode, S3Result};
@@ -25,7 +27,7 @@ use tokio::net::TcpStream;
 use tokio::time::{Instant, timeout_at};
 
 use crate::request::head::{
-    RESERVED, {self},
+    RESERVED, SESSION_TOKEN, SESSION_TOKEN_PREFIX, {self},
 };
 use crate::transport::socket::hang_up;
 
@@ -46,12 +48,17 @@ const PEEKED_BYTES: usize = 2048;
 
 #[derive(Default)]
 pub struct Porch {
-    /// By access key. Only a request whose signature has been verified opens one.
-    accounts: Mutex<HashMap<Box<[u8]>, Account>>,
+    /// Only a request whose signature has been verified opens one, and it lasts only as long as its debt.
+    accounts: Mutex<HashMap<Signer, Account>>,
     /// For the uploads whose clients had left before they were looked at. A server that is so far behind
     /// verifies no signature, and catches up only if it closes them unread.
     left_unread: Mutex<Debt>,
 }
+
+/// A hash of a key's id and its session token, if it has one. A parent may give a temporary key any id, but the
+/// token names that parent, and only it can sign for that token.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Signer(u64);
 
 /// When the waste so far will have been repaid.
 #[derive(Default)]
@@ -73,15 +80,16 @@ pub enum Verdict {
 }
 
 /// A signed upload, which counts as wasted if this is dropped.
-pub struct Visit<'a>(Option<(&'a Porch, &'a [u8])>);
+pub struct Visit<'a>(Option<(&'a Porch, Signer)>);
 
 impl Porch {
     /// Watches an authorised request.
-    pub fn visit<'a>(&'a self, head: &'a Parts) -> Visit<'a> {
+    pub fn visit(&self, head: &Parts) -> Visit<'_> {
         let target = head.uri.path_and_query().map_or("", |it| it.as_str());
         let is_upload = is_upload(head.method.as_str(), target);
         let authorization = head.headers.get(AUTHORIZATION).filter(|_| is_upload);
-        Visit(authorization.and_then(|it| Some((self, access_key(it.as_bytes())?))))
+        let token = head.headers.get(SESSION_TOKEN).map(HeaderValue::as_bytes);
+        Visit(authorization.and_then(|it| Some((self, Signer::of(it.as_bytes(), token)?))))
     }
 
     /// Keeps a new connection waiting, if it is one too many of a crowd. Its first bytes have come, and some
@@ -97,10 +105,10 @@ impl Porch {
         if self.accounts.lock().is_empty() {
             return Verdict::Serve;
         }
-        let upload = peek_upload(read, stream).filter(|(key, _)| !self.lets_in(key, began));
+        let upload = peek_upload(read, stream).filter(|&(key, _)| !self.lets_in(key, began));
         let Some((key, is_append)) = upload else { return Verdict::Serve };
-        let first_end = self.end_of_crowd(&key, began);
-        while let Some(end) = self.end_of_crowd(&key, Instant::now()) {
+        let first_end = self.end_of_crowd(key, began);
+        while let Some(end) = self.end_of_crowd(key, Instant::now()) {
             if began.elapsed() >= WAIT {
                 // Waste that has not gone on, as from a client that was killed, gets nobody refused.
                 let goes_on = Some(end) > first_end;
@@ -113,28 +121,39 @@ impl Porch {
         Verdict::Serve
     }
 
-    fn lets_in(&self, key: &[u8], now: Instant) -> bool {
+    fn lets_in(&self, key: Signer, now: Instant) -> bool {
         let mut accounts = self.accounts.lock();
         accounts.retain(|_, account| Some(now) < account.debt.0);
         accounts
-            .get_mut(key)
+            .get_mut(&key)
             .is_none_or(|it| it.debt.end_of_crowd(now).is_none() || it.take_pass(now))
     }
 
-    fn end_of_crowd(&self, key: &[u8], now: Instant) -> Option<Instant> {
-        self.accounts.lock().get(key)?.debt.end_of_crowd(now)
+    fn end_of_crowd(&self, key: Signer, now: Instant) -> Option<Instant> {
+        self.accounts.lock().get(&key)?.debt.end_of_crowd(now)
     }
 
-    fn note_served(&self, key: &[u8]) {
-        if let Some(account) = self.accounts.lock().get_mut(key) {
+    fn note_served(&self, key: Signer) {
+        if let Some(account) = self.accounts.lock().get_mut(&key) {
             account.passes = MAX_PASSES.min(account.passes + PASSES_PER_UPLOAD);
         }
     }
 
-    fn note_wasted(&self, key: &[u8], now: Instant) {
+    fn note_wasted(&self, key: Signer, now: Instant) {
         let mut accounts = self.accounts.lock();
+        if !accounts.contains_key(&key) {
+            accounts.retain(|_, account| Some(now) < account.debt.0);
+        }
         let new = Account { debt: Debt::default(), passes: MAX_PASSES, earned_at: now };
-        accounts.entry(key.into()).or_insert(new).debt.add(now);
+        accounts.entry(key).or_insert(new).debt.add(now);
+    }
+}
+
+impl Signer {
+    fn of(authorization: &[u8], session_token: Option<&[u8]>) -> Option<Signer> {
+        static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::new);
+        let token = session_token.filter(|it| it.starts_with(SESSION_TOKEN_PREFIX.as_bytes()));
+        Some(Signer(HASHER.hash_one((access_key(authorization)?, token))))
     }
 }
 
@@ -179,24 +198,27 @@ impl Drop for Visit<'_> {
     }
 }
 
-fn peek_upload(read: &[u8], stream: &TcpStream) -> Option<(Box<[u8]>, bool)> {
+fn peek_upload(read: &[u8], stream: &TcpStream) -> Option<(Signer, bool)> {
     let mut bytes = [MaybeUninit::uninit(); PEEKED_BYTES];
     let mut bytes = ReadBuf::uninit(&mut bytes);
     bytes.put_slice(&read[..read.len().min(PEEKED_BYTES)]);
     _ = stream.poll_peek(&mut Context::from_waker(Waker::noop()), &mut bytes);
-    upload(bytes.filled()).map(|(key, is_append)| (key.into(), is_append))
+    upload(bytes.filled())
 }
 
-/// If a request is an upload: the access key that its `Authorization` claims, and whether it is an append.
-fn upload(request: &[u8]) -> Option<(&[u8], bool)> {
+/// If a request is an upload: who claims to have signed it, and whether it is an append.
+fn upload(request: &[u8]) -> Option<(Signer, bool)> {
     let mut lines = request.split(|&byte| byte == b'\n').map(<[u8]>::trim_ascii_end);
     let mut words = str::from_utf8(lines.next()?).ok()?.split(' ');
     let (_, target) = words.next().zip(words.next()).filter(|it| is_upload(it.0, it.1))?;
-    let authorization = lines.take_while(|line| !line.is_empty()).find_map(|line| {
-        let (name, value) = line.split_at_checked("authorization:".len())?;
-        name.eq_ignore_ascii_case(b"authorization:").then_some(value)
-    });
-    Some((access_key(authorization?)?, target == APPEND_PATH))
+    let header = |wanted: &str| {
+        lines.clone().take_while(|line| !line.is_empty()).find_map(|line| {
+            let (name, rest) = line.split_at_checked(wanted.len())?;
+            let value = rest.strip_prefix(b":")?.trim_ascii_start();
+            name.eq_ignore_ascii_case(wanted.as_bytes()).then_some(value)
+        })
+    };
+    Some((Signer::of(header("authorization")?, header(SESSION_TOKEN))?, target == APPEND_PATH))
 }
 
 /// Settings and commands are left out, since an operator may need them to end the overload.
@@ -217,24 +239,36 @@ fn access_key(authorization: &[u8]) -> Option<&[u8]> {
 mod tests {
     use super::*;
 
-    fn let_in(porch: &Porch, key: &[u8], now: Instant) -> u32 {
+    const CROWD: Signer = Signer(0);
+    const OTHER: Signer = Signer(1);
+
+    fn let_in(porch: &Porch, key: Signer, now: Instant) -> u32 {
         (0..1000).map(|_| u32::from(porch.lets_in(key, now))).sum()
     }
 
     #[test]
     fn a_crowd_gets_in_as_fast_as_it_is_served_and_only_while_it_lasts() {
         let (porch, now) = (Porch::default(), Instant::now());
-        (0..50).for_each(|_| porch.note_wasted(b"crowd", now));
-        assert_eq!(let_in(&porch, b"crowd", now), 1000);
-        (0..10_000).for_each(|_| porch.note_wasted(b"crowd", now));
-        assert_eq!(let_in(&porch, b"crowd", now), MAX_PASSES);
-        assert_eq!(let_in(&porch, b"other", now), 1000);
-        (0..10).for_each(|_| porch.note_served(b"crowd"));
-        assert_eq!(let_in(&porch, b"crowd", now), 20);
-        assert_eq!(let_in(&porch, b"crowd", now + Duration::from_secs(1)), 50);
-        assert_eq!(let_in(&porch, b"crowd", now + Duration::from_secs(5)), 1000);
-        let_in(&porch, b"other", now + MAX_DEBT);
+        (0..50).for_each(|_| porch.note_wasted(CROWD, now));
+        assert_eq!(let_in(&porch, CROWD, now), 1000);
+        (0..10_000).for_each(|_| porch.note_wasted(CROWD, now));
+        assert_eq!(let_in(&porch, CROWD, now), MAX_PASSES);
+        assert_eq!(let_in(&porch, OTHER, now), 1000);
+        (0..10).for_each(|_| porch.note_served(CROWD));
+        assert_eq!(let_in(&porch, CROWD, now), 20);
+        assert_eq!(let_in(&porch, CROWD, now + Duration::from_secs(1)), 50);
+        assert_eq!(let_in(&porch, CROWD, now + Duration::from_secs(5)), 1000);
+        let_in(&porch, OTHER, now + MAX_DEBT);
         assert!(porch.accounts.lock().is_empty());
+    }
+
+    #[test]
+    fn accounts_end_with_their_debts_though_no_connection_waits() {
+        let (porch, began) = (Porch::default(), Instant::now());
+        for number in 0..10_000 {
+            porch.note_wasted(Signer(number), began + Duration::from_millis(number));
+        }
+        assert_eq!(porch.accounts.lock().len() as u128, DEBT.as_millis());
     }
 
     #[test]
@@ -242,10 +276,14 @@ mod tests {
         let signed = "Host: h\r\nAuthorization: AWS4-HMAC-SHA256 Credential=KEY/20260101/r/s3";
         let key_of = |start: &str, headers: &str| {
             let request = format!("{start} HTTP/1.1\r\n{headers}");
-            upload(request.as_bytes()).map(|(key, _)| key.to_vec())
+            upload(request.as_bytes()).map(|(key, _)| key)
         };
         for start in ["PUT /b/k", "PUT /b/k?partNumber=1&uploadId=u", "POST /shardwright/log"] {
-            assert_eq!(key_of(start, signed).unwrap(), b"KEY");
+            let of = |token| Signer::of(b"AWS4-HMAC-SHA256 Credential=KEY/", token).unwrap();
+            assert_eq!(key_of(start, signed), Some(of(None)));
+            let with = |token| key_of(start, &format!("{signed}\r\nX-Amz-Security-Token: {token}"));
+            assert_eq!([with("sws_a"), with("")], [Some(of(Some(b"sws_a"))), Some(of(None))]);
+            assert_ne!(with("sws_a"), with(""));
             assert_eq!(key_of(start, "Authorization: Bearer token"), None);
             assert_eq!(key_of(start, &format!("Host: h\r\n\r\n{signed}")), None);
             assert_eq!(key_of(start, signed.split_once('/').unwrap().0), None);

@@ -1,0 +1,85 @@
+//! What a stranger, or one customer, can make a server keep or charge to another.
+
+use aws_sigv4::sign::v4::calculate_signature;
+use base64::prelude::*;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use shardwright_client::Config;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use super::temporary_keys::{Temporary, at, parent};
+use crate::harness::{Cluster, KIB, MIB, Request};
+
+fn peak_memory_bytes(cluster: &Cluster) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() * KIB
+}
+
+/// The same terms under another id, as a parent can derive them by itself.
+fn renamed(model: &Temporary, parent: &Config, id: &str) -> Temporary {
+    let terms = BASE64_URL_SAFE_NO_PAD.decode(&model.token["sws_".len()..]).unwrap();
+    let length = match id.len() {
+        short @ ..128 => vec![short as u8],
+        long => vec![long as u8 | 128, (long >> 7) as u8],
+    };
+    let terms = [&length, id.as_bytes(), &terms[1 + usize::from(terms[0])..]].concat();
+    let token = format!("sws_{}", BASE64_URL_SAFE_NO_PAD.encode(terms));
+    let mac = calculate_signature(format!("temporary key {}", parent.secret_key), token.as_bytes());
+    let byte = |at: usize| u8::from_str_radix(&mac[2 * at..][..2], 16).unwrap();
+    let secret_key = BASE64_STANDARD.encode(Vec::from_iter((0..30).map(byte)));
+    Temporary { key: Config { access_key: id.into(), secret_key, ..parent.clone() }, token }
+}
+
+/// A put that is shorter than it says.
+fn cut_short(cluster: &Cluster) -> Request {
+    Request::new("PUT", &at(cluster, 0, "cut"))
+        .header("x-amz-decoded-content-length: 2")
+        .chunked("x")
+}
+
+#[tokio::test]
+async fn temporary_keys_whose_uploads_have_failed_are_not_kept() {
+    let cluster = Cluster::new(1).await;
+    let parent = parent(&cluster).await;
+    let model = Temporary::new(&cluster, &parent, "s3:*", "").await;
+    let mut socket = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+    let mut fail = async |numbers: std::ops::Range<usize>| {
+        for number in numbers {
+            let Temporary { key, token } = renamed(&model, &parent, &format!("{number:012000}"));
+            let put = cut_short(&cluster).header(&format!("x-amz-security-token: {token}"));
+            let put = put.signed(&key).head(1).replace("connection: close\r\n", "") + "x";
+            socket.write_all(put.as_bytes()).await.unwrap();
+            let mut answer = Vec::new();
+            while !answer.ends_with(b"</Error>") {
+                assert!(socket.read_buf(&mut answer).await.unwrap() > 0);
+            }
+            assert!(String::from_utf8(answer).unwrap().contains("IncompleteBody"));
+        }
+        peak_memory_bytes(&cluster)
+    };
+    let before_bytes = fail(0..200).await;
+    let grown_bytes = fail(200..5200).await - before_bytes;
+    assert!(grown_bytes < 30 * MIB, "ids of 57 MiB have taken {} MiB", grown_bytes / MIB);
+}
+
+#[tokio::test]
+async fn a_temporary_key_with_anothers_id_does_not_get_that_ones_uploads_refused() {
+    let cluster = &Cluster::new(1).await;
+    let (customer, victim) = (parent(cluster).await, parent(cluster).await);
+    let model = Temporary::new(cluster, &customer, "s3:*", "").await;
+    let borrower = renamed(&model, &customer, &victim.access_key);
+    let answers = stream::repeat_with(|| borrower.send(cut_short(cluster))).buffer_unordered(200);
+    let mut answers = answers.map(|(status, _)| assert!(matches!(status, 400 | 503)));
+    // By then the borrower has a crowd, and has used up its passes.
+    answers.by_ref().take(500).count().await;
+    let put = |number: u32| {
+        let put = Request::new("PUT", &at(cluster, 0, &number.to_string())).chunked("segment");
+        put.signed(&victim).send()
+    };
+    tokio::select! {
+        _ = answers.count() => {}
+        stored = join_all((0..20).map(put)) => assert!(stored.iter().all(|it| it.0 == 200), "{stored:?}"),
+    }
+}
