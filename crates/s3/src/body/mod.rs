@@ -6,6 +6,7 @@
 mod asking;
 pub(crate) mod checksum;
 mod chunked;
+mod disposition;
 pub(crate) mod form;
 pub mod payload;
 pub(crate) mod raw;

@@ -14,6 +14,7 @@ use hyper::http::request::Parts;
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 use shardwright_api::fair::Permit;
+use tokio::task::coop::consume_budget;
 use tokio::time::{Instant, Sleep, sleep_until, timeout};
 
 use crate::budget::Budgets;
@@ -181,6 +182,10 @@ impl RawBody {
     async fn receive(&mut self) -> S3Result<Option<Bytes>> {
         if self.body.has_ended() {
             return Ok(None);
+        }
+        // One read can bring thousands of chunks, and other tasks must have their turns meanwhile.
+        if self.length.is_none() {
+            consume_budget().await;
         }
         self.awaits_continue = false;
         self.connection.backlog.note_body_wanted();

@@ -8,16 +8,20 @@ use hyper::http::request::Parts;
 use hyper::{Method, StatusCode};
 use percent_encoding::utf8_percent_encode as escape;
 use s3s::{S3Result, s3_error};
-use shardwright_api::{TAGS_HEADER, tags_header};
+use shardwright_api::{CALL_OFF_HEADER, ONCE_HEADER, STEERING_HEADER, TAGS_HEADER, tags_header};
 
 use super::{stored, tags};
-use crate::body::form::{Fields, MAX_FIELDS_BYTES};
+use crate::body::form::{Fields, FileName, MAX_FIELDS_BYTES};
 use crate::reply::Reply;
 use crate::reply::document::{self, Document};
 use crate::request::query::{ESCAPED, ESCAPED_IN_PATH};
 use crate::request::virtual_hosts::as_sent;
+use crate::write::id;
 
 const FILE_NAME: &str = "${filename}";
+const REDIRECTS: [&str; 2] = ["success_action_redirect", "redirect"];
+/// The only headers of the POST that count, which a proxy may have added. The policy covers none.
+const PASSED_ON: [&str; 4] = [id::HEADER, ONCE_HEADER, CALL_OFF_HEADER, STEERING_HEADER];
 /// The fields that stand for headers, besides the standard ones that are stored. Those of a feature that
 /// we lack are here so that they are refused. Others, such as a copy's source, mean nothing in a form.
 const HEADER_PREFIXES: [&str; 10] = [
@@ -34,15 +38,9 @@ const HEADER_PREFIXES: [&str; 10] = [
 ];
 
 /// Fills in the bucket and the file's name, so that the policy judges what will be written.
-pub fn complete(fields: &mut Fields, bucket: &str, file_name: &str) -> S3Result<()> {
-    let mut added_bytes = 0;
-    for (_, value) in fields.iter_mut().filter(|(name, _)| *name == "key" || is_header(name)) {
-        added_bytes += value.matches(FILE_NAME).count() * file_name.len();
-        if added_bytes > MAX_FIELDS_BYTES {
-            return Err(s3_error!(InvalidArgument, "{FILE_NAME} makes the fields too long"));
-        }
-        *value = value.replace(FILE_NAME, file_name);
-    }
+pub fn complete(fields: &mut Fields, bucket: &str, file_name: &FileName) -> S3Result<()> {
+    let values = fields.iter_mut().filter(|(name, _)| *name == "key" || is_header(name));
+    fill_in(values.map(|(_, value)| value), file_name)?;
     if fields.get("key").is_none_or(String::is_empty) {
         return Err(s3_error!(InvalidArgument, "the form needs a key before its file"));
     }
@@ -50,6 +48,24 @@ pub fn complete(fields: &mut Fields, bucket: &str, file_name: &str) -> S3Result<
         Some(other) if other != bucket => Err(s3_error!(AccessDenied, "the form is for {other:?}")),
         _ => Ok(()),
     }
+}
+
+fn fill_in<'a>(values: impl Iterator<Item = &'a mut String>, file_name: &FileName) -> S3Result<()> {
+    let mut added_bytes = 0;
+    for value in values.filter(|value| value.contains(FILE_NAME)) {
+        let file_name = file_name.as_ref().ok_or_else(|| {
+            s3_error!(
+                InvalidArgument,
+                "the file's name is empty or malformed, and {FILE_NAME} needs it"
+            )
+        })?;
+        added_bytes += value.matches(FILE_NAME).count() * file_name.len();
+        if added_bytes > MAX_FIELDS_BYTES {
+            return Err(s3_error!(InvalidArgument, "{FILE_NAME} makes the fields too long"));
+        }
+        *value = value.replace(FILE_NAME, file_name);
+    }
+    Ok(())
 }
 
 /// The head of the PUT, and its decoded path.
@@ -60,8 +76,7 @@ pub fn as_put(post: &Parts, fields: &Fields) -> S3Result<(Parts, String)> {
     let uri = escape(&path, ESCAPED_IN_PATH).to_string().parse();
     put.uri = uri.map_err(|_| s3_error!(KeyTooLongError, "the limit is 1024 bytes"))?;
     put.headers.insert(TRANSFER_ENCODING, HeaderValue::from_static("chunked"));
-    // A proxy may have given it a write id.
-    for (name, value) in post.headers.iter().filter(|it| it.0.as_str().contains("shardwright-")) {
+    for (name, value) in post.headers.iter().filter(|it| PASSED_ON.contains(&it.0.as_str())) {
         put.headers.append(name, value.clone());
     }
     for (name, value) in fields {
@@ -102,7 +117,7 @@ pub fn answer(post: &Parts, fields: &Fields, is_https: bool, mut reply: Reply) -
         as_sent(post, post.uri.path()).trim_end_matches('/'),
         escape(key, ESCAPED_IN_PATH)
     );
-    let redirect = fields.get("success_action_redirect").or(fields.get("redirect"));
+    let redirect = REDIRECTS.into_iter().find_map(|name| fields.get(name));
     let redirect = redirect.and_then(|url| redirection(url, [bucket, key, &etag]));
     *reply.status_mut() = match fields.get("success_action_status").map(String::as_str) {
         _ if redirect.is_some() => StatusCode::SEE_OTHER,

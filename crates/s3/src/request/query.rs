@@ -111,6 +111,9 @@ const LISTING: &[&str] = &[
     "version-id-marker",
 ];
 
+/// Each takes far more memory than its text, before anyone knows who has sent it.
+const MAX_PARAMETERS: usize = 256;
+
 /// These are headers. A write that had one in its query would lose its condition.
 const CONDITIONS: &[&str] = &["if-match", "if-none-match"];
 
@@ -184,6 +187,12 @@ impl<'a> Query<'a> {
             let Some((name, value)) = form_urlencoded::parse(raw.as_bytes()).next() else {
                 continue;
             };
+            if parameters.len() == MAX_PARAMETERS {
+                return Err(s3_error!(
+                    InvalidArgument,
+                    "a query has {MAX_PARAMETERS} parameters at most"
+                ));
+            }
             let role = Role::of(&name, &value, target, head);
             if role != Role::Foreign || is_header(&name) {
                 decode(raw)?;
