@@ -20,8 +20,12 @@ fn grant(right: Right, bucket: &str) -> Grant {
 }
 
 fn token_for(bucket: &str) -> Change {
-    let terms = Terms { grant: grant(Right::Write, bucket), class: None, expires_ms: None };
-    let token = TokenRecord { label: String::new(), created_ms: 1, issuer: "f".into(), terms };
+    dated_token_for(bucket, 1, None)
+}
+
+fn dated_token_for(bucket: &str, created_ms: u64, expires_ms: Option<u64>) -> Change {
+    let terms = Terms { grant: grant(Right::Write, bucket), class: None, expires_ms };
+    let token = TokenRecord { label: String::new(), created_ms, issuer: "f".into(), terms };
     Change::IssueToken { token: token.into(), signing_key: Secret("key".into()) }
 }
 
@@ -72,4 +76,25 @@ fn a_buckets_admin_has_a_limited_number_of_tokens_and_none_for_a_later_bucket() 
     assert_eq!(as_admin(&mut story, token_for("b")), Err(Refusal::NoSuchBucket));
     story.write([Command::CreateBucket { bucket: "b".into(), is_public: false }])[0].unwrap();
     assert_eq!(as_admin(&mut story, token_for("b")), Err(Refusal::Revoked));
+}
+
+#[test]
+fn only_tokens_in_force_count_against_a_buckets_limit_from_level_14() {
+    for (level, outcome) in [(Format::V13, Err(Refusal::TooManyCredentials)), (Format::V14, Ok(()))]
+    {
+        let mut story = Story::at(level);
+        let as_admin =
+            |story: &mut Story, change| act(story, Action::Change(holder("admin"), change));
+        change(&mut story, issue("admin", grant(Right::Admin, "b"))).unwrap();
+        for _ in 0..100 {
+            change(&mut story, dated_token_for("other", 1, Some(10))).unwrap();
+        }
+        for number in 0..MAX_BUCKET_TOKENS {
+            let expires_ms = (number == MAX_BUCKET_TOKENS - 1).then_some(20);
+            as_admin(&mut story, dated_token_for("b", 1, expires_ms)).unwrap();
+        }
+        let now_ms = story.serve_until(30_000).latest_ms;
+        let mut another = || as_admin(&mut story, dated_token_for("b", now_ms, None));
+        assert_eq!([another(), another()], [outcome, Err(Refusal::TooManyCredentials)]);
+    }
 }

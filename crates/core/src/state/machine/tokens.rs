@@ -43,19 +43,46 @@ impl Machine {
 
     /// A bucket's admin issues tokens only while the bucket exists. They would otherwise be for the next of
     /// its name, which may be somebody else's.
-    fn check_issuer(&mut self, author: &Author, token: &TokenRecord) -> Answer<()> {
+    fn check_issuer(&mut self, author: &Author, token: &TokenRecord, now_ms: u64) -> Answer<()> {
         let Some(limits) = self.limits_of(author) else { return Ok(Ok(())) };
         let bucket = only_bucket(token).filter(|bucket| limits.names(bucket));
         let Some(bucket) = bucket else { return Ok(Err(Refusal::Revoked)) };
         if !self.meta.catalog.buckets.contains_key(bucket) {
             return Ok(Err(Refusal::NoSuchBucket));
         }
-        let [from, to] = [0, TokenSerial::MAX].map(|serial| rows::bucket_token(bucket, serial));
-        let view = self.view();
-        let held = view.scan(&from, &to).take(MAX_BUCKET_TOKENS).collect::<Result<Vec<_>>>()?;
+        let mut held = self.serials_for(bucket, MAX_BUCKET_TOKENS)?;
+        if held.len() == MAX_BUCKET_TOKENS && self.meta.format >= Format::V14 {
+            self.forget_expired_tokens_for(bucket, now_ms)?;
+            held = self.serials_for(bucket, MAX_BUCKET_TOKENS)?;
+        }
         let has_room =
             held.len() < MAX_BUCKET_TOKENS && self.meta.tokens.count < MAX_TOKENS_FOR_BUCKET_ADMINS;
         Ok(has_room.then_some(()).ok_or(Refusal::TooManyCredentials))
+    }
+
+    /// The first of the tokens that name a bucket.
+    fn serials_for(&mut self, bucket: &str, most: usize) -> Result<Vec<TokenSerial>> {
+        let [from, to] = [0, TokenSerial::MAX].map(|serial| rows::bucket_token(bucket, serial));
+        self.view().scan(&from, &to).take(most).map(|row| rows::token_in(&row?.0)).collect()
+    }
+
+    /// Only tokens that are in force count against a bucket's limit. The cluster's admins may have gone far
+    /// beyond that, so it looks at no more than would fill the limit a few times.
+    fn forget_expired_tokens_for(&mut self, bucket: &str, now_ms: u64) -> Result<()> {
+        let mut in_force = 0;
+        for serial in self.serials_for(bucket, 4 * MAX_BUCKET_TOKENS)? {
+            let token = self.buffer.get::<TokenRecord>(&rows::token(serial))?;
+            if token.and_then(|it| it.terms.expires_ms).is_some_and(|end_ms| end_ms < now_ms) {
+                self.remove_token(serial)?;
+                self.join_ranges_around(serial)?;
+            } else {
+                in_force += 1;
+            }
+            if in_force == MAX_BUCKET_TOKENS {
+                break;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn may_revoke(&self, author: &Author, serial: TokenSerial) -> Result<bool> {
@@ -74,7 +101,7 @@ impl Machine {
         let passed_ms = self.meta.passed_ms;
         let now_ms = if self.is_batch_timed { passed_ms } else { token.created_ms };
         self.forget_tokens_expired_before(now_ms)?;
-        if let Err(refusal) = self.check_issuer(author, token)? {
+        if let Err(refusal) = self.check_issuer(author, token, now_ms)? {
             return Ok(Err(refusal));
         }
         let tokens = &mut self.meta.tokens;
@@ -145,11 +172,7 @@ impl Machine {
         if self.meta.follows(Old::TokensAreUnlisted) {
             return self.revoke_in_one_pass(bucket);
         }
-        let [from, to] = [0, TokenSerial::MAX].map(|serial| rows::bucket_token(bucket, serial));
-        let view = self.view();
-        let serials = view.scan(&from, &to).map(|row| rows::token_in(&row?.0));
-        let serials: Vec<_> = serials.collect::<Result<_>>()?;
-        drop(view);
+        let serials = self.serials_for(bucket, usize::MAX)?;
         if serials.len() as u64 * ROWS_PER_REVOCATION > self.meta.tokens.count {
             return self.revoke_in_one_pass(bucket);
         }
