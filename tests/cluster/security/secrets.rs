@@ -101,3 +101,18 @@ async fn no_key_forges_a_line_or_steers_a_terminal() {
         assert!(line.contains("forged") && !line.trim_end().contains(char::is_control), "{line:?}");
     }
 }
+
+#[tokio::test]
+async fn a_slip_in_a_receivers_url_is_named_without_its_password() {
+    for (target, slip) in [
+        ("jobs=https://hooks:s3cret@127.0.0.1:84433/events", "a port"),
+        ("jobs=https://hooks:s3cret/word@127.0.0.1/events", "a port"),
+        ("jobs=htps://hooks:s3cret@127.0.0.1/events", "a URL"),
+        ("my/jobs=https://hooks:s3cret@127.0.0.1/events", "a queue's name"),
+        ("https://hooks:s3cret@127.0.0.1/events", "must be like"),
+    ] {
+        let said =
+            fails(shardwright("notify --state b/k --endpoints 127.0.0.1:1").arg(target)).await;
+        assert!(said.contains(slip) && !said.contains("s3cret"), "{said}");
+    }
+}

@@ -17,7 +17,8 @@ pub struct Notify {
     /// Post the events of the queue arn:shardwright:sqs:::NAME to this URL. A user and a password in it are sent
     /// as Basic authentication.
     #[arg(value_name = "NAME=URL", required = true)]
-    targets: Vec<Target>,
+    // clap would quote a value that it cannot parse, with its password.
+    targets: Vec<String>,
     /// The object that says how far each queue has got. Copies of this command that name the same one take turns.
     #[arg(long, value_name = "BUCKET/KEY", value_parser = parse_state)]
     state: (String, String),
@@ -40,10 +41,14 @@ pub struct Notify {
 
 impl Notify {
     pub fn run(self) -> Result<()> {
+        let parse = |(text, number): (&String, usize)| {
+            text.parse::<Target>().with_context(|| format!("NAME=URL number {number} is not valid"))
+        };
+        let targets = self.targets.iter().zip(1..).map(parse).collect::<Result<_>>()?;
         let trust = self.receiver_ca.map(Trust::only);
         trust.as_ref().map(Trust::connector).transpose()?;
         let options = Options {
-            targets: self.targets,
+            targets,
             bucket: self.state.0,
             key: self.state.1,
             batch: self.batch.into(),

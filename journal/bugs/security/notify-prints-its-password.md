@@ -1,0 +1,13 @@
+# `notify` printed its receiver's password
+
+**Found by** a model, as a tester.
+
+**How it showed.** After a slip in a URL or in a queue's name, the error repeated the whole argument.
+
+**Cause.** clap quotes a value that it cannot parse.
+
+**Fix.** The command takes strings and parses them itself. The error names the argument by its number.
+
+**Cost.** Such a slip exits with 1, and no longer with 2.
+
+**Test.** `a_slip_in_a_receivers_url_is_named_without_its_password`.
