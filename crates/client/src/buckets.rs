@@ -53,20 +53,25 @@ impl<R: Route> Client<R> {
             "Resource": Vec::from_iter(resources),
         });
         let policy = json!({ "Version": "2012-10-17", "Statement": [statement] });
-        self.configure(about(Method::PUT, bucket, "policy")?.payload(policy.to_string().into()))
-            .await?;
-        self.make_acl_private(bucket).await
+        let policy = about(Method::PUT, bucket, "policy")?.payload(policy.to_string().into());
+        self.replace_access(bucket, policy).await
     }
 
     /// Undoes both ways of opening a bucket: its policy, and its ACL.
     pub async fn close_bucket(&self, bucket: &str) -> Result<()> {
-        self.configure(about(Method::DELETE, bucket, "policy")?).await?;
-        self.make_acl_private(bucket).await
+        self.replace_access(bucket, about(Method::DELETE, bucket, "policy")?).await
     }
 
-    async fn make_acl_private(&self, bucket: &str) -> Result<()> {
+    /// The policy is changed first, so that what stays open is never closed in between. It is changed again after
+    /// the ACL, since an upgrade turns an old ACL into a policy.
+    async fn replace_access(&self, bucket: &str, policy: Request) -> Result<()> {
         let private = about(Method::PUT, bucket, "acl")?.header_if("x-amz-acl", Some("private"));
-        self.configure(private).await.map_err(|error| {
+        self.configure(policy.clone()).await?;
+        let rest = async {
+            self.configure(private).await?;
+            self.configure(policy).await
+        };
+        rest.await.map_err(|error| {
             crate::Error::Unknown(format!(
                 "the policy has been changed, but perhaps not the ACL: {error}"
             ))

@@ -1,6 +1,9 @@
 //! What is refused, and what stays secret. tests/COVERAGE.md lists these tests.
 
 mod administration;
+mod closing;
+mod costs;
+mod forms;
 mod https;
 mod keys;
 mod reused_names;
