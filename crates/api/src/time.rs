@@ -2,6 +2,56 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Error, Result};
+
+/// What a server knows of the present.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Present {
+    /// It has the word of a majority of its set's clocks.
+    Known(Time),
+    /// It has heard too few of them, since it started or since it may have been suspended.
+    Unknown {
+        /// Its own clock, which may be wrong by any amount.
+        own_ms: u64,
+    },
+}
+
+impl Present {
+    /// The time, or else the error of a request that needs it.
+    pub fn known(self) -> Result<Time> {
+        match self {
+            Present::Known(time) => Ok(time),
+            Present::Unknown { .. } => Err(Error::Unavailable(
+                "this server has heard too few clocks of its set, which leaves the time in doubt"
+                    .into(),
+            )),
+        }
+    }
+
+    /// For what costs only work if it is wrong, such as which server to ask first.
+    pub fn guess_ms(self) -> u64 {
+        match self {
+            Present::Known(time) => time.latest_ms,
+            Present::Unknown { own_ms } => own_ms,
+        }
+    }
+
+    /// What is wrong with a client's clock, if anything. One server's clock can bear it out, but only a
+    /// majority can find it wrong.
+    pub fn finds_fault<T>(self, find: impl Fn(Time) -> Option<T>) -> Result<Option<T>> {
+        match self {
+            Present::Unknown { own_ms } if find(Time::exactly(own_ms)).is_none() => Ok(None),
+            _ => self.known().map(find),
+        }
+    }
+}
+
+impl From<Time> for Present {
+    fn from(time: Time) -> Present {
+        Present::Known(time)
+    }
+}
+
 /// Bounds on the present, in milliseconds since 1970. They are nearly always equal. They differ if
 /// clocks disagree, and too few can be heard to say which are right.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,12 +9,12 @@ use std::time::Duration;
 use async_trait::async_trait;
 use shardwright_api::{
     Author, BackupAnswer, BackupQuery, Bucket, BucketConfig, BucketUsage, Change, Client,
-    ClusterIdentity, Command, Download, Error, HeldKeyring, History, Info, Key, KeyWatch, Keyring,
-    Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark, Mending, Meter, Name,
-    ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Receipt, Refusal,
-    Renumbering, Result, Secret, Select, Service, Station, Status, Streams, Time, TokenRecord,
-    TokenSerial, Upload, UploadListing, UploadsRequest, VersionListing, VersionsRequest,
-    WriteClass,
+    ClusterIdentity, Command, Download, Error, HeardLevel, HeldKeyring, History, Info, Key,
+    KeyWatch, Keyring, Line, Links, ListRequest, Listing, LogFilter, LogRequest, LostPage, Mark,
+    Mending, Meter, Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position,
+    Present, Receipt, Refusal, Renumbering, Result, Secret, Select, Service, Station, Status,
+    Streams, Time, TokenRecord, TokenSerial, Upload, UploadListing, UploadsRequest, VersionListing,
+    VersionsRequest, WriteClass,
 };
 use shardwright_consensus::unavailable;
 use shardwright_core::model::record::Action;
@@ -99,9 +99,9 @@ impl Service for Node {
         self.serve(async |server| server.gateway.begin_upload(client, size, class).await).await
     }
 
-    fn level(&self) -> u8 {
+    fn level(&self) -> HeardLevel {
         let applied = self.server.peek(|server| Some(server.as_ref()?.order.set_view().level));
-        applied.unwrap_or(Format::BASE).max(self.context.peers.level()).0
+        HeardLevel::at_least(applied.into_iter().fold(self.context.peers.level(), Format::max).0)
     }
 
     async fn commit(&self, command: Command) -> Result<Receipt> {
@@ -402,8 +402,16 @@ impl Service for Node {
         }
     }
 
-    fn time(&self) -> Time {
+    fn time(&self) -> Present {
         self.context.peers.time()
+    }
+
+    async fn known_time(&self) -> Result<Time> {
+        let Context { env, peers, isolation, settings, .. } = &*self.context;
+        if self.time().known().is_err() && !isolation.is_cut_off() {
+            isolation.timeout(env, settings.request_timeout(), peers.time_is_known()).await;
+        }
+        self.time().known()
     }
 
     fn cluster_identity(&self) -> ClusterIdentity {

@@ -142,10 +142,17 @@ impl Subscriber {
         };
         let answer = postcard::from_bytes::<Result<Q::Found, Refusal>>(&answer);
         let mut found = answer.map_err(|_| invalid_peer_reply())??;
-        if self.context.peers.level() < Format::V13 {
-            let (catalog, now) = (self.set_view.get().catalog, self.context.peers.time());
-            let dated = query.date(&mut found, || Ok(Dater::without_index(&catalog, now)));
+        if self.set_view.peek(|view| view.level).max(self.context.peers.level()) < Format::V13 {
+            let (catalog, now) = (self.set_view.get().catalog, self.context.peers.time().known());
+            let mut has_dates = false;
+            let dated = query.date(&mut found, || {
+                has_dates = true;
+                Ok(Dater::without_index(&catalog, now.as_ref().map_or(0, |it| it.earliest_ms)))
+            });
             dated.expect("it reads no rows");
+            if has_dates {
+                now?;
+            }
         }
         Ok(found)
     }

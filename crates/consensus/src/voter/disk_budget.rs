@@ -289,7 +289,9 @@ impl DiskBudget {
         if caps.history_bytes == Settings::default().history_bytes
             && state.meta.retained.history_bytes > caps.history_bytes / 2
         {
-            let bytes = self.last_hour.lock().bytes(&state, self.context.peers.time().earliest_ms);
+            let now = self.context.peers.time().known();
+            let passed_ms = now.map_or(state.meta.passed_ms, |now| now.earliest_ms);
+            let bytes = self.last_hour.lock().bytes(&state, passed_ms);
             // What cannot be read is not known to be old.
             caps.history_bytes = caps.history_bytes.max(bytes.unwrap_or(u64::MAX));
         }

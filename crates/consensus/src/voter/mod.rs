@@ -465,8 +465,8 @@ impl Voter {
         self.watches.serve(request, responder);
     }
 
-    /// The time with which this server would date a batch.
-    pub fn time_for_log(&self) -> Time {
+    /// The time with which this server would date a batch, unless it must hear more clocks first.
+    pub fn time_for_log(&self) -> Option<Time> {
         self.shared.context.peers.time_for_log(self.shared.passed_ms())
     }
 
@@ -484,7 +484,10 @@ impl Voter {
         let mut data = record.encode();
         let undated_bytes = data.len();
         if matches!(record, Record::Batch(_) | Record::Expire(_)) {
-            data = Record::date(data, self.time_for_log());
+            let Some(time) = self.time_for_log() else {
+                return tracing::debug!("dropped a proposal, since the time is not known yet");
+            };
+            data = Record::date(data, time);
         }
         // Its proposer sends it again, from its own copy.
         if record.has_changed_in(&data[..undated_bytes]) {

@@ -2,6 +2,7 @@
 //!
 //! Any F+1 clocks include a right one. So the time is no earlier than one that F+1 have reached, and
 //! no later than one that F+1 have not passed. If all clocks are known, both are the median.
+//! Fewer than F+1 may all be wrong, so the time is then unknown.
 //!
 //! Every ping brings a reading, which is carried forward by this server's monotonic clock. It goes on
 //! counting after its sender dies only if a majority agreed with it. A wrong clock may since have been
@@ -13,7 +14,7 @@ mod slow;
 
 use std::collections::BTreeMap;
 
-use shardwright_api::Time;
+use shardwright_api::{Present, Time};
 use shardwright_erasure::Shape;
 
 use self::slow::Runs;
@@ -101,7 +102,7 @@ impl Peer {
 pub struct Clocks {
     faults: usize,
     peers: BTreeMap<ServerId, Peer>,
-    /// The clocks that bound the time from below and from above, once a peer has been heard.
+    /// The clocks that bound the time from below and from above, once F+1 have been heard.
     bounds: Option<[Offset; 2]>,
     /// Until this moment, the bounds give way only to others on which F+1 clocks agree too. When
     /// clocks are set, it takes a round of pings to tell which are right.
@@ -154,6 +155,7 @@ impl Clocks {
                 may_be_slow: false,
             },
         );
+        self.passed_ms(now);
 
         let has_vote = |peer: &&Peer| !peer.is_outvoted && (peer.is_checked || peer.is_fresh(now));
         let voters = || self.peers.values().filter(has_vote);
@@ -161,16 +163,17 @@ impl Clocks {
         let all: Vec<_> = voters().map(|peer| peer.offset).chain(own).collect();
         let never_slow = voters().filter(|peer| !peer.may_be_slow);
         let never_slow: Vec<_> = never_slow.map(|peer| peer.offset).chain(own).collect();
-        // With fewer than F+1 clocks, the bounds are the slowest and the fastest of them.
-        let lower = Offset::ranked(&all, (all.len() - 1).saturating_sub(self.faults));
-        let upper = Offset::ranked(&never_slow, self.faults.min(never_slow.len() - 1));
+        if never_slow.len() <= self.faults {
+            return;
+        }
+        let lower = Offset::ranked(&all, all.len() - 1 - self.faults);
+        let upper = Offset::ranked(&never_slow, self.faults);
         let bounds = [lower, if upper.most < lower.least { lower } else { upper }];
         let [from, to] = [bounds[0].least.min(bounds[1].least), bounds[0].most.max(bounds[1].most)];
         for Peer { offset, is_outvoted, .. } in self.peers.values_mut() {
             *is_outvoted |= offset.most < from - TOLERANCE_MS || offset.least > to + TOLERANCE_MS;
         }
-        let is_agreed =
-            never_slow.len() > self.faults && bounds[1].least - bounds[0].most <= TOLERANCE_MS;
+        let is_agreed = bounds[1].least - bounds[0].most <= TOLERANCE_MS;
         self.peers.entry(peer).and_modify(|peer| peer.is_checked = is_agreed);
         if is_agreed {
             self.agreed_until_ms = now.steady_ms + FRESH_MS;
@@ -178,7 +181,6 @@ impl Clocks {
         if is_agreed || now.steady_ms >= self.agreed_until_ms {
             self.bounds = Some(bounds);
         }
-        self.passed_ms(now);
     }
 
     /// How much of the time since the last reading may never have passed. Pings come far more often, so
@@ -192,13 +194,18 @@ impl Clocks {
     /// with its monotonic clock, and they would then be as slow as its own time of day.
     pub fn doubt(&mut self) {
         self.peers.values_mut().for_each(|peer| peer.may_be_slow = true);
-        self.agreed_until_ms = 0;
+        (self.bounds, self.agreed_until_ms) = (None, 0);
         self.runs = Runs::default();
     }
 
     /// The time. It is this server's own wherever the others agree with that, which is more precise.
-    pub fn time(&self, now: Now) -> Time {
-        let Some([lower, upper]) = self.bounds else { return Time::exactly(now.wall_ms) };
+    pub fn time(&self, now: Now) -> Present {
+        let Some([lower, upper]) = self.bounds else {
+            return match self.faults {
+                0 => Present::Known(Time::exactly(now.wall_ms)),
+                _ => Present::Unknown { own_ms: now.wall_ms },
+            };
+        };
         let own = Offset::exactly(now).least;
         let least = lower.least - self.possible_leap_ms(now);
         // Vague readings vouch for nothing, since the time of day may have leapt too.
@@ -207,21 +214,25 @@ impl Clocks {
         let latest = if upper.admits(own) { own } else { upper.most };
         let [earliest_ms, latest_ms] = [earliest.min(latest), latest]
             .map(|offset| now.steady_ms.saturating_add_signed(offset));
-        Time { earliest_ms, latest_ms }
+        Present::Known(Time { earliest_ms, latest_ms })
     }
 
     /// The time that a leader writes into the log. Its lower bound lasts, so that is kept within a
     /// second of what has surely passed. Clocks that are behind `logged_ms`, the lower bound that the
-    /// log has already, do not hold it back.
-    pub fn time_for_log(&mut self, logged_ms: u64, now: Now) -> Time {
-        let most_ms = self.passed_ms(now).map_or(0, |passed_ms| passed_ms.saturating_add(1000));
-        let time = self.time(now);
+    /// log has already, do not hold it back. A date lasts too, so there is none until those could be told.
+    pub fn time_for_log(&mut self, logged_ms: u64, now: Now) -> Option<Time> {
         if Flaw::DateByOwnClock.is_planted() {
-            return Time::exactly(now.wall_ms);
+            return Some(Time::exactly(now.wall_ms));
         }
-        let beside_slow_ms = self.runs.earliest_ms(self.faults, logged_ms, now).unwrap_or(0);
-        let earliest_ms = time.earliest_ms.min(most_ms).max(beside_slow_ms.min(time.latest_ms));
-        Time { earliest_ms, ..time }
+        let Present::Known(time) = self.time(now) else { return None };
+        let most_ms = self.passed_ms(now).map_or(0, |passed_ms| passed_ms.saturating_add(1000));
+        let time = Time { earliest_ms: time.earliest_ms.min(most_ms), ..time };
+        if time.latest_ms - time.earliest_ms <= Time::TOLERANCE_MS {
+            return Some(time);
+        }
+        let joined_ms = self.runs.earliest_ms(self.faults, logged_ms, now).unwrap_or(0);
+        let earliest_ms = time.earliest_ms.max(joined_ms.min(time.latest_ms));
+        (!self.runs.have_just_begun(self.faults, now)).then_some(Time { earliest_ms, ..time })
     }
 
     /// A time that F+1 clocks have really shown, lately. It lags by up to an interval between pings,
@@ -279,11 +290,49 @@ mod tests {
             for heard in 3..=5 {
                 let (mut clocks, own) = (Clocks::new(Shape::new(5).unwrap()), now(0, errors[0]));
                 hear(&mut clocks, own, &errors[1..heard]);
-                let time = clocks.time(own);
+                let time = clocks.time(own).known().unwrap();
                 assert!((time.earliest_ms..=time.latest_ms).contains(&TRUE_MS), "{errors:?}");
                 assert!(heard < 5 || time == Time::exactly(TRUE_MS), "{errors:?}");
                 assert!(clocks.passed_ms(own).unwrap() <= TRUE_MS, "{errors:?}");
             }
+        }
+    }
+
+    #[test]
+    fn the_time_is_unknown_until_three_clocks_of_five_are_heard_and_again_after_a_doubt() {
+        let (mut clocks, own) = (Clocks::new(Shape::new(5).unwrap()), now(0, DAY_MS));
+        for _ in 0..2 {
+            for heard in 0..2 {
+                hear(&mut clocks, own, &[DAY_MS; 2][..heard]);
+                assert_eq!(clocks.time(own), Present::Unknown { own_ms: own.wall_ms });
+                assert_eq!(clocks.time_for_log(0, own), None);
+            }
+            hear(&mut clocks, own, &[DAY_MS, 0]);
+            assert_eq!(clocks.time(own).known().unwrap().earliest_ms, TRUE_MS);
+            clocks.doubt();
+        }
+    }
+
+    #[test]
+    fn slow_clocks_that_are_heard_first_date_nothing_early() {
+        for (own_ms, logged_ms) in itertools::iproduct!([0, -DAY_MS], [TRUE_MS - 60_000, 0]) {
+            let mut clocks = Clocks::new(Shape::new(5).unwrap());
+            let errors_ms = [-DAY_MS, -DAY_MS - own_ms, 0, 0];
+            let mut dated = 0;
+            for (steady_ms, id) in (0..80).map(|step| (step * 60, step as usize % 4)) {
+                let wall_ms = now(steady_ms, errors_ms[id]).wall_ms;
+                clocks.hear(ServerId(id as u16), wall_ms, 20, now(steady_ms, own_ms));
+                let Some(time) = clocks.time_for_log(logged_ms, now(steady_ms, own_ms)) else {
+                    continue;
+                };
+                // Clocks that are not behind the log must be outvoted, which takes two pings from each.
+                if logged_ms > 0 || steady_ms >= 500 {
+                    let early_ms = TRUE_MS + steady_ms - time.earliest_ms;
+                    assert!(early_ms <= 1000, "{early_ms} ms early after {steady_ms} ms");
+                    dated += 1;
+                }
+            }
+            assert!(dated > 70);
         }
     }
 
@@ -302,7 +351,7 @@ mod tests {
             hear(&mut clocks, now(0, 0), &[0, 0, error_ms, error_ms]);
             for steady_ms in [100, 60_000] {
                 hear(&mut clocks, now(steady_ms, 0), &[error_ms, error_ms]);
-                let time = clocks.time(now(steady_ms, 0));
+                let time = clocks.time(now(steady_ms, 0)).known().unwrap();
                 assert!((time.earliest_ms..=time.latest_ms).contains(&(TRUE_MS + steady_ms)));
             }
         }
@@ -314,7 +363,7 @@ mod tests {
             let mut clocks = Clocks::new(Shape::new(3).unwrap());
             clocks.hear(ServerId(2), now(0, error_ms).wall_ms, 0, now(0, 0));
             hear(&mut clocks, now(FRESH_MS, 0), &[error_ms]);
-            let time = clocks.time(now(FRESH_MS, 0));
+            let time = clocks.time(now(FRESH_MS, 0)).known().unwrap();
             assert!((time.earliest_ms..=time.latest_ms).contains(&(TRUE_MS + FRESH_MS)));
         }
     }
@@ -326,7 +375,11 @@ mod tests {
         let own = now(100, DAY_MS);
         for errors_ms in [&[DAY_MS][..], &[DAY_MS, 0], &[DAY_MS, 0, 0, 0]] {
             hear(&mut clocks, own, errors_ms);
-            assert_eq!(clocks.time(own), Time::exactly(TRUE_MS + 100), "{errors_ms:?}");
+            assert_eq!(
+                clocks.time(own).known().unwrap(),
+                Time::exactly(TRUE_MS + 100),
+                "{errors_ms:?}"
+            );
         }
     }
 
@@ -335,7 +388,7 @@ mod tests {
         let mut clocks = Clocks::new(Shape::new(3).unwrap());
         hear(&mut clocks, now(0, 0), &[0, 0]);
         hear(&mut clocks, now(60_000, 0), &[DAY_MS]);
-        assert_eq!(clocks.time(now(60_000, 0)), Time::exactly(TRUE_MS + 60_000));
+        assert_eq!(clocks.time(now(60_000, 0)).known().unwrap(), Time::exactly(TRUE_MS + 60_000));
     }
 
     #[test]
@@ -345,7 +398,7 @@ mod tests {
             hear(&mut clocks, now(0, 0), &[0, 0]);
             clocks.doubt();
             hear(&mut clocks, now(100, 0), &[peer_ms]);
-            let Time { earliest_ms, latest_ms } = clocks.time(now(100, 0));
+            let Time { earliest_ms, latest_ms } = clocks.time(now(100, 0)).known().unwrap();
             assert_eq!(
                 [earliest_ms, latest_ms],
                 [0, peer_ms.max(0)].map(|ms| now(100, ms).wall_ms)
@@ -360,7 +413,7 @@ mod tests {
         for steady_ms in [250, 500] {
             hear(&mut clocks, now(steady_ms, 0), &[0; 24]);
         }
-        assert_eq!(clocks.time(now(500, 0)), Time::exactly(TRUE_MS + 500));
+        assert_eq!(clocks.time(now(500, 0)).known().unwrap(), Time::exactly(TRUE_MS + 500));
     }
 
     #[test]
@@ -374,11 +427,11 @@ mod tests {
             for (trip_ms, id) in
                 [own.steady_ms, 0].iter().flat_map(|&ms| [1, 2, 3].map(|id| (ms, id)))
             {
-                let time = clocks.time(own);
+                let time = clocks.time(own).known().unwrap();
                 assert!((time.earliest_ms..=time.latest_ms).contains(&TRUE_MS), "{time:?}");
                 clocks.hear(ServerId(id), TRUE_MS, trip_ms, own);
             }
-            assert_eq!(clocks.time(own), Time::exactly(TRUE_MS));
+            assert_eq!(clocks.time(own).known().unwrap(), Time::exactly(TRUE_MS));
         }
     }
 
@@ -393,7 +446,7 @@ mod tests {
                 clocks.hear(ServerId(id), TRUE_MS + sent_ms, pause_ms - sent_ms, own);
             }
             hear(&mut clocks, now(pause_ms + 250, 0), &[0; 4]);
-            let time = clocks.time_for_log(0, now(pause_ms + 250, 0));
+            let time = clocks.time_for_log(0, now(pause_ms + 250, 0)).unwrap();
             assert_eq!(time.latest_ms, TRUE_MS + pause_ms + 250);
             assert!(time.latest_ms - time.earliest_ms <= 1000, "{time:?} after {pause_ms} ms");
         }

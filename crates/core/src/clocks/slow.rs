@@ -2,7 +2,7 @@
 //!
 //! A clock that shows less than a time which the log knows to have passed is wrong, and needs no
 //! outvoting. Any F+1 clocks include a right one, and that is then among the rest. So the time is no
-//! earlier than the slowest of the rest.
+//! earlier than one that F+1 of the rest have reached, or all of them if they are fewer.
 //!
 //! That holds only of clocks that were all as they are at one moment. A slow clock may have been put
 //! right since it was heard, and another may have gone wrong in its place.
@@ -26,6 +26,8 @@ const MARGIN_MS: u64 = 2 * Time::TOLERANCE_MS;
 struct Run {
     /// When the first arrived.
     since_ms: u64,
+    /// Since when the clock has been heard without a break, whether or not it was set.
+    heard_since_ms: u64,
     /// The last, and when that arrived.
     last: Now,
     /// How old it may have been by then.
@@ -50,30 +52,58 @@ pub(super) struct Runs(BTreeMap<Option<ServerId>, Run>);
 impl Runs {
     /// Takes a reading that is at most `trip_ms` old.
     pub(super) fn hear(&mut self, clock: Option<ServerId>, last: Now, trip_ms: u64) {
-        let goes_on = |old: &&Run| {
-            old.age_ms(last) < FRESH_MS && old.shows_ms(last).abs_diff(last.wall_ms) <= STEP_MS
-        };
-        let since_ms = self.0.get(&clock).filter(goes_on).map_or(last.steady_ms, |it| it.since_ms);
-        self.0.insert(clock, Run { since_ms, last, trip_ms });
+        let heard = self.0.get(&clock).filter(|old| old.age_ms(last) < FRESH_MS);
+        let steady = heard.filter(|old| old.shows_ms(last).abs_diff(last.wall_ms) <= STEP_MS);
+        let since_ms = steady.map_or(last.steady_ms, |old| old.since_ms);
+        let heard_since_ms = heard.map_or(last.steady_ms, |old| old.heard_since_ms);
+        self.0.insert(clock, Run { since_ms, heard_since_ms, last, trip_ms });
     }
 
-    /// A time that has passed, if there are clocks behind `passed_ms` and the rest are no majority.
+    fn fresh(&self, now: Now) -> impl Iterator<Item = &Run> {
+        self.0.values().filter(move |run| run.age_ms(now) < FRESH_MS)
+    }
+
+    /// The groups of over F clocks whose readings, from `since` on, span one moment.
+    fn majorities(
+        &self,
+        faults: usize,
+        since: fn(&Run) -> u64,
+        now: Now,
+    ) -> impl Iterator<Item = Vec<&Run>> {
+        let spanning = move |moment_ms| {
+            let spans = |run: &&Run| {
+                (since(run)..=run.last.steady_ms.saturating_sub(run.trip_ms)).contains(&moment_ms)
+                    || Flaw::JoinClocksOfTwoMoments.is_planted()
+            };
+            Vec::from_iter(self.fresh(now).filter(spans))
+        };
+        self.fresh(now).map(since).map(spanning).filter(move |runs| runs.len() > faults)
+    }
+
+    /// Whether over F clocks are heard, but not yet for long enough to be joined. Their next pings end that.
+    pub(super) fn have_just_begun(&self, faults: usize, now: Now) -> bool {
+        self.fresh(now).count() > faults
+            && self.majorities(faults, |run| run.heard_since_ms, now).next().is_none()
+    }
+
+    /// A time that has passed, by over F clocks, of which those behind `passed_ms` do not hold it back.
     pub(super) fn earliest_ms(&mut self, faults: usize, passed_ms: u64, now: Now) -> Option<u64> {
         self.hear(None, now, 0);
-        let fresh = || self.0.values().filter(|run| run.age_ms(now) < FRESH_MS);
-        let moment_ms = fresh().map(|run| run.last.steady_ms.saturating_sub(run.trip_ms)).min()?;
-        let is_hasty = Flaw::JoinClocksOfTwoMoments.is_planted();
-        let (slow, rest): (Vec<&Run>, Vec<_>) =
-            fresh().filter(|run| run.since_ms <= moment_ms || is_hasty).partition(|run| {
-                run.shows_ms(now).saturating_add(run.trip_ms).saturating_add(MARGIN_MS) < passed_ms
-            });
-        // With over F behind it, `passed_ms` is what is wrong.
-        if slow.len() > faults || rest.len() > faults || slow.len() + rest.len() <= faults {
-            return None;
-        }
+        let is_slow = |run: &Run| {
+            run.shows_ms(now).saturating_add(run.trip_ms).saturating_add(MARGIN_MS) < passed_ms
+        };
         // This server's monotonic clock is believed for only a moment.
-        let carried = |run: &&Run| run.last.wall_ms.saturating_add(run.age_ms(now).min(STEP_MS));
-        rest.iter().map(carried).min()
+        let carried = |run: &Run| run.last.wall_ms.saturating_add(run.age_ms(now).min(STEP_MS));
+        let reached = |runs: Vec<&Run>| {
+            let mut rest =
+                Vec::from_iter(runs.iter().copied().filter(|it| !is_slow(it)).map(carried));
+            // With over F behind it, `passed_ms` is what is wrong.
+            (runs.len() - rest.len() <= faults).then(|| {
+                let rank = rest.len().saturating_sub(faults + 1);
+                *rest.select_nth_unstable(rank).1
+            })
+        };
+        self.majorities(faults, |run| run.since_ms, now).filter_map(reached).max()
     }
 }
 
@@ -105,9 +135,8 @@ mod tests {
             [0, 200].into_iter().for_each(|steady_ms| hear(&mut runs, steady_ms, errors));
             let found = runs.earliest_ms(2, TRUE_MS - 60_000, at(200, errors[0]));
             if heard - count(0) <= 2 {
-                let is_needed = heard >= 3 && heard - count(-DAY_MS) < 3;
-                assert_eq!(found, is_needed.then_some(TRUE_MS + 200), "{errors:?}");
-            } else if count(0) > 0 {
+                assert_eq!(found, (heard >= 3).then_some(TRUE_MS + 200), "{errors:?}");
+            } else if count(0) > 0 && count(DAY_MS) <= 2 {
                 assert!(found <= Some(TRUE_MS + 200), "one right clock is enough: {errors:?}");
             }
         }

@@ -5,7 +5,7 @@
 //! earliest time is found when it is read: from its line of history, or else from its bucket's creation.
 //! The present would not do, since a program that compares dates would miss all that changed before it.
 
-use shardwright_api::{Date, Info, Line, Name, Op, Position, Time};
+use shardwright_api::{Date, Info, Line, Name, Op, Position, Present, Time};
 
 use crate::flaws::Flaw;
 use crate::model::catalog::Catalog;
@@ -29,7 +29,7 @@ pub struct Dater<'a> {
 
 impl<'a> Dater<'a> {
     /// That of a voter.
-    pub fn of(state: &'a State, now: Time) -> Result<Dater<'a>> {
+    pub fn of(state: &'a State, now: Present) -> Result<Dater<'a>> {
         let State { meta, .. } = state;
         let (view, doubts) = (state.view(), Doubts::read(state.view())?);
         let bounded_from = match meta.format >= Format::V13 && doubts.has_any() {
@@ -38,18 +38,18 @@ impl<'a> Dater<'a> {
             }
             false => Position::MAX,
         };
-        let now = Time { earliest_ms: now.earliest_ms.max(meta.passed_ms), ..now };
+        let passed_ms = now.known().map_or(0, |time| time.earliest_ms).max(meta.passed_ms);
         Ok(Dater {
             view: Some(view),
             doubts,
             bounded_from,
-            ..Dater::without_index(&meta.catalog, now)
+            ..Dater::without_index(&meta.catalog, passed_ms)
         })
     }
 
     /// That of a subscriber at level 12, to which voters send dates as they are stored.
-    pub fn without_index(catalog: &'a Catalog, now: Time) -> Dater<'a> {
-        let horizon_ms = now.earliest_ms.saturating_add(Time::TOLERANCE_MS);
+    pub fn without_index(catalog: &'a Catalog, passed_ms: u64) -> Dater<'a> {
+        let horizon_ms = passed_ms.saturating_add(Time::TOLERANCE_MS);
         let (doubts, bounded_from) = (Doubts::default(), Position::MAX);
         Dater { catalog, view: None, doubts, bounded_from, horizon_ms }
     }

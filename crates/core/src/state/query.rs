@@ -9,8 +9,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
     BackupAnswer, BackupQuery, BucketUsage, History, Line, ListRequest, Listing, LogRequest, Mark,
-    Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Time, TokenRecord,
-    TokenSerial, UploadId, UploadListing, UploadsRequest, VersionListing, VersionsRequest,
+    Name, ObjectParts, ObjectPartsRequest, PartListing, PartsRequest, Position, Present,
+    TokenRecord, TokenSerial, UploadId, UploadListing, UploadsRequest, VersionListing,
+    VersionsRequest,
 };
 
 use crate::model::contents::{Entry, LiveExtent, LiveExtents};
@@ -39,7 +40,7 @@ pub trait Query: Clone + Into<AnyQuery> + Send + 'static {
     ) -> Result<()>;
 
     /// Runs the query, and dates its result at this time.
-    fn answer_at(&self, state: &State, now: Time) -> Answer<Self::Found> {
+    fn answer_at(&self, state: &State, now: Present) -> Answer<Self::Found> {
         let mut answer = self.answer(state)?;
         if let Ok(found) = &mut answer {
             self.date(found, || Dater::of(state, now))?;
@@ -147,7 +148,7 @@ macro_rules! queries {
             }
 
             /// Its answer or refusal, in postcard. Until level 13 a date is sent as it is stored.
-            pub fn answer(&self, state: &State, now: Time) -> Result<Vec<u8>> {
+            pub fn answer(&self, state: &State, now: Present) -> Result<Vec<u8>> {
                 match self {
                     $(Self::$query(query) if state.meta.format >= Format::V13 => {
                         Ok(stored::unmarked(&query.answer_at(state, now)?))

@@ -17,11 +17,12 @@ const HOUR_MS: u64 = 3_600_000;
 const IN_DOUBT: Time = Time { earliest_ms: NOW_MS, latest_ms: NOW_MS + HOUR_MS };
 
 fn shown(story: &Story, now_ms: u64) -> Info {
-    Name::Key(key("k")).answer_at(&story.state, Time::exactly(now_ms)).unwrap().unwrap().info
+    Name::Key(key("k")).answer_at(&story.state, Time::exactly(now_ms).into()).unwrap().unwrap().info
 }
 
 fn line(story: &Story, from: Position, appends_only: bool) -> Date {
-    let lines = LogRequest { from, limit: 1, appends_only }.answer_at(&story.state, IN_DOUBT);
+    let lines =
+        LogRequest { from, limit: 1, appends_only }.answer_at(&story.state, IN_DOUBT.into());
     lines.unwrap().unwrap().remove(0).stamp.unwrap().time
 }
 
@@ -59,7 +60,7 @@ fn a_marker_and_the_version_after_it_show_no_later_time_either() {
     }
     let keys = shardwright_api::ListRequest { bucket: "b".into(), limit: 9, ..Default::default() };
     let request = shardwright_api::VersionsRequest { keys, after_version: None };
-    let versions = request.answer_at(&story.state, IN_DOUBT).unwrap().unwrap().versions;
+    let versions = request.answer_at(&story.state, IN_DOUBT.into()).unwrap().unwrap().versions;
     assert_eq!(versions.len(), 3);
     assert!(versions.iter().all(|(_, info)| info.modified.earliest_ms() <= NOW_MS));
 }
@@ -103,7 +104,7 @@ fn a_right_date_of_level_12_stays_as_it_is_after_a_doubt() {
     story.write_dated(Time::exactly(NOW_MS), put("k")).unwrap();
     story.write_dated(IN_DOUBT, put("j")).unwrap();
     let alone = Time { earliest_ms: 0, latest_ms: NOW_MS };
-    let read = Name::Key(key("k")).answer_at(&story.state, alone).unwrap().unwrap();
+    let read = Name::Key(key("k")).answer_at(&story.state, alone.into()).unwrap().unwrap();
     assert_eq!(read.info.modified, NOW_MS.into());
     agree(story, NOW_MS + 5000);
     story.apply(Record::Trim(Caps { history_bytes: 0, idempotency_keys: 1 }));

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shardwright_api::Result;
+use shardwright_api::{Present, Result};
 use shardwright_consensus::voter::Voter;
 use shardwright_core::maintenance::expiry_rounds::{Round, Rounds};
 use shardwright_core::model::doubts::Doubts;
@@ -42,7 +42,7 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
     let (mut doubts, mut was_in_doubt) = (Doubts::default(), false);
     loop {
         context.env.tick(INTERVAL).await;
-        let (state, now) = (voter.state(), context.peers.time());
+        let (state, Present::Known(now)) = (voter.state(), context.peers.time()) else { continue };
         let has_cleared = std::mem::replace(&mut was_in_doubt, now.is_in_doubt()) && !was_in_doubt;
         let is_ceiling_due = doubts.next_ceiling(&state.meta, now).is_some();
         drop(state);
@@ -68,7 +68,10 @@ async fn lead(context: &Context, voter: &Voter) -> Result<()> {
 /// Proposes a ceiling if one is due. Returns the doubts that it has gone by.
 async fn order_ceiling(voter: &Voter) -> Result<Doubts> {
     let (state, now) = (voter.state(), voter.time_for_log());
-    let read = move || Doubts::read(state.view()).map(|it| (it.next_ceiling(&state.meta, now), it));
+    let read = move || {
+        let doubts = Doubts::read(state.view());
+        doubts.map(|it| (now.and_then(|now| it.next_ceiling(&state.meta, now)), it))
+    };
     let (ceiling, doubts) = voter.read(read).await?;
     if let Some(ceiling) = ceiling {
         voter.propose_once(Record::Ceiling(ceiling));

@@ -33,7 +33,7 @@ impl Urgency {
 
 impl Reader {
     pub(super) fn age_of(&self, value: &Value) -> Duration {
-        let now_ms = self.context.peers.time().latest_ms;
+        let now_ms = self.context.peers.time().guess_ms();
         Duration::from_millis(now_ms.saturating_sub(value.info.modified.latest_ms()))
     }
 

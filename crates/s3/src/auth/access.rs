@@ -129,7 +129,11 @@ impl<'a> Need<'a> {
             }
             Need::ReadAll => caller.may_read_all(),
             Need::Watch => grant.allows_everywhere(Right::Watch),
-            Need::Tokens if service.level() >= DELEGATION_LEVEL => grant.right == Right::Admin,
+            Need::Tokens
+                if grant.right == Right::Admin && !grant.allows_everywhere(Right::Admin) =>
+            {
+                service.has_level(DELEGATION_LEVEL).await.map_err(from_service)?
+            }
             Need::OwnKey => matches!(caller, Caller::FoundingKey(_) | Caller::Key(_)),
             Need::Keys | Need::Tokens | Need::Cluster => grant.allows_everywhere(Right::Admin),
         })

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use s3s::{S3Error, S3ErrorCode, S3Request, S3Result, s3_error};
 use shardwright_api::{
-    Author, Credential, Fence, Grant, Grantee, HeldKeyring, Keyring, Position, Right, Secret,
-    Service, Time, WriteClass,
+    Author, Credential, Fence, Grant, Grantee, HeldKeyring, Keyring, Position, Present, Right,
+    Secret, Service, WriteClass,
 };
 
 use super::expiry;
@@ -129,7 +129,7 @@ impl Caller {
     }
 
     /// Fails if the credential has expired, or if this keyring shows that it has been revoked.
-    pub fn check_in(&self, keyring: &Keyring, now: Time) -> S3Result<()> {
+    pub fn check_in(&self, keyring: &Keyring, now: Present) -> S3Result<()> {
         let stands = match self {
             Caller::Restore(admin, _) => return admin.check_in(keyring, now),
             Caller::Temporary(key) => {
@@ -160,11 +160,16 @@ impl Caller {
         if stands || has_expired { lasts } else { Err(unknown()) }
     }
 
+    /// The same, at the present, for which it waits if it must.
+    async fn check_now(&self, keyring: &Keyring, service: &dyn Service) -> S3Result<()> {
+        expiry::at_present(service, |now| self.check_in(keyring, now)).await
+    }
+
     /// Fails if the credential has been revoked. It uses the local keyring if that was confirmed in
     /// the last 4 s, and otherwise does a linearizable read.
     pub async fn confirm(&self, service: &dyn Service) -> S3Result<()> {
         match service.keyring() {
-            HeldKeyring { keyring, is_recent: true } => self.check_in(&keyring, service.time()),
+            HeldKeyring { keyring, is_recent: true } => self.check_now(&keyring, service).await,
             _ => self.confirm_now(service).await,
         }
     }
@@ -172,14 +177,14 @@ impl Caller {
     /// Like [`Caller::confirm`], but always does the linearizable read, which costs a round trip.
     pub async fn confirm_now(&self, service: &dyn Service) -> S3Result<()> {
         let keyring = service.current_keyring().await.map_err(from_service)?;
-        self.check_in(&keyring, service.time())
+        self.check_now(&keyring, service).await
     }
 
     /// The same for an admin, whose signature has been verified. So it need not wait for the rate-limited read
     /// that strangers share, which would allow each connection of a backup only 20 requests a second.
     pub async fn confirm_admin(&self, service: &dyn Service) -> S3Result<()> {
         let keyring = service.keyring_at(Position::MAX).await.map_err(from_service)?;
-        self.check_in(&keyring, service.time())
+        self.check_now(&keyring, service).await
     }
 }
 
@@ -246,9 +251,9 @@ impl Authenticator {
             Some(secret) => signature.key(&secret),
             None => self.verifier.key(&signature, &key.secret, held.keyring.revision),
         };
-        let claim =
-            self.verifier.verify(&signature, key, service.time(), request, raw_body).await?;
-        caller.check_in(&held.keyring, service.time())?;
+        expiry::at_present(service, |now| signature.check_time(now, request)).await?;
+        let claim = self.verifier.verify(&signature, key, request, raw_body).await?;
+        caller.check_now(&held.keyring, service).await?;
         // If the signature check had to wait for the body, the keyring may have aged meanwhile.
         Ok(Authenticated { caller, claim, is_confirmed: held.is_recent && !raw_body.was_awaited() })
     }
@@ -265,8 +270,9 @@ impl Authenticator {
             let token = fields.get(SESSION_TOKEN).map(String::as_str).filter(|it| !it.is_empty());
             let (signer, held) = self.signer(service, policy.access_key, token).await?;
             policy.verify(signer.derived.as_ref().unwrap_or(&signer.key.secret))?;
-            signer.caller.check_in(&held.keyring, service.time())?;
-            file.allowed_bytes = policy.check(fields, service.time())?;
+            signer.caller.check_now(&held.keyring, service).await?;
+            file.allowed_bytes =
+                expiry::at_present(service, |now| policy.check(fields, now)).await?;
             (caller, is_confirmed) = (signer.caller, held.is_recent);
         }
         Ok(Authenticated { caller, claim: Claim::Form(file.into()), is_confirmed })
@@ -284,7 +290,7 @@ impl Authenticator {
             return Ok((Signer { caller: self.caller(key.clone()), key, derived: None }, held));
         };
         // A parent can derive one by itself, and the older servers could not read its records.
-        if service.level() < temporary::DELEGATION_LEVEL {
+        if !service.has_level(temporary::DELEGATION_LEVEL).await.map_err(from_service)? {
             return Err(temporary::needs_upgrade("a temporary key"));
         }
         let terms = Terms::decode(session_token, id)?;
@@ -339,7 +345,7 @@ async fn find_bearer(service: &dyn Service, text: &str) -> S3Result<(Caller, boo
         held = HeldKeyring { keyring, is_recent: true };
     }
     let caller = Caller::Token(Arc::new(token.ok_or_else(unknown)?));
-    caller.check_in(&held.keyring, service.time())?;
+    caller.check_now(&held.keyring, service).await?;
     Ok((caller, held.is_recent))
 }
 

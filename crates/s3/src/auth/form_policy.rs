@@ -10,7 +10,7 @@ use s3s::{S3Error, S3Result, s3_error};
 use serde::Deserialize;
 use serde_json::Value;
 use sha1::Sha1;
-use shardwright_api::{Secret, Time};
+use shardwright_api::{Present, Secret};
 use subtle::ConstantTimeEq;
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
@@ -79,7 +79,7 @@ impl<'a> SignedPolicy<'a> {
     }
 
     /// Succeeds if it allows these fields, which include `bucket`. It returns the sizes that the file may have.
-    pub fn check(&self, fields: &Fields, now: Time) -> S3Result<RangeInclusive<u64>> {
+    pub fn check(&self, fields: &Fields, now: Present) -> S3Result<RangeInclusive<u64>> {
         let json = base64_simd::forgiving_decode_to_vec(self.encoded.as_bytes());
         let json = json.map_err(|_| invalid("it is not base64"))?;
         let policy: Policy = serde_json::from_slice(&json).map_err(invalid)?;

@@ -95,7 +95,7 @@ async fn create(
     access::authorise_issue(caller, &mut asked)?;
     let author = caller.author()?;
     check(&asked).map_err(|why| s3_error!(InvalidArgument, "{why}"))?;
-    let now = service.time();
+    let now = service.known_time().await.map_err(from_service)?;
     let created_ms = now.latest_ms;
     let expires_ms = asked.expires_in_s.map(|seconds| expiry::after(seconds, now)).transpose()?;
     let issued = match asked.kind {
@@ -255,7 +255,7 @@ async fn list(
         listed.sort_by_key(|key| key.created_ms);
     }
     listed.extend(tokens.into_iter().map(listed_token));
-    let now = service.time();
+    let now = service.known_time().await.map_err(from_service)?;
     for it in &mut listed {
         it.created_ms = it.created_ms.map(|ms| now.at_most(ms));
         it.suspended = match token_serial(&it.id) {

@@ -16,7 +16,7 @@ use parking_lot::RwLock;
 use percent_encoding::utf8_percent_encode as escape;
 use s3s::{S3Error, S3Result, s3_error};
 use sha2::{Digest, Sha256};
-use shardwright_api::{Secret, Time};
+use shardwright_api::{Present, Secret, Time};
 use subtle::ConstantTimeEq;
 use time::format_description::BorrowedFormatItem;
 use time::format_description::well_known::Rfc2822;
@@ -27,6 +27,7 @@ use super::{expiry, hops};
 use crate::body::form::FilePart;
 use crate::body::raw::RawBody;
 use crate::reply;
+use crate::reply::error::from_service;
 use crate::request::head::{SESSION_TOKEN, header, is_sts};
 use crate::request::query::{ESCAPED, ESCAPED_IN_PATH, Query};
 use crate::request::virtual_hosts::as_sent;
@@ -87,16 +88,15 @@ struct Derived {
 }
 
 impl Verifier {
+    /// Checks all of a signature but [its time](Signature::check_time).
     pub async fn verify(
         &self,
         signature: &Signature<'_>,
         key: SigningKey,
-        now: Time,
         request: &Request<'_>,
         raw_body: &mut RawBody,
     ) -> S3Result<Claim> {
         let Request { head, query, .. } = request;
-        signature.check_time(now, is_sts(head, request.path))?;
         signature.check_coverage(head)?;
         let check = |payload: &str| signature.covers(&key, request, payload);
 
@@ -213,7 +213,9 @@ impl<'a> Signature<'a> {
         Some(u64::try_from(signed.unix_timestamp() + lifetime_s).unwrap_or(0) * 1000 + 1)
     }
 
-    fn check_time(&self, now: Time, is_sts: bool) -> S3Result<()> {
+    /// Checks its date, its scope and its lifetime.
+    pub fn check_time(&self, now: Present, request: &Request) -> S3Result<()> {
+        let is_sts = is_sts(request.head, request.path);
         let signed = PrimitiveDateTime::parse(&self.time, TIME_FORMAT)
             .map_err(|_| malformed("x-amz-date must look like 20270131T235959Z"))?;
         let day = self.scope.split('/').next();
@@ -228,15 +230,17 @@ impl<'a> Signature<'a> {
         UrlExpiry(self.end_ms()).check(now)?;
         // While the time is in doubt, the client's clock gets the benefit.
         let signed = signed.assume_utc();
-        let [earliest, latest] = [now.earliest_ms, now.latest_ms].map(|ms| {
-            OffsetDateTime::from(reply::time(ms)) + Duration::milliseconds((ms % 1000) as i64)
-        });
-        let now = signed.max(earliest).min(latest);
-        let age = now - signed;
-        match self.lifetime {
-            Some(_) if age >= -MAX_SKEW => Ok(()),
-            None if age.abs() <= MAX_SKEW => Ok(()),
-            _ => Err(s3_error!(RequestTimeTooSkewed, "the cluster's clocks say {now}")),
+        let skewed = |now: Time| {
+            let [earliest, latest] = [now.earliest_ms, now.latest_ms].map(|ms| {
+                OffsetDateTime::from(reply::time(ms)) + Duration::milliseconds((ms % 1000) as i64)
+            });
+            let now = signed.max(earliest).min(latest);
+            let age = now - signed;
+            (age < -MAX_SKEW || self.lifetime.is_none() && age > MAX_SKEW).then_some(now)
+        };
+        match now.finds_fault(skewed).map_err(from_service)? {
+            Some(now) => Err(s3_error!(RequestTimeTooSkewed, "the cluster's clocks say {now}")),
+            None => Ok(()),
         }
     }
 
@@ -342,7 +346,7 @@ impl UrlExpiry {
         )
     }
 
-    pub fn check(self, now: Time) -> S3Result<()> {
+    pub fn check(self, now: Present) -> S3Result<()> {
         self.0.map_or(Ok(()), |end_ms| expiry::check("URL", end_ms, now))
     }
 }

@@ -35,7 +35,7 @@ pub async fn answer(
         unreachable!("only an access key is authorised to delegate")
     };
     let parameters = parameters(request, form)?;
-    if service.level() < DELEGATION_LEVEL {
+    if !service.has_level(DELEGATION_LEVEL).await.map_err(from_service)? {
         return Err(temporary::needs_upgrade("AssumeRole"));
     }
     let lifetime_s = match parameters.get("DurationSeconds").map(|text| text.parse()) {
@@ -50,7 +50,7 @@ pub async fn answer(
     let terms = Terms {
         id: format!("ASIA{}", random_text(16).to_uppercase()),
         parent: caller.author()?,
-        expires_ms: expiry::after(lifetime_s, service.time())?,
+        expires_ms: expiry::after(lifetime_s, service.known_time().await.map_err(from_service)?)?,
         scope,
     };
 

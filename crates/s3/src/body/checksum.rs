@@ -18,6 +18,7 @@ use xxhash_rust::xxh3::Xxh3;
 use xxhash_rust::xxh64::Xxh64;
 
 use crate::reply;
+use crate::reply::error::from_service;
 use crate::request::head::header;
 
 type NewHasher = fn() -> Box<dyn Hasher>;
@@ -153,8 +154,8 @@ pub fn is_verified(name: &str) -> bool {
 }
 
 /// Refuses a request that names an algorithm which some server may not know yet.
-pub fn check_level(service: &dyn Service, request: &HeaderMap) -> S3Result<()> {
-    if service.level() >= TEN_ALGORITHMS_LEVEL {
+pub async fn check_level(service: &dyn Service, request: &HeaderMap) -> S3Result<()> {
+    if service.level().proves(TEN_ALGORITHMS_LEVEL) {
         return Ok(());
     }
     let has = |name, value: &str| {
@@ -166,12 +167,16 @@ pub fn check_level(service: &dyn Service, request: &HeaderMap) -> S3Result<()> {
             || has("x-amz-trailer", it.header())
             || has("x-amz-checksum-algorithm", it.name())
     }) {
-        Some(algorithm) => Err(s3_error!(
-            NotImplemented,
-            "the checksum {} needs level {TEN_ALGORITHMS_LEVEL}: run `shardwright cluster upgrade`",
-            algorithm.name()
-        )),
-        None => Ok(()),
+        Some(algorithm)
+            if !service.has_level(TEN_ALGORITHMS_LEVEL).await.map_err(from_service)? =>
+        {
+            Err(s3_error!(
+                NotImplemented,
+                "the checksum {} needs level {TEN_ALGORITHMS_LEVEL}: run `shardwright cluster upgrade`",
+                algorithm.name()
+            ))
+        }
+        _ => Ok(()),
     }
 }
 

@@ -41,7 +41,7 @@ pub fn annotate(service: &dyn Service, request: &Parts, path: &str, reply: &mut 
     cors::decorate(&config.cors, request, reply.headers_mut());
     if reply.status().is_success() && !key.is_empty() && shows_object(request, path) {
         let tags = tags::detach(reply);
-        lifecycle::announce(&config, (key, &tags), service.time().earliest_ms, reply.headers_mut());
+        lifecycle::announce(&config, (key, &tags), service.time(), reply.headers_mut());
     }
 }
 

@@ -17,7 +17,7 @@ use s3s::dto::{
     TransitionDefaultMinimumObjectSize as MinimumSize, {self},
 };
 use s3s::{S3Error, S3Result, s3_error};
-use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime, NoncurrentRule, Tags};
+use shardwright_api::{BucketConfig, Etag, LifecycleRule, Lifetime, NoncurrentRule, Present, Tags};
 use time::{OffsetDateTime, Time, UtcOffset};
 
 use crate::object::tags;
@@ -34,7 +34,7 @@ const MAX_ID_BYTES: usize = 255;
 pub fn announce(
     config: &BucketConfig,
     (key, tags): (&str, &Tags),
-    now_ms: u64,
+    now: Present,
     answer: &mut HeaderMap,
 ) {
     if config.rules_for(key).next().is_none() {
@@ -42,7 +42,9 @@ pub fn announce(
     }
     let modified = answer.get(LAST_MODIFIED).and_then(|date| date.to_str().ok());
     let modified = modified.and_then(date::parse);
-    let since_1970 = modified.unwrap_or(reply::time(now_ms)).duration_since(UNIX_EPOCH);
+    let now = || Some(reply::time(now.known().ok()?.earliest_ms));
+    let Some(modified) = modified.or_else(now) else { return };
+    let since_1970 = modified.duration_since(UNIX_EPOCH);
     let modified_ms = since_1970.unwrap_or_default().as_millis() as u64;
     if let Some((end_ms, rule)) = config.expiry_with(tags, key, modified_ms) {
         let date = date::format(reply::time(end_ms));

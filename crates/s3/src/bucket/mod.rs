@@ -142,7 +142,7 @@ impl S3 for Buckets {
         let mut buckets = tenure::readable(&*self.service, &caller).await?;
         buckets.retain(|b| b.name > after && b.name.starts_with(prefix.as_deref().unwrap_or("")));
         let next = (buckets.len() > limit).then(|| token(&buckets[limit - 1].name));
-        let now = self.service.time();
+        let now = self.service.known_time().await.map_err(from_service)?;
         let buckets = buckets.into_iter().take(limit).map(|bucket| Bucket {
             name: Some(bucket.name),
             creation_date: Some(reply::time(now.at_most(bucket.created_ms)).into()),

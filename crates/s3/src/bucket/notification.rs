@@ -26,16 +26,12 @@ const UNSENT: [&str; 7] = [
 ];
 
 pub async fn check_level(service: &dyn Service) -> S3Result<()> {
-    if service.level() < LEVEL {
-        // This server may not have heard of the raise yet.
-        service.buckets().await.map_err(from_service)?;
-    }
-    match service.level() < LEVEL {
-        true => Err(s3_error!(
+    match service.has_level(LEVEL).await.map_err(from_service)? {
+        true => Ok(()),
+        false => Err(s3_error!(
             NotImplemented,
             "notifications need level {LEVEL}: run `shardwright cluster upgrade`"
         )),
-        false => Ok(()),
     }
 }
 

@@ -32,7 +32,7 @@ pub async fn parts(
     let after = marker.try_into().unwrap_or(u16::MAX);
     let listing = service.parts(PartsRequest { key, upload, after, limit }).await;
     let listing = listing.map_err(from_service)?;
-    let now = service.time();
+    let now = service.known_time().await.map_err(from_service)?;
     let listed = |(number, part): &(u16, Info)| {
         Ok(Document::default()
             .text("PartNumber", number)
@@ -66,7 +66,7 @@ pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -
     let mut listing = service.uploads(request).await.map_err(from_service)?;
     // One with no options is no client's: below level 13, it may hold a redundant encoder's spare segment.
     listing.uploads.retain(|(_, pending)| !pending.headers.is_empty());
-    let now = service.time();
+    let now = service.known_time().await.map_err(from_service)?;
     let upload = |(key, pending): &(String, Pending)| {
         let document = Document::default().text("Key", encode(key));
         describe(pending, document.time("Initiated", reply::time(now.at_most(pending.begun_ms))))

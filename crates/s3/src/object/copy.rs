@@ -313,16 +313,16 @@ async fn transfer(
         }
     };
     let (receipt, name) = stored.map_err(from_service)?;
-    let document = describe(&verified, date_of(&*service, &name).await);
+    let document = describe(&verified, date_of(&*service, &name).await.map_err(from_service)?);
     Ok((receipt, document.text_if("ChecksumType", checksum_type)))
 }
 
 /// The date that the log has given to a copy. If that can no longer be read, the present stands for it.
-async fn date_of(service: &dyn Service, copy: &Name) -> u64 {
-    service
-        .head(copy)
-        .await
-        .map_or_else(|_| service.time().earliest_ms, |info| info.modified.earliest_ms())
+async fn date_of(service: &dyn Service, copy: &Name) -> shardwright_api::Result<u64> {
+    match service.head(copy).await {
+        Ok(info) => Ok(info.modified.earliest_ms()),
+        Err(_) => Ok(service.known_time().await?.earliest_ms),
+    }
 }
 
 fn describe(verified: &Verified, date_ms: u64) -> Document {

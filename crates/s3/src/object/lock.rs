@@ -28,7 +28,7 @@ pub const HEADERS: [&str; 3] = [MODE, UNTIL, LEGAL_HOLD];
 /// The lock that a new object is to have from its start.
 pub fn asked_by(service: &dyn Service, request: &HeaderMap) -> S3Result<Option<Lock>> {
     let lock = parse(request)?;
-    if has_passed(service, lock) {
+    if has_passed(service, lock)? {
         Err(from_service(Refusal::RetentionPassed.into()))
     } else {
         Ok(lock)
@@ -36,8 +36,9 @@ pub fn asked_by(service: &dyn Service, request: &HeaderMap) -> S3Result<Option<L
 }
 
 /// Whether a lock has a retention that has ended already.
-pub fn has_passed(service: &dyn Service, lock: Option<Lock>) -> bool {
-    lock.and_then(|it| it.retention).is_some_and(|it| it.until_ms <= service.time().earliest_ms)
+pub fn has_passed(service: &dyn Service, lock: Option<Lock>) -> S3Result<bool> {
+    let Some(retention) = lock.and_then(|it| it.retention) else { return Ok(false) };
+    Ok(retention.until_ms <= service.time().known().map_err(from_service)?.earliest_ms)
 }
 
 /// Like [`asked_by`], whenever its retention ends.
@@ -134,7 +135,7 @@ impl Subject<'_> {
             _ => return Err(s3_error!(MalformedXML, "give GOVERNANCE or COMPLIANCE, and a date")),
         };
         let may_bypass = may_bypass(caller, &self.key.bucket, request);
-        if has_passed(self.service, Some(Lock { retention, legal_hold: None })) {
+        if has_passed(self.service, Some(Lock { retention, legal_hold: None }))? {
             let refusal =
                 self.writer.refuse_unless_made(self.service, self.key, Refusal::RetentionPassed);
             return Ok(refusal.await.map_err(from_service)?.position);

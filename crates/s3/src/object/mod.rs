@@ -55,7 +55,7 @@ pub async fn put(
     };
     let (condition, headers, lock, tags) = read()?;
     // The retention may have lain ahead when another copy was stored.
-    let has_passed = lock::has_passed(service, lock);
+    let has_passed = lock::has_passed(service, lock)?;
     if has_passed && !payload.is_patient {
         return Err(from_service(Refusal::RetentionPassed.into()));
     }

@@ -17,7 +17,7 @@ use hyper::{HeaderMap, Method};
 use s3s::{S3Error, S3Result, s3_error};
 use serde_json::json;
 use shardwright_api::{
-    CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, LEVEL_HEADER, Right, Service, Time,
+    CALL_OFF_HEADER, ClusterIdentity, Error, Grantee, LEVEL_HEADER, Present, Right, Service, Time,
 };
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -179,7 +179,9 @@ impl Router {
             let token = token::presented(headers).and_then(|text| token::verify(&text, &keyring));
             let writer = token.map(|token| Caller::Token(Arc::new(token))).filter(|caller| {
                 caller.grant().is_some_and(|grant| grant.right >= Right::Write)
-                    && caller.check_in(&keyring, self.service.time()).is_ok()
+                    && caller
+                        .check_in(&keyring, Time::exactly(self.service.time().guess_ms()).into())
+                        .is_ok()
             });
             let client = writer.map(|writer| connection.client().with(writer.id(), None));
             let place = client.and_then(|client| stalls.admit_upload(client).ok());
@@ -302,15 +304,16 @@ impl Router {
     fn add_common_headers(&self, reply: &mut Reply) {
         // Caches judge an answer's age by this, and clients send it back in conditions. But the earlier
         // bound stands still on a server that hears nobody, and SDKs set their clocks by its 503.
-        let Time { earliest_ms, latest_ms } = self.service.time();
-        let date_ms = if reply.status().is_server_error() { latest_ms } else { earliest_ms };
-        reply.headers_mut().insert(DATE, reply::date(date_ms));
+        if let Present::Known(Time { earliest_ms, latest_ms }) = self.service.time() {
+            let date_ms = if reply.status().is_server_error() { latest_ms } else { earliest_ms };
+            reply.headers_mut().insert(DATE, reply::date(date_ms));
+        }
         let new_id = || reply::text(reply::new_request_id());
         reply.headers_mut().entry(reply::REQUEST_ID).or_insert_with(new_id);
         // Asked last, so that an answer from after a recovery never has the earlier generation.
         let cluster = reply::text(self.service.cluster_identity().to_string());
         reply.headers_mut().insert(ClusterIdentity::HEADER, cluster);
-        reply.headers_mut().insert(LEVEL_HEADER, u16::from(self.service.level()).into());
+        reply.headers_mut().insert(LEVEL_HEADER, self.service.level().in_header().into());
         // A browser that guessed the type could run an upload as a script or a style sheet.
         reply.headers_mut().insert(X_CONTENT_TYPE_OPTIONS, HeaderValue::from_static("nosniff"));
     }
@@ -455,7 +458,7 @@ impl Router {
         if !request.bucket.is_empty() {
             raw_body.charge_with(|| Charge::new(self.account(request.bucket), Kind::of(request)));
         }
-        checksum::check_level(service, &head.headers)?;
+        checksum::check_level(service, &head.headers).await?;
         if let Some(name) = operation.name_by_position() {
             Box::pin(entry.identify_object(service, name)).await?;
         }
@@ -484,8 +487,9 @@ impl Router {
         if let Some(Grantee::Token(token)) = payload.grantee
             && outcome.is_ok()
             && !request.reads()
+            && let Present::Known(now) = service.time()
         {
-            self.requests.last_writes.note(token, request.bucket, service.time().latest_ms);
+            self.requests.last_writes.note(token, request.bucket, now.latest_ms);
         }
         if let Some(grantee) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
             Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))

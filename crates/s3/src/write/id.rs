@@ -9,10 +9,13 @@ use hyper::header::{HeaderName, HeaderValue};
 use s3s::{S3Result, s3_error};
 use sha2::{Digest, Sha256};
 pub use shardwright_api::is_playlist;
-use shardwright_api::{FIRST_KEY_SERIAL, ONCE_HEADER, SETTLED_HEADER, Sent, Service, WriteId};
+use shardwright_api::{
+    FIRST_KEY_SERIAL, ONCE_HEADER, SETTLED_HEADER, Sent, Service, Time, WriteId,
+};
 
 use crate::auth::caller::Caller;
 use crate::reply::Reply;
+use crate::reply::error::from_service;
 use crate::request::Request;
 use crate::request::head::header;
 
@@ -71,9 +74,10 @@ pub fn of(request: &Request, caller: &Caller, service: &dyn Service) -> S3Result
     let (sent, balancer) = parse(text, is_own).ok_or_else(|| {
         s3_error!(InvalidArgument, "{name} must be TIME BALANCER UNIQUE [PROCESS COUNT]")
     })?;
+    let is_ahead = |now: Time| (sent.ms > now.latest_ms.saturating_add(MAX_LEAD_MS)).then_some(());
     if serial >= FIRST_KEY_SERIAL
         && !is_own
-        && sent.ms > service.time().latest_ms.saturating_add(MAX_LEAD_MS)
+        && service.time().finds_fault(is_ahead).map_err(from_service)?.is_some()
     {
         return Err(s3_error!(InvalidArgument, "the clock of whoever set {HEADER} is ahead"));
     }

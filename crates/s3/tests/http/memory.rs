@@ -232,8 +232,8 @@ impl Service for Memory {
         })
     }
 
-    fn level(&self) -> u8 {
-        13
+    fn level(&self) -> shardwright_api::HeardLevel {
+        shardwright_api::HeardLevel::at_least(13)
     }
 
     async fn commit(&self, command: Command) -> Result<Receipt> {
@@ -371,8 +371,9 @@ impl Service for Memory {
         Status { leader: Some(3), position: self.position.borrow().0, ..Default::default() }
     }
 
-    fn time(&self) -> shardwright_api::Time {
+    fn time(&self) -> shardwright_api::Present {
         shardwright_api::Time::exactly(std::time::UNIX_EPOCH.elapsed().unwrap().as_millis() as u64)
+            .into()
     }
 
     fn cluster_identity(&self) -> shardwright_api::ClusterIdentity {

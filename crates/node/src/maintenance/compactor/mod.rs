@@ -172,7 +172,7 @@ impl Compactor {
         found.keep_whole_packs();
         let context = &self.context;
         let catalog = self.order.set_view().catalog;
-        let soon_ms = context.peers.time().latest_ms.saturating_add(self.merge_after_ms());
+        let soon_ms = context.peers.time().guess_ms().saturating_add(self.merge_after_ms());
         let volumes =
             merging::merge(found.values, &catalog, soon_ms, self.volume_bytes(&round.recipients));
         let count = |bytes| {
@@ -259,6 +259,6 @@ impl Compactor {
     }
 
     fn now_s(&self) -> u32 {
-        u32::try_from(self.context.peers.time().latest_ms / 1000).unwrap_or(u32::MAX)
+        u32::try_from(self.context.peers.time().guess_ms() / 1000).unwrap_or(u32::MAX)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use shardwright_api::Time;
+use shardwright_api::{Present, Time};
 use shardwright_core::clocks::Now;
 use shardwright_core::model::ids::ServerId;
 
@@ -10,12 +10,18 @@ use super::Peers;
 
 impl Peers {
     /// The time of day. Whatever dates or judges anything uses this, and not the machine's clock.
-    pub fn time(&self) -> Time {
+    pub fn time(&self) -> Present {
         self.clocks.lock().time(self.read_clocks())
     }
 
+    /// Waits until enough clocks have been heard.
+    pub async fn time_is_known(&self) {
+        self.clock_readings.wait(|()| self.time().known().ok()).await;
+    }
+
     /// The time with which a leader dates a batch, if its log knows that `logged_ms` has passed.
-    pub fn time_for_log(&self, logged_ms: u64) -> Time {
+    /// There is none until the next pings have come.
+    pub fn time_for_log(&self, logged_ms: u64) -> Option<Time> {
         self.clocks.lock().time_for_log(logged_ms, self.read_clocks())
     }
 
@@ -26,6 +32,7 @@ impl Peers {
 
     pub(super) fn hear_clock(&self, from: ServerId, wall_ms: u64, round_trip: Duration) {
         self.clocks.lock().hear(from, wall_ms, round_trip.as_millis() as u64, self.read_clocks());
+        self.clock_readings.set(());
     }
 
     fn read_clocks(&self) -> Now {

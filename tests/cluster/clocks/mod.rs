@@ -1,5 +1,7 @@
 //! A server whose time of day is wrong must change no date, and make nothing expire early or late.
 
+mod starting;
+
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::ensure;
