@@ -2,16 +2,18 @@
 //!
 //! The renditions of one multivariant playlist must give the same content the same discontinuity number, or a
 //! player cannot match audio to video. So they are *siblings*, and choose their input together.
+//! Whoever may write a directory may write all below it, so a multivariant playlist has a say only there.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashMap};
-use std::iter;
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_client::Position;
+use shardwright_follower::Document;
+use shardwright_playlist::place::directory_of;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -26,6 +28,8 @@ pub struct News {
     pub output: Option<Position>,
     pub deleted_copies: Vec<String>,
     pub heard_at: Option<Instant>,
+    /// A rendition has renewed its init segments, as it does this often.
+    pub renewal: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -36,6 +40,27 @@ pub struct Inbox {
     /// When it took that news, by the follower's watch, unless it is idle.
     pub looked_at: Mutex<Option<Duration>>,
     pub bell: Notify,
+    /// Rung for each write to an input.
+    pub written: Notify,
+    /// Those that are newer than what has been read, by their inputs.
+    pub writes: Mutex<Vec<(usize, Position)>>,
+    /// The versions that were read while the task was busy.
+    pub backlog: Mutex<Vec<(usize, Document)>>,
+}
+
+impl Inbox {
+    pub fn hear_of(&self, input: usize, position: Position) {
+        self.writes.lock().push((input, position));
+        self.news.lock().inputs.insert(input);
+        self.written.notify_one();
+    }
+
+    /// Notes that a version has been read. Returns whether it is known to be the first since the last that was.
+    pub fn pass(&self, input: usize, position: Position) -> bool {
+        let mut writes = self.writes.lock();
+        let passed = writes.extract_if(.., |it| it.0 == input && it.1 <= position);
+        Vec::from_iter(passed) == [(input, position)]
+    }
 }
 
 /// How a playlist stands. Its times are those of the follower's watch.
@@ -98,10 +123,22 @@ pub struct Choice {
 struct Entry {
     inbox: Option<Arc<Inbox>>,
     status: Status,
-    siblings: BTreeSet<String>,
+    /// The renditions of a multivariant playlist.
+    renditions: Arc<BTreeSet<String>>,
+    /// The multivariant playlists that it is a rendition of, and all of theirs.
+    families: BTreeMap<String, Arc<BTreeSet<String>>>,
 }
 
 impl Entry {
+    /// It is among them, if it has any.
+    fn siblings(&self) -> BTreeSet<&str> {
+        self.families.values().flat_map(|it| it.iter()).map(String::as_str).collect()
+    }
+
+    fn wake(&self) {
+        self.inbox.iter().for_each(|it| it.bell.notify_one());
+    }
+
     /// A task that is held up has not seen what has come since, so it is judged as of then.
     fn is_live(&self, input: usize, now: Duration) -> bool {
         let then = self.inbox.as_ref().and_then(|it| *it.looked_at.lock()).unwrap_or(now);
@@ -114,14 +151,13 @@ pub struct Board(Mutex<HashMap<String, Entry>>);
 
 impl Board {
     /// Adds to a name's news. If the name has no task, it returns the inbox for a new one.
-    pub fn tell(&self, name: &str, add: impl FnOnce(&mut News)) -> Option<Arc<Inbox>> {
+    pub fn tell(&self, name: &str, add: impl FnOnce(&Inbox)) -> Option<Arc<Inbox>> {
         let mut entries = self.0.lock();
         let entry = entries.entry(name.into()).or_default();
         let is_new = entry.inbox.is_none();
         let inbox = entry.inbox.get_or_insert_default();
-        let mut news = inbox.news.lock();
-        add(&mut news);
-        news.heard_at.get_or_insert_with(Instant::now);
+        add(inbox);
+        inbox.news.lock().heard_at.get_or_insert_with(Instant::now);
         inbox.bell.notify_one();
         is_new.then(|| inbox.clone())
     }
@@ -137,34 +173,60 @@ impl Board {
     pub fn retire(&self, name: &str, inbox: &Inbox) -> bool {
         let mut entries = self.0.lock();
         let is_quiet = inbox.news.lock().heard_at.is_none();
-        if is_quiet
-            && let Some(Entry { siblings, .. }) = entries.remove(name)
-            && !siblings.is_empty()
-        {
-            entries.insert(name.into(), Entry { siblings, ..Entry::default() });
+        if is_quiet {
+            relate(&mut entries, name, BTreeSet::new());
+            if let Some(Entry { families, .. }) = entries.remove(name)
+                && !families.is_empty()
+            {
+                entries.insert(name.into(), Entry { families, ..Entry::default() });
+            }
         }
         is_quiet
     }
 
-    pub fn relate(&self, names: &BTreeSet<String>) {
-        let mut entries = self.0.lock();
-        for name in names {
-            let others = names.iter().filter(|&it| it != name).cloned();
-            entries.entry(name.clone()).or_default().siblings.extend(others);
-        }
+    /// Makes siblings of those playlists that are in or below a multivariant playlist's directory.
+    pub fn relate<'a>(&self, parent: &str, playlists: impl Iterator<Item = &'a String>) {
+        let own = playlists.filter(|&it| it.starts_with(directory_of(parent)) && it != parent);
+        let renditions = own.cloned().collect();
+        relate(&mut self.0.lock(), parent, renditions);
     }
 
-    /// Wakes the siblings if this one has changed its input or its discontinuity number.
+    /// Wakes its families if this one has changed its input or its discontinuity number.
     pub fn post(&self, name: &str, status: Status) {
         let mut entries = self.0.lock();
         let entry = entries.entry(name.into()).or_default();
         let place = |status: &Status| status.head.map(|it| (it.input, it.period));
         let has_moved = place(&entry.status) != place(&status);
         entry.status = status;
-        for sibling in entries[name].siblings.iter().filter(|_| has_moved) {
-            let inbox = entries.get(sibling).and_then(|it| it.inbox.as_ref());
-            inbox.inspect(|it| it.bell.notify_one());
+        if has_moved {
+            let entry = &entries[name];
+            let all = entry.siblings().into_iter().chain(entry.families.keys().map(String::as_str));
+            all.filter(|&it| it != name).filter_map(|it| entries.get(it)).for_each(Entry::wake);
         }
+    }
+
+    /// Has the multivariant playlists of a rendition written again.
+    pub fn renew_families(&self, name: &str, interval: Duration) {
+        let entries = self.0.lock();
+        for parent in entries[name].families.keys().filter_map(|it| entries.get(it)) {
+            parent.inbox.iter().for_each(|it| it.news.lock().renewal = Some(interval));
+            parent.wake();
+        }
+    }
+
+    /// The directory that a playlist's files must be in: its own, or that of a multivariant playlist above it.
+    pub fn bounds(&self, name: &str) -> String {
+        let entries = self.0.lock();
+        let parents = entries[name].families.keys().map(|it| directory_of(it));
+        parents.min_by_key(|it| it.len()).unwrap_or(directory_of(name)).into()
+    }
+
+    /// Whether a playlist is published, has not ended, and has a live input.
+    pub fn is_running(&self, name: &str, now: Duration) -> bool {
+        self.0.lock().get(name).is_some_and(|entry| {
+            entry.status.head.is_some_and(|it| !it.has_ended)
+                && (0..entry.status.live_until.len()).any(|it| entry.is_live(it, now))
+        })
     }
 
     pub fn head(&self, name: &str) -> Option<Head> {
@@ -173,8 +235,9 @@ impl Board {
 
     pub fn choose(&self, name: &str, inputs: usize, now: Duration) -> Choice {
         let entries = self.0.lock();
-        let names = iter::once(name).chain(entries[name].siblings.iter().map(String::as_str));
-        let all = names.filter_map(|it| entries.get(it));
+        let mut names = entries[name].siblings();
+        names.insert(name);
+        let all = names.into_iter().filter_map(|it| entries.get(it));
         let running =
             Vec::from_iter(all.filter(|it| it.status.head.is_none_or(|it| !it.has_ended)));
         let most = entries[name].status.head.map_or(u64::MAX, |it| it.period + MOST_LEAD);
@@ -214,5 +277,23 @@ impl Board {
             }
         }
         counts
+    }
+}
+
+fn relate(entries: &mut HashMap<String, Entry>, parent: &str, renditions: BTreeSet<String>) {
+    let Some(entry) = entries.get_mut(parent).filter(|it| *it.renditions != renditions) else {
+        return;
+    };
+    let new = Arc::new(renditions);
+    for name in std::mem::replace(&mut entry.renditions, new.clone()).union(&new) {
+        let entry = entries.entry(name.clone()).or_default();
+        match new.contains(name) {
+            true => entry.families.insert(parent.into(), new.clone()),
+            false => entry.families.remove(parent),
+        };
+        entry.wake();
+        if entry.inbox.is_none() && entry.families.is_empty() {
+            entries.remove(name);
+        }
     }
 }

@@ -1,18 +1,24 @@
 //! The three kinds of file that are joined, and the one gate that each new version passes.
 
+use std::cell::OnceCell;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use shardwright_follower::Document;
+use shardwright_playlist::Playlist;
 use shardwright_playlist::media::Media;
 use shardwright_playlist::multivariant::Multivariant;
-use shardwright_playlist::place::Directory;
+use shardwright_playlist::place::{Directory, directory_of, has_credential};
 
 use crate::dash::Manifest;
 use crate::hls::Cursor;
+use crate::step::digest;
 use crate::{dash, hls};
+
+/// A note must fit in an object's 2 KB of metadata, where each byte of a name may take three.
+const LONGEST_NOTED_NAME: usize = 64;
 
 pub enum Content {
     Media(Media),
@@ -40,28 +46,83 @@ pub struct Note {
     pub window_ms: Option<i64>,
 }
 
+/// A name as a note has it.
+pub fn noted(name: &str) -> String {
+    if name.len() <= LONGEST_NOTED_NAME { name.into() } else { digest(name.as_bytes()) }
+}
+
+/// Stored notes also have long names in full.
+pub fn is_noted_as(name: &str, in_note: &str) -> bool {
+    in_note == name || in_note == noted(name)
+}
+
 /// A version that is ready to be checked and written.
 pub struct Draft {
     pub text: String,
     pub note: Note,
 }
 
+impl From<Playlist> for Content {
+    fn from(playlist: Playlist) -> Content {
+        match playlist {
+            Playlist::Multivariant(multivariant) => Content::Multivariant(multivariant),
+            Playlist::Media(media) => Content::Media(media),
+        }
+    }
+}
+
 impl Content {
-    pub fn of(
+    /// The files that it names must be in the directory `bounds`, or one channel could have another's published.
+    pub fn of_input(
         document: &Document,
-        directory: &Directory,
+        input: &Directory,
         name: &str,
-        is_output: bool,
+        bounds: &str,
     ) -> Result<Content> {
         ensure!(name.split('/').all(|it| it != "." && it != ".."), "no URL can lead to its key");
-        Content::parse(document.text()?, directory, name, is_output)
+        let text = document.text()?;
+        if name.ends_with(".mpd") {
+            let manifest = Manifest::parse(text, input, name, false)?;
+            ensure!(
+                !has_credential(text) || !has_credential(&manifest.text()),
+                "it has a password or a token, which must not be published"
+            );
+            return Ok(Content::Manifest(manifest));
+        }
+        let stray = OnceCell::new();
+        let playlist = Playlist::parse(text, &|uri| {
+            let file = input.resolve(name, uri)?;
+            if !file.starts_with(bounds) {
+                stray.get_or_init(|| file.clone());
+            }
+            Ok(file)
+        })?;
+        playlist.check_for_credentials()?;
+        let stray = match &playlist {
+            Playlist::Media(_) => stray.get(),
+            Playlist::Multivariant(it) => {
+                it.files.iter().find(|it| !it.starts_with(directory_of(name)))
+            }
+        };
+        if let Some(file) = stray {
+            bail!(
+                "{file:?} is outside its directory, and that of any multivariant playlist above it that names it"
+            );
+        }
+        Ok(playlist.into())
     }
 
-    fn parse(text: &str, directory: &Directory, name: &str, is_output: bool) -> Result<Content> {
-        match name.ends_with(".mpd") {
-            true => Manifest::parse(text, directory, name, is_output).map(Content::Manifest),
-            false => hls::parse(text, &|uri| directory.resolve(name, uri)),
+    pub fn of_output(text: &str, output: &Directory, name: &str) -> Result<Content> {
+        if name.ends_with(".mpd") {
+            return Manifest::parse(text, output, name, true).map(Content::Manifest);
         }
+        // A stored playlist may name a key by its encoder's URL, which is no copy.
+        let resolve = |uri: &str| {
+            output
+                .resolve(name, uri)
+                .or_else(|why| has_credential(uri).then(|| "-".into()).ok_or(why))
+        };
+        Playlist::parse(text, &resolve).map(Content::from)
     }
 
     /// Reads a draft as a viewer would, and fails unless it may follow the last version.
@@ -71,7 +132,7 @@ impl Content {
         output: &Directory,
         name: &str,
     ) -> Result<Content> {
-        let next = Content::parse(text, output, name, true)?;
+        let next = Content::of_output(text, output, name)?;
         match (last, &next) {
             (None, _) => {}
             (Some(Content::Media(last)), Content::Media(next)) => hls::check(last, next)?,

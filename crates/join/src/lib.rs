@@ -6,8 +6,8 @@
 //! is killed and however many run. Timers only choose which input comes next.
 //!
 //! 1. `session` follows the log, and wakes the task of each name that a line concerns.
-//! 2. That task, in `playlist`, reads what has changed, and has `hls` or `dash` draft the next version.
-//! 3. They copy through a `step`, and choose their input on the `board`, so that renditions change together.
+//! 2. That task, in `playlist`, reads the `inputs` that have changed, and has `hls` or `dash` draft the next version.
+//! 3. They copy `files` in a `step`, and choose their input on the `board`, so that renditions change together.
 //! 4. `content` checks the draft against the last version, before `playlist` writes it.
 //! 5. The `janitor` deletes the copies that no version can list again.
 
@@ -15,7 +15,10 @@ mod board;
 mod content;
 mod context;
 mod dash;
+mod deleted;
+mod files;
 mod hls;
+mod inputs;
 mod janitor;
 mod metrics;
 mod playlist;

@@ -16,6 +16,7 @@ pub struct Metrics {
     pub delay: Histogram,
     pub copied_bytes: IntCounter,
     pub discontinuities: IntCounter,
+    pub skips: IntCounter,
     pub failures: IntCounter,
     pub refused_playlists: IntCounter,
     pub lost_copies: IntCounter,
@@ -39,6 +40,7 @@ impl Metrics {
             delay: Histogram::with_opts(delay).expect(VALID),
             copied_bytes: counter("copied_bytes_total", "Bytes of segments and parts copied."),
             discontinuities: counter("discontinuities_total", "Changes of input, and restarts."),
+            skips: counter("skips_total", "Times that segments were left out."),
             failures: counter("failures_total", "Attempts at a playlist that failed."),
             refused_playlists: counter("refused_playlists_total", "Playlists that cannot be used."),
             lost_copies: counter("lost_copies_total", "Listed copies that somebody else deleted."),
@@ -63,6 +65,7 @@ impl Metrics {
         let counters = [
             &self.copied_bytes,
             &self.discontinuities,
+            &self.skips,
             &self.failures,
             &self.refused_playlists,
             &self.lost_copies,

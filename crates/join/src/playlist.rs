@@ -6,17 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context as _, Result};
-use futures::future::try_join_all;
-use shardwright_client::{Condition, Error};
+use shardwright_client::{Condition, Error, Position};
 use shardwright_follower::{Document, Version, is_conflict};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tracing::{error, info, warn};
 
 use crate::board::{Head, Inbox, News, Status};
-use crate::content::{Content, Copies, Draft, Note};
+use crate::content::{Content, Copies, Draft, Note, is_noted_as, noted};
 use crate::context::Context;
+use crate::inputs::{Inputs, Reading, Taken, keep_up};
 use crate::step::{Input, Memory, Shared, Step, copies_of};
-use crate::{dash, hls};
+use crate::{dash, deleted, hls};
 
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));
 /// The clock stands still during an outage, so a time that is near may stay so.
@@ -43,27 +43,26 @@ pub struct Playlist {
     shared: Arc<Shared>,
     name: String,
     inbox: Arc<Inbox>,
-    inputs: Vec<Option<Input>>,
-    /// The inputs that have to be read.
-    unread: BTreeSet<usize>,
-    /// Why each input's file was last refused, so that it is said once.
-    complaints: Vec<Option<String>>,
+    inputs: Inputs,
     output: Output,
+    /// Where the last output that it knew of was written, if that had ended.
+    ended_at: Option<Position>,
     memory: Memory,
     /// The copies that exist, and that the janitor has not been told of.
     held: BTreeSet<String>,
     renewed_at: Option<Instant>,
+    /// How often the rendition that has asked for a renewal renews its own files.
+    renewal: Option<Duration>,
     has_said_ignored: bool,
     has_said_foreign: bool,
 }
 
 impl Playlist {
     pub fn new(shared: Arc<Shared>, name: String, inbox: Arc<Inbox>) -> Playlist {
-        let count = shared.context.options.inputs.len();
         Playlist {
-            inputs: (0..count).map(|_| None).collect(),
-            unread: (0..count).collect(),
-            complaints: vec![None; count],
+            inputs: Inputs::new(shared.context.options.inputs.len()),
+            ended_at: None,
+            renewal: None,
             output: Output::Unknown,
             memory: Memory { moved_at: shared.now(), ..Memory::default() },
             held: BTreeSet::new(),
@@ -78,17 +77,30 @@ impl Playlist {
 
     /// It ends once the name holds nothing in any directory.
     pub async fn run(mut self) {
-        let mut delay = RETRY_DELAYS.0;
+        let (shared, name, inbox) = (self.shared.clone(), self.name.clone(), self.inbox.clone());
+        let (mut delay, mut place) = (RETRY_DELAYS.0, None);
+        while place.is_none() && inbox.news.lock().inputs.is_empty() {
+            tokio::select! {
+                biased;
+                () = inbox.written.notified() => {}
+                given = shared.old_places.acquire() => place = Some(given),
+            }
+        }
+        let keep_up = || keep_up(&shared.context, &name, &inbox);
         loop {
             self.take_news();
-            match self.advance().await {
+            let outcome = tokio::select! {
+                outcome = self.advance() => outcome,
+                never = keep_up() => never,
+            };
+            drop(place.take());
+            match outcome {
                 Ok(wake_at) => {
                     delay = RETRY_DELAYS.0;
                     *self.inbox.busy_since.lock() = None;
                     *self.inbox.looked_at.lock() = None;
-                    let is_empty = matches!(self.output, Output::Absent)
-                        && self.inputs.iter().all(Option::is_none)
-                        && self.complaints.iter().all(Option::is_none);
+                    let is_empty =
+                        matches!(self.output, Output::Absent) && self.inputs.are_absent();
                     if is_empty && self.shared.board.retire(&self.name, &self.inbox) {
                         return;
                     }
@@ -104,7 +116,7 @@ impl Playlist {
                             .retrying(&error.context(format!("{}{}", options.output, self.name)));
                     }
                     self.output = Output::Unknown;
-                    sleep(delay).await;
+                    let _ = timeout(delay, keep_up()).await;
                     delay = RETRY_DELAYS.1.min(2 * delay);
                 }
             }
@@ -116,11 +128,13 @@ impl Playlist {
     }
 
     fn take_news(&mut self) {
-        let News { inputs, output, deleted_copies, heard_at } = take(&mut *self.inbox.news.lock());
+        let News { inputs, output, deleted_copies, heard_at, renewal } =
+            take(&mut *self.inbox.news.lock());
         if let Some(heard_at) = heard_at {
             self.inbox.busy_since.lock().get_or_insert(heard_at);
         }
-        self.unread.extend(inputs);
+        self.inputs.unread.extend(inputs);
+        self.renewal = renewal.or(self.renewal);
         for copy in deleted_copies {
             if self
                 .published()
@@ -148,6 +162,9 @@ impl Playlist {
             self.read_output().await?;
         }
         self.read_inputs().await?;
+        if matches!(self.output, Output::Absent) {
+            self.mark_spent_inputs(now).await?;
+        }
         self.post();
         let waits = take(&mut self.memory.waits);
         let last = match &self.output {
@@ -159,7 +176,7 @@ impl Playlist {
             shared: &self.shared,
             options: &self.shared.context.options,
             name: &self.name,
-            inputs: &self.inputs,
+            inputs: &self.inputs.all,
             memory: &mut self.memory,
             now,
             waits,
@@ -207,12 +224,13 @@ impl Playlist {
         (self.memory.hint, self.memory.run) = (None, None);
         let Some(document) = found else {
             self.memory.floor = 0;
+            self.memory.in_step.clear();
             self.output = Output::Absent;
             (self.has_said_ignored, self.has_said_foreign) = (false, false);
             return Ok(());
         };
-        let content = Content::of(&document, output, name, true).ok();
-        let note = document.note().filter(|it: &Note| it.name == *name);
+        let content = document.text().and_then(|it| Content::of_output(it, output, name)).ok();
+        let note = document.note().filter(|it: &Note| is_noted_as(name, &it.name));
         let Some((content, note)) = content.zip(note) else {
             if !std::mem::replace(&mut self.has_said_foreign, true) {
                 metrics.refused_playlists.inc();
@@ -229,71 +247,52 @@ impl Playlist {
         if published.content.has_ended() && !matches!(published.content, Content::Multivariant(_)) {
             self.discard(&published.content, &published);
         }
-        self.output = Output::Published(Box::new(published));
+        self.set_published(published);
         Ok(())
     }
 
-    /// A file that cannot be used changes nothing: its input stays as it was, and so falls silent.
     async fn read_inputs(&mut self) -> Result<()> {
-        let Context { options, quick, metrics, .. } = &*self.shared.context;
-        let name = &self.name;
-        let read = |index: usize| async move {
-            let input = &options.inputs[index];
-            let found = Document::read(quick, &input.bucket, &input.key(name)).await;
-            anyhow::Ok((index, found.with_context(|| format!("reading {input}{name}"))?))
-        };
-        let found = try_join_all(Vec::from_iter(self.unread.iter().copied().map(read))).await?;
-        self.unread.clear();
-        let newest_s = found.iter().filter_map(|it| Some(it.1.as_ref()?.modified_s)).max();
-        let now = self.shared.now();
-        for (index, document) in found {
-            let directory = &options.inputs[index];
-            let Some(document) = document else {
-                (self.inputs[index], self.complaints[index]) = (None, None);
-                continue;
-            };
-            let content = match Content::of(&document, directory, name, false) {
-                Ok(content) => content,
-                Err(why) => {
-                    let why = format!("{why:#}");
-                    metrics.refused_playlists.inc();
-                    if self.complaints[index].replace(why.clone()) != Some(why.clone()) {
-                        error!("{directory}{name} cannot be used: {why}");
-                    }
-                    continue;
-                }
-            };
-            self.complaints[index] = None;
-            let Document { version, modified_s, .. } = document;
-            let is_same = |last: &&Input| {
-                last.version == version
-                    || content.edge().is_some_and(|it| Some(it) == last.content.edge())
-            };
-            let live_until = match self.inputs[index].as_ref().filter(is_same) {
-                _ if content.has_ended() => Duration::ZERO,
-                Some(last) => last.live_until,
-                None => {
-                    // At a start, one that was written long before another has been silent since.
-                    let age_s = (newest_s.unwrap_or(modified_s) - modified_s - 1).max(0);
-                    self.memory.moved_at = now;
-                    (now + content.patience()).saturating_sub(Duration::from_secs(age_s as u64))
-                }
-            };
-            let has_moved =
-                self.inputs[index].as_ref().is_some_and(|it| it.live_until < live_until);
-            if has_moved
-                && self.published().is_some_and(|it| it.content.has_ended())
-                && !self.has_said_ignored
-            {
-                self.has_said_ignored = true;
-                warn!(
-                    "{}{name} has ended, so {directory}{name} is ignored; delete the first to begin anew",
-                    options.output
-                );
-            }
-            self.inputs[index] = Some(Input { content, version, modified_s, live_until });
+        let (shared, name) = (&*self.shared, &*self.name);
+        let options = &shared.context.options;
+        let published = if let Output::Published(it) = &self.output { Some(it) } else { None };
+        let taken = published.filter(|it| !it.content.has_ended()).map(|it| Taken {
+            input: options.inputs.iter().position(|input| input.to_string() == it.note.input),
+            content: &it.content,
+            sequence: it.note.cursor.as_ref().map_or(0, |it| it.at.sequence),
+        });
+        let reading = Reading { shared, name, inbox: &self.inbox, taken };
+        let moved = self.inputs.read(reading, &mut self.memory).await?;
+        if let Some(&index) = moved.first()
+            && published.is_some_and(|it| it.content.has_ended())
+            && !std::mem::replace(&mut self.has_said_ignored, true)
+        {
+            warn!(
+                "{}{name} has ended, so {}{name} is ignored; delete the first to begin anew",
+                options.output, options.inputs[index]
+            );
         }
         Ok(())
+    }
+
+    /// A live input that was written after the end has never been shown, so the delete makes way for it.
+    async fn mark_spent_inputs(&mut self, now: Duration) -> Result<()> {
+        for input in self.inputs.all.iter_mut().flatten().filter(|it| it.is_spent.is_none()) {
+            let position = input.version.position;
+            let is_next_show =
+                now < input.live_until && self.ended_at.is_some_and(|it| it < position);
+            input.is_spent = Some(
+                !is_next_show
+                    && deleted::may_have_been_since(&self.shared.context, &self.name, position)
+                        .await?,
+            );
+        }
+        Ok(())
+    }
+
+    fn set_published(&mut self, published: Published) {
+        self.ended_at = published.content.has_ended().then_some(published.version.position);
+        self.inputs.all.iter_mut().flatten().for_each(|it| it.is_spent = None);
+        self.output = Output::Published(Box::new(published));
     }
 
     fn post(&self) {
@@ -311,7 +310,7 @@ impl Playlist {
             };
             Head { input, has_ended: content.has_ended(), ..head }
         });
-        let live_until = self.inputs.iter().enumerate().map(until).collect();
+        let live_until = self.inputs.all.iter().enumerate().map(until).collect();
         self.shared
             .board
             .post(&self.name, Status { live_until, head, run: self.memory.run.clone() });
@@ -321,7 +320,7 @@ impl Playlist {
         let shared = self.shared.clone();
         let Context { options, quick, metrics, .. } = &*shared.context;
         let (output, name) = (&options.output, &self.name);
-        let note = Note { name: name.clone(), ..note };
+        let note = Note { name: noted(name), ..note };
         let last = self.published();
         let content = Content::successor(last.map(|it| &it.content), &text, output, name);
         let content = content.context("its next version would be wrong")?;
@@ -343,7 +342,7 @@ impl Playlist {
             if let Output::Published(last) = &last { &last.content } else { &next.content },
             &next,
         );
-        self.output = Output::Published(Box::new(next));
+        self.set_published(next);
         Ok(())
     }
 
@@ -360,22 +359,34 @@ impl Playlist {
         }
     }
 
-    /// Writes init segments and keys again, with the same bytes, so that they never get older than the segments.
-    /// A rule that expires the whole output would otherwise take them from a running stream.
+    /// Writes init segments, keys and multivariant playlists again, with the same bytes, so that they never get
+    /// older than the segments. A rule that expires the whole output would otherwise take them from a running stream.
     async fn renew(&mut self) -> Result<()> {
         let Context { options, quick, .. } = &*self.shared.context;
-        let Some(Published { content, copies, .. }) = self.published() else { return Ok(()) };
-        let interval = content.retention(None).max(MIN_RENEWAL_INTERVAL);
-        if content.has_ended() || self.renewed_at.is_some_and(|it| it.elapsed() < interval) {
+        let Output::Published(published) = &mut self.output else { return Ok(()) };
+        let Published { content, copies, version, note } = &mut **published;
+        let is_multivariant = matches!(content, Content::Multivariant(_));
+        let interval = match self.renewal.take() {
+            // Its renditions ask at different times.
+            Some(theirs) if is_multivariant => theirs / 2,
+            _ if content.has_ended() => return Ok(()),
+            _ => content.retention(None).max(MIN_RENEWAL_INTERVAL),
+        };
+        if self.renewed_at.is_some_and(|it| it.elapsed() < interval) {
             return Ok(());
         }
-        let keys = Vec::from_iter(copies.lasting.iter().map(|it| options.output.key(it)));
         self.renewed_at = Some(Instant::now());
-        for key in keys {
-            if let Some(copy) = quick.get(&options.output.bucket, &key).await? {
-                let unchanged = Condition::Matches(copy.info.etag);
-                quick.put_if(&options.output.bucket, &key, copy.bytes, unchanged).await?;
+        self.shared.board.renew_families(&self.name, interval);
+        let bucket = &options.output.bucket;
+        for key in copies.lasting.iter().map(|it| options.output.key(it)) {
+            if let Some(copy) = quick.get(bucket, &key).await? {
+                quick.put_if(bucket, &key, copy.bytes, Condition::Matches(copy.info.etag)).await?;
             }
+        }
+        let key = options.output.key(&self.name);
+        if is_multivariant && let Some(own) = quick.get(bucket, &key).await? {
+            *version =
+                Document::replace(quick, (bucket, &key), Some(version), own.bytes, note).await?;
         }
         Ok(())
     }

@@ -9,14 +9,17 @@ use itertools::Itertools;
 use shardwright_client::{LogLine, LogOp, LogScope};
 use shardwright_follower::{Follower, Gap, Pages};
 use shardwright_playlist::place::is_playlist;
+use tokio::sync::Semaphore;
 use tokio::sync::mpsc::{UnboundedSender, unbounded_channel};
 use tokio::task::JoinSet;
 
-use crate::board::{Board, Inbox, News};
+use crate::board::{Board, Inbox};
 use crate::context::Context;
 use crate::metrics::Report;
 use crate::playlist::Playlist;
 use crate::step::{Shared, playlist_of_copy};
+
+const OLD_AT_ONCE: usize = 64;
 
 /// Takes the names that need a task. There are no more than the inputs have playlists.
 type Starter = UnboundedSender<(String, Arc<Inbox>)>;
@@ -35,12 +38,13 @@ impl Session {
             Follower::begin(&context.quick, scope)
         };
         let followers = try_join_all(buckets.map(begin)).await?;
-        let shared = Shared { context, followers, board: Board::default() };
+        let old_places = Semaphore::new(OLD_AT_ONCE);
+        let shared = Shared { context, followers, board: Board::default(), old_places };
         Ok(Arc::new(Session { shared: Arc::new(shared) }))
     }
 
     pub fn report(&self) -> Report {
-        let Shared { context, followers, board } = &*self.shared;
+        let Shared { context, followers, board, .. } = &*self.shared;
         let lag = followers.iter().map(Follower::lag).fold(Duration::ZERO, Duration::max);
         Report {
             lag: lag.max(board.longest_wait()),
@@ -94,8 +98,10 @@ impl Session {
             let name = key.strip_prefix(&directory.prefix).filter(|_| directory.bucket == *bucket);
             let Some(name) = name else { continue };
             match (index.checked_sub(1), playlist_of_copy(name)) {
-                (Some(input), _) => self.tell(name, starter, |it| _ = it.inputs.insert(input)),
-                (None, None) => self.tell(name, starter, |it| it.output = Some(line.position)),
+                (Some(input), _) => self.tell(name, starter, |it| it.hear_of(input, line.position)),
+                (None, None) => {
+                    self.tell(name, starter, |it| it.news.lock().output = Some(line.position))
+                }
                 (None, Some(playlist)) if line.op == LogOp::Delete => {
                     self.shared.board.tell_deleted(playlist, name);
                 }
@@ -104,7 +110,7 @@ impl Session {
         }
     }
 
-    fn tell(&self, name: &str, starter: &Starter, add: impl FnOnce(&mut News)) {
+    fn tell(&self, name: &str, starter: &Starter, add: impl FnOnce(&Inbox)) {
         if is_playlist(name)
             && playlist_of_copy(name).is_none()
             && let Some(inbox) = self.shared.board.tell(name, add)

@@ -1,14 +1,15 @@
-//! One attempt at a playlist's next version: what it knows of the inputs, and how it copies from them.
+//! One attempt at a playlist's next version: what it knows of the inputs, and what it waits for.
 
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context as _, Result, ensure};
-use futures::{StreamExt, TryStreamExt, stream};
 use md5::{Digest, Md5};
-use shardwright_client::{Condition, Info, Position, Span};
+use shardwright_client::Position;
 use shardwright_follower::{Follower, Version};
 use shardwright_playlist::place::is_playlist;
+use tokio::sync::Semaphore;
+use tracing::warn;
 
 use crate::board::{Board, Choice, Run};
 use crate::content::Content;
@@ -21,13 +22,14 @@ pub const GRACE: Duration = Duration::from_millis(200);
 /// How long a new stream waits for the first input.
 const FIRST_INPUT_WAIT: Duration = Duration::from_millis(500);
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(10), Duration::from_secs(60));
-const HEADS_AT_ONCE: usize = 8;
 
 /// What the tasks of one session share.
 pub struct Shared {
     pub context: Arc<Context>,
     pub followers: Vec<Follower>,
     pub board: Board,
+    /// For the playlists that only the listing has named. Those that are being written do not wait for them.
+    pub old_places: Semaphore,
 }
 
 impl Shared {
@@ -58,6 +60,22 @@ pub struct Input {
     pub modified_s: i64,
     /// It counts as silent from then on, unless it moves again.
     pub live_until: Duration,
+    /// The size of its text.
+    pub bytes: usize,
+    /// Its first segments in HLS, which are from earlier versions.
+    pub unlisted: VecDeque<Unlisted>,
+    /// Its first segment is that of a run, and no version before that went unread.
+    pub begins_its_run: bool,
+    /// Whether an output that has been deleted may have had it. That is asked only while there is none.
+    pub is_spent: Option<bool>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Unlisted {
+    /// The last version that had it.
+    pub listed_at: Position,
+    /// Its share of that version's size.
+    pub bytes: usize,
 }
 
 /// What a task remembers between steps. A new process does without it.
@@ -79,6 +97,10 @@ pub struct Memory {
     pub stuck: Option<usize>,
     /// The encoder's run that the output ends with, if this task has published its beginning.
     pub run: Option<Run>,
+    /// The epoch-locked inputs that have had the output's numbers, and have not gone back since.
+    pub in_step: BTreeSet<usize>,
+    /// The last version of a manifest whose events have been taken.
+    pub events_at: Position,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -106,16 +128,6 @@ pub struct Step<'a> {
     pub wake_at: Option<Duration>,
     /// The copies that it has made, or tried to.
     pub made: Vec<String>,
-}
-
-/// A file of an input, as it was found.
-#[derive(Clone)]
-pub struct Source {
-    pub input: usize,
-    pub name: String,
-    pub range: Option<(u64, u64)>,
-    pub position: Position,
-    pub info: Info,
 }
 
 impl<'a> Step<'a> {
@@ -153,9 +165,9 @@ impl<'a> Step<'a> {
         since
     }
 
-    /// Notes that this source is now the last to be published.
-    pub fn note_progress(&mut self, source: &Source) {
-        self.memory.floor = source.position;
+    /// Notes that the source at this position is now the last to be published.
+    pub fn note_progress(&mut self, position: Position) {
+        self.memory.floor = position;
         self.memory.stuck = None;
         self.waits.retain(|it| it.0 == Wait::Siblings || it.0 == Wait::Switch);
     }
@@ -192,10 +204,22 @@ impl<'a> Step<'a> {
         }
     }
 
+    pub fn is_unspent(&self, input: usize) -> bool {
+        self.input(input).is_some_and(|it| it.is_spent != Some(true))
+    }
+
+    /// Counts and logs that some of the stream is not in the output.
+    pub fn note_skip(&self, before: impl std::fmt::Display) {
+        self.shared.context.metrics.skips.inc();
+        let (output, name) = (&self.options.output, self.name);
+        warn!(
+            "{output}{name} lacks segments before {before}: they were not stored, or were no longer listed"
+        );
+    }
+
     /// The inputs to begin a stream with, the best first. It is empty while a better one may be about to come.
     pub fn first_inputs(&mut self, choice: &Choice) -> Vec<usize> {
-        let mut present =
-            Vec::from_iter((0..self.inputs.len()).filter(|&it| self.inputs[it].is_some()));
+        let mut present = Vec::from_iter((0..self.inputs.len()).filter(|&it| self.is_unspent(it)));
         let preferred = choice.incumbent.unwrap_or(0);
         if !present.contains(&preferred) && !self.has_waited(Wait::FirstInput, FIRST_INPUT_WAIT) {
             return Vec::new();
@@ -225,162 +249,5 @@ impl<'a> Step<'a> {
         let is_end = |it: &Content| it.has_ended() && !matches!(it, Content::Multivariant(_));
         self.inputs.iter().all(|it| it.as_ref().is_some_and(|it| is_end(&it.content)))
             || self.options.end_after.is_some_and(|it| self.has_come(self.memory.moved_at + it))
-    }
-
-    /// Finds a file of an input, if all the bytes that are wanted are stored.
-    pub async fn locate(
-        &self,
-        input: usize,
-        name: &str,
-        range: Option<(u64, u64)>,
-    ) -> Result<Option<Source>> {
-        let directory = &self.options.inputs[input];
-        let found = self
-            .shared
-            .context
-            .quick
-            .head_with_metadata(&directory.bucket, &directory.key(name))
-            .await;
-        let found = found.with_context(|| format!("looking for {directory}{name}"))?;
-        let is_whole =
-            |info: &Info| range.is_none_or(|(offset, length)| offset + length <= info.size);
-        Ok(found.map(|it| it.0).filter(is_whole).map(|info| Source {
-            input,
-            name: name.into(),
-            range,
-            position: info.position.unwrap_or_default(),
-            info,
-        }))
-    }
-
-    /// The same, if it was stored before the input's playlist. A later one may be of the encoder's next run.
-    pub async fn locate_listed(&self, input: usize, name: &str) -> Result<Option<Source>> {
-        let listed_at = self.input(input).map(|it| it.version.position);
-        Ok(self.locate(input, name, None).await?.filter(|it| Some(it.position) < listed_at))
-    }
-
-    /// Of an input's files, finds the last run that was stored after the floor, and returns where it begins.
-    /// The files after that run are not stored yet. Those before it are gone, or are older.
-    pub async fn first_new(
-        &self,
-        input: usize,
-        files: &[(&str, Option<(u64, u64)>)],
-    ) -> Result<Option<usize>> {
-        let locate = |index: usize| async move {
-            anyhow::Ok((index, self.locate(input, files[index].0, files[index].1).await?))
-        };
-        let mut found = stream::iter((0..files.len()).rev()).map(locate).buffered(HEADS_AT_ONCE);
-        let mut first = None;
-        while let Some((index, source)) = found.try_next().await? {
-            match source {
-                Some(source) if source.position > self.memory.floor => first = Some(index),
-                None if first.is_none() => {}
-                _ => break,
-            }
-        }
-        Ok(first)
-    }
-
-    /// Whether a segment is the one that its playlist meant. One that is newer than the playlist has either come
-    /// late, or is from a restarted encoder, which has then replaced the playlist too, or first its init segment.
-    pub async fn is_as_listed(&self, source: &Source, init: Option<&str>) -> Result<bool> {
-        let Some(Input { version, .. }) = self.input(source.input) else { return Ok(false) };
-        if source.position < version.position {
-            return Ok(true);
-        }
-        if let Some(init) = init
-            && let Some(init) = self.locate(source.input, init, None).await?
-            && (version.position..source.position).contains(&init.position)
-        {
-            return Ok(false);
-        }
-        let playlist = self.locate(source.input, self.name, None).await?;
-        Ok(playlist.is_some_and(|it| it.position == version.position))
-    }
-
-    /// Finds an init segment or a key. A restarted encoder writes those before its first playlist, so one that
-    /// is newer than the playlist counts only if that has ended, and no other has come in good time.
-    ///
-    /// That first playlist may also overtake them. So at a restart, one from before the floor has to wait as long.
-    pub async fn locate_lasting(
-        &mut self,
-        input: usize,
-        name: &str,
-        range: Option<(u64, u64)>,
-        is_restart: bool,
-    ) -> Result<Option<Source>> {
-        let Some(Input { version, content, .. }) = self.input(input) else { return Ok(None) };
-        let found = self.locate(input, name, range).await?;
-        Ok(found.filter(|source| {
-            let is_newer = source.position > version.position;
-            let is_doubtful = is_newer || is_restart && source.position < self.memory.floor;
-            !is_doubtful
-                || (!is_newer || content.has_ended())
-                    && self.has_waited(Wait::File, content.patience() / 2)
-        }))
-    }
-
-    /// What tells a source's bytes from others. A range's file may grow, so its ETag will not do.
-    pub async fn fingerprint(&self, source: &Source) -> Result<String> {
-        let range = self.read_range(source).await?;
-        Ok(range.map_or_else(|| source.info.etag.clone(), |it| digest(&it)))
-    }
-
-    async fn read_range(&self, source: &Source) -> Result<Option<Vec<u8>>> {
-        let Some((first, length)) = source.range else { return Ok(None) };
-        let client = self.shared.context.client_for(source.info.size);
-        let input = &self.options.inputs[source.input];
-        let reading = || format!("reading {input}{}", source.name);
-        let span = Span::From { first, last: Some(first + length - 1) };
-        let read = client.get_range(&input.bucket, &input.key(&source.name), span).await;
-        let read = read.with_context(reading)?.filter(|it| it.info.etag == source.info.etag);
-        Ok(Some(read.context("it has changed").with_context(reading)?.bytes.into()))
-    }
-
-    /// Has the cluster copy a source to a name under the output, which must be free. Returns its fingerprint.
-    pub async fn copy(&mut self, source: &Source, to: &str) -> Result<String> {
-        if let Some(bytes) = self.read_range(source).await? {
-            let fingerprint = digest(&bytes);
-            return self.put(to, bytes).await.map(|()| fingerprint);
-        }
-        let Context { options, metrics, .. } = &*self.shared.context;
-        let client = self.shared.context.client_for(source.info.size);
-        let (input, output) = (&options.inputs[source.input], &options.output);
-        let key = input.key(&source.name);
-        let copying = || format!("copying {input}{}", source.name);
-        self.made.push(to.into());
-        let from = (&*input.bucket, &*key, &*source.info.etag);
-        client
-            .copy_to_new_key(from, (&output.bucket, &output.key(to)))
-            .await
-            .with_context(copying)?;
-        metrics.copied_bytes.inc_by(source.info.size);
-        Ok(source.info.etag.clone())
-    }
-
-    /// Writes the bytes of several copies, one after another, as a new one.
-    pub async fn concatenate(&mut self, names: &[String], to: &str) -> Result<()> {
-        let Context { options, patient, .. } = &*self.shared.context;
-        let read = |index: usize| async move {
-            let object =
-                patient.get(&options.output.bucket, &options.output.key(&names[index])).await?;
-            anyhow::Ok(object.map(|it| it.bytes))
-        };
-        let all: Vec<_> =
-            stream::iter(0..names.len()).map(read).buffered(HEADS_AT_ONCE).try_collect().await?;
-        // A part that somebody has deleted must not stop the stream. It has been reported.
-        self.put(to, Vec::from_iter(all.into_iter().flatten()).concat()).await
-    }
-
-    async fn put(&mut self, to: &str, bytes: Vec<u8>) -> Result<()> {
-        let Context { options, patient, metrics, .. } = &*self.shared.context;
-        ensure!(playlist_of_copy(to) == Some(self.name), "{to} is not the name of a copy");
-        self.made.push(to.into());
-        let size = bytes.len() as u64;
-        let key = options.output.key(to);
-        let written = patient.put_if(&options.output.bucket, &key, bytes, Condition::Absent).await;
-        written.with_context(|| format!("writing {key}"))?;
-        metrics.copied_bytes.inc_by(size);
-        Ok(())
     }
 }

@@ -1,7 +1,7 @@
 //! What viewers of DASH are given. `tests/interop/join.rs` plays it.
 
 use super::viewer::Viewer;
-use super::{Encoder, TIMELESS, says, start, text, until_has};
+use super::{Encoder, TIMELESS, between, says, start, text, until_has};
 use crate::harness::{BUCKET, Cluster};
 
 fn manifest(head: &str, template: &str) -> String {
@@ -38,10 +38,6 @@ async fn publish(
     let timeline =
         format!("><SegmentTimeline><S d='6000' r='{}'/></SegmentTimeline>", numbers.end() - 1);
     put("stream.mpd".into(), manifest(head, &timeline)).await;
-}
-
-fn between<'a>(text: &'a str, before: &str, after: &str) -> Vec<&'a str> {
-    text.split(before).skip(1).map(|it| it.split(after).next().unwrap()).collect()
 }
 
 #[tokio::test]

@@ -1,11 +1,17 @@
 //! `shardwright join`, with encoders and a viewer that the tests play themselves.
 
+mod channels;
 mod crossing;
 mod dash;
+mod dates;
 mod hls;
+mod locked;
+mod outages;
 mod refusals;
+mod tracks;
 mod viewer;
 
+use std::ops::Range;
 use std::process::Command;
 
 use anyhow::{Context, ensure};
@@ -48,6 +54,44 @@ async fn text(client: &Client, key: &str) -> anyhow::Result<String> {
     Ok(String::from_utf8(object.bytes.into())?)
 }
 
+async fn put(cluster: &Cluster, key: &str, text: impl Into<String>) {
+    cluster.client().put(BUCKET, key, text.into()).await.unwrap();
+}
+
+/// Writes `NUMBER.ts` in a directory. Each holds a label such as `a:7;`.
+async fn put_segments(cluster: &Cluster, directory: &str, numbers: impl IntoIterator<Item = u64>) {
+    for number in numbers {
+        put(cluster, &format!("{directory}/{number}.ts"), format!("{directory}:{number};")).await;
+    }
+}
+
+/// A playlist of such segments, with `top` before them.
+fn listing(target_s: u64, numbers: Range<u64>, top: &str) -> String {
+    let head = format!("#EXT-X-TARGETDURATION:{target_s}\n#EXT-X-MEDIA-SEQUENCE:{}", numbers.start);
+    let segments = String::from_iter(numbers.map(|it| format!("#EXTINF:{target_s},\n{it}.ts\n")));
+    format!("#EXTM3U\n{head}\n{top}{segments}")
+}
+
+const END: &str = "#EXT-X-ENDLIST\n";
+
+/// The date so many seconds into a stream.
+fn time(s: u64) -> String {
+    format!("2020-01-01T{:02}:{:02}:{:02}.000Z", s / 3600, s / 60 % 60, s % 60)
+}
+
+fn dated(s: u64) -> String {
+    format!("#EXT-X-PROGRAM-DATE-TIME:{}\n", time(s))
+}
+
+fn master(names: &[&str]) -> String {
+    let variant = |it: &&str| format!("#EXT-X-STREAM-INF:BANDWIDTH=1\n{it}.m3u8\n");
+    format!("#EXTM3U\n{}", String::from_iter(names.iter().map(variant)))
+}
+
+fn between<'a>(text: &'a str, before: &str, after: &str) -> Vec<&'a str> {
+    text.split(before).skip(1).map(|it| it.split(after).next().unwrap()).collect()
+}
+
 /// Waits until a key's text has this in it, and returns all of it.
 async fn until_has(cluster: &Cluster, key: &str, wanted: &str) -> String {
     eventually(wanted, async || {
@@ -69,6 +113,8 @@ struct Encoder {
     window: u64,
     /// How many parts a segment has. With 0 it lists none.
     parts: u64,
+    /// Otherwise only each segment's first is.
+    are_parts_independent: bool,
     run: u64,
     /// How many segments it has written, or parts.
     count: u64,
@@ -84,6 +130,7 @@ impl Encoder {
             target_s,
             window: 6,
             parts: 0,
+            are_parts_independent: true,
             run: 1,
             count: 0,
         }
@@ -152,7 +199,9 @@ impl Encoder {
         for number in first..=whole {
             for part in (0..parts).filter(|part| number * parts + part < count) {
                 let uri = format!("{rendition}-{number}.{part}.m4s");
-                text += &format!("#EXT-X-PART:DURATION={part_s},INDEPENDENT=YES,URI=\"{uri}\"\n");
+                let more =
+                    if part == 0 || self.are_parts_independent { "INDEPENDENT=YES," } else { "" };
+                text += &format!("#EXT-X-PART:DURATION={part_s},{more}URI=\"{uri}\"\n");
             }
             if number < whole {
                 text += &format!("#EXTINF:{target_s},\n{rendition}-{number}.m4s\n");

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use shardwright_playlist::dates;
 use shardwright_playlist::place::{Directory, directory_of, has_scheme};
 
-use super::track::{Slot, Track};
+use super::track::{Slot, Track, is_trick_mode};
 use super::xml::Element;
 use crate::content::Copies;
 use crate::step::copies_of;
@@ -15,6 +15,8 @@ use crate::step::copies_of;
 const DROPPED: [&str; 2] = ["Location", "PatchLocation"];
 /// The children of the root that the schema puts before the periods.
 const BEFORE_PERIODS: [&str; 3] = ["ProgramInformation", "ServiceDescription", "InitializationSet"];
+/// Its value is the time at which it is read, which a stored manifest cannot tell.
+const DIRECT_CLOCK: &str = "urn:mpeg:dash:utc:direct:";
 const LEAST_TARGET_MS: i64 = 500;
 /// Templates are inherited and timelines repeat, so a small file may stand for a great deal.
 const MAX_EXPANDED_BYTES: usize = 128 << 20;
@@ -36,13 +38,13 @@ pub struct Period {
     pub start_ms: i64,
     pub bases: Vec<Element>,
     /// Without those, and without templates.
-    element: Element,
+    pub element: Element,
     /// One for each representation.
     pub tracks: Vec<Track>,
 }
 
 /// Reads a duration such as `PT1M2.5S`.
-fn duration_ms(element: &Element, name: &str) -> Result<Option<i64>> {
+pub fn duration_ms(element: &Element, name: &str) -> Result<Option<i64>> {
     let Some(text) = element.get(name) else { return Ok(None) };
     let parse = || {
         let (days, time) =
@@ -120,7 +122,10 @@ impl Manifest {
     ) -> Result<Manifest> {
         let mut root = Element::parse(text)?;
         ensure!(root.name == "MPD", "its root is {}, and not MPD", root.name);
-        root.children.retain(|it| !DROPPED.contains(&&*it.name));
+        root.children.retain(|it| {
+            let is_direct = it.get("schemeIdUri").is_some_and(|it| it.starts_with(DIRECT_CLOCK));
+            !is_direct && !DROPPED.contains(&&*it.name)
+        });
         let budget = &mut Budget(0);
         let inherited = Inherited::default().take_from(&mut root, budget)?;
         let resolve = |uri: &str| {
@@ -140,9 +145,12 @@ impl Manifest {
             for set in element.all("AdaptationSet") {
                 let inherited = inherited.take_from(set, budget)?;
                 let common = Element { attributes: set.attributes.clone(), ..Element::default() };
+                let trick_mode = set.children.iter().find(|it| is_trick_mode(it)).cloned();
                 for representation in set.all("Representation") {
                     let own = inherited.take_from(representation, budget)?;
                     let mut described = common.clone();
+                    let own_mode = representation.children.iter().find(|it| is_trick_mode(it));
+                    described.children.extend(own_mode.or(trick_mode.as_ref()).cloned());
                     representation
                         .attributes
                         .iter()
@@ -198,9 +206,9 @@ impl Manifest {
         Some(format!("{:?} {} {}", self.start_ms, last.id, last.reach_ms()))
     }
 
-    /// The length of its longest segment.
+    /// The length of the longest segment that a player needs.
     pub fn target_ms(&self) -> i64 {
-        let tracks = self.periods.iter().flat_map(|it| &it.tracks);
+        let tracks = self.periods.iter().flat_map(Period::leading);
         tracks.map(Track::longest_ms).fold(LEAST_TARGET_MS, i64::max)
     }
 
@@ -243,23 +251,29 @@ impl Period {
         format!("{}{}/{file}", copies_of(manifest), self.id)
     }
 
+    /// The tracks that a player needs to go on. Subtitles and previews may be far slower, and hold nothing up.
+    pub fn leading(&self) -> impl Iterator<Item = &Track> + Clone {
+        let leads = self.leads();
+        self.tracks.iter().filter(move |it| leads(it))
+    }
+
+    pub fn leads(&self) -> impl Fn(&Track) -> bool + Copy + use<> {
+        let lowest = self.tracks.iter().map(Track::rank).min();
+        move |it| Some(it.rank()) == lowest
+    }
+
     /// How far it can be played, from the manifest's start. Players keep time by audio, and stall at a hole in it.
     pub fn end_ms(&self) -> i64 {
         let end = |track: &Track| {
             (track.is_audio, track.slots().last().map_or(0, |it| track.ms(it.end())))
         };
-        self.start_ms + self.tracks.iter().map(end).max().map_or(0, |it| it.1.max(0))
+        self.start_ms + self.leading().map(end).max().map_or(0, |it| it.1.max(0))
     }
 
-    /// How far all its audio and video have got, from its own start. Subtitles may be sparse.
+    /// How far all its leading tracks have got, from its own start.
     pub fn reach_ms(&self) -> i64 {
-        let end = |track: &Track| {
-            (
-                !track.is_audio && !track.is_video,
-                track.slots().last().map_or(0, |it| track.ms(it.end())),
-            )
-        };
-        self.tracks.iter().map(end).min().map_or(0, |it| it.1)
+        let end = |track: &Track| track.slots().last().map_or(0, |it| track.ms(it.end()));
+        self.leading().map(end).min().unwrap_or(0)
     }
 
     /// Whether the same names hold the same kind of media in both.
@@ -294,11 +308,13 @@ pub fn check(last: &Manifest, next: &Manifest) -> Result<()> {
     let kept = Vec::from_iter(last.periods.iter().filter(|it| it.start_ms >= first.start_ms));
     ensure!(kept.len() <= next.periods.len(), "it loses its last period");
     for (index, (&old, new)) in kept.iter().zip(&next.periods).enumerate() {
-        let mut expected = old.clone();
+        let (mut expected, is_last) = (old.clone(), index + 1 == kept.len());
+        if is_last {
+            expected.element.clone_from(&new.element);
+        }
         for (track, grown) in expected.tracks.iter_mut().zip(&new.tracks) {
             track.change_slots(|slots| {
                 slots.retain(|it| grown.slots().first().is_some_and(|first| first.time <= it.time));
-                let is_last = index + 1 == kept.len();
                 slots.extend(grown.slots().iter().skip(slots.len()).filter(|_| is_last));
             });
         }

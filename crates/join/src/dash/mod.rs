@@ -3,6 +3,7 @@
 //! A period with timelines is copied, and its first base URL leads to the copies. One whose segments are
 //! found by the clock lists nothing that could be copied first, so its players read the inputs themselves.
 
+mod changes;
 mod manifest;
 mod new_period;
 mod splice;

@@ -11,14 +11,15 @@ use super::manifest::{Manifest, Period};
 use super::splice::{Splice, manifest_of, run_of};
 use super::track::Track;
 use super::xml::Element;
-use crate::step::{Source, Step, Wait, digest};
+use crate::files::Source;
+use crate::step::{Step, Wait, digest};
 
 impl Splice<'_, '_> {
     /// Begins a period with what an input has stored since the last segment, if that is enough.
     pub async fn begin_period(&mut self, input: usize, least_segments: usize) -> Result<bool> {
         let Some(from) = manifest_of(self.step, input) else { return Ok(false) };
         let is_restart = self.input == Some(input)
-            && matches!(&from.periods[..], [only] if only.tracks.iter().any(|it| it.slots().len() == 1));
+            && matches!(&from.periods[..], [only] if only.leading().any(|it| it.slots().len() == 1));
         for source in &from.periods {
             let mut period = source.clone();
             period.id = format!("{:016x}", rand::random::<u64>());
@@ -34,13 +35,20 @@ impl Splice<'_, '_> {
             self.manifest.periods.push(period);
             self.has_more = false;
             self.extend(input, &wanted).await?;
-            if self.last().tracks.iter().any(|it| it.slots().is_empty()) {
+            if self.last().leading().any(|it| it.slots().is_empty()) {
                 self.manifest.periods.pop();
                 (self.has_grown, self.step.memory.floor) = before;
                 break;
             }
-            if self.manifest.periods.len() > 1 {
+            self.take_changes(input, source);
+            if let [.., before, last] = &self.manifest.periods[..] {
                 self.step.shared.context.metrics.discontinuities.inc();
+                if self.run == run_of(from, source)
+                    && self.input == Some(input)
+                    && last.start_ms > before.end_ms()
+                {
+                    self.step.note_skip(format_args!("its period {}", last.id));
+                }
             }
             self.has_more |= !std::ptr::eq(source, &from.periods[from.periods.len() - 1]);
             if self.has_more {
@@ -64,13 +72,18 @@ impl Splice<'_, '_> {
         period: &mut Period,
         least: usize,
     ) -> Result<bool> {
-        let mut begin_ms = i64::MIN;
-        for track in &period.tracks {
+        let (mut begin_ms, leads) = (i64::MIN, period.leads());
+        for track in &mut period.tracks {
             let names =
                 Vec::from_iter(track.slots().iter().map(|&it| self.beside(&track.name(it))));
             let files = Vec::from_iter(names.iter().map(|it| (&**it, None)));
-            let Some(first) = self.step.first_new(input, &files).await? else { return Ok(false) };
-            begin_ms = begin_ms.max(track.ms(track.slots()[first].time));
+            match self.step.first_new(input, &files).await? {
+                first if !leads(track) => {
+                    track.change_slots(|slots| drop(slots.drain(..first.unwrap_or(slots.len()))));
+                }
+                Some(first) => begin_ms = begin_ms.max(track.ms(track.slots()[first].time)),
+                None => return Ok(false),
+            }
         }
         // The clocks tell what has been shown already, unless this encoder's is far behind.
         if let (Some(shift_ms), Some(last)) = (self.shift_ms(from), self.manifest.periods.last())
@@ -83,7 +96,7 @@ impl Splice<'_, '_> {
         };
         let first_ms = |track: &Track| Some(track.ms(track.slots().get(count_old(track))?.time));
         let frame_ms = period.tracks.iter().filter(|it| it.is_video).filter_map(first_ms).min();
-        for track in &mut period.tracks {
+        for track in period.tracks.iter_mut().filter(|it| leads(it)) {
             let mut old = count_old(track);
             // A player stalls before a hole, so audio that is cut at other times begins before the first frame.
             if let Some(&before) = track.slots()[..old].last()
@@ -95,7 +108,7 @@ impl Splice<'_, '_> {
             }
             track.change_slots(|slots| drop(slots.drain(..old)));
         }
-        Ok(period.tracks.iter().all(|it| it.slots().len() >= least))
+        Ok(period.leading().all(|it| it.slots().len() >= least))
     }
 
     /// How much later an input's manifest starts than the output.
@@ -110,7 +123,7 @@ impl Splice<'_, '_> {
         let end_ms = last.end_ms().max(last.start_ms + 1);
         // A period can begin in the middle of a segment of audio, but not of video.
         let first = |track: &Track| Some((!track.is_video, track.ms(track.slots().first()?.time)));
-        let skipped_ms = period.tracks.iter().filter_map(first).min().map_or(0, |it| it.1.max(0));
+        let skipped_ms = period.leading().filter_map(first).min().map_or(0, |it| it.1.max(0));
         let length_ms = period.end_ms() - period.start_ms - skipped_ms;
         let by_clock = start_ms.map(|it| (it + skipped_ms).min(self.now_ms() - length_ms));
         period.start_ms = by_clock.filter(|&it| it > end_ms + from.target_ms()).unwrap_or(end_ms);

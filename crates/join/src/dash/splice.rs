@@ -10,7 +10,8 @@ use shardwright_playlist::place::directory_of;
 use super::manifest::{Manifest, Period, duration_text};
 use super::track::{Slot, Track};
 use crate::content::{Content, Draft, Note};
-use crate::step::{GRACE, Source, Step, Wait};
+use crate::files::Source;
+use crate::step::{GRACE, Step, Wait};
 
 /// A longer backlog is published in several versions.
 const MOST_SEGMENTS: usize = 50;
@@ -110,9 +111,9 @@ fn empty_like(from: &Manifest, step: &Step) -> Manifest {
     root.unset(&["mediaPresentationDuration", "maxSegmentDuration"]);
     root.set("type", "dynamic");
     root.set("availabilityStartTime", dates::format(start_ms));
-    // Any update may bring a new period.
-    root.set("minimumUpdatePeriod", duration_text(from.target_ms()));
-    Manifest { root, start_ms: Some(start_ms), depth_ms, periods: Vec::new() }
+    let mut manifest = Manifest { root, start_ms: Some(start_ms), depth_ms, periods: Vec::new() };
+    manifest.take_root(from);
+    manifest
 }
 
 impl<'a> Splice<'_, 'a> {
@@ -131,6 +132,7 @@ impl<'a> Splice<'_, 'a> {
             && let Some((period, is_final)) = self.same_period(own)
             && !self.has_other_inits(own, period).await?
         {
+            self.take_changes(own, period);
             self.extend(own, period).await?;
             is_whole = is_final || self.has_more;
         }
@@ -146,7 +148,12 @@ impl<'a> Splice<'_, 'a> {
                     self.run = manifest_of(self.step, input)
                         .map(|it| run_of(it, period))
                         .unwrap_or_default();
-                    return self.extend(input, period).await;
+                    self.take_changes(input, period);
+                    self.extend(input, period).await?;
+                    // A segment that all have lost is passed over, as without locks.
+                    if self.step.memory.stuck != Some(input) {
+                        return Ok(());
+                    }
                 }
             }
         }
@@ -166,6 +173,17 @@ impl<'a> Splice<'_, 'a> {
         Ok(())
     }
 
+    /// Takes all but the segments from the input's period that the last one continues.
+    pub fn take_changes(&mut self, input: usize, period: &Period) {
+        if let Some(from) = manifest_of(self.step, input).filter(|it| !it.has_ended()) {
+            self.manifest.take_root(from);
+        }
+        let has_changed = self.manifest.periods.last_mut().is_some_and(|it| it.take_events(period));
+        let position = self.step.input(input).map_or(0, |it| it.version.position);
+        self.has_grown |= has_changed && self.step.memory.events_at < position;
+        self.step.memory.events_at = self.step.memory.events_at.max(position);
+    }
+
     /// The period of an input that the last one can go on from, and whether it is that input's last.
     fn same_period(&self, input: usize) -> Option<(&'a Period, bool)> {
         let (from, last) = (manifest_of(self.step, input)?, self.last());
@@ -178,12 +196,14 @@ impl<'a> Splice<'_, 'a> {
             Some(_) => run_of(from, period) == self.run,
             None => period.id == id,
         };
+        let leads = last.leads();
         let reaches = |(ours, theirs): (&Track, &Track)| {
             let Some(&own) = ours.slots().last() else { return true };
             let next = theirs.slots().iter().find(|it| it.time > own.time);
             match next {
                 Some(next) if ours.is_numbered() => next.number == own.number + 1,
                 Some(next) => next.time < own.end() + own.duration / 2,
+                None if !leads(ours) => true,
                 None => {
                     theirs.slots().last().is_some_and(|it| it.end() + 2 * own.duration > own.time)
                 }
@@ -204,14 +224,18 @@ impl<'a> Splice<'_, 'a> {
         let spares_last = has_ended
             && self.step.options.is_epoch_locked
             && others.into_iter().any(|it| self.step.is_live(it) && self.same_period(it).is_some());
-        let mut is_missing = false;
+        let (mut is_missing, mut is_still) = (false, false);
+        let (waits, stuck) = (self.step.waits.clone(), self.step.memory.stuck);
+        let (reach_ms, leads) = (from.reach_ms(), from.leads());
         for (index, track) in from.tracks.iter().enumerate() {
-            let taken = self.last().tracks[index].slots().last().map(|it| it.time);
+            let own = &self.last().tracks[index];
+            let (taken, begin) = (own.slots().last().map(|it| it.time), own.offset);
+            let is_new = |it: &&Slot| Some(it.time) > taken && (leads(track) || it.end() > begin);
             let listed = &track.slots()[..track.slots().len().saturating_sub(spares_last.into())];
             // A track that ran ahead would leave a hole in the others, if its encoder then died.
-            let usable = &listed[..listed
-                .partition_point(|it| track.ms(it.time + it.duration / 2) <= from.reach_ms())];
-            for (count, &slot) in usable.iter().filter(|it| Some(it.time) > taken).enumerate() {
+            let usable = &listed
+                [..listed.partition_point(|it| track.ms(it.time + it.duration / 2) <= reach_ms)];
+            for (count, &slot) in usable.iter().filter(is_new).enumerate() {
                 if count == MOST_SEGMENTS {
                     self.step.retry(Wait::Other);
                     self.has_more = true;
@@ -219,10 +243,14 @@ impl<'a> Splice<'_, 'a> {
                 }
                 let is_newest = !has_ended && track.slots().last() == Some(&slot);
                 if !self.take(input, index, slot, is_newest).await? {
-                    is_missing = true;
+                    (is_missing, is_still) = (true, is_still || count == 0);
                     break;
                 }
             }
+        }
+        // What the other tracks have gained does not end the wait for that one.
+        if is_still {
+            (self.step.waits, self.step.memory.stuck) = (waits, stuck);
         }
         if is_missing {
             self.has_more |= !self.step.note_missing(input);
@@ -255,9 +283,7 @@ impl<'a> Splice<'_, 'a> {
             return Ok(false);
         }
         self.copy(&source, &self.last().copy(self.step.name, &file)).await?;
-        let floor = self.step.memory.floor.max(source.position);
-        self.step.note_progress(&source);
-        self.step.memory.floor = floor;
+        self.step.note_progress(self.step.memory.floor.max(source.position));
         let last = self.manifest.periods.last_mut().expect("it has been read");
         last.tracks[track].change_slots(|slots| slots.push(slot));
         self.has_grown = true;
@@ -306,7 +332,9 @@ impl<'a> Splice<'_, 'a> {
             for track in tracks {
                 let is_old = |it: &&Slot| *start_ms + track.ms(it.end()) < oldest_ms;
                 let old = track.slots().iter().take_while(is_old).count();
-                track.change_slots(|slots| drop(slots.drain(..old.min(slots.len() - 1))));
+                track.change_slots(|slots| {
+                    drop(slots.drain(..old.min(slots.len().saturating_sub(1))))
+                });
             }
         }
         // Players ignore a manifest that is dated no later than the one that they have.

@@ -22,6 +22,8 @@ pub struct Track {
     pub signature: Vec<Option<String>>,
     pub is_video: bool,
     pub is_audio: bool,
+    /// It has pictures only for seeking: trick play, or thumbnails.
+    pub is_preview: bool,
     /// The template's other attributes.
     rest: Element,
     /// Names within the manifest's directory. `media` still has `$Number$` or `$Time$`.
@@ -52,6 +54,10 @@ fn number(element: &Element, name: &str) -> Result<Option<u64>> {
         number.with_context(|| format!("{name}={text:?} is not a whole number"))
     };
     element.get(name).map(parse).transpose()
+}
+
+pub fn is_trick_mode(property: &Element) -> bool {
+    property.get("schemeIdUri") == Some("http://dashif.org/guidelines/trickmode")
 }
 
 /// Gives each identifier of a template, with its width, to `value`. Those that get `None` stay.
@@ -145,12 +151,21 @@ impl Track {
         template.unset(&["availabilityTimeOffset", "availabilityTimeComplete"]);
         let signature =
             SIGNATURE.iter().map(|it| representation.get(it).map(String::from)).collect();
-        let is_video = representation.get("height").is_some();
-        let is_audio = representation.get("audioSamplingRate").is_some();
+        let is = |kind: &str| {
+            let mut types =
+                ["contentType", "mimeType"].iter().filter_map(|it| representation.get(it));
+            types.any(|it| it.split('/').next() == Some(kind))
+        };
+        let is_preview = is("image") || representation.children.iter().any(is_trick_mode);
+        let has_picture =
+            representation.get("height").is_some() && !is("text") && !is("application");
+        let is_video = (has_picture || is("video")) && !is_preview;
+        let is_audio = representation.get("audioSamplingRate").is_some() || is("audio");
         Ok(Track {
             signature,
             is_video,
             is_audio,
+            is_preview,
             rest: template,
             init,
             media,
@@ -186,6 +201,11 @@ impl Track {
         let children = runs.map(run).collect();
         template.children.insert(0, Element { children, ..Element::new("SegmentTimeline") });
         template
+    }
+
+    /// A player goes on without tracks of a higher rank than its period's lowest.
+    pub fn rank(&self) -> (bool, bool) {
+        (!self.is_video && !self.is_audio, self.is_preview)
     }
 
     pub fn slots(&self) -> &[Slot] {

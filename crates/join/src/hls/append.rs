@@ -3,18 +3,18 @@
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use shardwright_playlist::media::{File, Map, Media, Piece, Segment, milliseconds, with_iv};
-use shardwright_playlist::place::{extension, relative_uri};
+use shardwright_playlist::place::{directory_of, extension, relative_uri};
 use shardwright_playlist::tag::Tag;
 use tracing::warn;
 
 use super::splice::media_of;
-use super::window;
+use super::tables;
 use crate::board::Run;
-use crate::step::{Source, Step, copies_of};
+use crate::content::{is_noted_as, noted};
+use crate::files::Source;
+use crate::step::{Step, copies_of};
 
 const PART: &str = "part";
-/// How far a date may lie before the end of the last segment: RFC 8216's second edition, 6.2.1.
-const MOST_OVERLAP_MS: i64 = 999;
 
 /// A part of an input's segment, or else the whole of it.
 #[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
@@ -37,10 +37,26 @@ pub struct Cursor {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Lasting {
+    /// It is [`noted`].
     name: String,
     range: Option<(u64, u64)>,
     etag: String,
+    /// Of a long name, only the last word.
     copy: String,
+}
+
+impl Lasting {
+    fn is_of(&self, file: &File) -> bool {
+        is_noted_as(&file.name, &self.name) && self.range == file.range
+    }
+
+    fn copy(&self, playlist: &str) -> String {
+        copies_of(playlist) + last_word(&self.copy)
+    }
+}
+
+fn last_word(name: &str) -> &str {
+    &name[directory_of(name).len()..]
 }
 
 /// How a piece relates to the last.
@@ -66,9 +82,9 @@ pub struct Splice<'s, 'a> {
 }
 
 impl Cursor {
-    /// The name and the ETag of each map and key in force that is a whole file.
-    pub fn lasting_files(&self) -> impl Iterator<Item = (&str, &str)> {
-        self.lasting.iter().filter(|it| it.range.is_none()).map(|it| (&*it.name, &*it.etag))
+    /// The ETag that a map or a key in force had when it was copied.
+    pub fn etag_of(&self, file: &File) -> Option<&str> {
+        self.lasting.iter().find(|it| it.is_of(file)).map(|it| &*it.etag)
     }
 }
 
@@ -99,7 +115,7 @@ pub fn parts_of(playlist: &str) -> String {
 }
 
 pub fn is_part(copy: &str) -> bool {
-    copy.rsplit('/').next().is_some_and(|it| it.starts_with(PART))
+    last_word(copy).starts_with(PART)
 }
 
 impl Run {
@@ -159,7 +175,7 @@ impl Splice<'_, '_> {
             last.tags.clone_from(&segment.tags);
         }
         if let Some(source) = &source {
-            self.step.note_progress(source);
+            self.step.note_progress(source.position);
             if let Some(run) = &mut self.step.memory.run {
                 *run = Run {
                     began: run.began,
@@ -196,6 +212,17 @@ impl Splice<'_, '_> {
         Ok((!is_stale && self.step.is_as_listed(&source, init).await?).then_some(source))
     }
 
+    fn key_file(&self, input: usize, key: &Tag) -> Option<File> {
+        let name = self.step.options.inputs[input].resolve(self.step.name, &key.local_uri()?);
+        name.ok().map(File::whole)
+    }
+
+    /// A segment's map and those of its keys that are copied, each with the label of its copy.
+    pub fn lasting_files(&self, input: usize, segment: &Segment) -> Vec<(File, &'static str)> {
+        let keys = segment.all_keys().filter_map(|it| Some((self.key_file(input, it)?, "key")));
+        segment.map.iter().map(|it| (it.file.clone(), "init")).chain(keys).collect()
+    }
+
     /// Returns the map and the keys for a copy of this segment, unless one of their files is missing.
     async fn copy_context(
         &mut self,
@@ -210,17 +237,12 @@ impl Splice<'_, '_> {
             self.step.shared.context.warnings.retrying(&anyhow::anyhow!("{directory}{name} {why}"));
             return Ok(None);
         }
-        let key_file =
-            |key: &Tag| Some(File::whole(directory.resolve(name, &key.local_uri()?).ok()?));
-        let all_keys = segment.keys.iter().chain(segment.map.iter().flat_map(|it| &it.keys));
-        let maps = segment.map.iter().map(|it| (it.file.clone(), "init"));
-        let files = Vec::from_iter(maps.chain(all_keys.filter_map(key_file).map(|it| (it, "key"))));
         let is_restart = matches!(joint, Joint::Break(_))
             && self.input == Some(input)
             && media_of(self.step, input).is_some_and(|it| it.segments.len() == 1);
         let mut lasting: Vec<Lasting> = Vec::new();
-        for (file, label) in files {
-            let is_it = |it: &&Lasting| (&it.name, it.range) == (&file.name, file.range);
+        for (file, label) in self.lasting_files(input, segment) {
+            let is_it = |it: &&Lasting| it.is_of(&file);
             if lasting.iter().any(|it| is_it(&it)) {
                 continue;
             }
@@ -242,21 +264,21 @@ impl Splice<'_, '_> {
                 _ => {
                     let copy = new_name(name, label, &file.name.replace(".m4s", ".mp4"));
                     self.step.copy(&source, &copy).await?;
-                    copy
+                    if noted(&copy) == copy { copy } else { last_word(&copy).into() }
                 }
             };
             lasting.push(Lasting {
-                name: file.name,
+                name: noted(&file.name),
                 range: file.range,
                 etag: source.info.etag,
                 copy,
             });
         }
         let copy_of = |file: &File| {
-            let found = lasting.iter().find(|it| (&it.name, it.range) == (&file.name, file.range));
-            found.expect("each has been copied").copy.clone()
+            let found = lasting.iter().find(|it| it.is_of(file));
+            found.expect("each has been copied").copy(name)
         };
-        let moved = |key: &Tag| match key_file(key) {
+        let moved = |key: &Tag| match self.key_file(input, key) {
             Some(file) => key.with_uri(&relative_uri(name, &copy_of(&file))),
             None => key.clone(),
         };
@@ -279,15 +301,16 @@ impl Splice<'_, '_> {
         };
         let period = period.max(self.least_period);
         let date_ms = segment.date_ms.map(|it| it + milliseconds(segment.seconds_before(skipped)));
-        let end_ms = last.and_then(Segment::end_ms);
-        let date_ms = date_ms.filter(|&it| Some(it + MOST_OVERLAP_MS) >= end_ms).or(end_ms);
+        let date_ms = date_ms.or(last.and_then(Segment::end_ms));
+        let mut date_ranges = std::mem::take(&mut self.media.last_ranges);
+        date_ranges.extend_from_slice(&segment.date_ranges);
         self.media.segments.push(Segment {
             period,
             breaks: last_period.map_or(0, |last| period - last),
             date_ms,
             map,
             keys,
-            date_ranges: window::new_date_ranges(&self.media, from, at.sequence),
+            date_ranges,
             tags: if skipped == 0 { segment.tags.clone() } else { Vec::new() },
             ..Segment::default()
         });
@@ -308,6 +331,9 @@ impl Splice<'_, '_> {
             None => new_name(playlist, &(self.media.end() - 1).to_string(), like),
         };
         let fingerprint = match source {
+            Some(source) if tables::are_needed(&self.media, source) => {
+                Some(tables::copy_with(self.step, source, &name).await?)
+            }
             Some(source) => Some(self.step.copy(source, &name).await?),
             None => self.step.concatenate(&[], &name).await.map(|()| None)?,
         };

@@ -1,18 +1,21 @@
 //! Joining HLS.
 //!
-//! `splice` chooses what comes next, `append` copies it,
-//! `window` drops what is old, and `successor` checks the result.
+//! `splice` and `locked` choose what comes next, `append` copies it,
+//! `ranges` adds the date ranges, `window` drops what is old, and `successor` checks the result.
 
 mod append;
+mod locked;
 mod multivariant;
+mod ranges;
 mod splice;
 mod successor;
+mod tables;
 mod window;
 
 use std::time::Duration;
 
 use anyhow::Result;
-use shardwright_playlist::Playlist;
+use itertools::Itertools;
 use shardwright_playlist::media::Media;
 use shardwright_playlist::place::Resolve;
 use shardwright_playlist::tag::Tag;
@@ -24,13 +27,6 @@ use crate::content::{Content, Copies, Draft, Note};
 use crate::step::Step;
 
 const MIN_PATIENCE: Duration = Duration::from_millis(500);
-
-pub fn parse(text: &str, resolve: Resolve) -> Result<Content> {
-    Ok(match Playlist::parse(text, resolve)? {
-        Playlist::Multivariant(multivariant) => Content::Multivariant(multivariant),
-        Playlist::Media(media) => Content::Media(media),
-    })
-}
 
 /// The next version, if there is anything new.
 pub async fn draft(step: &mut Step<'_>, last: Option<(&Content, &Note)>) -> Result<Option<Draft>> {
@@ -72,9 +68,9 @@ pub fn copies(media: &Media, resolve: Resolve) -> Copies {
         let pieces = segment.parts.iter().chain(&segment.whole);
         copies.segments.extend(pieces.map(|it| it.file.name.clone()));
         copies.lasting.extend(segment.map.iter().map(|it| it.file.name.clone()));
-        let keys = segment.keys.iter().chain(segment.map.iter().flat_map(|it| &it.keys));
-        copies.lasting.extend(keys.filter_map(Tag::local_uri).filter_map(|uri| resolve(&uri).ok()));
     }
+    let keys = media.segments.iter().flat_map(|it| it.all_keys()).dedup();
+    copies.lasting.extend(keys.filter_map(Tag::local_uri).filter_map(|uri| resolve(&uri).ok()));
     copies
 }
 

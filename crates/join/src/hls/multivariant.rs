@@ -18,15 +18,19 @@ pub async fn draft(step: &mut Step<'_>, last: Option<&Multivariant>) -> Result<O
                 _ => None,
             },
         ));
-    for multivariant in offers.iter().map(|it| it.1).chain(last) {
-        step.shared.board.relate(&multivariant.playlists);
-    }
+    let board = &step.shared.board;
+    board.relate(step.name, offers.iter().map(|it| it.1).chain(last).flat_map(|it| &it.playlists));
     for (input, offer) in offers {
         let adds = |last: &Multivariant| {
             last.playlists.is_subset(&offer.playlists) && last.playlists != offer.playlists
         };
-        if last.is_none_or(adds) {
-            let is_ready = offer.playlists.iter().all(|it| step.shared.board.head(it).is_some());
+        // It is written once for a whole show, so one that was deleted comes back if that goes on.
+        let is_wanted = || {
+            step.is_unspent(input)
+                || offer.playlists.iter().any(|it| board.is_running(it, step.now))
+        };
+        if last.map_or_else(is_wanted, adds) {
+            let is_ready = offer.playlists.iter().all(|it| board.head(it).is_some());
             if is_ready && let Some(text) = copy(step, input, offer).await? {
                 let note =
                     Note { input: step.options.inputs[input].to_string(), ..Note::default() };

@@ -1,22 +1,21 @@
 //! Choosing what a media playlist lists next: more of the same input, or a change to another.
 
 use anyhow::Result;
-use shardwright_playlist::media::{File, Media, Piece, Segment, milliseconds};
+use shardwright_playlist::media::{FOLLOWS_UNSEEN, File, Media, Piece, Segment, milliseconds};
+use shardwright_playlist::tag::Tag;
 
 use super::append::{At, Cursor, Joint, Splice};
-use super::{patience, window};
+use super::{patience, ranges, window};
 use crate::board::{Choice, Run};
 use crate::content::{Content, Draft, Note};
-use crate::step::{GRACE, Step, Wait};
+use crate::step::{Step, Wait};
 
 /// A longer backlog is published in several versions.
 const MOST_PIECES: usize = 100;
-/// A last piece that is shorter than this share of the one before may have been cut by a stop.
-const STUB_SHARE: f64 = 0.9;
 
 /// Why no more was taken from an input.
 #[derive(Clone, Copy, PartialEq)]
-enum Pause {
+pub enum Pause {
     UpToDate,
     /// There is more for the next version.
     Full,
@@ -46,14 +45,18 @@ pub async fn draft(step: &mut Step<'_>, last: Option<(&Media, &Note)>) -> Result
         Pause::Missing => splice.step.memory.stuck.is_some(),
         Pause::UpToDate | Pause::Broken => true,
     };
+    let from = splice.input.and_then(|it| media_of(splice.step, it));
+    let (published, sequence) =
+        (last.map_or(0, |it| it.0.segments.len()), splice.cursor.at.sequence);
+    let has_new_ranges =
+        from.is_some_and(|it| ranges::add(&mut splice.media, published, it, sequence));
     if !splice.media.segments.is_empty() && splice.step.is_over() && is_done {
         splice.close_with_parts().await?;
         splice.media.has_ended = true;
-    } else if splice.appended == 0 {
+    } else if splice.appended == 0 && !has_new_ranges {
         return Ok(None);
     }
     let Splice { step, mut media, input, cursor, .. } = splice;
-    let from = input.and_then(|it| media_of(step, it));
     let text = window::finish(step, &mut media, last.map(|it| it.0), from);
     let input = input.map(|it| step.options.inputs[it].to_string()).unwrap_or_default();
     Ok(Some(Draft { text, note: Note { input, cursor: Some(cursor), ..Note::default() } }))
@@ -63,7 +66,12 @@ pub fn media_of<'a>(step: &Step<'a>, input: usize) -> Option<&'a Media> {
     if let Content::Media(media) = &step.input(input)?.content { Some(media) } else { None }
 }
 
-impl<'a> Splice<'_, 'a> {
+/// The segments that an input's playlist still lists.
+pub fn listed_by<'a>(step: &Step<'a>, input: usize) -> Option<&'a [Segment]> {
+    Some(&media_of(step, input)?.segments[step.input(input)?.unlisted.len()..])
+}
+
+impl Splice<'_, '_> {
     async fn begin(&mut self, choice: &Choice) -> Result<Pause> {
         for input in self.step.first_inputs(choice) {
             let Some(from) = media_of(self.step, input) else { continue };
@@ -80,7 +88,7 @@ impl<'a> Splice<'_, 'a> {
                 return self.follow(true).await;
             }
         }
-        if self.step.inputs.iter().any(Option::is_some) {
+        if (0..self.step.inputs.len()).any(|it| self.step.is_unspent(it)) {
             self.step.retry(Wait::File);
         }
         Ok(Pause::Broken)
@@ -107,10 +115,19 @@ impl<'a> Splice<'_, 'a> {
             return Ok(pause);
         }
         if is_locked {
+            self.note_who_is_in_step();
             if self.hand_over(pause).await? {
                 return self.follow(true).await;
             }
-            if self.peers().into_iter().any(|it| self.step.is_live(it.0)) {
+            let mut peers = self.peers();
+            peers.retain(|it| self.step.is_live(it.0));
+            // One that has gone past the next piece, and could not give it, never will.
+            for &(peer, _) in peers.iter().filter(|_| !is_live || pause == Pause::Broken) {
+                if self.break_to(peer, 1, choice).await? {
+                    return self.follow(true).await;
+                }
+            }
+            if !peers.is_empty() {
                 return Ok(pause);
             }
         }
@@ -136,7 +153,7 @@ impl<'a> Splice<'_, 'a> {
     }
 
     /// The piece of an input that follows so many parts of a segment.
-    fn piece_after(&self, from: &Media, (sequence, taken): (u64, usize)) -> Option<At> {
+    pub fn piece_after(&self, from: &Media, (sequence, taken): (u64, usize)) -> Option<At> {
         let segment = from.segment(sequence)?;
         let is_old = taken == 0 && from.segment(sequence + 1).is_some_and(|it| it.whole.is_some());
         let has_part =
@@ -179,6 +196,16 @@ impl<'a> Splice<'_, 'a> {
                     && !self.cursor.is_spliced
                     && self.append((input, from), whole, Joint::Same).await?;
             if !is_taken {
+                let unlisted = self.step.input(input).map_or(0, |it| it.unlisted.len() as u64);
+                if at.sequence < from.first + unlisted {
+                    return Ok(Pause::Broken);
+                }
+                // A file of ranges is stored once its segment is whole.
+                let is_range = at.piece(from).is_some_and(|it| it.file.range.is_some());
+                if is_range && whole.piece(from).is_none() {
+                    self.step.retry(Wait::Other);
+                    break;
+                }
                 self.step.note_missing(input);
                 return Ok(Pause::Missing);
             }
@@ -189,8 +216,15 @@ impl<'a> Splice<'_, 'a> {
     /// An encoder that has restarted from 0 may list the same numbers, but has overwritten the last piece.
     /// Its init segment may come so late that the last run's has been copied in its place.
     async fn is_same_run(&mut self, input: usize, from: &Media) -> Result<bool> {
-        for (name, etag) in self.cursor.lasting_files() {
-            if self.step.locate_listed(input, name).await?.is_some_and(|it| it.info.etag != etag) {
+        let files = from.segment(self.cursor.at.sequence).map(|it| self.lasting_files(input, it));
+        for (file, _) in files.into_iter().flatten().filter(|it| it.0.range.is_none()) {
+            if let Some(etag) = self.cursor.etag_of(&file)
+                && self
+                    .step
+                    .locate_listed(input, &file.name)
+                    .await?
+                    .is_some_and(|it| it.info.etag != etag)
+            {
                 return Ok(false);
             }
         }
@@ -220,8 +254,18 @@ impl<'a> Splice<'_, 'a> {
             && let Some(run) = self.run_at(input, from, at).await?
             && let Some(period) = self.period_for(input, &run, choice)
             && let has_overtaken = (self.period() + 1..period).contains(&choice.period)
+            && let is_in_step = self.shares_numbers(input)
+            && let leaves_out = self.leaves_out(input, from, at).await?
             && self.append((input, from), at, Joint::Break(period)).await?
         {
+            if !is_in_step {
+                self.step.memory.in_step.clear();
+            }
+            if leaves_out {
+                self.step.note_skip(format_args!("its segment {}", self.media.end() - 1));
+                let last = self.media.segments.last_mut().expect("one has been added");
+                last.tags.push(Tag::new(FOLLOWS_UNSEEN, ""));
+            }
             self.step.memory.run = Some(Run { has_overtaken, ..run });
             self.step.shared.context.metrics.discontinuities.inc();
             return Ok(true);
@@ -232,6 +276,35 @@ impl<'a> Splice<'_, 'a> {
         Ok(false)
     }
 
+    /// Whether another input is epoch-locked to the output.
+    fn shares_numbers(&self, input: usize) -> bool {
+        self.input != Some(input) && self.step.memory.in_step.contains(&input)
+    }
+
+    /// Whether an input had segments between the output's end and this piece, or may have had.
+    async fn leaves_out(&self, input: usize, from: &Media, at: At) -> Result<bool> {
+        let Some(segment) = from.segment(at.sequence) else { return Ok(false) };
+        let before = at.sequence.checked_sub(1).and_then(|it| from.segment(it)?.whole.as_ref());
+        let slack_ms = match before {
+            None if self.step.input(input).is_some_and(|it| it.begins_its_run) => return Ok(false),
+            // It has had its time in the output, so a small hole is just between two clocks.
+            Some(it)
+                if it.is_gap
+                    || self.step.locate(input, &it.file.name, it.file.range).await?.is_some() =>
+            {
+                2000 * self.media.target_s as i64
+            }
+            _ => milliseconds(segment.seconds()) / 2,
+        };
+        Ok(match segment.date_ms.zip(self.media.segments.last().and_then(Segment::end_ms)) {
+            Some((start_ms, end_ms)) => start_ms - end_ms > slack_ms,
+            None => {
+                (self.input == Some(input) || self.shares_numbers(input))
+                    && at.sequence > self.cursor.at.sequence + 1
+            }
+        })
+    }
+
     /// The run that a piece is from. It began with its init segment, or else with its oldest segment.
     async fn run_at(&self, input: usize, from: &Media, at: At) -> Result<Option<Run>> {
         let locate = async |file: Option<&File>| match file {
@@ -240,7 +313,8 @@ impl<'a> Splice<'_, 'a> {
         };
         let Some(piece) = locate(at.piece(from).map(|it| &it.file)).await? else { return Ok(None) };
         let map = from.segment(at.sequence).and_then(|it| it.map.as_ref()).map(|it| &it.file);
-        let oldest = from.segments.first().and_then(|it| it.whole.as_ref()).map(|it| &it.file);
+        let oldest =
+            listed_by(self.step, input).and_then(|it| Some(&it.first()?.whole.as_ref()?.file));
         let began = locate(map.or(oldest)).await?.map_or(0, |it| it.position.min(piece.position));
         let reached = self.step.input(input).map_or(piece.position, |it| it.version.position);
         Ok(Some(Run { began, reached, ..Run::ending_with(&piece, from) }))
@@ -281,6 +355,10 @@ impl<'a> Splice<'_, 'a> {
                 all.filter_map(|at| Some((at, segment, at.piece(from).filter(|it| !it.is_gap)?))),
             );
         }
+        // Its numbers say what has been shown, and the very next piece needs no discontinuity.
+        if self.shares_numbers(input) {
+            pieces.retain(|(at, ..)| (at.sequence, at.part.unwrap_or(0)) > self.cursor.at.next());
+        }
         let files = Vec::from_iter(pieces.iter().map(|it| (&*it.2.file.name, it.2.file.range)));
         let Some(first) = self.step.first_new(input, &files).await? else { return Ok(None) };
         // Dates tell what has been shown already, unless this encoder's clock is far behind.
@@ -298,82 +376,8 @@ impl<'a> Splice<'_, 'a> {
         let new = Vec::from_iter(new);
         Ok((new.len() >= least_pieces).then(|| new[0].0))
     }
-
-    /// The other epoch-locked inputs that have come as far as the cursor, or nearly.
-    fn peers(&self) -> Vec<(usize, &'a Media)> {
-        let (sequence, _) = self.cursor.at.next();
-        let others = (0..self.step.inputs.len()).filter(|&it| Some(it) != self.input);
-        let all = others.filter_map(|it| Some((it, media_of(self.step, it)?)));
-        all.filter(|it| (it.1.first..=it.1.end() + 1).contains(&sequence) && self.is_in_step(it.1))
-            .collect()
-    }
-
-    /// Whether an input's dates, if it has any, put the cursor where the output ends.
-    fn is_in_step(&self, from: &Media) -> bool {
-        let (sequence, taken) = self.cursor.at.next();
-        let date_ms = from
-            .segment(sequence)
-            .and_then(|it| Some(it.date_ms? + milliseconds(it.seconds_before(taken))));
-        let end_ms = self.media.segments.last().and_then(Segment::end_ms);
-        date_ms
-            .zip(end_ms)
-            .is_none_or(|(date, end)| date.abs_diff(end) <= 1000 * self.media.target_s)
-    }
-
-    /// Whether another epoch-locked input has more of this piece, or is about to. A stop cuts the last one short.
-    fn is_stub(&mut self, input: usize, from: &Media, at: At) -> bool {
-        let length = |media: &Media, at: At| {
-            at.piece(media).map(|it| if it.is_gap { 0.0 } else { it.seconds })
-        };
-        let before = match at.part {
-            Some(_) => from.part_target_s(),
-            None => length(from, At { sequence: at.sequence.saturating_sub(1), part: None }),
-        };
-        let own = length(from, at).unwrap_or_default();
-        let is_last = self.piece_after(from, at.next()).is_none_or(|it| it.sequence == at.sequence);
-        let is_doubtful =
-            own == 0.0 || is_last && (from.has_ended || Some(own / STUB_SHARE) < before);
-        let mut peers = self.peers().into_iter().filter(|it| it.0 != input);
-        peers.any(|(peer, other)| match length(other, at) {
-            Some(theirs) => is_doubtful && own < theirs - 0.01,
-            None => is_doubtful && self.step.is_live(peer),
-        })
-    }
-
-    /// Takes the next piece from any epoch-locked input that has it. Its own input may have restarted.
-    async fn hand_over(&mut self, pause: Pause) -> Result<bool> {
-        let own = self.input.and_then(|it| Some((it, media_of(self.step, it)?)));
-        let restarted = own.filter(|it| pause == Pause::Broken && self.is_in_step(it.1));
-        let (sequence, taken) = self.cursor.at.next();
-        for (input, from) in self.peers().into_iter().chain(restarted) {
-            let Some(at) = self.piece_after(from, (sequence, taken)) else { continue };
-            let fits = match at.part {
-                Some(_) => at.piece(from).is_some_and(|it| is_independent(at, it)),
-                None => {
-                    taken == 0 || from.segment(sequence).is_some_and(|it| it.parts.len() == taken)
-                }
-            };
-            // A playlist that is older than the last piece may be of another run.
-            let is_recent = self.step.is_live(input)
-                || self
-                    .step
-                    .input(input)
-                    .is_some_and(|it| it.version.position > self.step.memory.floor);
-            let is_own_live =
-                pause != Pause::Broken && self.input.is_some_and(|it| self.step.is_live(it));
-            if fits
-                && is_recent
-                && !self.is_stub(input, from, at)
-                && (!is_own_live || self.step.has_waited(Wait::Handover, GRACE))
-                && self.append((input, from), at, Joint::Handover).await?
-            {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
 }
 
-fn is_independent(at: At, piece: &Piece) -> bool {
+pub fn is_independent(at: At, piece: &Piece) -> bool {
     at.part.unwrap_or(0) == 0 || piece.tag.get("INDEPENDENT").is_some_and(|it| it == "YES")
 }

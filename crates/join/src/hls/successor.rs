@@ -1,5 +1,7 @@
 //! What one version of a media playlist may do to the last: RFC 8216, 6.2.1 and 6.2.2.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result, ensure};
 use shardwright_playlist::media::{Media, Segment};
 
@@ -32,9 +34,10 @@ fn continues(old: &Segment, new: &Segment) -> bool {
     let are_parts_right = new.parts.is_empty() && new.whole.is_some()
         || new.parts == old.parts
         || has_grown && new.parts.starts_with(&old.parts);
+    let ranges = HashSet::<_>::from_iter(&new.date_ranges);
     (old.period, old.breaks, old.date_ms) == (new.period, new.breaks, new.date_ms)
         && (&old.map, &old.keys) == (&new.map, &new.keys)
-        && old.date_ranges.iter().all(|it| new.date_ranges.contains(it))
+        && old.date_ranges.iter().all(|it| ranges.contains(it))
         && (is_same_whole || has_grown)
         && are_parts_right
 }

@@ -1,12 +1,12 @@
 //! What a published playlist has besides its new segments: its header, its window, and the tags at its end.
 
-use shardwright_playlist::dates;
-use shardwright_playlist::media::{Media, Segment, milliseconds};
+use shardwright_playlist::media::{Media, Segment};
 use shardwright_playlist::place::relative_uri;
 use shardwright_playlist::tag::Tag;
 
 use super::append::new_part_name;
-use super::splice::media_of;
+use super::ranges;
+use super::splice::{listed_by, media_of};
 use crate::step::Step;
 
 /// `EXT-X-MAP` needs this, and another input may bring one.
@@ -40,10 +40,10 @@ pub fn finish(
     from: Option<&Media>,
 ) -> String {
     let whole_s =
-        |it: &Media| it.segments.iter().filter_map(|it| Some(it.whole.as_ref()?.seconds)).sum();
+        |it: &[Segment]| it.iter().filter_map(|it| Some(it.whole.as_ref()?.seconds)).sum();
     // A new process has seen none of the inputs' earlier windows, but the output shows them.
-    let inherited = last.filter(|_| step.memory.window_s == 0.0);
-    let windows = (0..step.inputs.len()).filter_map(|it| media_of(step, it)).chain(inherited);
+    let inherited = last.filter(|_| step.memory.window_s == 0.0).map(|it| &it.segments[..]);
+    let windows = (0..step.inputs.len()).filter_map(|it| listed_by(step, it)).chain(inherited);
     step.memory.window_s = windows.map(whole_s).fold(step.memory.window_s, f64::max);
     let target_s = media.target_s as f64;
     let window_s =
@@ -53,8 +53,8 @@ pub fn finish(
         let most = last.map_or(usize::MAX, |it| {
             it.segments.iter().rposition(|it| it.whole.is_some()).unwrap_or(0)
         });
-        let spare_s = whole_s(media) - window_s.max(3.0 * target_s + 0.001);
-        drop_segments(media, spare_s, most);
+        let spare_s = whole_s(&media.segments) - window_s.max(3.0 * target_s + 0.001);
+        drop_segments(media, spare_s, most, from);
     }
     drop_parts(media);
     media.trailer =
@@ -63,7 +63,7 @@ pub fn finish(
     media.display(|it| relative_uri(name, it)).to_string()
 }
 
-fn drop_segments(media: &mut Media, mut spare_s: f64, most: usize) {
+fn drop_segments(media: &mut Media, mut spare_s: f64, most: usize, from: Option<&Media>) {
     let fits = |segment: &&Segment| {
         spare_s -= segment.seconds();
         spare_s >= 0.0
@@ -71,10 +71,7 @@ fn drop_segments(media: &mut Media, mut spare_s: f64, most: usize) {
     let count = media.segments.iter().take(most).take_while(fits).count();
     let dropped = Vec::from_iter(media.segments.drain(..count).flat_map(|it| it.date_ranges));
     media.first += count as u64;
-    // RFC 8216, 6.2.1: a date range stays while any of it is in the playlist.
-    let first = &mut media.segments[0];
-    let running = dropped.into_iter().filter(|it| end_ms(it) > first.date_ms);
-    first.date_ranges.splice(..0, Vec::from_iter(running));
+    ranges::keep(media, dropped, from);
 }
 
 /// Parts stay for three target durations, and only in an unbroken run.
@@ -98,7 +95,8 @@ fn trailer(step: &mut Step, media: &Media, from: &Media) -> Vec<Tag> {
     let report = |tag: &Tag| {
         let uri = tag.get("URI")?;
         let other = step.options.inputs.iter().find_map(|it| it.resolve(name, &uri).ok())?;
-        let head = step.shared.board.head(&other)?;
+        let board = &step.shared.board;
+        let head = board.head(&other).filter(|_| other.starts_with(&board.bounds(name)))?;
         let report = Tag::new(&tag.name, "")
             .with_uri(&relative_uri(name, &other))
             .with("LAST-MSN", head.sequence);
@@ -108,35 +106,4 @@ fn trailer(step: &mut Step, media: &Media, from: &Media) -> Vec<Tag> {
         from.trailer.iter().filter(|it| it.name == "-X-RENDITION-REPORT").filter_map(report),
     );
     tags
-}
-
-/// The date ranges that an input has up to a segment, and that the output lacks and may have.
-pub fn new_date_ranges(media: &Media, from: &Media, sequence: u64) -> Vec<Tag> {
-    let listed = Vec::from_iter(media.segments.iter().flat_map(|it| &it.date_ranges));
-    let first_ms = media.segments.first().map(|it| it.date_ms);
-    let mut new = Vec::new();
-    for (number, segment) in (from.first..=sequence).zip(&from.segments) {
-        for range in &segment.date_ranges {
-            let is_past =
-                number < sequence && first_ms.is_some_and(|it| it.is_none() || end_ms(range) <= it);
-            if !is_past && listed.iter().all(|&it| it != range && !contradicts(it, range)) {
-                new.push(range.clone());
-            }
-        }
-    }
-    new
-}
-
-/// Two tags of one range must agree in each attribute that both have.
-fn contradicts(one: &Tag, other: &Tag) -> bool {
-    let differs = |name: &str| other.get(name).is_some_and(|it| Some(it) != one.get(name));
-    !differs("ID") && one.attributes().into_iter().flatten().any(|it| differs(it.0))
-}
-
-fn end_ms(range: &Tag) -> Option<i64> {
-    let date = |name| dates::parse(&range.get(name)?).ok();
-    let seconds =
-        range.get("DURATION").or(range.get("PLANNED-DURATION")).and_then(|it| it.parse().ok());
-    date("END-DATE")
-        .or(date("START-DATE").map(|it| it.saturating_add(milliseconds(seconds.unwrap_or(0.0)))))
 }

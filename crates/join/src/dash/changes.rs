@@ -1,0 +1,73 @@
+//! What an encoder changes in a manifest besides adding segments, and what has left its timelines too soon.
+
+use super::manifest::{Manifest, Period, duration_ms, duration_text};
+use super::xml::Element;
+
+/// The children that may change while a period runs, at any level.
+const CHANGING: [&str; 2] = ["EventStream", "ContentProtection"];
+const MOST_UNTAKEN_SLOTS: usize = 10_000;
+
+impl Manifest {
+    /// Takes what a running input says of the whole stream, such as its clocks.
+    pub fn take_root(&mut self, from: &Manifest) {
+        self.root.children.clone_from(&from.root.children);
+        for (name, value) in from.root.attributes.iter().filter(|it| it.0.starts_with("xmlns:")) {
+            self.root.set(name, value);
+        }
+        // Any update may bring a new period.
+        let stated_ms = duration_ms(&from.root, "minimumUpdatePeriod").ok().flatten();
+        let update_ms = from.target_ms().min(stated_ms.filter(|&it| it > 0).unwrap_or(i64::MAX));
+        self.root.set("minimumUpdatePeriod", duration_text(update_ms));
+    }
+
+    /// Keeps the segments of the same run's last version from the output's last on, where this has dropped them.
+    pub fn keep_untaken(&mut self, last: &Manifest, output: &Manifest) {
+        let Some(taken) = output.periods.last() else { return };
+        let Some(old) = last.periods.iter().rfind(|it| it.is_like(taken)) else { return };
+        let is_same_run = self.start_ms.is_none_or(|it| Some(it) == last.start_ms);
+        let new = self.periods.iter_mut().find(|it| it.id == old.id && it.is_like(old));
+        let Some(new) = new.filter(|_| is_same_run) else { return };
+        for ((new, old), taken) in new.tracks.iter_mut().zip(&old.tracks).zip(&taken.tracks) {
+            let (Some(first), Some(taken)) = (new.slots().first(), taken.slots().last()) else {
+                continue;
+            };
+            let Some(end) = old.slots().iter().position(|it| it.time == first.time) else {
+                continue;
+            };
+            let start = old.slots()[..end].partition_point(|it| it.time < taken.time);
+            let kept = &old.slots()[start.max(end.saturating_sub(MOST_UNTAKEN_SLOTS))..end];
+            new.change_slots(|slots| drop(slots.splice(..0, kept.iter().copied())));
+        }
+    }
+}
+
+impl Period {
+    /// Takes the events and the keys of the input's period that it continues. Returns whether they have changed.
+    pub fn take_events(&mut self, from: &Period) -> bool {
+        let before = self.element.clone();
+        take_changing(&mut self.element, &from.element);
+        // It may have begun in the middle of the input's.
+        let tracks = self.tracks.iter().zip(&from.tracks).next();
+        let skipped_ms = tracks.map_or(0, |(own, theirs)| theirs.ms(own.offset));
+        for events in self.element.all("EventStream").filter(|_| skipped_ms != 0) {
+            let number =
+                |name| events.get(name).and_then(|it| it.parse::<u64>().ok()).map(i128::from);
+            let ticks = i128::from(skipped_ms) * number("timescale").unwrap_or(1);
+            let offset = number("presentationTimeOffset").unwrap_or(0) + (ticks + 500) / 1000;
+            events.set("presentationTimeOffset", offset.max(0));
+        }
+        self.element != before
+    }
+}
+
+fn take_changing(own: &mut Element, from: &Element) {
+    let is_changing = |it: &Element| CHANGING.contains(&&*it.name);
+    let mut kept = std::mem::take(&mut own.children).into_iter().filter(|it| !is_changing(it));
+    let child = |it: &Element| if is_changing(it) { Some(it.clone()) } else { kept.next() };
+    own.children = from.children.iter().filter_map(child).collect();
+    own.children.extend(kept);
+    for name in ["AdaptationSet", "Representation"] {
+        let theirs = from.children.iter().filter(|it| it.name == name);
+        own.all(name).zip(theirs).for_each(|(own, from)| take_changing(own, from));
+    }
+}

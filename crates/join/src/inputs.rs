@@ -1,0 +1,253 @@
+//! Reading one name's playlist in each input.
+//!
+//! After an outage, versions come faster than their segments can be copied. So they are also read while a step is
+//! under way, and an input keeps what has left its playlist before the output could take it.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::mem::take;
+use std::time::Duration;
+
+use anyhow::{Context as _, Result};
+use futures::future::{join_all, try_join_all};
+use shardwright_client::Position;
+use shardwright_follower::Document;
+use shardwright_playlist::media::{Media, Segment};
+use tracing::error;
+
+use crate::board::Inbox;
+use crate::content::Content;
+use crate::context::Context;
+use crate::step::{Input, Memory, Shared, Unlisted};
+
+/// Of the versions that wait for a step to end, and of those that unlisted segments are from.
+const MOST_BACKLOG_BYTES: usize = 8 << 20;
+
+pub struct Inputs {
+    pub all: Vec<Option<Input>>,
+    /// Those that have to be read.
+    pub unread: BTreeSet<usize>,
+    /// Why each one's file was last refused, so that it is said once.
+    complaints: Vec<Option<String>>,
+    /// The directory that their files had to be in. There is none until they have been read.
+    bounds: Option<String>,
+}
+
+/// How far a running output has got.
+#[derive(Clone, Copy)]
+pub struct Taken<'a> {
+    pub input: Option<usize>,
+    pub content: &'a Content,
+    /// The last segment of that input, in HLS.
+    pub sequence: u64,
+}
+
+/// What one reading of the inputs goes by.
+pub struct Reading<'a> {
+    pub shared: &'a Shared,
+    pub name: &'a str,
+    pub inbox: &'a Inbox,
+    pub taken: Option<Taken<'a>>,
+}
+
+async fn fetch(context: &Context, name: &str, index: usize) -> Result<(usize, Option<Document>)> {
+    let input = &context.options.inputs[index];
+    let found = Document::read(&context.quick, &input.bucket, &input.key(name)).await;
+    Ok((index, found.with_context(|| format!("reading {input}{name}"))?))
+}
+
+fn bytes_of(document: &Document) -> usize {
+    size_of::<Document>() + document.bytes.as_ref().map_or(0, |it| it.len())
+}
+
+/// Reads each version as it is heard of, for as long as the task is busy. The task's own read reports any failure.
+pub async fn keep_up(context: &Context, name: &str, inbox: &Inbox) -> ! {
+    loop {
+        inbox.written.notified().await;
+        let written = inbox.news.lock().inputs.clone();
+        let found = join_all(written.into_iter().map(|it| fetch(context, name, it))).await;
+        let mut backlog = inbox.backlog.lock();
+        for (index, document) in found.into_iter().flatten() {
+            let last = backlog.iter().rfind(|it| it.0 == index).map(|it| it.1.version.position);
+            if let Some(document) = document.filter(|it| Some(it.version.position) > last)
+                && backlog.iter().map(|it| bytes_of(&it.1)).sum::<usize>() < MOST_BACKLOG_BYTES
+            {
+                backlog.push((index, document));
+            }
+        }
+    }
+}
+
+impl Inputs {
+    pub fn new(count: usize) -> Inputs {
+        Inputs {
+            all: (0..count).map(|_| None).collect(),
+            unread: BTreeSet::new(),
+            complaints: vec![None; count],
+            bounds: None,
+        }
+    }
+
+    pub fn are_absent(&self) -> bool {
+        self.all.iter().all(Option::is_none) && self.complaints.iter().all(Option::is_none)
+    }
+
+    /// Returns those that have moved since they were last read. A file that cannot be used changes nothing: its
+    /// input stays as it was, and so falls silent.
+    pub async fn read(&mut self, reading: Reading<'_>, memory: &mut Memory) -> Result<Vec<usize>> {
+        let Reading { shared, name, inbox, .. } = reading;
+        let Context { options, metrics, .. } = &*shared.context;
+        let bounds = shared.board.bounds(name);
+        if self.bounds.as_ref() != Some(&bounds) {
+            self.unread.extend(0..self.all.len());
+        }
+        let reads = Vec::from_iter(self.unread.iter().map(|&it| fetch(&shared.context, name, it)));
+        let found = try_join_all(reads).await?;
+        self.unread.clear();
+        let was_read = self.bounds.replace(bounds.clone()).is_some();
+        let backlog = take(&mut *inbox.backlog.lock());
+        let newest_s = found.iter().filter_map(|it| Some(it.1.as_ref()?.modified_s)).max();
+        let mut moved = Vec::new();
+        for (index, document) in found {
+            let directory = &options.inputs[index];
+            let Some(document) = document else {
+                (self.all[index], self.complaints[index]) = (None, None);
+                memory.in_step.remove(&index);
+                inbox.writes.lock().retain(|it| it.0 != index);
+                continue;
+            };
+            let before = self.all[index].as_ref().map(|it| (it.version.position, it.live_until));
+            let unseen = before.map_or(0, |it| it.0 + 1)..document.version.position;
+            let earlier = backlog.iter().filter(|it| it.0 == index).map(|it| &it.1);
+            for version in
+                earlier.filter(|it| unseen.contains(&it.version.position)).chain([&document])
+            {
+                let is_next = inbox.pass(index, version.version.position) && was_read;
+                match Content::of_input(version, directory, name, &bounds) {
+                    Ok(content) => {
+                        self.complaints[index] = None;
+                        // At a start, one that was written long before another has been silent since.
+                        let age_s = newest_s.map_or(0, |it| it - version.modified_s - 1).max(0);
+                        let age = Duration::from_secs(age_s as u64);
+                        let mut input = self.judge(index, content, version, age, shared, memory);
+                        self.inherit(index, &mut input, is_next, reading.taken, memory);
+                        self.all[index] = Some(input);
+                    }
+                    Err(why) => {
+                        let why = format!("{why:#}");
+                        metrics.refused_playlists.inc();
+                        if self.complaints[index].replace(why.clone()) != Some(why.clone()) {
+                            error!("{directory}{name} cannot be used: {why}");
+                        }
+                    }
+                }
+            }
+            if before.zip(self.all[index].as_ref()).is_some_and(|(it, now)| it.1 < now.live_until) {
+                moved.push(index);
+            }
+        }
+        Ok(moved)
+    }
+
+    /// Says until when a version makes its input live.
+    fn judge(
+        &self,
+        index: usize,
+        content: Content,
+        document: &Document,
+        age: Duration,
+        shared: &Shared,
+        memory: &mut Memory,
+    ) -> Input {
+        let is_same = |last: &&Input| {
+            last.version == document.version
+                || content.edge().is_some_and(|it| Some(it) == last.content.edge())
+        };
+        let live_until = match self.all[index].as_ref().filter(is_same) {
+            _ if content.has_ended() => Duration::ZERO,
+            Some(last) => last.live_until,
+            None => {
+                memory.moved_at = shared.now();
+                (memory.moved_at + content.patience()).saturating_sub(age)
+            }
+        };
+        Input {
+            content,
+            version: document.version.clone(),
+            bytes: bytes_of(document),
+            modified_s: document.modified_s,
+            live_until,
+            unlisted: VecDeque::new(),
+            begins_its_run: false,
+            is_spent: None,
+        }
+    }
+
+    /// Gives a new version what the last one had, and the output may still need.
+    fn inherit(
+        &mut self,
+        index: usize,
+        next: &mut Input,
+        is_next: bool,
+        taken: Option<Taken>,
+        memory: &mut Memory,
+    ) {
+        let own = taken.filter(|it| it.input == Some(index));
+        let last = self.all[index].take();
+        if let (
+            Some(Content::Manifest(last)),
+            Content::Manifest(manifest),
+            Some(Content::Manifest(output)),
+        ) = (last.as_ref().map(|it| &it.content), &mut next.content, own.map(|it| it.content))
+        {
+            manifest.keep_untaken(last, output);
+        }
+        let Content::Media(media) = &mut next.content else { return };
+        next.begins_its_run = is_next && (media.first <= 1 || media.segments.len() == 1);
+        let Some(Input {
+            content: Content::Media(mut old),
+            mut unlisted,
+            version,
+            bytes,
+            begins_its_run,
+            ..
+        }) = last
+        else {
+            return;
+        };
+        if media.end() < old.end() {
+            memory.in_step.remove(&index);
+        }
+        if !overlaps(&old, media) {
+            next.begins_its_run &= own.is_none_or(|it| it.sequence + 1 >= old.end());
+            return;
+        }
+        let gone = (media.first - old.first) as usize;
+        let bytes = bytes / gone.saturating_sub(unlisted.len()).max(1);
+        unlisted.resize(gone, Unlisted { listed_at: version.position, bytes });
+        let is_needed = |at: usize, listed_at: Position| match own {
+            Some(own) => old.first + at as u64 >= own.sequence,
+            None => taken.is_some() && listed_at > memory.floor,
+        };
+        let mut total = 0;
+        let kept = unlisted.iter().enumerate().rev().take_while(|(at, it)| {
+            total += it.bytes;
+            total <= MOST_BACKLOG_BYTES && is_needed(*at, it.listed_at)
+        });
+        let dropped = gone - kept.count();
+        media.segments[0].breaks = media.segments[0].breaks.max(old.segments[gone].breaks);
+        media.segments.splice(..0, old.segments.drain(dropped..gone));
+        media.first = old.first + dropped as u64;
+        next.unlisted = unlisted.split_off(dropped);
+        next.begins_its_run = begins_its_run && dropped == 0;
+    }
+}
+
+/// Whether a version begins with a segment that the last one had.
+fn overlaps(last: &Media, next: &Media) -> bool {
+    last.segment(next.first).zip(next.segments.first()).is_some_and(|(old, new)| {
+        let file = |it: &Segment| Some(it.whole.as_ref()?.file.clone());
+        // Encoders round a date anew in each version, and use the names again when they restart.
+        let apart_ms = old.date_ms.zip(new.date_ms).map_or(0, |(old, new)| old.abs_diff(new));
+        file(old).is_none_or(|it| Some(it) == file(new)) && apart_ms as f64 <= 500.0 * new.seconds()
+    })
+}
