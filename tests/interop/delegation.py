@@ -78,11 +78,11 @@ def assume(parent: Key, *statements: dict[str, Any], **more: object) -> Key:
     return dict(zip(names, [made["AccessKeyId"], made["SecretAccessKey"], made["SessionToken"]], strict=True))
 
 
-def works(call: Callable[[], Any]) -> bool:
+def works(call: Callable[[], Any], status: int = 403) -> bool:
     try:
         answer = call()
     except ClientError as error:
-        assert error.response["ResponseMetadata"]["HTTPStatusCode"] == 403, error.response
+        assert error.response["ResponseMetadata"]["HTTPStatusCode"] == status, error.response
         return False
     assert all(error["Code"] == "AccessDenied" for error in answer.get("Errors", [])), answer
     return not answer.get("Errors")
@@ -243,11 +243,12 @@ def it_keeps_to_its_terms() -> None:
 
 
 def it_ends_with_its_time_its_parent_and_its_bucket() -> None:
-    def has_ended(key: Key, bucket: str) -> bool:
+    def has_ended(key: Key, bucket: str, status: int = 403) -> bool:
         calls = [partial(client(key).get_object, Bucket=bucket, Key="a/source") for _ in range(2 * len(URLS))]
-        return not any(map(works, calls)) and not works(partial(client(key).put_object, Bucket=bucket, Key="a/late"))
+        calls.append(partial(client(key).put_object, Bucket=bucket, Key="a/late"))
+        return not any(works(call, status) for call in calls)
 
-    eventually(partial(has_ended, assume(FOUNDER, DurationSeconds=1), "plain"))
+    eventually(partial(has_ended, assume(FOUNDER, DurationSeconds=1), "plain", 400))
     imported: dict[str, Any] = {"import": {"id": "PARENT", "secret": "the same secret"}}
     child = assume(new_key("write", None, **imported))
     assert not has_ended(child, "plain")

@@ -3,6 +3,8 @@
 //! Each part is a value of its own, and stays one. Completing an upload moves no bytes and rewrites
 //! no part: it gives a key a [`Layout`], which says which parts make up its object.
 
+use std::fmt;
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -12,15 +14,56 @@ use crate::{Attributes, Condition, Info, Key, VersionId};
 /// An upload's name: 1, 2, 3… in the order in which they were begun.
 pub type UploadId = u64;
 
-/// An upload's id as clients see it. All have one width, so that they sort as text in the order in
-/// which they are listed.
+/// The first byte of what an upload was begun with, if its secret comes next. This is a stored format.
+const HAS_SECRET: u8 = 3;
+
+/// An upload's number as text. All have one width, so that they sort in the order in which they are listed.
 pub fn upload_id_text(upload: UploadId) -> String {
     format!("{upload:016x}")
 }
 
-/// The reverse of [`upload_id_text`].
+/// The number in an [`UploadName`], for uses that give no access to the upload.
 pub fn parse_upload_id(text: &str) -> Option<UploadId> {
-    UploadId::from_str_radix(text, 16).ok().filter(|&upload| upload_id_text(upload) == text)
+    UploadName::parse(text).map(|name| name.upload)
+}
+
+/// An upload's id as clients see it: its number, and then its secret.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct UploadName {
+    /// Its number.
+    pub upload: UploadId,
+    /// What keeps others from guessing the id. An upload that was begun below level 14 has none.
+    pub secret: Option<NonZeroU64>,
+}
+
+impl UploadName {
+    /// The reverse of `to_string`.
+    pub fn parse(text: &str) -> Option<UploadName> {
+        let (upload, secret) = text.split_at_checked(16)?;
+        let [upload, secret] = [upload, secret].map(|it| u64::from_str_radix(it, 16).ok());
+        let name = UploadName { upload: upload?, secret: secret.and_then(NonZeroU64::new) };
+        (name.to_string() == text).then_some(name)
+    }
+
+    /// The `headers` of a step that carries a secret. The rest are the front end's, and do not begin as these do.
+    pub fn join_secret(secret: Option<NonZeroU64>, rest: &[u8]) -> Vec<u8> {
+        secret.map_or(rest.into(), |it| [&[HAS_SECRET], &it.get().to_be_bytes()[..], rest].concat())
+    }
+
+    /// The reverse of [`UploadName::join_secret`].
+    pub fn split_secret(headers: &[u8]) -> (Option<NonZeroU64>, &[u8]) {
+        match headers.strip_prefix(&[HAS_SECRET]).and_then(<[u8]>::split_first_chunk) {
+            Some((secret, rest)) => (NonZeroU64::new(u64::from_be_bytes(*secret)), rest),
+            None => (None, headers),
+        }
+    }
+}
+
+impl fmt::Display for UploadName {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&upload_id_text(self.upload))?;
+        self.secret.map_or(Ok(()), |secret| write!(f, "{secret:016x}"))
+    }
 }
 
 /// One step in the life of an upload. This is a stored format: add variants at the end.
@@ -34,7 +77,7 @@ pub enum Step {
     Part { upload: UploadId, number: u16, attributes: Attributes },
     /// Puts an object that consists of parts, and frees the upload's others. This step alone takes
     /// a position. A repeat with the same tag returns the first completion's position, whatever its
-    /// layout.
+    /// layout. From level 14, one with an empty layout needs the upload's secret as its `headers` too.
     ///
     /// The caller has checked the parts, so the state machine need not read them. `replaced` is the
     /// value of [`Pending::replaced`] before that check. If it has changed since, the step is
@@ -70,6 +113,13 @@ pub struct Pending {
     pub replaced: u64,
     /// The bytes of its parts, if its bucket's usage counts it. Format 10 counted none.
     pub counted_bytes: Option<u64>,
+}
+
+impl Pending {
+    /// Its id, as clients see it.
+    pub fn name(&self) -> UploadName {
+        UploadName { upload: self.upload, secret: UploadName::split_secret(&self.headers).0 }
+    }
 }
 
 /// Which parts of an upload make up an object, end to end. This is a stored format.
@@ -211,6 +261,24 @@ pub struct UploadListing {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_id_has_one_spelling_and_its_secret_is_stored_as_it_always_was() {
+        let secret = NonZeroU64::new(0xab);
+        for (secret, text) in
+            [(None, "0000000000000007"), (secret, "000000000000000700000000000000ab")]
+        {
+            assert!(UploadName::parse(text) == Some(UploadName { upload: 7, secret }));
+            assert_eq!(
+                UploadName::split_secret(&UploadName::join_secret(secret, &[1])),
+                (secret, &[1][..])
+            );
+        }
+        for secret in ["0000000000000000", "ab", "00000000000000AB", "é"] {
+            assert_eq!(parse_upload_id(&format!("0000000000000007{secret}")), None);
+        }
+        assert_eq!(UploadName::join_secret(secret, &[1]), [3, 0, 0, 0, 0, 0, 0, 0, 0xab, 1]);
+    }
 
     #[test]
     fn a_layout_gives_back_its_parts() {

@@ -55,7 +55,7 @@ async fn open_with_open_files(cluster: &mut Cluster, limit: usize) {
     cluster.open().await;
 }
 
-fn peak_memory_bytes(cluster: &Cluster) -> usize {
+pub fn peak_memory_bytes(cluster: &Cluster) -> usize {
     let status = fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() * KIB

@@ -3,19 +3,16 @@
 use aws_sigv4::sign::v4::calculate_signature;
 use base64::prelude::*;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 use shardwright_client::Config;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
+use super::forms;
 use super::temporary_keys::{Temporary, at, parent};
-use crate::harness::{Cluster, KIB, MIB, Request};
-
-fn peak_memory_bytes(cluster: &Cluster) -> usize {
-    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.pid(0))).unwrap();
-    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-    peak.trim_end_matches("kB").trim().parse::<usize>().unwrap() * KIB
-}
+use crate::exhaustion::{allow_many_sockets, peak_memory_bytes};
+use crate::harness::{BUCKET, Cluster, KIB, MIB, Request};
 
 /// The same terms under another id, as a parent can derive them by itself.
 fn renamed(model: &Temporary, parent: &Config, id: &str) -> Temporary {
@@ -81,5 +78,46 @@ async fn a_temporary_key_with_anothers_id_does_not_get_that_ones_uploads_refused
     tokio::select! {
         _ = answers.count() => {}
         stored = join_all((0..20).map(put)) => assert!(stored.iter().all(|it| it.0 == 200), "{stored:?}"),
+    }
+}
+
+#[tokio::test]
+async fn large_requests_that_name_an_unknown_key_wait_in_bounded_memory() {
+    allow_many_sockets();
+    let mut cluster = Cluster::new(3).await;
+    // Without a majority, nobody can say that there is no such key.
+    cluster.kill(&[1, 2]);
+    let (cluster, long) = (&cluster, &"v".repeat(19_000));
+    let fields = [
+        ("key", "a"),
+        ("AWSAccessKeyId", "NONE"),
+        ("policy", "e30="),
+        ("signature", "x"),
+        ("x-amz-meta-a", long),
+    ];
+    let body = forms::body(&fields, "filename=a", &"x".repeat(44 * KIB));
+    let post = Request::new("POST", &format!("http://{}/{BUCKET}", cluster.endpoint(0)));
+    let unknown = Config { access_key: "NONE".into(), ..cluster.credentials() };
+    let put = |query: &str| Request::new("PUT", &at(cluster, 0, &format!("a?{query}")));
+    let requests = [
+        post.header(forms::CONTENT_TYPE).head(body.len()) + &body,
+        put("").header(&format!("cookie: {long}{}", &long[..11_000])).signed(&unknown).head(1)
+            + "x",
+        put(&"a=b&".repeat(1000)).signed(&unknown).head(1) + "x",
+    ];
+    let before_bytes = peak_memory_bytes(cluster);
+    for request in requests {
+        let mut sockets = Vec::new();
+        for _ in 0..3000 {
+            let mut socket = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+            socket.write_all(request.as_bytes()).await.unwrap();
+            sockets.push(socket);
+        }
+        // Those that may not wait are refused first.
+        let answers = sockets.iter_mut().map(|socket| socket.read_u8());
+        FuturesUnordered::from_iter(answers).take(2000).count().await;
+        let grown_bytes = peak_memory_bytes(cluster) - before_bytes;
+        assert!(grown_bytes < 170 * MIB, "{request:.40} took {} MiB", grown_bytes / MIB);
+        println!("{request:.20} took {} MiB", grown_bytes / MIB);
     }
 }

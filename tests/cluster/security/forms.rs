@@ -67,3 +67,15 @@ async fn a_header_of_the_post_is_not_stored() {
     let names = answer.headers().keys().filter(|name| name.as_str().starts_with("x-amz-meta-"));
     assert_eq!(Vec::from_iter(names), ["x-amz-meta-signed"]);
 }
+
+#[tokio::test]
+async fn a_redirect_has_the_files_name() {
+    let cluster = &Cluster::new(1).await;
+    let redirect = [("success_action_redirect", "http://127.0.0.1/done?name=${filename}")];
+    let answer = form(cluster, &redirect, r#"filename="a&b #1.mp4""#).begin().await;
+    let location = answer.headers()["location"].to_str().unwrap();
+    assert!(
+        location.starts_with("http://127.0.0.1/done?name=a%26b%20%231.mp4&bucket="),
+        "{location}"
+    );
+}

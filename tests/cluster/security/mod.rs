@@ -4,6 +4,7 @@ mod administration;
 mod closing;
 mod costs;
 mod forms;
+mod guesses;
 mod https;
 mod keys;
 mod reused_names;

@@ -3,7 +3,7 @@
 use std::cell::Cell;
 use std::collections::BTreeMap;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
 use shardwright_api::Versioning;
 use shardwright_client::Config;
@@ -24,9 +24,11 @@ impl Temporary {
     pub async fn new(cluster: &Cluster, parent: &Config, action: &str, prefix: &str) -> Temporary {
         let resource = format!("arn:aws:s3:::{BUCKET}/{prefix}*");
         let policy = serde_json::json!({ "Statement": { "Effect": "Allow", "Action": action, "Resource": resource } });
-        let ask = Request::new("POST", &url(cluster, 0, ""));
-        let ask = ask.chunked(format!("Action=AssumeRole&Policy={policy}"));
-        let (status, xml) = ask.signed(parent).send().await;
+        Temporary::with(cluster, parent, &format!("Policy={policy}")).await
+    }
+
+    async fn with(cluster: &Cluster, parent: &Config, parameters: &str) -> Temporary {
+        let (status, xml) = assume_role(cluster, parameters).signed(parent).send().await;
         assert_eq!(status, 200, "{xml}");
         let field = |name: &str| xml.split(&format!("<{name}>")).nth(1)?.split('<').next();
         let [access_key, secret_key, token] =
@@ -42,6 +44,10 @@ impl Temporary {
     async fn put(&self, cluster: &Cluster, id: usize, key: &str) -> (u16, String) {
         self.send(Request::new("PUT", &at(cluster, id, key)).chunked("value")).await
     }
+}
+
+fn assume_role(cluster: &Cluster, parameters: &str) -> Request {
+    Request::new("POST", &url(cluster, 0, "")).chunked(format!("Action=AssumeRole&{parameters}"))
 }
 
 fn url(cluster: &Cluster, id: usize, path: &str) -> String {
@@ -203,4 +209,20 @@ async fn a_key_that_only_writes_cannot_test_a_guess_at_a_value() {
         let put = Request::new("PUT", &at(&cluster, 0, "pin")).header(&condition).chunked("other");
         assert_eq!(key.send(put).await.0, status, "{condition}");
     }
+}
+
+#[tokio::test]
+async fn an_expired_one_is_called_so_and_a_restore_gets_none() {
+    let cluster = &Cluster::new(1).await;
+    let key = Temporary::with(cluster, &cluster.credentials(), "DurationSeconds=1").await;
+    let (status, body) = eventually("its end", async || {
+        Some(key.put(cluster, 0, "a").await)
+            .filter(|it| (400..500).contains(&it.0))
+            .context("it lasts")
+    })
+    .await;
+    assert!(status == 400 && body.contains("<Code>ExpiredToken<"), "{status} {body}");
+
+    let ask = assume_role(cluster, "").header("x-shardwright-restore: 1");
+    assert_eq!(ask.signed(&cluster.credentials()).send().await.0, 400);
 }

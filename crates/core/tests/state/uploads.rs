@@ -2,7 +2,8 @@
 
 use shardwright_api::{
     Attributes, Command, Condition, Etag, Layout, ListRequest, LogRequest, Name,
-    ObjectPartsRequest, Op, PartsRequest, Position, Refusal, Step, UploadId, UploadsRequest,
+    ObjectPartsRequest, Op, PartsRequest, Position, Refusal, Step, UploadId, UploadName,
+    UploadsRequest,
 };
 use shardwright_core::model::index::Index;
 use shardwright_core::model::record::{Action, Record};
@@ -305,4 +306,24 @@ fn a_bucket_counts_its_objects_and_their_bytes_but_not_unfinished_uploads() {
     assert_eq!(usage(&story), (2, 8));
     story.write([delete("j"), delete("k")]);
     assert_eq!(usage(&story), (0, 0));
+}
+
+#[test]
+fn only_a_repeat_with_the_uploads_secret_learns_whether_its_tag_is_right() {
+    let mut story = Story::at(Format::V14);
+    let with = |secret| UploadName::join_secret(std::num::NonZero::new(secret), &[1]);
+    let upload = story.one(step("k", Step::Begin { headers: with(77) })).unwrap().0;
+    story.one(part(upload, 1)).unwrap();
+    let first = story.one(complete(upload, &[1])).unwrap();
+    let mut repeat = |secret, tag| {
+        let etag = Etag { md5: [tag; 16], parts: 1 };
+        let attributes = Attributes { etag, headers: with(secret), ..Attributes::default() };
+        let (layout, condition) = (Layout::new(upload, []), Condition::Always);
+        story.one(step("k", Step::Complete { layout, replaced: 0, attributes, condition }))
+    };
+    assert_eq!(repeat(77, 1), Ok(first));
+    assert_eq!([repeat(0, 1), repeat(78, 1), repeat(77, 2)], [Err(Refusal::NoSuchUpload); 3]);
+    // Two copies of a completion may both have listed the parts before either was ordered.
+    assert_eq!(story.one(complete(upload, &[1])), Ok(first));
+    assert_eq!(story.one(complete(upload, &[1, 2])), Err(Refusal::NoSuchUpload));
 }

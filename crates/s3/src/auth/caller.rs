@@ -1,5 +1,6 @@
 //! Authentication: whether a request comes with an access key, a token, or no credential.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -134,7 +135,7 @@ impl Caller {
             Caller::Restore(admin, _) => return admin.check_in(keyring, now),
             Caller::Temporary(key) => {
                 key.parent.check_in(keyring, now)?;
-                return expiry::check("temporary key", key.terms.expires_ms, now);
+                return expiry::check_temporary(key.terms.expires_ms, now);
             }
             Caller::Anonymous => true,
             Caller::FoundingKey(founder) => !keyring.retired.contains(&founder.id),
@@ -233,9 +234,11 @@ impl Authenticator {
         request: &Request<'_>,
         raw_body: &mut RawBody,
     ) -> S3Result<Authenticated> {
-        let head = request.head;
+        let (head, unauthorised) = (request.head, &raw_body.budgets.unauthorised);
         if let Some(text) = token::presented(&head.headers) {
-            let (caller, is_confirmed) = find_bearer(service, &text).await?;
+            let check = pin!(find_bearer(service, &text));
+            let (caller, is_confirmed) =
+                unauthorised.check(&raw_body.connection, (head, 0), check).await?;
             return Ok(Authenticated { caller, claim: Claim::unsigned(head)?, is_confirmed });
         }
         let Some(signature) = Signature::find(head, &request.query)? else {
@@ -244,14 +247,19 @@ impl Authenticator {
             return Ok(Authenticated { caller, claim, is_confirmed: true });
         };
         let session_token = temporary::presented(&head.headers)?;
-        let (Signer { caller, key, derived }, held) =
-            self.signer(service, signature.access_key, session_token).await?;
+        let (Signer { caller, key, derived }, held) = {
+            let check = pin!(async {
+                let signer = self.signer(service, signature.access_key, session_token).await?;
+                expiry::at_present(service, |now| signature.check_time(now, request)).await?;
+                Ok(signer)
+            });
+            unauthorised.check(&raw_body.connection, (head, 0), check).await?
+        };
         let key = match derived {
             // The verifier's cache goes by the id, which does not settle a temporary key's secret.
             Some(secret) => signature.key(&secret),
             None => self.verifier.key(&signature, &key.secret, held.keyring.revision),
         };
-        expiry::at_present(service, |now| signature.check_time(now, request)).await?;
         let claim = self.verifier.verify(&signature, key, request, raw_body).await?;
         caller.check_now(&held.keyring, service).await?;
         // If the signature check had to wait for the body, the keyring may have aged meanwhile.

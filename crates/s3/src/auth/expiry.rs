@@ -33,6 +33,14 @@ pub fn check(what: &str, end_ms: u64, now: Present) -> S3Result<()> {
     }
 }
 
+/// The same for a temporary key. Its refusal has the code on which SDKs ask for a new one.
+pub fn check_temporary(end_ms: u64, now: Present) -> S3Result<()> {
+    check("temporary key", end_ms, now).map_err(|error| match error.code() {
+        S3ErrorCode::AccessDenied => s3_error!(ExpiredToken, "the temporary key has expired"),
+        _ => error,
+    })
+}
+
 /// When a token that is issued now ends.
 pub fn after(lifetime_s: u32, now: Time) -> S3Result<u64> {
     if now.latest_ms.abs_diff(now.earliest_ms) > WIDEST_MS {

@@ -82,7 +82,7 @@ impl<'a> SignedPolicy<'a> {
     pub fn check(&self, fields: &Fields, now: Present) -> S3Result<RangeInclusive<u64>> {
         let json = base64_simd::forgiving_decode_to_vec(self.encoded.as_bytes());
         let json = json.map_err(|_| invalid("it is not base64"))?;
-        let policy: Policy = serde_json::from_slice(&json).map_err(invalid)?;
+        let policy: Policy = serde_json::from_slice(&as_strict_json(&json)).map_err(invalid)?;
         let end = OffsetDateTime::parse(&policy.expiration, &Rfc3339).ok();
         let end = end.filter(|_| policy.expiration.contains('T'));
         let end =
@@ -110,6 +110,20 @@ impl<'a> SignedPolicy<'a> {
             None => Ok(least..=most),
         }
     }
+}
+
+/// S3's policies have two more escapes than JSON.
+fn as_strict_json(policy: &[u8]) -> Vec<u8> {
+    let (mut json, mut bytes) = (Vec::with_capacity(policy.len()), policy.iter().copied());
+    while let Some(byte) = bytes.next() {
+        match (byte == b'\\').then(|| bytes.next()).flatten() {
+            None => json.push(byte),
+            Some(b'$') => json.push(b'$'),
+            Some(b'v') => json.extend(br"\u000b"),
+            Some(escaped) => json.extend([byte, escaped]),
+        }
+    }
+    json
 }
 
 enum Condition<'a> {
@@ -163,4 +177,78 @@ impl Test<'_> {
 
 fn invalid(why: impl std::fmt::Display) -> S3Error {
     s3_error!(InvalidPolicyDocument, "the policy is not valid: {why}")
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use shardwright_api::{Author, Time};
+
+    use super::*;
+    use crate::auth::scope::Scope;
+    use crate::auth::temporary::Terms;
+
+    const FORMS: &str = r#"{"expiration": "2999-01-01T00:00:00Z", "conditions": [{"bucket": "pail"},
+        ["starts-with", "\$key", "\\$\v/"], ["content-length-range", 1, "9"]]}"#;
+    const KEYS: &str = r#"{"Statement": [{"Effect": "Allow", "Action": ["s3:Get*", "s3:ListBucket"],
+        "Resource": ["arn:aws:s3:::pail", "arn:aws:s3:::pail/p*"]}]}"#;
+
+    fn check(policy: &[u8], key: &str) -> S3Result<RangeInclusive<u64>> {
+        let encoded = &base64_simd::STANDARD.encode_to_string(policy);
+        let fields =
+            [("bucket", "pail"), ("key", key)].map(|(name, value)| (name.into(), value.into()));
+        let policy = SignedPolicy { access_key: "", signature: "", scope: None, encoded };
+        policy.check(&fields.into(), Time::exactly(0).into())
+    }
+
+    /// Overwrites, removes or repeats some of the bytes.
+    fn damaged(original: &[u8], rng: &mut StdRng) -> Vec<u8> {
+        let start = rng.random_range(0..original.len());
+        let end = original.len().min(start + rng.random_range(1..30));
+        let middle = match rng.random_range(0..4) {
+            0 => [&[rng.random()], &original[start + 1..end]].concat(),
+            1 => vec![0xff; end - start],
+            2 => Vec::new(),
+            _ => original[start..end].repeat(1 << rng.random_range(1..10)),
+        };
+        [&original[..start], &middle, &original[end..]].concat()
+    }
+
+    #[test]
+    fn a_policy_may_have_all_the_escapes_that_s3_allows() {
+        assert_eq!(check(FORMS.as_bytes(), "\\$\x0b/a").unwrap(), 1..=9);
+        assert!(check(FORMS.as_bytes(), "$\x0b/a").is_err());
+    }
+
+    #[test]
+    fn damaged_policies_and_session_tokens_are_refused_or_keep_no_more_than_they_bring() {
+        let (parent, scope) = (Author::FoundingKey("key".into()), Scope::parse(KEYS).ok());
+        let terms =
+            postcard::to_stdvec(&Terms { id: "id".into(), parent, expires_ms: 9, scope }).unwrap();
+        let is_clients_fault =
+            |error: S3Error| error.status_code().is_some_and(|it| it.is_client_error());
+        for seed in 0..5000 {
+            let rng = &mut StdRng::seed_from_u64(seed);
+            let form = check(&damaged(FORMS.as_bytes(), rng), "other");
+            assert!(form.err().is_none_or(is_clients_fault), "seed {seed}");
+
+            let policy = String::from_utf8_lossy(&damaged(KEYS.as_bytes(), rng)).into_owned();
+            let kept =
+                Scope::parse(&policy).map(|scope| postcard::to_stdvec(&scope).unwrap().len());
+            assert!(
+                kept.map_or_else(is_clients_fault, |bytes| bytes <= policy.len()),
+                "seed {seed}"
+            );
+
+            let token = format!(
+                "sws_{}",
+                base64_simd::URL_SAFE_NO_PAD.encode_to_string(damaged(&terms, rng))
+            );
+            let kept = Terms::decode(&token, "id").map(|terms| terms.session_token().len());
+            assert!(
+                kept.map_or_else(is_clients_fault, |bytes| bytes <= token.len()),
+                "seed {seed}"
+            );
+        }
+    }
 }

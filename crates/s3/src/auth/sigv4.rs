@@ -37,6 +37,8 @@ pub const ALGORITHM: &str = "AWS4-HMAC-SHA256";
 const UNSIGNED: &str = "UNSIGNED-PAYLOAD";
 const TIME_FORMAT: &[BorrowedFormatItem] =
     format_description!("[year][month][day]T[hour][minute][second]Z");
+/// A scope is cached before its signature is checked, and is hashed again for each chunk.
+const MAX_SCOPE_BYTES: usize = 256;
 const MAX_SKEW: Duration = Duration::minutes(15);
 const MAX_LIFETIME: Duration = Duration::days(7);
 
@@ -410,7 +412,8 @@ fn signing_time(headers: &HeaderMap) -> S3Result<Option<Cow<'_, str>>> {
 /// Splits `KEY/SCOPE` from the right, since a key may contain slashes.
 pub fn split_credential(credential: &str) -> Option<(&str, &str)> {
     let (slash, _) = credential.rmatch_indices('/').nth(3)?;
-    Some((&credential[..slash], &credential[slash + 1..]))
+    let scope = &credential[slash + 1..];
+    (scope.len() <= MAX_SCOPE_BYTES).then(|| (&credential[..slash], scope))
 }
 
 fn hex(bytes: &[u8]) -> String {

@@ -32,7 +32,7 @@ pub async fn answer(
     form: &[u8],
 ) -> S3Result<Reply> {
     let (Caller::FoundingKey(parent) | Caller::Key(parent)) = caller else {
-        unreachable!("only an access key is authorised to delegate")
+        return Err(s3_error!(InvalidRequest, "AssumeRole cannot be a part of a restore"));
     };
     let parameters = parameters(request, form)?;
     if !service.has_level(DELEGATION_LEVEL).await.map_err(from_service)? {

@@ -11,6 +11,7 @@ pub mod pool;
 pub mod porch;
 pub mod slow_uploads;
 mod stalls;
+mod unauthorised;
 
 use std::sync::Arc;
 
@@ -18,6 +19,7 @@ use self::brake::Brake;
 use self::pool::Pool;
 use self::porch::Porch;
 use self::stalls::Stalls;
+use self::unauthorised::Unauthorised;
 use crate::limits::Limits;
 
 const DOCUMENT_BYTES: usize = 128 << 20;
@@ -38,6 +40,7 @@ pub struct Budgets {
     /// waits for it.
     pub slow_uploads: Arc<Pool>,
     pub stalls: Stalls,
+    pub unauthorised: Unauthorised,
     pub brake: Brake,
     pub porch: Porch,
 }
@@ -51,6 +54,7 @@ impl Budgets {
             held_bodies: Pool::new(4 * limits.held_body_bytes),
             slow_uploads: Pool::new(limits.write_memory_bytes),
             stalls: Stalls::new(limits),
+            unauthorised: Unauthorised::default(),
             brake: Brake::default(),
             porch: Porch::default(),
         }

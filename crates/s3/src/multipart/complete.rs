@@ -10,12 +10,12 @@ use s3s::dto::ETag;
 use s3s::xml::{DeError, DeResult, Deserializer};
 use s3s::{S3Error, S3Result, s3_error};
 use shardwright_api::{
-    Attributes, Condition, Error, Etag, Info, Key, Layout, Name, PartsRequest, Pending, Receipt,
-    Refusal, Service, Step, Tags, UploadId, VersionId,
+    Attributes, Condition, Error, Etag, Info, Key, Layout, Name, Pending, Receipt, Refusal,
+    Service, Step, Tags, UploadName, VersionId,
 };
 
 use super::scheme::{Scheme, TYPE};
-use super::upload::{MAX_PARTS, UploadOptions, document_for, perform};
+use super::upload::{MAX_PARTS, UploadOptions, document_for, is_missing, list_parts, perform};
 use crate::body::checksum::{Algorithm, Checksum};
 use crate::object::{conditions, stored, tags, version};
 use crate::reply::Reply;
@@ -69,7 +69,7 @@ pub async fn complete(
     service: &dyn Service,
     writer: &Writer,
     key: Key,
-    upload: UploadId,
+    name: UploadName,
     request: &HeaderMap,
     document: &[u8],
 ) -> S3Result<Reply> {
@@ -77,15 +77,16 @@ pub async fn complete(
     let condition = conditions::of_write(request)?;
     let etag = etag_of(&wanted);
     for _ in 0..ATTEMPTS {
-        let (pending, held) = match list(service, &key, upload).await {
-            Err(Error::Refused(Refusal::NoSuchUpload | Refusal::NoSuchBucket)) => {
-                let (receipt, reply) = repeat(service, writer, &key, upload, etag).await?;
+        let (pending, held) = match list(service, &key, name).await {
+            Err(error) if is_missing(&error) => {
+                let (receipt, reply) = repeat(service, writer, &key, name, etag).await?;
                 return version::written(service, (&key, receipt), reply).await;
             }
             listed => listed.map_err(from_service)?,
         };
         let parts = choose(&wanted, &held)?;
-        let layout = Layout::new(upload, wanted.keys().zip(&parts).map(|(&at, is)| (at, is.size)));
+        let layout =
+            Layout::new(name.upload, wanted.keys().zip(&parts).map(|(&at, is)| (at, is.size)));
         check_size(&parts, request)?;
         let UploadOptions { scheme, mut headers, lock, tags } = UploadOptions::of(&pending)?;
         let sum = checksum(scheme, &parts, request)?;
@@ -110,13 +111,20 @@ async fn repeat(
     service: &dyn Service,
     writer: &Writer,
     key: &Key,
-    upload: UploadId,
+    name: UploadName,
     etag: Etag,
 ) -> S3Result<(Receipt, Reply)> {
-    let layout = Layout::new(upload, []);
-    let attributes = Attributes { etag, ..Attributes::default() };
+    let layout = Layout::new(name.upload, []);
+    let headers = UploadName::join_secret(name.secret, &[]);
+    let attributes = Attributes { etag, headers, ..Attributes::default() };
     let step = Step::Complete { layout, replaced: 0, attributes, condition: Condition::Always };
-    let receipt @ Receipt { position, .. } = perform(service, writer, key, step).await?;
+    let receipt @ Receipt { position, .. } = match perform(service, writer, key, step).await {
+        // One with that number is pending, under another secret.
+        Err(error) if refusal_in(&error) == Some(Refusal::PartsChanged) => {
+            return Err(from_service(Refusal::NoSuchUpload.into()));
+        }
+        receipt => receipt?,
+    };
     // Only the object knows its checksum, and it may have been replaced since.
     let (sum, tags) =
         match service.head(&Name::of(key.clone(), Some(VersionId::Value(position)))).await {
@@ -181,10 +189,9 @@ fn etag_of(wanted: &Wanted) -> Etag {
 async fn list(
     service: &dyn Service,
     key: &Key,
-    upload: UploadId,
+    name: UploadName,
 ) -> Result<(Pending, BTreeMap<u16, Info>), Error> {
-    let page =
-        |after| service.parts(PartsRequest { key: key.clone(), upload, after, limit: PAGE_PARTS });
+    let page = |after| list_parts(service, key, name, (after, PAGE_PARTS));
     let mut listing = page(0).await?;
     let pending = listing.pending.clone();
     let mut held = BTreeMap::new();

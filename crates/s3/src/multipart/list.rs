@@ -2,12 +2,12 @@
 
 use s3s::{S3Result, s3_error};
 use shardwright_api::{
-    Info, Key, ListRequest, PartsRequest, Pending, Service, UploadId, UploadsRequest,
-    parse_upload_id, upload_id_text,
+    Info, Key, ListRequest, Pending, Service, UploadName, UploadsRequest, parse_upload_id,
+    upload_id_text,
 };
 
 use super::scheme::Scheme;
-use super::upload::{UploadOptions, document_for};
+use super::upload::{UploadOptions, document_for, list_parts};
 use crate::bucket::listing;
 use crate::bucket::owner::ACCOUNT;
 use crate::object::stored;
@@ -23,14 +23,14 @@ const MAX_LISTED: usize = 1000;
 pub async fn parts(
     service: &dyn Service,
     key: Key,
-    upload: UploadId,
+    name: UploadName,
     query: &Query<'_>,
 ) -> S3Result<Reply> {
     let limit = query.parsed("max-parts")?.unwrap_or(MAX_LISTED).min(MAX_LISTED);
     let marker: u32 = query.parsed("part-number-marker")?.unwrap_or(0);
     let document = document_for(&key);
     let after = marker.try_into().unwrap_or(u16::MAX);
-    let listing = service.parts(PartsRequest { key, upload, after, limit }).await;
+    let listing = list_parts(service, &key, name, (after, limit)).await;
     let listing = listing.map_err(from_service)?;
     let now = service.known_time().await.map_err(from_service)?;
     let listed = |(number, part): &(u16, Info)| {
@@ -71,14 +71,15 @@ pub async fn uploads(service: &dyn Service, bucket: String, query: &Query<'_>) -
         let document = Document::default().text("Key", encode(key));
         describe(pending, document.time("Initiated", reply::time(now.at_most(pending.begun_ms))))
     };
+    let id_of = |upload| {
+        let last = listing.uploads.last().filter(|(_, last)| last.upload == upload);
+        last.map_or(upload_id_text(upload), |(_, last)| last.name().to_string())
+    };
     let prefix = |prefix: &String| Document::default().text("Prefix", encode(prefix));
     Ok(document
         .text("IsTruncated", listing.next.is_some())
         .text_if("NextKeyMarker", listing.next.as_ref().map(|(key, _)| encode(key)))
-        .text_if(
-            "NextUploadIdMarker",
-            listing.next.and_then(|(_, upload)| upload).map(upload_id_text),
-        )
+        .text_if("NextUploadIdMarker", listing.next.and_then(|(_, upload)| upload).map(id_of))
         .each("Upload", listing.uploads.iter().map(upload).collect::<S3Result<Vec<_>>>()?)
         .each("CommonPrefixes", listing.prefixes.iter().map(prefix))
         .reply("ListMultipartUploadsResult"))
@@ -105,7 +106,7 @@ fn page_wanted(bucket: String, query: &Query) -> S3Result<UploadsRequest> {
 fn describe(pending: &Pending, document: Document) -> S3Result<Document> {
     let owner = || [Document::default().text("ID", ACCOUNT).text("DisplayName", ACCOUNT)];
     let document = document
-        .text("UploadId", upload_id_text(pending.upload))
+        .text("UploadId", pending.name())
         .text("StorageClass", "STANDARD")
         .each("Initiator", owner())
         .each("Owner", owner());

@@ -14,13 +14,15 @@ use hyper::header::ETAG;
 use hyper::{HeaderMap, StatusCode};
 use s3s::{S3ErrorCode, S3Result};
 use shardwright_api::{
-    Command, Key, Name, PartsRequest, Position, Service, Step, UploadId, WriteClass, upload_id_text,
+    Command, Key, Name, PartsRequest, Position, Service, Step, UploadId, UploadName, WriteClass,
 };
 
 pub use self::list::uploads as list_uploads;
 pub use self::read_part::read as read_part;
 use self::scheme::Scheme;
-use self::upload::{UploadOptions, document_for, part_number, perform, upload_id};
+use self::upload::{
+    NO_UPLOAD, UploadOptions, document_for, is_missing, list_parts, part_number, perform, upload_id,
+};
 use crate::body::checksum::{Algorithm, Verified};
 use crate::body::payload::Payload;
 use crate::encoder::with_defaults;
@@ -33,6 +35,11 @@ use crate::reply::{
 use crate::request::Request;
 use crate::request::query::Query;
 use crate::write::writer::Writer;
+
+/// The first level at which every server knows of uploads' secrets.
+const SECRET_LEVEL: u8 = 14;
+/// A page that has no parts.
+const NO_PARTS: (u16, usize) = (u16::MAX, 0);
 
 /// What a request does to an upload, other than put a part.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -59,7 +66,11 @@ pub async fn answer(
                 .await
         }
         Verb::Abort => {
-            perform(service, writer, &key, Step::Abort { upload: upload_id(query)? }).await?;
+            let upload = match list_parts(service, &key, upload_id(query)?, NO_PARTS).await {
+                Err(error) if is_missing(&error) => NO_UPLOAD,
+                found => found.map_err(from_service)?.pending.upload,
+            };
+            perform(service, writer, &key, Step::Abort { upload }).await?;
             Ok(reply::empty(StatusCode::NO_CONTENT))
         }
         Verb::ListParts => list::parts(service, key, upload_id(query)?, query).await,
@@ -81,11 +92,20 @@ async fn begin(
     if options.lock.is_some() {
         lock::check_bucket(service, &key.bucket).await?;
     }
-    let Position(upload) =
-        perform(service, writer, &key, Step::Begin { headers: options.encode() }).await?.position;
-    let mut reply = document_for(&key)
-        .text("UploadId", upload_id_text(upload))
-        .reply("InitiateMultipartUploadResult");
+    let secret = service.has_level(SECRET_LEVEL).await.map_err(from_service)?.then(rand::random);
+    let headers = UploadName::join_secret(secret, &options.encode());
+    let Position(upload) = perform(service, writer, &key, Step::Begin { headers }).await?.position;
+    let mut name = UploadName { upload, secret };
+    // Another copy of the request may have begun it, with another secret.
+    if writer.once.is_some() {
+        let (after, limit) = NO_PARTS;
+        match service.parts(PartsRequest { key: key.clone(), upload, after, limit }).await {
+            Err(error) if is_missing(&error) => {}
+            found => name = found.map_err(from_service)?.pending.name(),
+        }
+    }
+    let mut reply =
+        document_for(&key).text("UploadId", name).reply("InitiateMultipartUploadResult");
     if let Some(scheme) = options.scheme {
         scheme.announce(reply.headers_mut());
     }
@@ -105,11 +125,10 @@ impl Slot {
     /// Looks the upload up, so that no bytes are taken in for one that does not exist.
     pub async fn find(service: &dyn Service, key: Key, query: &Query<'_>) -> S3Result<Slot> {
         let number = part_number(query)?;
-        let upload = upload_id(query)?;
-        let request = PartsRequest { key: key.clone(), upload, after: u16::MAX, limit: 0 };
-        let pending = service.parts(request).await.map_err(from_service)?.pending;
+        let listing = list_parts(service, &key, upload_id(query)?, NO_PARTS).await;
+        let pending = listing.map_err(from_service)?.pending;
         let algorithm = UploadOptions::of(&pending)?.scheme.map(|scheme| scheme.algorithm);
-        Ok(Slot { key, upload, number, algorithm })
+        Ok(Slot { key, upload: pending.upload, number, algorithm })
     }
 
     pub fn name(&self) -> Name {
@@ -139,7 +158,7 @@ pub async fn put_part(
                     S3ErrorCode::NoSuchUpload | S3ErrorCode::NoSuchBucket
                 ) =>
         {
-            Slot { key, upload: upload_id(query)?, number: part_number(query)?, algorithm: None }
+            Slot { key, upload: NO_UPLOAD, number: part_number(query)?, algorithm: None }
         }
         slot => slot?,
     };

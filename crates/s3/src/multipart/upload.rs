@@ -4,7 +4,8 @@
 use s3s::{S3Result, s3_error};
 use serde::{Deserialize, Serialize};
 use shardwright_api::{
-    Command, Key, Lock, Pending, Receipt, Refusal, Service, Step, Tags, UploadId, parse_upload_id,
+    Command, Error, Key, Lock, PartListing, PartsRequest, Pending, Receipt, Refusal, Service, Step,
+    Tags, UploadId, UploadName,
 };
 
 use super::scheme::Scheme;
@@ -15,8 +16,13 @@ use crate::write::writer::Writer;
 
 pub const MAX_PARTS: u16 = 10_000;
 
+/// No upload has this number. A write whose upload has not been found goes to the log under it, where its copy's
+/// answer may be remembered. Under its own, it could reach an upload that has been begun since.
+pub const NO_UPLOAD: UploadId = 0;
+
 /// The first version has only the scheme and the headers, and is written whenever those suffice.
 const PLAIN_VERSION: u8 = 1;
+/// The next one is 4, since 3 marks [a secret](UploadName::join_secret) before these.
 const VERSION: u8 = 2;
 
 /// The checksum scheme and the headers that an upload was begun with. This is a stored format.
@@ -40,7 +46,7 @@ impl UploadOptions {
     pub fn of(pending: &Pending) -> S3Result<UploadOptions> {
         let plain =
             |(scheme, headers)| UploadOptions { scheme, headers, lock: None, tags: Tags::new() };
-        let options = match &pending.headers[..] {
+        let options = match UploadName::split_secret(&pending.headers).1 {
             [] => return Err(from_service(Refusal::NoSuchUpload.into())),
             [PLAIN_VERSION, options @ ..] => postcard::from_bytes(options).ok().map(plain),
             [VERSION, options @ ..] => postcard::from_bytes(options).ok(),
@@ -60,12 +66,28 @@ pub async fn perform(
     writer.commit(service, command).await.map_err(from_service)
 }
 
+/// A page of an upload's parts. There is no such upload for one who lacks its secret.
+pub async fn list_parts(
+    service: &dyn Service,
+    key: &Key,
+    name: UploadName,
+    (after, limit): (u16, usize),
+) -> Result<PartListing, Error> {
+    let listing =
+        service.parts(PartsRequest { key: key.clone(), upload: name.upload, after, limit }).await?;
+    if listing.pending.name() == name { Ok(listing) } else { Err(Refusal::NoSuchUpload.into()) }
+}
+
+pub fn is_missing(error: &Error) -> bool {
+    matches!(error, Error::Refused(Refusal::NoSuchUpload | Refusal::NoSuchBucket))
+}
+
 pub fn document_for(key: &Key) -> Document {
     Document::default().text("Bucket", &key.bucket).text("Key", &key.key)
 }
 
-pub fn upload_id(query: &Query) -> S3Result<UploadId> {
-    let upload = query.get("uploadId").and_then(parse_upload_id);
+pub fn upload_id(query: &Query) -> S3Result<UploadName> {
+    let upload = query.get("uploadId").and_then(UploadName::parse);
     upload.ok_or_else(|| from_service(Refusal::NoSuchUpload.into()))
 }
 

@@ -103,6 +103,25 @@ fn is_header(field: &str) -> bool {
         || HEADER_PREFIXES.iter().any(|prefix| field.starts_with(prefix))
 }
 
+/// About how much memory a form takes besides its head: its fields, their copy as headers, and a block of its file.
+pub fn held_bytes(fields: &Fields) -> usize {
+    (96 << 10)
+        + fields.iter().map(|(name, value)| 2 * (name.len() + value.len() + 128)).sum::<usize>()
+}
+
+/// The fields that [`answer`] needs, which are all that is kept while the file arrives. The policy has judged the
+/// redirect as it was signed, since the file's name is escaped there and can change nothing around it.
+pub fn for_answer(mut fields: Fields, file_name: &FileName) -> S3Result<Fields> {
+    let is_redirect = |name: &String| REDIRECTS.contains(&&**name);
+    fields.retain(|name, _| {
+        is_redirect(name) || matches!(&**name, "bucket" | "key" | "success_action_status")
+    });
+    let redirects = fields.iter_mut().filter(|(name, _)| is_redirect(name));
+    let escaped = file_name.as_ref().map(|name| escape(name, ESCAPED).to_string());
+    fill_in(redirects.map(|(_, url)| url), &escaped)?;
+    Ok(fields)
+}
+
 /// Turns the PUT's answer into the one that the form asks for.
 pub fn answer(post: &Parts, fields: &Fields, is_https: bool, mut reply: Reply) -> Reply {
     let text = |value: Option<&HeaderValue>| value?.to_str().ok().map(String::from);

@@ -1,7 +1,8 @@
 //! Refusing a put or a part that its bucket's quota has no room for, before its client sends the body.
 //!
 //! Quotas are decided in the log. This refuses only what the log would have refused at the moment of
-//! one linearizable read.
+//! one linearizable read. That tells how large the replaced value is, so a sender who may not read that is refused
+//! early only for a body that is larger than the whole quota.
 
 use hyper::HeaderMap;
 use hyper::header::EXPECT;
@@ -34,13 +35,29 @@ pub async fn check(
     if !service.bucket(bucket).is_some_and(|config| is_worth_it(config.quota)) {
         return Ok(());
     }
-    match Box::pin(lacks_room(service, bucket, &replaced(), size)).await.map_err(from_service)? {
+    let replaced = payload.may_read.then(replaced);
+    match Box::pin(lacks_room(service, bucket, replaced, size)).await.map_err(from_service)? {
         true => Err(from_service(Refusal::QuotaExceeded.into())),
         false => Ok(()),
     }
 }
 
-async fn lacks_room(service: &dyn Service, bucket: &str, name: &Name, size: u64) -> Result<bool> {
+async fn lacks_room(
+    service: &dyn Service,
+    bucket: &str,
+    replaced: Option<Name>,
+    size: u64,
+) -> Result<bool> {
+    // An unfinished restore lifts the quota for some keys.
+    let binds = async || {
+        Ok(matches!(service.backup(BackupQuery::Restoring).await?, BackupAnswer::Restoring(None)))
+    };
+    let Some(name) = &replaced else {
+        let usage = service.usage(bucket).await?;
+        let never_fits =
+            usage.quota.bytes.is_some_and(|most| (usage.all_bytes()..size).contains(&most));
+        return if never_fits { binds().await } else { Ok(false) };
+    };
     let is_part = matches!(name, Name::Part { .. });
     let exceeds = |usage: BucketUsage, freed_bytes: Option<u64>| {
         let is_over = |most: Option<u64>, held: u64, more: u64| {
@@ -69,8 +86,5 @@ async fn lacks_room(service: &dyn Service, bucket: &str, name: &Name, size: u64)
     };
     // The usage and the replaced value must be of one moment.
     let (before, usage, after) = (freed().await?, service.usage(bucket).await?, freed().await?);
-    // An unfinished restore lifts the quota for some keys.
-    Ok(before == after
-        && exceeds(usage, after)
-        && matches!(service.backup(BackupQuery::Restoring).await?, BackupAnswer::Restoring(None)))
+    if before == after && exceeds(usage, after) { binds().await } else { Ok(false) }
 }

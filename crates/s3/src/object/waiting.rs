@@ -25,7 +25,6 @@ use crate::request::operation::Operation;
 use crate::request::{Request, head};
 
 const PREFER: HeaderName = HeaderName::from_static("prefer");
-const HEADER_OVERHEAD_BYTES: usize = 128;
 /// An object that caches may keep for this long is not expected to be put again.
 const SETTLED_AGE_S: u64 = 60;
 
@@ -80,10 +79,7 @@ pub fn may_wait(service: &dyn Service, request: &Request, operation: &Operation)
 
 /// Whether a head takes too much memory for every connection to keep one like it.
 pub fn has_long_head(head: &Parts) -> bool {
-    let target_bytes = head.uri.path_and_query().map_or(0, |target| target.as_str().len());
-    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
-    target_bytes + headers.map(|bytes| bytes + HEADER_OVERHEAD_BYTES).sum::<usize>()
-        > UNCOUNTED_BYTES
+    head::parsed_bytes(head) > UNCOUNTED_BYTES
 }
 
 fn wait_s(service: &dyn Service, head: &Parts, (bucket, key): (&str, &str)) -> u32 {

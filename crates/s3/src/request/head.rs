@@ -74,6 +74,15 @@ pub fn header<'a>(headers: &'a HeaderMap, name: &str) -> S3Result<Option<&'a str
     }
 }
 
+/// About how much memory a head takes, with its query parsed.
+pub fn parsed_bytes(head: &Parts) -> usize {
+    const ENTRY_BYTES: usize = 128;
+    let target = head.uri.path_and_query().map_or("", |target| target.as_str());
+    let headers = head.headers.iter().map(|(name, value)| name.as_str().len() + value.len());
+    let entries = head.headers.len() + target.matches('&').count();
+    target.len() + headers.sum::<usize>() + entries * ENTRY_BYTES
+}
+
 /// Whether a header that is a list has this word, in any case.
 pub fn says(headers: &HeaderMap, name: HeaderName, word: &str) -> bool {
     let lines = headers.get_all(name).into_iter();

@@ -4,6 +4,7 @@
 //! whatever its outcome: it counts and logs the request, adds the bucket's headers, and drains the
 //! body.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -390,12 +391,14 @@ impl Router {
         if path == "/shardwright/health" && head::reads(head) {
             *kind = Kind::Watch;
             entry.routed(*kind, &head.uri);
-            return health(service, head).await;
+            let check = pin!(health(service, head));
+            return self.budgets.unauthorised.check(&raw_body.connection, (head, 0), check).await;
         }
         if head.method == Method::OPTIONS {
             // A server that is starting, or has stalled, has yet to hear of the rules.
             if config::preflight(service, head, path).is_err() {
-                Caller::Anonymous.confirm_now(service).await?;
+                let check = pin!(Caller::Anonymous.confirm_now(service));
+                self.budgets.unauthorised.check(&raw_body.connection, (head, 0), check).await?;
             }
             return config::preflight(service, head, path);
         }
@@ -431,9 +434,15 @@ impl Router {
         let (put, path) = form::as_put(head, &fields)?;
         entry.routed(Kind::Put, &put.uri);
         let policy = SignedPolicy::find(&fields)?;
-        let signed = (policy.as_ref(), &fields);
-        let signer = self.authenticator.authenticate_form(&*self.service, signed, file).await?;
-        let signed = Box::new((signer, policy.map(|policy| policy.signature)));
+        let (file_name, held) = (file.name.clone(), (head, form::held_bytes(&fields)));
+        let signer = {
+            let signed = (policy.as_ref(), &fields);
+            let check = pin!(self.authenticator.authenticate_form(&*self.service, signed, file));
+            self.budgets.unauthorised.check(&raw_body.connection, held, check).await?
+        };
+        let signature = policy.map(|policy| policy.signature.to_owned());
+        let fields = form::for_answer(fields, &file_name)?;
+        let signed = Box::new((signer, signature.as_deref()));
         let reply = self.serve(&Request::new(&put, &path)?, Some(signed), raw_body, entry).await?;
         Ok(form::answer(head, &fields, self.is_https, reply))
     }
@@ -467,6 +476,9 @@ impl Router {
         self.watch_for_revocation(raw_body, &caller);
         let mut payload = Payload::new(&head.headers, raw_body, claim, self.limits.value_bytes)?;
         payload.class = caller.class();
+        // Whoever holds a presigned URL or a form has no right but to use it.
+        payload.may_read = head.headers.contains_key(AUTHORIZATION)
+            && access::may_get(&caller, request.bucket, request.key);
         payload.target = Target::asked_by(request);
         let once = id::of(request, &caller, service)?;
         settling::check(&operation, request, once.as_ref())?;
@@ -552,7 +564,10 @@ impl Router {
             _ => None,
         };
         raw_body.connection.attribute(id, temporary.or(id.and(url_signature)));
-        let basis = access::authorise(&*self.service, &authenticated, request).await?;
+        let basis = {
+            let check = pin!(access::authorise(&*self.service, &authenticated, request));
+            self.budgets.unauthorised.check(&raw_body.connection, (request.head, 0), check).await?
+        };
         // A client that sent a body slowly could delay its read until after its right to read had
         // ended.
         if request.reads() && raw_body.length() != Some(0) {

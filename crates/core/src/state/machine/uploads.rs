@@ -5,9 +5,11 @@
 //! [`PartGc`] tasks, and each `Trim` record frees about a thousand extents from that queue. Large
 //! values take the same path when one record deletes or replaces many of them.
 
+use std::num::NonZeroU64;
+
 use shardwright_api::{
     Attributes, Condition, Etag, Info, Key, Layout, Op, Pending, Position, Refusal, Step, UploadId,
-    VersionId, Versioning,
+    UploadName, VersionId, Versioning,
 };
 
 use super::quotas::Growth;
@@ -119,7 +121,14 @@ impl Machine {
         // client's key has.
         let receipt = format!("\0{:x}.{:x}", layout.upload, checksum(&upload_row));
         let Some(mut pending) = self.buffer.get::<Pending>(&upload_row)? else {
-            return self.repeat_completion(&receipt, etag, incoming);
+            // The front end has checked the secret of a completion whose parts it has listed.
+            let is_checked = layout.measure().is_some() && self.meta.format >= Format::V14;
+            let tag = self.veiled(etag, UploadName::split_secret(&attributes.headers).0);
+            let is_same = |first: Etag| match is_checked {
+                true => (&first.md5[..8], first.parts) == (&etag.md5[..8], etag.parts),
+                false => first == tag,
+            };
+            return self.repeat_completion(&receipt, is_same, incoming);
         };
         let Some((parts, size)) = layout.measure().filter(|_| replaced == pending.replaced) else {
             return Ok(Verdict::Refused(Refusal::PartsChanged));
@@ -165,8 +174,18 @@ impl Machine {
         self.buffer.remove(upload_row);
         self.count_upload(&key.bucket, &mut pending, None)?;
         let version = incoming.version.filter(|_| !self.meta.follows(Old::AnswersAreBrief));
-        self.remember_completion(receipt + suffix_for(version), etag)?;
+        let tag = self.veiled(etag, pending.name().secret);
+        self.remember_completion(receipt + suffix_for(version), tag)?;
         Ok(Verdict::New(Op::Put { key, size, etag }))
+    }
+
+    /// What is remembered of a completion's tag. Its second half depends on the upload's secret, so that nobody else
+    /// can test guesses at the object by repeating the completion.
+    fn veiled(&self, mut etag: Etag, secret: Option<NonZeroU64>) -> Etag {
+        if let Some(secret) = secret.filter(|_| self.meta.format >= Format::V14) {
+            etag.md5 = (u128::from_be_bytes(etag.md5) ^ u128::from(secret.get())).to_be_bytes();
+        }
+        etag
     }
 
     /// Gives a key to the completion that is about to get the next position. At level 12 it takes
@@ -193,12 +212,12 @@ impl Machine {
     fn repeat_completion(
         &mut self,
         receipt: &str,
-        etag: Etag,
+        is_same: impl Fn(Etag) -> bool,
         incoming: &mut Incoming,
     ) -> Result<Verdict> {
         for versioning in [Versioning::Off, Versioning::Suspended, Versioning::Enabled] {
             let key = [receipt, suffix_for(versioning.id_at(Position(0), false))].concat();
-            if let Some((first, _)) = self.find_idempotency_key(&key)?.filter(|it| it.1 == etag) {
+            if let Some((first, _)) = self.find_idempotency_key(&key)?.filter(|it| is_same(it.1)) {
                 let verdict = self.answer_repeat(first)?;
                 if let Verdict::Done(position) = verdict {
                     incoming.version = versioning.id_at(position, false);
