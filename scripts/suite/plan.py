@@ -2,7 +2,7 @@
 
 The longest path is to build the release, and then to run the tests with real servers, which mostly
 wait. So all that is indifferent to time runs meanwhile, but only on cores that would otherwise be
-idle: lint, the build of the other tests and of the last release, the simulator and the model checker.
+idle: lint, the build of the other tests and of the earlier releases, the simulator and the model checker.
 """
 
 import json
@@ -29,9 +29,9 @@ STEPS = ["install", "lint", "blackbox", "workspace", "interop", "promises"]
 TIMELESS = {"shardwright-core", "shardwright-erasure", "shardwright-sim"}
 INTEROP = "shardwright::interop"
 PROGRAMS = ["python", "javascript", "go", "stores"]
-PREVIOUS_RELEASE = TARGET / "earlier/shardwright-ef3e5266"
+EARLIER_RELEASES = TARGET / "earlier"
 # A test that is in the wrong lane fails each time, and not only when the build is late.
-NO_PREVIOUS = {"SHARDWRIGHT_PREVIOUS": f"/{lanes.NEEDS_PREVIOUS}/in/its/name"}
+NO_PREVIOUS = {"SHARDWRIGHT_EARLIER": f"/{lanes.NEEDS_PREVIOUS}/in/its/name"}
 
 
 def installing(part: str, needs: Sequence[Job] = (), when_idle: bool = False) -> Job:
@@ -146,7 +146,7 @@ class Plan:
                 step = "interop" if test.binary_id == INTEROP else "workspace"
                 return step in steps and lanes.lane_of(test) == lane
 
-            env = {"SHARDWRIGHT_PREVIOUS": str(PREVIOUS_RELEASE)}
+            env = {"SHARDWRIGHT_EARLIER": str(EARLIER_RELEASES)}
             return self._testing(root, is_wanted, env if lane == Lane.PREVIOUS else NO_PREVIOUS)
 
         queue = Job("test-queue", in_lane(Lane.QUEUE), ready, cores=busy_cores)

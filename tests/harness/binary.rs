@@ -1,6 +1,6 @@
 //! Which `shardwright` the tests run.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 /// The one that `SHARDWRIGHT_BINARY` names, or else the one that Cargo built with the tests.
 ///
@@ -14,12 +14,21 @@ pub fn binary() -> PathBuf {
     std::path::absolute(path).unwrap()
 }
 
-/// The program of the last release. Only a test with `last_release` in its path may use it, since the
-/// others do not wait for its build.
-pub fn last_release() -> std::path::PathBuf {
-    let built = std::path::Path::new(env!("CARGO_TARGET_TMPDIR"))
-        .with_file_name("earlier/shardwright-ef3e5266");
-    let path = std::env::var_os("SHARDWRIGHT_PREVIOUS").map_or(built, Into::into);
+/// The program of the last release, which runs at levels 12 and 13.
+pub fn last_release() -> PathBuf {
+    earlier("f2a1a64e")
+}
+
+/// The program of the release before that, which runs at levels 11 and 12.
+pub fn release_before_last() -> PathBuf {
+    earlier("ef3e5266")
+}
+
+/// Only a test with `last_release` in its path may use one, since the others do not wait for their builds.
+fn earlier(commit: &str) -> PathBuf {
+    let built = Path::new(env!("CARGO_TARGET_TMPDIR")).with_file_name("earlier");
+    let directory = std::env::var_os("SHARDWRIGHT_EARLIER").map_or(built, Into::into);
+    let path = directory.join(format!("shardwright-{commit}"));
     assert!(path.exists(), "this test needs {path:?}; `scripts/test install` builds it");
     path
 }

@@ -34,7 +34,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-pub use binary::{binary, last_release};
+pub use binary::{binary, last_release, release_before_last};
 #[cfg(target_os = "linux")]
 pub use clock::Clocks;
 pub use cluster::Cluster;

@@ -15,7 +15,7 @@ const STEP: &str = "give each encoder a directory of its own";
 
 /// The same command of the last release's program.
 fn as_previous(command: &Command) -> Command {
-    let mut old = Command::new(crate::harness::last_release());
+    let mut old = Command::new(crate::harness::release_before_last());
     old.args(command.get_args());
     for (name, value) in command.get_envs() {
         match value {

@@ -15,7 +15,7 @@ use crate::mirror::assert_holds;
 /// `tests/fixtures/make-backup` says what they hold.
 #[tokio::test]
 async fn the_backups_of_earlier_builds_are_restored_and_continued() {
-    for commit in ["da1dde4c", "6bfd556f", "ef3e5266"] {
+    for commit in ["da1dde4c", "6bfd556f", "ef3e5266", "f2a1a64e"] {
         let store = Cluster::new(1).await;
         store.client().create_bucket(PLACE).await.unwrap();
         let root =

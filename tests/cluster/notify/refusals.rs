@@ -3,7 +3,7 @@
 use std::process::Command;
 
 use super::{ALL, NOTIFY, rule, set_rules, try_rules};
-use crate::harness::{BUCKET, Cluster, backup, eventually, fails, last_release, succeeds};
+use crate::harness::{BUCKET, Cluster, backup, eventually, fails, release_before_last, succeeds};
 
 #[tokio::test]
 async fn a_rule_that_cannot_be_honoured_is_refused_and_the_old_ones_stay() {
@@ -72,7 +72,7 @@ async fn bad_arguments_get_an_error_and_write_nothing() {
 #[tokio::test]
 async fn rules_wait_for_the_level_that_the_last_release_lacks() {
     let mut cluster = Cluster::formatted(1).await;
-    let mut old = Command::new(last_release());
+    let mut old = Command::new(release_before_last());
     cluster.start_with(0, old.args(["node", "--config"]).arg(cluster.config(0)));
     cluster.serving().await;
     cluster.at(0).create_bucket(BUCKET).await.unwrap();
@@ -94,7 +94,7 @@ async fn a_backup_with_rules_is_refused_by_name_before_it_changes_the_last_relea
     succeeds(&mut backup::command(&source, there, "run")).await;
 
     let mut cluster = Cluster::formatted(1).await;
-    let mut old = Command::new(last_release());
+    let mut old = Command::new(release_before_last());
     cluster.start_with(0, old.args(["node", "--config"]).arg(cluster.config(0)));
     cluster.serving().await;
     let complaint = fails(&mut backup::command(&cluster, there, "restore")).await;

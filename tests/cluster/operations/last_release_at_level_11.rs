@@ -11,12 +11,12 @@ use shardwright_client::{CredentialKind, Grant, Mode, NewCredential, Right, Stat
 
 use super::upgrade::{check_old_data, on_old_directories, raise, with_old_directories};
 use crate::harness::{
-    BUCKET, Cluster, Request, eventually, expect_failure, fails, files, last_release,
+    BUCKET, Cluster, Request, eventually, expect_failure, fails, files, release_before_last,
 };
 
 fn start_old(cluster: &mut Cluster, ids: &[usize]) {
     for &id in ids {
-        let mut node = Command::new(last_release());
+        let mut node = Command::new(release_before_last());
         cluster.start_with(id, node.args(["node", "--config"]).arg(cluster.config(id)));
     }
 }

@@ -1,4 +1,4 @@
-//! A rolling upgrade from the last release.
+//! A rolling upgrade from each of the last two releases.
 
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
@@ -13,14 +13,14 @@ use crate::harness::{
     BUCKET, Cluster, KIB, UNCACHED, Values, eventually, fails, files, run, shardwright,
 };
 
-const OLD: u8 = Format::BASE.0;
 const NEW: u8 = Format::CURRENT.0;
 
 fn node(cluster: &Cluster, id: usize, release: u8) -> Command {
-    if release == NEW {
-        return cluster.command("node", id);
-    }
-    let mut node = Command::new(crate::harness::last_release());
+    let mut node = match Format(release) {
+        Format::CURRENT => return cluster.command("node", id),
+        Format::V13 => Command::new(crate::harness::last_release()),
+        _ => Command::new(crate::harness::release_before_last()),
+    };
     node.args(["node", "--config"]).arg(cluster.config(id));
     node
 }
@@ -53,7 +53,7 @@ async fn says(cluster: &Cluster, arguments: &str, succeeds: bool, text: &str) {
     .await;
 }
 
-async fn upgrade(cluster: &mut Cluster, more_writes: impl AsyncFn()) {
+async fn upgrade(cluster: &mut Cluster, old: u8, more_writes: impl AsyncFn()) {
     says(cluster, "cluster upgrade", true, "Nothing was changed").await;
     for (id, signal) in [(0, Signal::TERM), (1, Signal::KILL), (2, Signal::TERM)] {
         cluster.release(&[id])[0].stop(signal).await;
@@ -63,13 +63,13 @@ async fn upgrade(cluster: &mut Cluster, more_writes: impl AsyncFn()) {
     says(cluster, "status", true, "until `shardwright cluster upgrade`").await;
 
     cluster.kill(&[1]);
-    start(cluster, 1, OLD).await;
+    start(cluster, 1, old).await;
     more_writes().await;
     says(
         cluster,
         "status",
         true,
-        &format!("(for level {NEW}) on 2; the cluster is at level {OLD}"),
+        &format!("(for level {NEW}) on 2; the cluster is at level {old}"),
     )
     .await;
     says(cluster, "cluster upgrade", false, &format!("does not know level {NEW}: 1")).await;
@@ -84,7 +84,7 @@ async fn upgrade(cluster: &mut Cluster, more_writes: impl AsyncFn()) {
     for id in [0, 2] {
         all_see(cluster, id, |node| node.level == NEW).await;
     }
-    let complaint = fails(&mut node(cluster, 1, OLD)).await;
+    let complaint = fails(&mut node(cluster, 1, old)).await;
     assert!(complaint.contains(&format!("has been upgraded to level {NEW}, and")), "{complaint}");
     start(cluster, 1, NEW).await;
     all_see(cluster, 1, |node| node.level == NEW).await;
@@ -93,10 +93,19 @@ async fn upgrade(cluster: &mut Cluster, more_writes: impl AsyncFn()) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_failed_request() {
+    upgrade_under_load(Format::V13.0).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn so_it_is_from_the_release_before() {
+    upgrade_under_load(Format::BASE.0).await;
+}
+
+async fn upgrade_under_load(old: u8) {
     let mut cluster = Cluster::formatted(3).await;
     cluster.tune(&cluster.all(), &UNCACHED);
     for id in cluster.all() {
-        cluster.start_with(id, &mut node(&cluster, id, OLD));
+        cluster.start_with(id, &mut node(&cluster, id, old));
     }
     cluster.open().await;
     let (client, rounds, is_over) = (cluster.client(), AtomicU64::new(0), AtomicBool::new(false));
@@ -121,7 +130,7 @@ async fn each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_faile
         .await
     };
     tokio::join!(load, async {
-        upgrade(&mut cluster, more_writes).await;
+        upgrade(&mut cluster, old, more_writes).await;
         is_over.store(true, Ordering::Relaxed);
     });
     assert!(cluster.settled().await.nodes.iter().all(|node| node.incarnation == 1));
@@ -129,7 +138,7 @@ async fn each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_faile
 
     cluster.kill(&[0]);
     let before = files::contents(cluster.data_dir(0));
-    let complaint = fails(&mut node(&cluster, 0, OLD)).await;
+    let complaint = fails(&mut node(&cluster, 0, old)).await;
     assert!(complaint.contains(&format!("is in format version {NEW}")), "{complaint}");
     assert!(files::contents(cluster.data_dir(0)) == before);
     values.check(&cluster.client()).await;
@@ -139,7 +148,7 @@ async fn each_server_is_upgraded_one_goes_back_and_the_level_rises_with_no_faile
 async fn a_voter_is_upgraded_while_another_is_dead() {
     let mut cluster = Cluster::formatted(3).await;
     for id in cluster.all() {
-        cluster.start_with(id, &mut node(&cluster, id, OLD));
+        cluster.start_with(id, &mut node(&cluster, id, Format::V13.0));
     }
     cluster.recovered().await;
     cluster.client().create_bucket(BUCKET).await.unwrap();
