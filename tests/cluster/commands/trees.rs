@@ -1,8 +1,8 @@
 //! `put`, `get` and `rm` of whole directories.
 
 use std::collections::BTreeMap;
-use std::fs;
-use std::os::unix::fs::symlink;
+use std::fs::{self, Permissions};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink};
 use std::path::Path;
 
 use futures::{StreamExt, stream};
@@ -50,6 +50,28 @@ async fn a_directory_comes_back_as_it_was_put_and_no_key_leaves_it() {
     let complaints = fails(&mut command(format!("put {BUCKET}/again/ source"))).await;
     assert!(complaints.contains("dangling"), "{complaints}");
     assert_eq!(up.client().list_all(BUCKET, "again/").await.unwrap().len(), 60);
+}
+
+#[tokio::test]
+async fn a_file_that_a_directorys_get_replaces_keeps_its_owner_and_mode_but_not_set_user_id() {
+    let up = Up::new(1, "").await;
+    fs::create_dir(up.site.path("copy")).unwrap();
+    let path = |mode: u32| up.site.path(&format!("copy/{mode:o}"));
+    let (modes, mut owners) = ([0o600, 0o666, 0o4755], Vec::new());
+    for mode in modes {
+        up.client().put(BUCKET, &format!("tree/{mode:o}"), "new").await.unwrap();
+        fs::write(path(mode), "old").unwrap();
+        // Only root can give a file away.
+        _ = chown(path(mode), Some(1234), Some(1234));
+        fs::set_permissions(path(mode), Permissions::from_mode(mode)).unwrap();
+        owners.push(path(mode).metadata().map(|it| (it.uid(), it.gid())).unwrap());
+    }
+    succeeds(up.command(&format!("get {BUCKET}/tree/")).arg(up.site.path("copy"))).await;
+    for (mode, owner) in modes.into_iter().zip(owners) {
+        let about = path(mode).metadata().unwrap();
+        assert_eq!((about.mode() & 0o7777, (about.uid(), about.gid())), (mode & 0o777, owner));
+        assert_eq!(fs::read(path(mode)).unwrap(), b"new");
+    }
 }
 
 #[tokio::test]

@@ -58,34 +58,41 @@ pub async fn save(reader: Reader, bytes: u64, path: Option<&Path>) -> Result<()>
     };
     let cannot = || format!("cannot write {}", path.display());
     let path = &behind_links(path);
-    let existing = fs::symlink_metadata(path).ok();
-    if existing.as_ref().is_some_and(|existing| !existing.is_file()) {
+    if fs::symlink_metadata(path).is_ok_and(|existing| !existing.is_file()) {
         // A device, a pipe or an open descriptor must be written through, not replaced.
         let output = open_through(path).with_context(cannot)?;
         let copied = copy(reader, bar.wrap_write(output), cannot).await;
         return copied.map_err(incomplete(path.display()));
     }
     let mut interruption = Interruption::catch()?;
-    let kept = existing.as_ref().map(fs::Metadata::permissions);
-    let permissions = kept.unwrap_or(fs::Permissions::from_mode(0o666));
-    let dir = path.parent().unwrap_or(Path::new("."));
-    let partial = tempfile::Builder::new().permissions(permissions).tempfile_in(dir);
-    let mut partial = partial.with_context(cannot)?;
     tokio::select! {
         biased;
         () = interruption.wait() => bail!("it was interrupted"),
-        copied = copy(reader, bar.wrap_write(partial.as_file_mut()), cannot) => copied?,
+        replaced = replace(reader, path, &bar) => replaced,
     }
+}
+
+/// Gives a value this name, once it is complete and on the disk. A file that it replaces passes on its owner
+/// and its mode, but for set-user-id and the like.
+pub async fn replace(reader: Reader, path: &Path, bar: &ProgressBar) -> Result<()> {
+    let cannot = || format!("cannot write {}", path.display());
+    let existing = fs::symlink_metadata(path).ok().filter(fs::Metadata::is_file);
+    let mode = fs::Permissions::from_mode(existing.as_ref().map_or(0o666, |it| it.mode() & 0o777));
+    let dir = path.parent().unwrap_or(Path::new("."));
+    let partial = tempfile::Builder::new().permissions(mode.clone()).tempfile_in(dir);
+    let mut partial = partial.with_context(cannot)?;
+    copy(reader, bar.wrap_write(partial.as_file_mut()), cannot).await?;
     // The umask has narrowed its mode. The rest is safe to give back only to the same group.
     if let Some(old) = existing
         && [Some(old.uid()), None]
             .into_iter()
             .any(|owner| fchown(&partial, owner, Some(old.gid())).is_ok())
     {
-        _ = partial.as_file().set_permissions(fs::Permissions::from_mode(old.mode() & 0o777));
+        _ = partial.as_file().set_permissions(mode);
     }
     // Some file systems report a failed write only now, and the caller may go on to delete the object.
-    partial.as_file().sync_all().with_context(cannot)?;
+    let file = partial.as_file().try_clone().with_context(cannot)?;
+    tokio::task::spawn_blocking(move || file.sync_all()).await?.with_context(cannot)?;
     partial.persist(path).with_context(cannot)?;
     Ok(())
 }

@@ -1,9 +1,8 @@
 //! `put` and `get` of a directory. A file that cannot be copied is named, and the others go on.
 
 use std::cell::Cell;
-use std::fs::{self, Permissions};
+use std::fs;
 use std::io::{self, Write};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
@@ -111,20 +110,11 @@ impl<'a> Tree<'a> {
             return Ok(0);
         }
         let path = below(dir, name)?;
-        let parent = path.parent().unwrap_or(dir);
-        fs::create_dir_all(parent)?;
+        fs::create_dir_all(path.parent().unwrap_or(dir))?;
         let reader = self.client.version_reader(self.bucket, &object.key, None, None).await?;
-        let mut reader = reader.context("it has been deleted")?;
-        let old = fs::symlink_metadata(&path).ok().filter(fs::Metadata::is_file);
-        let mode = old.map_or(Permissions::from_mode(0o666), |old| old.permissions());
-        let mut partial = tempfile::Builder::new().permissions(mode).tempfile_in(parent)?;
-        while let Some(chunk) = reader.chunk().await? {
-            partial.write_all(&chunk)?;
-        }
-        let file = partial.as_file().try_clone()?;
-        tokio::task::spawn_blocking(move || file.sync_all()).await??;
-        partial.persist(&path)?;
-        Ok(reader.info().size)
+        let reader = reader.context("it has been deleted")?;
+        let size = reader.info().size;
+        streams::replace(reader, &path, &ProgressBar::hidden()).await.map(|()| size)
     }
 
     fn note(&self, copied: Result<u64>) {
