@@ -136,6 +136,19 @@ async fn a_recovery_of_full_voters_ends_once_their_old_indexes_are_moved_as_the_
     recover_by_deletes(&mut cluster, values).await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn rm_frees_a_full_voter_whose_reserve_cannot_record_a_thousand_long_keys() {
+    let (mut cluster, shim) = Shim::small_disks(1, DISK_BYTES).await;
+    let keys = (0..1500).map(|_| (format!("old/{}", long_key(KEY_BYTES - 4)), 0));
+    Values::default().overwrite(&cluster.client(), keys).await;
+    cluster.settled().await;
+    shim.leave_free(0, 2 * MIB + MIB / 2);
+    cluster.until(0, "word of the shortage", |status| status.nodes[0].index_full).await;
+    let mut rm = shardwright(&format!("rm --recursive {BUCKET}/old/ --cluster"));
+    assert!(succeeds(rm.arg(cluster.site.dir())).await.contains("deleted 1500 objects"));
+    assert!(cluster.client().list_all(BUCKET, "").await.unwrap().is_empty());
+}
+
 /// Such deletes free nothing, and each adds a line to the history.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn deletes_of_keys_that_do_not_exist_cannot_fill_the_reserve() {

@@ -86,7 +86,8 @@ impl Rm {
         }
         let bar = bar("{pos} {msg}", 0).with_prefix("Deleting").with_message(self.things());
         let (newest, stuck) = Default::default();
-        let mut sweep = Sweep { client, bucket, bar, newest, stuck, refused: 0 };
+        let mut sweep =
+            Sweep { client, bucket, bar, newest, stuck, refused: 0, most_at_once: MOST_AT_ONCE };
         self.for_each_page(client, async |page| sweep.take(page, true).await).await?;
         sweep.take(&[], false).await?;
         let Sweep { bar, refused, .. } = sweep;
@@ -222,6 +223,7 @@ struct Sweep<'a> {
     /// The keys that keep an older version, among those whose newest has not had its turn.
     stuck: BTreeSet<String>,
     refused: usize,
+    most_at_once: usize,
 }
 
 impl Sweep<'_> {
@@ -249,9 +251,18 @@ impl Sweep<'_> {
     async fn delete(&mut self, entries: &[Entry]) -> Result<Vec<String>> {
         let names = Vec::from_iter(entries.iter().map(|it| (&*it.key, it.version_id.as_deref())));
         let mut stuck = Vec::new();
-        for names in names.chunks(MOST_AT_ONCE) {
-            let undeleted = self.client.delete_many(self.bucket, names).await;
-            let undeleted = undeleted.map_err(write_failed)?;
+        let mut rest = &names[..];
+        while !rest.is_empty() {
+            let (names, later) = rest.split_at(self.most_at_once.min(rest.len()));
+            let undeleted = match self.client.delete_many(self.bucket, names).await {
+                // Voters that are full take only so many deletes as their reserve can record.
+                Err(error) if error.status() == Some(507) && names.len() > 1 => {
+                    self.most_at_once = names.len() / 2;
+                    continue;
+                }
+                undeleted => undeleted.map_err(write_failed)?,
+            };
+            rest = later;
             self.bar.inc(names.len().saturating_sub(undeleted.len()) as u64);
             for Undeleted { key, message } in undeleted {
                 self.refuse(&key, &message);
