@@ -6,6 +6,8 @@
 
 mod client;
 mod files;
+#[cfg(test)]
+mod manual;
 mod process;
 mod progress;
 mod server;
