@@ -102,6 +102,18 @@ impl Process {
         self.exit().await
     }
 
+    /// Waits for it to end by itself, and also returns the most memory that it was seen to have had.
+    pub async fn exit_with_peak_bytes(&mut self) -> (ExitStatus, usize) {
+        let (path, mut peak_kib) = (format!("/proc/{}/status", self.pid()), 0);
+        let status = eventually("a process to end", async || {
+            let about = std::fs::read_to_string(&path)?;
+            let peak = about.split_once("VmHWM:").and_then(|it| it.1.split_whitespace().next());
+            peak_kib = peak.map_or(Ok(peak_kib), str::parse)?;
+            self.ended().context("it still runs")
+        });
+        (status.await, peak_kib << 10)
+    }
+
     /// Waits for it to end by itself.
     pub async fn exit(&mut self) -> ExitStatus {
         eventually("a process to end", async || self.ended().context("it still runs")).await

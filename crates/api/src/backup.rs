@@ -181,6 +181,8 @@ pub enum BackupChange {
     KeepVersions { bucket: String, versioning: Versioning },
     /// Sets a bucket's [`BucketOrigin`]. Without an `identity`, it keeps the one that it has.
     Mark { bucket: String, identity: Option<Digest>, is_half_configured: bool },
+    /// From level 14: skips these positions, as `Begin` does, in a restore that has begun.
+    Skip(Range<Position>),
 }
 
 /// What a backup or a restore wants to know.

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
+use futures::future::{join, join_all};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use tracing::warn;
 
@@ -22,7 +23,7 @@ pub struct Listed {
     pub name: HeadName,
     /// When the store says that it was written. Nothing is decided by this.
     pub written: String,
-    /// Its manifest, or what is wrong with that.
+    /// Its manifest without the buckets, or what is wrong with that.
     pub manifest: Result<Arc<Manifest>, String>,
 }
 
@@ -30,7 +31,8 @@ pub struct Listed {
 pub async fn list(store: &Store) -> Result<Vec<Listed>> {
     let catalog = &Catalog::read(store).await?;
     let describe = async |name| {
-        let manifest = sound(catalog.fetch(name).await)?.map_err(|damage| damage.to_string());
+        let manifest =
+            sound(catalog.fetch_outline(name).await)?.map_err(|damage| damage.to_string());
         Ok(Listed { name, written: catalog.names[&name].clone(), manifest })
     };
     stream::iter(catalog.heads()).map(describe).buffered(READ_AHEAD).try_collect().await
@@ -45,7 +47,7 @@ pub struct Catalog {
     fulls: BTreeSet<HeadName>,
     /// The objects that prunes have written in place of these heads' manifests.
     floors: BTreeMap<HeadName, String>,
-    manifests: BTreeMap<HeadName, Arc<Manifest>>,
+    outlines: BTreeMap<HeadName, Arc<Manifest>>,
 }
 
 impl Catalog {
@@ -56,7 +58,7 @@ impl Catalog {
             receipts: BTreeSet::new(),
             fulls: BTreeSet::new(),
             floors: BTreeMap::new(),
-            manifests: BTreeMap::new(),
+            outlines: BTreeMap::new(),
         }
     }
 
@@ -115,7 +117,7 @@ impl Catalog {
         self.names.retain(|name, _| name.number < number);
         self.receipts.retain(|name| name.number < number);
         self.floors.clear();
-        self.manifests.clear();
+        self.outlines.clear();
         for (folder, name, written) in found {
             self.names.entry(name).or_insert(written);
             self.receipts.extend((folder == RECEIPTS).then_some(name));
@@ -233,31 +235,32 @@ impl Catalog {
         self.floors.get(&name).cloned().unwrap_or_else(|| format!("{HEADS}{name}"))
     }
 
-    async fn fetch(&self, name: HeadName) -> Result<Arc<Manifest>> {
+    pub async fn manifest(&self, name: HeadName) -> Result<Arc<Manifest>> {
         let manifest: Manifest = self.store.read_json(&self.object_of(name)).await?;
         ensure!(manifest.format == FORMAT, "only a later release can read the head {name}");
         Ok(Arc::new(manifest))
     }
 
-    pub async fn manifest(&mut self, name: HeadName) -> Result<Arc<Manifest>> {
-        if !self.manifests.contains_key(&name) {
-            self.manifests.insert(name, self.fetch(name).await?);
-        }
-        Ok(self.manifests[&name].clone())
+    async fn fetch_outline(&self, name: HeadName) -> Result<Arc<Manifest>> {
+        let (buckets, identities, suspended) = <_>::default();
+        let manifest = Arc::unwrap_or_clone(self.manifest(name).await?);
+        Ok(Arc::new(Manifest { buckets, identities, suspended, ..manifest }))
     }
 
-    /// Like [`Catalog::manifest`], for a caller that will go on to earlier heads.
-    pub async fn manifest_going_back(&mut self, name: HeadName) -> Result<Arc<Manifest>> {
-        if !self.manifests.contains_key(&name) {
-            let names = self.names.range(..=name).rev().take(READ_AHEAD);
-            let reads = names.map(async |(&name, _)| Some((name, self.fetch(name).await.ok()?)));
-            let found = futures::future::join_all(reads).await;
-            self.manifests.extend(found.into_iter().flatten());
+    /// A head's manifest without the buckets, which every head repeats. It reads those of earlier heads too.
+    pub async fn outline(&mut self, name: HeadName) -> Result<Arc<Manifest>> {
+        if !self.outlines.contains_key(&name) {
+            let names = self.names.range(..name).rev().take(READ_AHEAD).map(|it| *it.0);
+            let names = names.filter(|it| !self.outlines.contains_key(it));
+            let reads = names.map(async |name| Some((name, self.fetch_outline(name).await.ok()?)));
+            let (own, earlier) = join(self.fetch_outline(name), join_all(reads)).await;
+            self.outlines.extend(earlier.into_iter().flatten());
+            self.outlines.insert(name, own?);
         }
-        self.manifest(name).await
+        Ok(self.outlines[&name].clone())
     }
 
-    /// The manifests that make up a head, from its own back to a base. The walk ends early at a head
+    /// The outlines that make up a head, from its own back to a base. The walk ends early at a head
     /// that is in `seen`, to which it adds the others.
     pub async fn chain(
         &mut self,
@@ -267,7 +270,7 @@ impl Catalog {
         let mut chain = BTreeMap::new();
         let mut next = Some(head);
         while let Some(name) = next.filter(|name| !seen.contains(name)) {
-            let manifest = self.manifest_going_back(name).await?;
+            let manifest = self.outline(name).await?;
             next = manifest.parent.filter(|_| !manifest.is_base);
             chain.insert(name, manifest);
         }
@@ -280,7 +283,7 @@ impl Catalog {
         &mut self,
         head: HeadName,
     ) -> Result<impl Stream<Item = Result<Vec<Entry>>> + Unpin + use<>> {
-        let manifest = sound(self.manifest_going_back(head).await)?;
+        let manifest = sound(self.outline(head).await)?;
         let pages = manifest.iter().flat_map(|it| &it.pages).map(|it| it.object.clone());
         let entries = |page: Result<Vec<Record>>| {
             let records = sound(page)?.unwrap_or_default();

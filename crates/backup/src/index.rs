@@ -27,10 +27,10 @@ impl Index {
         head: HeadName,
         wanted: impl Fn(&Slot) -> bool,
     ) -> Result<Index> {
-        let first = Slot::Append(catalog.manifest_going_back(head).await?.trimmed_before);
+        let first = Slot::Append(catalog.outline(head).await?.trimmed_before);
         let (mut next, mut damage, mut names) = (Some(head), None, Vec::new());
         while let Some(name) = next {
-            match sound(catalog.manifest_going_back(name).await)? {
+            match sound(catalog.outline(name).await)? {
                 Ok(manifest) => {
                     names.extend(manifest.pages.iter().rev().map(|it| (name, it.object.clone())));
                     next = manifest.parent.filter(|_| !manifest.is_base);

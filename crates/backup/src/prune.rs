@@ -97,7 +97,7 @@ async fn hide(
 async fn last_copies(store: &Store, catalog: &mut Catalog, oldest: HeadName) -> Result<Vec<Found>> {
     let (heads, mut lacking) = (Vec::from_iter(catalog.heads().rev()), BTreeMap::new());
     for &name in heads.iter().take_while(|&&name| name >= oldest) {
-        if let Ok(head) = sound(catalog.manifest_going_back(name).await)? {
+        if let Ok(head) = sound(catalog.outline(name).await)? {
             lacking.extend(head.lacking.iter().map(|it| (likeness(it), it.clone())));
         }
     }
@@ -215,7 +215,7 @@ async fn write_floor(
     let checks = stream::iter(names.iter()).map_ok(check).try_buffer_unordered(OBJECTS_IN_FLIGHT);
     checks.try_collect::<()>().await?;
 
-    let old = Manifest::clone(&*catalog.manifest(floor).await?);
+    let old = Arc::unwrap_or_clone(catalog.manifest(floor).await?);
     let (mut entries, mut pages, mut records) = (values.entries().await?, Vec::new(), Vec::new());
     while let Some((_, entry)) = entries.next().await? {
         records.push(Record::Value(entry));

@@ -1,6 +1,7 @@
 //! Reading a cluster as it was at one point, while its writers go on.
 
 use std::collections::BTreeMap;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::pin::pin;
 use std::time::Duration;
@@ -61,13 +62,15 @@ pub async fn holding<T>(
     work: impl AsyncFnOnce(&Held) -> Result<T>,
 ) -> Result<T> {
     let id = SnapshotId::from(series) << Series::BITS | SnapshotId::from(rand::random::<u32>());
-    let keep_renewing = async {
+    // The work may compute for longer than a snapshot lasts.
+    let renewer = client.clone();
+    let keep_renewing = spawned(async move {
         loop {
             sleep(RENEWAL_INTERVAL).await;
             // If the snapshot has ended, the work finds that out.
-            let _ = client.change_for_backup(&BackupChange::Renew(id)).await;
+            let _ = renewer.change_for_backup(&BackupChange::Renew(id)).await;
         }
-    };
+    });
     let work = async {
         let taken = client.change_for_backup(&BackupChange::Take { id, parent, after }).await;
         taken.context("cannot take a snapshot of the cluster")?;
@@ -77,7 +80,7 @@ pub async fn holding<T>(
     let outcome = tokio::select! {
         outcome = work => outcome,
         error = stop => Err(error),
-        never = keep_renewing => never,
+        ended = keep_renewing => ended.map(|never: Infallible| match never {}),
     };
     let release = BackupChange::Release { id, is_head };
     let _ = timeout(RELEASE_TIMEOUT, client.change_for_backup(&release)).await;
@@ -162,6 +165,13 @@ pub async fn ancestry(client: &Client) -> Result<Ancestry> {
         }
         Err(error) => Err(error).context("cannot read the cluster's history"),
     }
+}
+
+/// The mark of the restore that is unfinished.
+pub async fn restoring(client: &Client) -> Result<Option<Point>> {
+    let answer = client.ask_for_backup(&BackupQuery::Restoring).await?;
+    let BackupAnswer::Restoring(mark) = answer else { bail!(UNEXPECTED) };
+    Ok(mark)
 }
 
 /// The first of those points that the cluster still has, and at least `count` if there are so many.

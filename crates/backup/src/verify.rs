@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use crate::catalog::Catalog;
 use crate::format::{HeadName, Manifest, Piece, Record, SPARES, Slot};
@@ -59,7 +59,7 @@ async fn verify_listed(
     let (mut pages, mut spares) = (Vec::new(), Vec::new());
     // A parent sorts before its child, so no head is read twice.
     while let Some(name) = unread.pop_last() {
-        if let Some(manifest) = verified.note(catalog.manifest_going_back(name).await)? {
+        if let Some(manifest) = verified.note(catalog.outline(name).await)? {
             unread.extend(manifest.parent.filter(|_| !manifest.is_base));
             if manifest.has_spare
                 && catalog.receipts.contains(&name)
@@ -76,7 +76,7 @@ async fn verify_listed(
             }
         }
     }
-    let spares = stream::iter(&spares).map(|spare| store.read_json::<Manifest>(spare));
+    let spares = stream::iter(&spares).map(|it| store.read_json::<Manifest>(it).map_ok(drop));
     let mut spares = spares.buffer_unordered(OBJECTS_IN_FLIGHT);
     while let Some(spare) = spares.next().await {
         verified.note(spare)?;

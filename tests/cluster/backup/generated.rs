@@ -12,7 +12,7 @@ use shardwright_api::{TAGS_HEADER, Versioning};
 use shardwright_client::Client;
 
 use super::stalled::Stalled;
-use super::{command, objects, ok, start};
+use super::{LEFT_OUT, command, finishes, objects, ok, start};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{Cluster, random};
 use crate::mirror::proxy::{Request, serve};
@@ -129,7 +129,11 @@ pub async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec
         start(cluster, command(cluster, store, &format!("restore {options} --endpoints {proxy}")));
     tokio::select! {
         _ = stalled.changed() => {}
-        status = restore.exit() => assert!(status.success()),
+        status = restore.exit() => {
+            let log = std::fs::read_to_string(cluster.site.path("backup.log")).unwrap();
+            let has_left_out = log.lines().last().is_some_and(|it| it.contains(LEFT_OUT));
+            assert!(status.success() || has_left_out && options.contains("--keep"), "{log}");
+        }
     }
     drop(restore);
     std::mem::take(&mut late.lock().unwrap())
@@ -145,7 +149,7 @@ async fn restore(cluster: &Cluster, store: &Cluster, options: &str, trims: bool)
             cluster.client().trim(u64::MAX).await.unwrap();
         }
     }
-    ok(cluster, store, &format!("restore {options}")).await;
+    finishes(cluster, store, &format!("restore {options}"), trims && options == "--keep").await;
     let end = cluster.client().log_end().await.unwrap();
     join_all(late.iter().map(|request| request.send(cluster.endpoint(0)))).await;
     assert_eq!(cluster.client().log_end().await.unwrap(), end, "a late write has taken effect");

@@ -9,9 +9,9 @@ use futures::future::join_all;
 use shardwright_client::{Client, Config, CredentialKind, Grant, NewCredential, Right};
 use tokio::sync::Mutex;
 
+use super::finishes;
 use super::generated::interrupt;
 use super::keeping::lose;
-use super::ok;
 use crate::harness::{Cluster, Request, random};
 use crate::mirror::proxy::serve;
 
@@ -165,7 +165,7 @@ async fn check(is_trimmed: bool, configures: bool) {
             answer
         }
     });
-    ok(&cluster, &store, &format!("restore --keep --endpoints {}", proxy.await)).await;
+    finishes(&cluster, &store, &format!("restore --keep --endpoints {}", proxy.await), true).await;
     assert_no_leaks().await;
 
     for bucket in head[..BUCKETS / 4].iter().filter(|_| !is_trimmed && !configures) {

@@ -41,10 +41,12 @@ async fn a_restore_that_is_finished_with_a_later_head_trims_no_new_append() {
         source.client().append("done").await.unwrap();
     }
     source.client().trim(u64::MAX).await.unwrap();
-    source.client().append("job").await.unwrap();
+    let position = source.client().append("job").await.unwrap();
     ok(&source, &store, "run --full").await;
     ok(&new, &store, "restore --keep").await;
-    assert_eq!(appended(&new).await, ["own", "job"]);
+    assert_eq!(appended(&new).await, ["own"]);
+    assert_eq!(new.client().value_at(position).await.unwrap(), "job");
+    assert!(appends(&new.client(), position).await.into_values().eq(["job", "own"]));
 }
 
 #[tokio::test]

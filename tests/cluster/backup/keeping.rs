@@ -8,7 +8,7 @@ use super::faults::READ;
 use super::histories::assert_conflicts;
 use super::stalled::Stalled;
 use super::whole::{source_and_store, tags, values};
-use super::{command, ok, refused};
+use super::{command, finishes, leaves_out, ok, refused};
 use crate::harness::backup::appends;
 use crate::harness::{BUCKET, Cluster, KIB, Request, Value, fails};
 use crate::mirror::proxy::refusing;
@@ -39,7 +39,7 @@ async fn new_tags_on_a_value_that_the_head_has_replaced_are_a_conflict() {
             source.client().trim(u64::MAX).await.unwrap();
         }
         assert_conflicts(&source, &store, "", "key").await;
-        ok(&source, &store, "restore --keep").await;
+        finishes(&source, &store, "restore --keep", is_trimmed).await;
         assert_holds(&source, "key=first other=second").await;
         assert_eq!(tags(&source, "key").await.unwrap(), "keep=yes");
     }
@@ -95,7 +95,9 @@ async fn private_objects_are_not_put_into_another_bucket_that_is_public() {
     lose(&mut source, &store, create).await;
     client.create_bucket("video").await.unwrap();
     client.open_bucket("video", &["s".into()]).await.unwrap();
-    assert!(ok(&source, &store, "restore --keep").await.contains("video/secret is left out"));
+    assert!(
+        leaves_out(&source, &store, "restore --keep").await.contains("video/secret is left out")
+    );
     assert!(client.head("video", "secret").await.unwrap().is_none());
     ok(&source, &store, "restore --overwrite").await;
     assert_eq!(anonymous(&source, "video/secret").await, 403);

@@ -20,6 +20,8 @@ mod many;
 mod only;
 mod pruning;
 mod readers;
+mod sizes;
+mod staged;
 mod stalled;
 mod versions;
 mod whole;
@@ -61,6 +63,29 @@ async fn refused(cluster: &Cluster, store: &Cluster, arguments: &str) -> String 
     let (status, stdout, stderr) = run(&mut command(cluster, store, arguments)).await;
     assert_eq!(status.code(), Some(1), "backup {arguments}:\n{stdout}{stderr}");
     stdout + &stderr
+}
+
+/// How a restore ends that has done all else, but has left out what the cluster may never have had.
+const LEFT_OUT: &str = "were left out, although the cluster may never have had them";
+
+/// All that a restore prints, which must end so.
+async fn leaves_out(cluster: &Cluster, store: &Cluster, arguments: &str) -> String {
+    let report = refused(cluster, store, arguments).await;
+    assert!(report.contains(LEFT_OUT), "{report}");
+    report
+}
+
+/// Runs a restore, which must succeed, or else end so if it `may_leave_out`.
+async fn finishes(
+    cluster: &Cluster,
+    store: &Cluster,
+    arguments: &str,
+    may_leave_out: bool,
+) -> String {
+    let (status, stdout, stderr) = run(&mut command(cluster, store, arguments)).await;
+    let has_left_out = status.code() == Some(1) && stderr.contains(LEFT_OUT);
+    assert!(status.success() || may_leave_out && has_left_out, "{arguments}:\n{stdout}{stderr}");
+    stdout
 }
 
 /// The number, the branch and the position of each head.

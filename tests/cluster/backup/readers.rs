@@ -8,7 +8,7 @@ use super::credentials::{confirm, issue, revoke, statuses};
 use super::keeping::{anonymous, lose};
 use super::stalled::Stalled;
 use super::whole::source_and_store;
-use super::{ok, refused};
+use super::{leaves_out, ok, refused};
 use crate::harness::backup::empty_cluster;
 use crate::harness::{BUCKET, Cluster, Request};
 use crate::mirror::proxy::refusing;
@@ -110,7 +110,7 @@ async fn an_earlier_owners_objects_stay_out_of_a_restored_bucket_but_its_own_com
     ok(&source, &store, "run").await;
     ok(&new, &store, "restore").await;
     confirm(&new).await;
-    let report = ok(&new, &store, "restore --keep --head 1").await;
+    let report = leaves_out(&new, &store, "restore --keep --head 1").await;
     assert_eq!(statuses(&new, &second).await, [404; 2]);
     assert!(report.contains(&format!("{BUCKET}/key is left out")), "{report}");
 
@@ -138,7 +138,7 @@ async fn a_later_owners_objects_stay_out_of_an_open_bucket_however_often_the_res
     client.open_bucket("video", &["s".into()]).await.unwrap();
     client.put("video", "own", "value").await.unwrap();
     for _ in 0..2 {
-        let report = ok(&source, &store, "restore --keep").await;
+        let report = leaves_out(&source, &store, "restore --keep").await;
         assert_eq!(public(&source, "secret").await, 404);
         assert_eq!(statuses(&source, second.as_ref().unwrap()).await, [403; 2]);
         assert!(report.contains(&format!("{BUCKET}/secret is left out")), "{report}");
@@ -164,7 +164,7 @@ async fn a_key_that_waits_for_a_name_does_not_get_an_earlier_heads_bucket() {
     ok(&source, &store, "run").await;
     ok(&new, &store, "restore").await;
     assert!(refused(&new, &store, "restore --head 1").await.contains("waits for"));
-    ok(&new, &store, "restore --head 1 --keep").await;
+    leaves_out(&new, &store, "restore --head 1 --keep").await;
     assert!(!new.client().has_bucket(BUCKET).await.unwrap());
     ok(&new, &store, "restore --head 1 --overwrite").await;
     assert_eq!(new.client().list_all_versions(BUCKET, "").await.unwrap().len(), 2);
@@ -233,7 +233,7 @@ async fn the_credentials_of_a_bucket_that_was_left_out_in_doubt_come_back_with_i
     .await;
     source.client().append("event").await.unwrap();
     source.client().trim(u64::MAX).await.unwrap();
-    assert!(ok(&source, &store, "restore --keep").await.contains("may have been deleted"));
+    assert!(leaves_out(&source, &store, "restore --keep").await.contains("may have been deleted"));
     assert_eq!(statuses(&source, lost.as_ref().unwrap()).await, [403; 2]);
     ok(&source, &store, "restore --overwrite").await;
     confirm(&source).await;

@@ -9,11 +9,13 @@ use std::mem::take;
 
 use serde::{Deserialize, Serialize};
 use shardwright_api::{Digest, Key, Position, Snapshot, Version, Versioning};
+use shardwright_client::Metadata;
 
 use super::locks::would_be_shortened;
 use super::survey::{Reading, Readings};
 use super::traces::Relation;
 use crate::format::{Entry, Manifest, Slot};
+use crate::store::json;
 
 pub type Archive = BTreeMap<Key, Stack>;
 
@@ -36,7 +38,7 @@ pub struct Stack {
     pub removed: Vec<Version>,
     /// Their [states](Relation::state), by position.
     pub states: BTreeMap<Position, Digest>,
-    pub steps: VecDeque<Step>,
+    pub steps: Vec<Step>,
     /// The step to take if a lock keeps a removed version that is newer than this position.
     pub cover: Option<(Position, Step)>,
 }
@@ -151,7 +153,13 @@ impl Stack {
     /// whose tags have changed.
     pub fn pair(&mut self, relation: &Relation, lost: &BTreeSet<Position>, readings: &Readings) {
         let mut found = vec![None; self.head.len()];
-        let mut copies = BTreeMap::<_, VecDeque<_>>::new();
+        // The others, by all that must be equal, and how many there are of each ETag.
+        let (mut copies, mut counts) =
+            (BTreeMap::<_, VecDeque<_>>::new(), BTreeMap::<_, usize>::new());
+        let likeness = |version: &Version, headers: Option<&Metadata>| {
+            let headers = headers.filter(|_| !version.is_marker()).map(Metadata::without_tags);
+            Digest::of(&json(&(&version.etag, version.is_marker(), headers)))
+        };
         for own in self.own.iter().filter(|it| !lost.contains(&it.position)) {
             let origin = relation.origin(own.position);
             let position = origin.unwrap_or(own.position);
@@ -166,7 +174,9 @@ impl Stack {
                 }
                 _ if origin.is_some() => {}
                 _ => {
-                    copies.entry((&own.etag, own.is_marker())).or_default().push_back(own.position)
+                    let headers = readings.get(&own.position).map(|it| &it.headers);
+                    copies.entry(likeness(own, headers)).or_default().push_back(own.position);
+                    *counts.entry((&own.etag, own.is_marker())).or_default() += 1;
                 }
             }
         }
@@ -180,11 +190,15 @@ impl Stack {
             for (found, entry) in found.iter_mut().zip(&self.head).filter(|it| it.0.is_none()) {
                 let (is_marker, was_had) =
                     (entry.version.is_marker(), relation.has_had(entry.version.position));
-                let Some(alike) = copies.get_mut(&(&entry.version.etag, is_marker)) else {
+                let Some(count) = counts.get_mut(&(&entry.version.etag, is_marker)) else {
+                    continue;
+                };
+                let Some(alike) = copies.get_mut(&likeness(&entry.version, Some(&entry.headers)))
+                else {
                     continue;
                 };
                 let rivals = unseen.entry(&entry.version.etag).or_default();
-                if yields && was_had && alike.len() <= *rivals {
+                if yields && was_had && *count <= *rivals {
                     continue;
                 }
                 let fits = |at: &Position| {
@@ -205,6 +219,7 @@ impl Stack {
                     .iter()
                     .position(|at| fits(at) && takes_lock(at))
                     .and_then(|at| alike.remove(at));
+                *count -= usize::from(found.is_some());
                 *rivals -= usize::from(found.is_some() && !was_had);
             }
         }

@@ -10,6 +10,7 @@ use shardwright_client::LogLine;
 use super::buckets::Withheld;
 use super::check::{self, Check};
 use super::credentials::Limits;
+use super::earlier::incomplete;
 use super::history::History;
 use super::notes::{Report, Subject};
 use super::parts::{Fact, Parts};
@@ -35,10 +36,11 @@ impl Restore<'_> {
         &self,
         (planned, before, traces): (&Held<'_>, Cluster, Sorted<Slot, Fact>),
         (Plan { adopted, closed, foreign, mut doubtful, .. }, withheld): (Plan, Withheld),
-        Report { kept, missing, buckets, facts, .. }: Report,
+        Report { kept, missing, buckets, facts, left_out, .. }: Report,
         restored: Restored,
     ) -> Result<Restored> {
-        let (client, mut restored) = (&self.writer.client, Restored { kept, missing, ..restored });
+        let (client, mut restored) =
+            (&self.writer.client, Restored { kept, missing, left_out, ..restored });
         let facts = traces.with(&facts.finish().await?);
         let work = async |held: &Held| {
             // Positions would name other writes in a cluster that has gone back.
@@ -69,6 +71,9 @@ impl Restore<'_> {
                 Limits { is_stale: planned.cluster != self.head.cluster, foreign, doubtful };
             (restored.absent_credentials, restored.has_suspended) =
                 self.credentials.add(client, self.attempt, &limits).await?;
+        }
+        // A later restore would not doubt an adopted bucket's credentials, but a stranger suspends them all.
+        if self.scope.is_all() || before.relation.is_stranger {
             // The next restore would put the head's values into a closed bucket, if that passed for the head's.
             self.adopt_all(adopted.difference(&closed), &now).await?;
         }
@@ -76,10 +81,18 @@ impl Restore<'_> {
         self.open_all((&withheld, others.unfit), was_suspended, is_finished, &mut restored.kept)
             .await?;
         if is_finished {
-            let finished = self.change(BackupChange::Finish(self.head.point)).await;
-            finished.context("cannot finish the restore")?;
+            self.finish(left_out == 0).await.context("cannot finish the restore")?;
         }
         Ok(restored)
+    }
+
+    async fn finish(&self, is_complete: bool) -> Result<()> {
+        let mut head = self.head.point;
+        if !is_complete {
+            head = incomplete(head);
+            self.change(BackupChange::Begin { head, skip_from: None }).await?;
+        }
+        self.change(BackupChange::Finish(head)).await
     }
 
     async fn lock_and_check(

@@ -64,14 +64,13 @@ impl Credentials {
         let mut tips = catalog.tips();
         // A cluster that was restored without the secrets does not pass on the revocations of tokens.
         for name in Vec::from_iter(catalog.heads().rev()) {
-            let Ok(later) = sound(catalog.manifest_going_back(name).await)? else { continue };
+            let Ok(later) = sound(catalog.outline(name).await)? else { continue };
             let restored = later.parent.filter(|_| later.is_after_restore);
             tips.extend(restored.filter(|&it| catalog.heads().any(|head| head == it)));
         }
         for tip in tips {
-            objects.extend(
-                found.note(catalog.manifest(tip).await)?.map(|it| it.access.object.clone()),
-            );
+            objects
+                .extend(found.note(catalog.outline(tip).await)?.map(|it| it.access.object.clone()));
         }
         for object in BTreeSet::from_iter(objects) {
             if let Some(access) = found.note(store.read_json::<Access>(&object).await)? {

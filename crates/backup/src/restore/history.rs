@@ -6,18 +6,20 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Ancestry, Key, Point, Position, RestoredRun};
+use shardwright_api::{Ancestry, BucketOrigin, Key, Point, Position, RestoredRun};
 use shardwright_client::{Client, LogLine, LogOp};
 
 use super::attempt;
+use super::earlier::{Finished, incomplete};
 use super::parts::{Fact, Facts};
 use super::scope::Scope;
-use super::traces::Trace;
+use super::traces::{Act, Trace};
 use crate::catalog::Catalog;
 use crate::format::{HeadName, Manifest, Slot};
 use crate::index::Index;
 use crate::lines::{self, LineDigest};
 use crate::snapshot::{self, Held};
+use crate::sorter::Cursor;
 use crate::store::{Store, sound};
 
 /// Whether the cluster has done something since the histories parted.
@@ -49,10 +51,17 @@ pub struct History {
     untraced_until: Position,
     /// Whether the cluster has been through the head, so that every difference is its own doing.
     pub includes_head: bool,
-    /// Whether it is another cluster, into which nothing has been restored yet.
+    /// Whether it is another cluster, into which no whole head has been restored yet.
     pub is_stranger: bool,
+    finished: Finished,
+    /// Whether the last restore that was finished was this one, or the whole head's, and left nothing out.
+    is_repeated: bool,
     /// Whether its log has all that it has done since the fork.
-    pub is_log_whole: bool,
+    is_log_whole: bool,
+    /// Whether it has all since the unfinished restore of this head began, if there is one.
+    is_log_whole_since_resumed: bool,
+    /// Whether all that this restore has written is still there.
+    has_all_attempted: bool,
     /// What it has done to buckets since then, apart from an unfinished restore of this head.
     pub created_buckets: BTreeMap<String, Changed>,
     pub deleted_buckets: BTreeMap<String, Changed>,
@@ -74,7 +83,7 @@ pub struct History {
     replayed: BTreeSet<Position>,
     /// The buckets that the unfinished restore has made, and that nobody has deleted since.
     pub restored_buckets: BTreeSet<String>,
-    /// The last head whose restore was finished.
+    /// The last restore that was finished, of those that were of a whole head or were this one.
     pub restored: Option<Point>,
     /// Whether its writes may be those of a restore of another head.
     pub has_other_restore: bool,
@@ -85,18 +94,23 @@ impl History {
     pub async fn find(
         (client, held): (&Client, &Held<'_>),
         (store, catalog): (&Store, &mut Catalog),
-        (name, scope): (HeadName, &Scope),
+        (name, head, scope): (HeadName, &Manifest, &Scope),
         facts: &mut Facts,
     ) -> Result<History> {
-        let (head, snapshot) = (catalog.manifest(name).await?, &held.snapshot);
-        let mark = scope.mark(head.point);
+        let (mark, snapshot) = (scope.mark(head.point), &held.snapshot);
         let ancestry = snapshot::ancestry(client).await?;
-        let restores = ancestry.restored.iter().chain(&snapshot.restoring);
+        let (runs, origins) = (attempt::restored_runs(client).await?, held.origins().await?);
+        let marks = (ancestry.restored, &runs[..]);
+        let finished = Finished::find(catalog, (head, scope), (snapshot, &origins), marks).await?;
+        let last = ancestry.restored.map(|it| if it == incomplete(mark) { mark } else { it });
+        let restores = last.iter().chain(&snapshot.restoring);
         let mut history = History {
             head: mark,
-            is_stranger: held.cluster.id != head.cluster.id && ancestry.restored.is_none(),
-            runs: attempt::restored_runs(client).await?,
-            restored: ancestry.restored,
+            is_stranger: held.cluster.id != head.cluster.id && finished.whole.is_none(),
+            runs,
+            restored: last.filter(|&it| it == mark).or(finished.whole),
+            is_repeated: ancestry.restored.is_some_and(|it| it == mark || it == head.point),
+            finished,
             has_other_restore: restores.copied().any(|point| point != mark),
             resumed_at: (snapshot.restoring == Some(mark)).then_some(snapshot.skipped.end),
             unfinished_at: snapshot.restoring.map(|_| snapshot.skipped.end),
@@ -105,7 +119,7 @@ impl History {
         let mut next = Some(name);
         let (mut passed, mut shared_head, mut first_unshared) = (Vec::new(), None, head.point);
         while let Some(name) = next.filter(|_| history.fork.is_none())
-            && let Ok(manifest) = sound(catalog.manifest_going_back(name).await)?
+            && let Ok(manifest) = sound(catalog.outline(name).await)?
             && manifest.cluster.id == held.cluster.id
         {
             history.fork =
@@ -125,29 +139,31 @@ impl History {
             history.fork.map_or(snapshot.skipped_before.max(Position::FIRST), |it| it.position + 1);
         let has_skipped = snapshot.restoring == Some(mark)
             && !snapshot.skipped.is_empty()
-            && snapshot.skipped.end == head.point.position + 1;
+            && snapshot.skipped.end > head.point.position;
         if has_skipped {
             // An earlier attempt has found that no value before the skip is the cluster's own.
             let position = snapshot.skipped.start - 1;
             history.fork = Some(Point { position, ..history.fork.unwrap_or_default() });
             from = snapshot.skipped.end;
         }
-        let (end, mut lines_seen) = (snapshot.point.position + 1, 0);
-        // Another cluster never had the head's keys, until they were restored into it.
-        let needed = if history.is_stranger { history.resumed_at.unwrap_or(end) } else { from };
+        let end = snapshot.point.position + 1;
+        // Where each stretch of the log begins that must be whole, and how many lines of others it has.
+        let mut stretches = [from, history.resumed_at.unwrap_or(end)].map(|it| (it, 0));
         let note = async |line: LogLine| {
             let position = Position(line.position);
-            lines_seen += u64::from(position >= needed && !history.is_attempted(position));
+            for (start, lines) in &mut stretches {
+                *lines += u64::from(position >= *start && !history.is_attempted(position));
+            }
             match history.note(line).filter(|(key, _)| scope.has_bucket(&key.bucket)) {
                 Some((key, trace)) => facts.push(Slot::Object(key), &Fact::Trace(trace)).await,
                 None => Ok(()),
             }
         };
         let is_untrimmed = lines::read(client, (from, snapshot.point.position), note).await?;
-        let attempted = history.runs.iter().map(|run| &run.positions);
-        let attempted = attempted.filter(|it| it.start >= needed && history.is_attempted(it.start));
-        let accounted_for = lines_seen + attempted.map(|it| it.end - it.start).sum::<u64>();
-        history.is_log_whole = is_untrimmed || needed + accounted_for == end;
+        [history.is_log_whole, history.is_log_whole_since_resumed] =
+            stretches.map(|(start, lines)| {
+                is_untrimmed || start + lines + history.attempted_from(start) == end
+            });
         history.has_written |= !is_untrimmed;
         if let Some(name) = shared_head.filter(|_| !history.is_log_whole)
             && let Ok(index) = sound(Index::whole((store, catalog), name).await)?
@@ -174,6 +190,56 @@ impl History {
             history.recovered_at = None;
         }
         Ok(history)
+    }
+
+    /// How many positions the unfinished restore of this head has taken, from this one on.
+    fn attempted_from(&self, start: Position) -> u64 {
+        let runs = self.runs.iter().map(|run| &run.positions);
+        let attempted = runs.filter(|it| it.start >= start && self.is_attempted(it.start));
+        attempted.map(|it| it.end - it.start).sum()
+    }
+
+    /// Takes in the positions of that restore's values that the cluster still has.
+    pub async fn count_survivors(
+        &mut self,
+        mut values: Cursor<Position, ()>,
+        buckets: &BTreeMap<String, BucketOrigin>,
+    ) -> Result<()> {
+        let mut count =
+            buckets.values().filter(|it| self.is_attempted(it.created_at)).count() as u64;
+        while values.next_distinct().await?.is_some() {
+            count += 1;
+        }
+        self.has_all_attempted = self.resumed_at.is_some_and(|at| self.attempted_from(at) == count);
+        Ok(())
+    }
+
+    /// Whether it is another cluster, and no finished restore has given it anything in this bucket.
+    pub fn is_stranger_to(&self, bucket: &str) -> bool {
+        self.is_stranger && !self.finished.buckets.contains(bucket)
+    }
+
+    /// Whether the log would show this act, if it had struck something of the head's.
+    pub fn would_show(&self, act: &Act) -> bool {
+        // Another cluster never had the head's keys, until they were restored into it.
+        match self.is_stranger_to(act.bucket()) {
+            true if self.is_log_whole_since_resumed => true,
+            true => self.has_all_attempted && !matches!(act, Act::Retag(..)),
+            false => self.is_log_whole,
+        }
+    }
+
+    /// Whether a finished restore may have put something into this bucket.
+    pub fn was_filled(&self, bucket: &str) -> bool {
+        self.restored.is_some() || self.finished.buckets.contains(bucket)
+    }
+
+    /// Whether the cluster is known to have had the head's write at this position, or a copy of it.
+    pub fn has_held(&self, bucket: Option<&str>, position: Position) -> bool {
+        let Finished { are_of_head, buckets, .. } = &self.finished;
+        self.has_had(position)
+            || self.is_repeated
+            || *are_of_head && bucket.is_some_and(|it| buckets.contains(it))
     }
 
     /// Takes in a line, and returns what it says of a key.
@@ -292,7 +358,7 @@ impl History {
 async fn has_descendant(catalog: &mut Catalog, head: HeadName, own: &Ancestry) -> Result<bool> {
     let mut ancestors = BTreeSet::new();
     for name in Vec::from_iter(catalog.heads().rev().take_while(|&it| it > head)) {
-        if let Ok(later) = sound(catalog.manifest_going_back(name).await)?
+        if let Ok(later) = sound(catalog.outline(name).await)?
             && (ancestors.contains(&name) || own.landmarks.contains(&later.point))
         {
             ancestors.extend(later.parent.filter(|_| !later.is_after_restore));

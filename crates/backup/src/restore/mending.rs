@@ -4,11 +4,13 @@
 //! cluster takes only a value's own bytes, so this is right whatever the histories are, and it comes before the plan.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_api::{Key, Position, Version};
 
+use super::alike::Alike;
 use super::source::Source;
 use super::values::Writer;
 use crate::format::{Entry, Slot};
@@ -21,14 +23,15 @@ impl Writer {
     /// Mends the `lost` versions whose bytes the head has, and takes them out of that set. Returns how many.
     pub async fn mend_all(
         &self,
-        alike: impl Iterator<Item = (&Version, Vec<&Entry>)>,
+        alike: impl Iterator<Item = (&Version, Arc<Alike<'_>>)>,
         lost: &mut BTreeSet<Position>,
     ) -> Result<usize> {
         let mut wanted = Vec::new();
-        for (own, entries) in alike.filter(|(own, _)| lost.contains(&own.position)) {
+        for (own, alike) in alike.filter(|(own, _)| lost.contains(&own.position)) {
             // The plan puts an unchanged object again, which needs no hash of its lost bytes.
-            let is_put = own.kept.is_none() && own.fingerprint == entries[0].version.fingerprint;
-            let entry = entries.into_iter().find(|it| it.version.parts == own.parts && !is_put);
+            let is_put = own.kept.is_none() && own.fingerprint == alike.oldest.version.fingerprint;
+            let mut entries = alike.contents.values().copied();
+            let entry = entries.find(|it| it.version.parts == own.parts && !is_put);
             wanted.extend(own.key.as_ref().zip(entry).map(|(key, entry)| (key, own, entry)));
         }
         let mend = async |(key, own, entry): (&Key, &Version, &Entry)| {

@@ -8,6 +8,7 @@
 //!
 //! It has only a few of the keys in memory at a time: see [`parts`].
 
+mod alike;
 mod appends;
 mod archive;
 mod attempt;
@@ -15,6 +16,7 @@ mod buckets;
 mod check;
 mod conclusion;
 mod credentials;
+mod earlier;
 mod history;
 mod level;
 mod locks;
@@ -25,6 +27,7 @@ mod plan;
 mod publicity;
 mod redundant;
 mod scope;
+mod skipping;
 mod source;
 mod survey;
 mod traces;
@@ -108,6 +111,8 @@ pub struct Restored {
     pub renumbered: usize,
     /// Where the cluster still differs from the head, by its own writes.
     pub kept: Spool<String>,
+    /// How many of those things the cluster lacks, and may never have had. The next head then begins a branch.
+    pub left_out: usize,
     /// What the backup could not give. Unless that is allowed, the restore is unfinished.
     pub missing: Spool<String>,
     /// Where the cluster differs from the head in the end, although it should not. The restore is then unfinished.
@@ -153,7 +158,8 @@ pub async fn restore(
                 catalog.ensure_none_follows(name).await?;
             }
             let cannot = || format!("cannot restore head {}", name.number);
-            let head = scope.of_head(catalog.manifest(name).await.with_context(cannot)?)?;
+            let whole = catalog.manifest(name).await.with_context(cannot)?;
+            let head = scope.of_head(whole.clone())?;
             level::check(client, &head).await?;
             let index = Index::read((store, catalog), name, |slot| scope.has(slot)).await;
             let index = index.with_context(cannot)?;
@@ -163,18 +169,20 @@ pub async fn restore(
                 return Err(damage).context(hint).with_context(cannot);
             }
             let credentials = Credentials::read(store, catalog, &head, options).await?;
-            Ok((name, head, index, credentials))
+            Ok((name, (whole, head), index, credentials))
         };
         Catalog::despite_prunes(store, read, |(.., index, credentials)| {
             index.damage.is_none() && credentials.damage.is_empty()
         })
         .await
     };
-    let (mut catalog, (name, head, index, credentials)) = tokio::select! {
+    let (mut catalog, (name, (whole, head), index, credentials)) = tokio::select! {
         read = read => read?,
         error = &mut stop => return Err(error),
     };
     let (head, made_ordinary) = redundant::made_ordinary(head);
+    // Opening the attempt ends the restore that is running.
+    scope.check_beside(snapshot::restoring(client).await?, head.point)?;
     let restored = attempt::within(client, async |attempt| {
         let writer = Writer {
             client: client.within_restore(Fence { attempt, seen: None, is_old: false }),
@@ -189,8 +197,12 @@ pub async fn restore(
         let restore = Restore { writer, options, head, index, scope, credentials, attempt };
         let work = async |held: &Held| {
             let mut traces = Facts::default();
-            let history =
-                History::find((client, held), (store, &mut catalog), (name, scope), &mut traces);
+            let history = History::find(
+                (client, held),
+                (store, &mut catalog),
+                (name, &whole, scope),
+                &mut traces,
+            );
             let (history, traces) = (history.await?, traces.finish().await?);
             let (cluster, parts) = restore.list((held, history), &traces).await?;
             let mut holders = credentials.holders(&access::read(client, false).await?);
@@ -243,13 +255,10 @@ impl Restore<'_> {
     ) -> Result<Restored> {
         let relation = &cluster.relation;
         let (Writer { client, progress, .. }, head) = (&*self.writer, self.head.point);
-        let begin = async |skip_from| {
-            let begun = self.change(BackupChange::Begin { head, skip_from }).await;
-            begun.context("cannot begin the restore: are the writers kept out?")
-        };
         // No version expires until the restore is finished, even if this run dies. So the head's rules can
         // do no harm before its locks and tags are set.
-        begin(None).await?;
+        let begun = self.change(BackupChange::Begin { head, skip_from: None }).await;
+        begun.context("cannot begin the restore")?;
         self.credentials
             .withdraw(client, (self.attempt, &self.options.own_key), |bucket| {
                 let is_only_own = cluster.snapshot.buckets.contains_key(bucket)
@@ -261,10 +270,10 @@ impl Restore<'_> {
             })
             .await?;
         self.configure_all(plan, withheld).await?;
-        if plan.skip_from.is_some() {
-            begin(plan.skip_from).await?;
+        if let Some(from) = plan.skip_from {
+            self.skip(from).await.context("cannot begin the restore: are the writers kept out?")?;
         }
-        let Work { writes, renumbering, deletes, retags, stacks, total, mended, .. } = work;
+        let Work { writes, renumbering, deletes, retags, moves, total, mended, .. } = work;
         self.writer.retag(&retags).await?;
         self.create_all(plan, withheld).await?;
 
@@ -272,7 +281,7 @@ impl Restore<'_> {
         let (deleted, renumbered) = (deletes.len(), renumbering.count);
         self.writer.write_sorted(writes, report).await?;
         self.renumber(&cluster.snapshot, renumbering, report).await?;
-        self.writer.write_stacks(stacks.read().await?, report).await?;
+        self.writer.make_moves(moves, report).await?;
         let written = progress.report().done;
 
         progress.begin("deleting", Amount { count: deleted as u64, bytes: 0 });

@@ -42,6 +42,8 @@ pub struct Report {
     pub conflicts: Spool<String>,
     pub kept: Spool<String>,
     pub missing: Spool<String>,
+    /// As in [`Restored`](super::Restored).
+    pub left_out: usize,
     /// The buckets that are named as kept.
     pub buckets: BTreeSet<String>,
     /// The slots that are named, and whatever else the check needs of the first survey.

@@ -49,11 +49,16 @@ impl Scope {
     }
 
     /// Finishing a part must not finish a restore of more, which keeps the cluster from making backups.
-    pub fn of_snapshot(&self, snapshot: &Snapshot, mark: Point) -> Result<Snapshot> {
+    pub fn check_beside(&self, unfinished: Option<Point>, mark: Point) -> Result<()> {
         ensure!(
-            self.is_all() || snapshot.restoring.is_none_or(|it| it == mark),
+            self.is_all() || unfinished.is_none_or(|it| it == mark),
             "nothing was changed, since another restore is unfinished: run that again, or one without --only"
         );
+        Ok(())
+    }
+
+    pub fn of_snapshot(&self, snapshot: &Snapshot, mark: Point) -> Result<Snapshot> {
+        self.check_beside(snapshot.restoring, mark)?;
         let mut snapshot = snapshot.clone();
         snapshot.buckets.retain(|bucket, _| self.has_bucket(bucket));
         Ok(snapshot)

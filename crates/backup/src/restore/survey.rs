@@ -11,6 +11,7 @@ use shardwright_api::{BucketOrigin, Digest, Key, MAX_HEADS_AT_ONCE, Position, Sn
 use shardwright_client::{Error, Metadata};
 
 use super::Restore;
+use super::alike::{Alike, alike, content};
 use super::archive::{self, Archive};
 use super::history::History;
 use super::parts::{Earlier, Fact, Facts, Part, Parts};
@@ -19,7 +20,7 @@ use super::values::Writer;
 use crate::format::{Entry, Slot};
 use crate::progress::Amount;
 use crate::snapshot::{self, Content, Held};
-use crate::sorter::Sorted;
+use crate::sorter::{Sorted, Sorter};
 use crate::store::OBJECTS_IN_FLIGHT;
 use crate::tasks::spawned;
 
@@ -78,11 +79,6 @@ impl Reading {
     }
 }
 
-/// A hash of an entry's bytes, as they are cut into pieces.
-fn content(entry: &Entry) -> Digest {
-    Digest::of(&Vec::from_iter(entry.pieces.iter().flat_map(|piece| piece.digest.0)))
-}
-
 /// One part of a cluster beside a head.
 pub struct Survey {
     pub cluster: Cluster,
@@ -121,19 +117,24 @@ impl Restore<'_> {
     /// Lists the cluster. Returns what is known of it as a whole, and its parts, with these further `facts`.
     pub async fn list(
         &self,
-        (held, history): (&Held<'_>, History),
+        (held, mut history): (&Held<'_>, History),
         facts: &Sorted<Slot, Fact>,
     ) -> Result<(Cluster, Parts)> {
         let (Writer { client, progress, .. }, mut found) = (&*self.writer, Facts::default());
         let snapshot = self.scope.of_snapshot(&held.snapshot, self.head.point)?.into();
+        let mut attempted = Sorter::default();
         let note = async |slot: Slot, content: Content| match content {
             Some((version, tags)) if self.scope.has(&slot) => {
+                if history.is_attempted(version.position) {
+                    attempted.push(version.position, &()).await?;
+                }
                 found.push(slot.whole_key(), &Fact::Own(version, tags)).await
             }
             _ => Ok(()),
         };
         held.list(None, progress, note).await?;
-        let origins = held.origins().await?.into();
+        let origins = Arc::new(held.origins().await?);
+        history.count_survivors(attempted.read().await?, &origins).await?;
         let note = async |key: Option<Key>, at| match key.map_or(Slot::Append(at), Slot::Object) {
             slot if self.scope.has(&slot) => found.push(slot, &Fact::Lost(at)).await,
             _ => Ok(()),
@@ -169,13 +170,12 @@ impl Restore<'_> {
             Some(_) => 0,
         };
 
-        let is_doubtful = |(own, alike): &(&Version, Vec<&Entry>)| {
-            !lost.contains(&own.position)
-                && alike.iter().all(|it| it.version.fingerprint != own.fingerprint)
+        let is_doubtful = |(own, alike): &(&Version, Arc<Alike>)| {
+            !lost.contains(&own.position) && !alike.fingerprints.contains(&own.fingerprint)
         };
-        let doubtful = Vec::from_iter(alike(&archive, &entries, &values).filter(is_doubtful));
-        let known = |(own, alike): (&Version, Vec<&Entry>)| {
-            let alike = BTreeMap::from_iter(alike.into_iter().map(|it| (content(it), it)));
+        let doubtful = alike(&archive, &entries, &values).filter(is_doubtful);
+        let known = |(own, alike): (&Version, Arc<Alike>)| {
+            let alike = &alike.contents;
             let known = surveyed_at.and_then(|end| {
                 let is_sent = own.position > end && relation.restorer(own.position).is_some();
                 match is_sent && alike.len() == 1 {
@@ -183,9 +183,9 @@ impl Restore<'_> {
                     false => Some(earlier.readings.get(&own.position)?.contents.clone()),
                 }
             });
-            (own.clone(), known.ok_or_else(|| alike.into_values().cloned().collect()))
+            (own.clone(), known.ok_or_else(|| alike.values().copied().cloned().collect()))
         };
-        let readings = writer.read_all(doubtful.into_iter().map(known).collect()).await?;
+        let readings = writer.read_all(doubtful.map(known).collect()).await?;
 
         archive.values_mut().for_each(|stack| stack.pair(&relation, &lost, &readings));
         let is_same = |(slot, own): &(&Slot, &Version)| {
@@ -296,23 +296,4 @@ impl Writer {
         self.progress.advance(1, own.size);
         Ok(Reading { headers, contents: contents.unwrap_or(matched) })
     }
-}
-
-/// The cluster's values that may be the head's, each with the entries that it may be.
-fn alike<'a>(
-    archive: &'a Archive,
-    entries: &'a BTreeMap<Slot, Entry>,
-    values: &'a BTreeMap<Slot, Version>,
-) -> impl Iterator<Item = (&'a Version, Vec<&'a Entry>)> {
-    let plain = values
-        .iter()
-        .filter(|(_, own)| own.key.as_ref().is_none_or(|key| !archive.contains_key(key)));
-    let plain =
-        plain.filter_map(|(slot, own)| Some((own, std::slice::from_ref(entries.get(slot)?))));
-    let versions = archive.values().flat_map(|it| it.own.iter().map(|own| (own, &it.head[..])));
-    plain.chain(versions).filter(|(own, _)| !own.is_marker()).filter_map(|(own, entries)| {
-        let fits = |it: &&Entry| (it.version.size, &it.version.etag) == (own.size, &own.etag);
-        let alike = Vec::from_iter(entries.iter().filter(fits));
-        (!alike.is_empty()).then_some((own, alike))
-    })
 }

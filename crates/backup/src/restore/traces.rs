@@ -27,6 +27,15 @@ pub enum Act {
 }
 
 impl Act {
+    pub fn bucket(&self) -> &str {
+        match self {
+            Act::Delete(key) | Act::Remove(key) | Act::Uncover(key) | Act::Retag(key, _) => {
+                &key.bucket
+            }
+            Act::CreateBucket(bucket) | Act::DeleteBucket(bucket) => bucket,
+        }
+    }
+
     pub fn retag(key: &Key, version: &Version) -> Act {
         Act::Retag(key.clone(), version.kept.unwrap_or_default().id.to_string())
     }
@@ -129,7 +138,7 @@ impl Relation {
             _ => self.traces.acts.get(&act),
         };
         let own = own.filter(|it| it.at().is_none_or(|at| !self.is_known(at)));
-        own.copied().unwrap_or(if self.is_log_whole { Changed::No } else { Changed::Unknown })
+        own.copied().unwrap_or(if self.would_show(&act) { Changed::No } else { Changed::Unknown })
     }
 
     /// Whether it has given one of its versions tags or a lock that would be lost with it.
@@ -155,12 +164,14 @@ impl Relation {
     /// Whether it has removed a version of this key, at a time when it could have had one of the head's
     /// that is newer than the fork.
     pub fn removed_unshared(&self, key: &Key) -> Changed {
+        let removal = Act::Remove(key.clone());
+        let is_traced = self.would_show(&removal);
         let had_none = |at| {
-            let was_restored = self.restored.is_some()
+            let was_restored = self.was_filled(&key.bucket)
                 || self.runs.first().is_some_and(|run| run.positions.start < at);
-            self.is_log_whole && self.fork.is_some() && !was_restored
+            is_traced && self.fork.is_some() && !was_restored
         };
-        match self.changed(Act::Remove(key.clone())) {
+        match self.changed(removal) {
             Changed::Yes { at, .. } if had_none(at) => Changed::No,
             changed => changed,
         }

@@ -1,24 +1,27 @@
-//! Writing the versions that an [`Archive`] calls for.
+//! Adding and removing the versions that a [`Stack`] calls for.
+//!
+//! A key's moves must be made in turn. So they are sorted by their number within their key: every key's first is
+//! made, then every key's second, and so on. All keys advance together, and no key's versions stay in memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Digest, Key, Version, VersionId};
+use shardwright_api::{Digest, Key, Position, Version, VersionId};
 use shardwright_client::Condition;
 
-use super::archive::{Archive, Stack, Step};
+use super::archive::{Stack, Step};
 use super::locks::unless_locked;
 use super::notes::Report;
-use super::values::{Damaged, Guard, Writer, unless_overtaken};
-use crate::format::{Piece, Slot};
-use crate::sorter::Cursor;
+use super::values::{Guard, Writer, unless_overtaken};
+use crate::format::{Entry, Piece, Slot};
+use crate::sorter::Sorter;
 use crate::spool::Spool;
 
-/// Keys are written together until they have this many versions.
-const BATCH_VERSIONS: usize = 16_384;
+/// How many moves are in memory together.
+const BATCH_MOVES: usize = 16_384;
 
 /// A version that both sides have, in this state, and that gets the head's tags.
 #[derive(Serialize, Deserialize)]
@@ -28,29 +31,86 @@ pub struct Retag {
     pub tags: String,
 }
 
-impl Writer {
-    /// Removes the versions that the head's history has removed, oldest first, so that none of them becomes
-    /// current on the way. Returns those that a lock has kept, and leaves the steps that cover them.
-    async fn remove_versions(&self, archive: &mut Archive) -> Result<Vec<String>> {
-        let remove = async |(Key { bucket, key }, stack): (&Key, &mut Stack)| {
-            let mut notes = Vec::new();
-            for version in std::mem::take(&mut stack.removed) {
-                let id = version.kept.unwrap_or_default().id.to_string();
-                let client = self.having_seen(Some(stack.states[&version.position]));
-                let removed = client.delete_version(bucket, key, &id, false).await;
-                if let Some(note) = unless_locked(&version, removed.map(drop))? {
-                    let cover = stack.cover.take_if(|(top, _)| version.position > *top);
-                    stack.steps.extend(cover.map(|(_, step)| step));
-                    stack.removed.push(version);
-                    notes.push(note);
-                }
-            }
-            Ok(Some(notes))
-        };
-        let stacks = archive.iter_mut().filter(|(_, stack)| !stack.removed.is_empty());
-        Ok(self.collect(stacks.map(remove)).await?.concat())
-    }
+/// All keys' moves, by their number and then by where their values are in the backup.
+pub type Moves = Sorter<(usize, Option<Piece>), (Key, Move)>;
 
+/// The ETag of a key's current value, if it has one.
+type Current = Option<String>;
+
+#[derive(Serialize, Deserialize)]
+pub enum Move {
+    /// Puts something on top of the value that the earlier moves have left. The last one says what was current
+    /// before the restore.
+    Add { top: Top, on: Current, before: Option<Current> },
+    /// Removes a version that the head's history has removed, if it is still in this state. They go oldest first,
+    /// so that none becomes current on the way.
+    Remove { version: Version, state: Digest, uncovers: bool },
+    /// Adds this only if a lock has kept a removed version that is newer than the position.
+    Cover(Position, Top),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Top {
+    Value(Box<Entry>),
+    Marker,
+    /// The cluster's own value at this position, once more.
+    Copy(Position),
+}
+
+/// Where the moves have not gone as planned.
+#[derive(Default)]
+struct Detours {
+    /// What is still current, since the value that was to replace it is damaged.
+    current: BTreeMap<Key, Current>,
+    /// The keys whose latest version is damaged.
+    unfinished: BTreeSet<Key>,
+    /// The newest version that a lock has kept.
+    locked: BTreeMap<Key, Version>,
+}
+
+impl Moves {
+    pub async fn add(&mut self, key: &Key, stack: &Stack) -> Result<()> {
+        let top = |step: &Step| match *step {
+            Step::Add(at) if !stack.head[at].version.is_marker() => {
+                Top::Value(stack.head[at].clone().into())
+            }
+            Step::Copy(position) => Top::Copy(position),
+            _ => Top::Marker,
+        };
+        let newest = |staying: Option<&Version>| {
+            current(staying.into_iter().chain(&stack.removed).max_by_key(|it| it.position))
+        };
+        let mut on = newest(stack.own.last());
+        let adds = stack.steps.iter().zip(1..).map(|(step, count)| {
+            let top = top(step);
+            let next = top.entry().map(|it| it.version.etag.clone());
+            let before = (count == stack.steps.len()).then(|| newest(stack.latest()));
+            Move::Add { top, on: std::mem::replace(&mut on, next), before }
+        });
+        let latest = stack.latest().map(|it| it.position);
+        let removals = stack.removed.iter().zip(1..).map(|(version, count)| Move::Remove {
+            version: version.clone(),
+            state: stack.states[&version.position],
+            uncovers: count == stack.removed.len() && Some(version.position) > latest,
+        });
+        let cover = stack.cover.iter().filter(|_| !stack.removed.is_empty());
+        let cover = cover.map(|(above, step)| Move::Cover(*above, top(step)));
+        for (number, next) in adds.chain(removals).chain(cover).enumerate() {
+            let entry = if let Move::Add { top, .. } = &next { top.entry() } else { None };
+            let place = entry.and_then(|it| it.pieces.first().cloned());
+            self.push((number, place), &(key.clone(), next)).await?;
+        }
+        Ok(())
+    }
+}
+
+impl Top {
+    fn entry(&self) -> Option<&Entry> {
+        if let Top::Value(entry) = self { Some(entry) } else { None }
+    }
+}
+
+impl Writer {
     /// Gives the head's tags to the versions that both sides have.
     pub async fn retag(&self, all: &Spool<Retag>) -> Result<()> {
         let retag = async |retag: Result<Retag>| {
@@ -63,98 +123,102 @@ impl Writer {
         self.collect(all.iter().map(retag)).await.map(drop)
     }
 
-    /// Takes the steps of these keys, and makes their removals.
-    pub async fn write_stacks(
-        self: &Arc<Self>,
-        mut stacks: Cursor<Option<Piece>, (Key, Stack)>,
-        report: &mut Report,
-    ) -> Result<()> {
-        while stacks.peek().is_some() {
-            let (mut archive, mut versions) = (Archive::new(), 0);
-            while let Some((_, (key, stack))) =
-                stacks.next_if(|_| versions < BATCH_VERSIONS).await?
+    pub async fn make_moves(self: &Arc<Self>, moves: Moves, report: &mut Report) -> Result<()> {
+        let (mut moves, mut detours) = (moves.read().await?, Detours::default());
+        while let Some(&(number, _)) = moves.peek() {
+            let mut batch = Vec::new();
+            while let Some((_, next)) =
+                moves.next_if(|it| it.0 == number && batch.len() < BATCH_MOVES).await?
             {
-                versions += stack.head.len() + stack.own.len() + stack.removed.len();
-                archive.insert(key, stack);
+                batch.push(next);
             }
-            report.miss(self.add_versions(&mut archive).await?).await?;
-            report.kept.extend(self.remove_versions(&mut archive).await?)?;
-            report.miss(self.add_versions(&mut archive).await?).await?;
+            self.make_batch(batch, &mut detours, report).await?;
         }
         Ok(())
     }
 
-    /// Takes every key's first step, then every key's second, and so on.
-    async fn add_versions(self: &Arc<Self>, archive: &mut Archive) -> Result<Damaged> {
-        let (mut damaged, mut stacks) = (Damaged::new(), Vec::new());
-        for (key, stack) in archive.iter_mut().filter(|(_, stack)| !stack.steps.is_empty()) {
-            let etag = current_etag(stack.own.last(), &stack.removed);
-            stacks.push((key, stack, etag));
-        }
-        while !stacks.is_empty() {
-            let (mut writes, mut deletes, mut copies, mut etags) =
-                (Vec::new(), Vec::new(), Vec::new(), Vec::new());
-            for (key, stack, etag) in &mut stacks {
-                let unchanged = etag.clone().map(Condition::Matches);
-                etags.push(match stack.steps.pop_front() {
-                    Some(Step::Add(at)) if !stack.head[at].version.is_marker() => {
-                        writes.push((
-                            stack.head[at].clone(),
-                            Guard::of_version(
-                                unchanged.unwrap_or(Condition::Absent),
-                                !stack.steps.is_empty(),
-                            ),
-                        ));
-                        Some(stack.head[at].version.etag.clone())
-                    }
-                    Some(Step::Copy(position)) => {
-                        copies.push(self.copy(
-                            key,
-                            VersionId::Value(position),
-                            unchanged.unwrap_or(Condition::Absent),
-                        ));
-                        None
-                    }
-                    _ => {
-                        deletes.push((Key::clone(key), unchanged.unwrap_or_default().into()));
-                        None
-                    }
-                });
-            }
-            self.collect(copies.into_iter()).await?;
-            self.delete_all(deletes.into_iter().map(Ok)).await?;
-            let keys = Vec::from_iter(
-                writes.iter().map(|(it, _)| (Slot::of(&it.version), it.version.key.clone())),
-            );
-            let failed = self.write_all(writes).await?;
-            let slots = BTreeSet::from_iter(failed.iter().map(|(slot, _)| slot));
-            let unwritten = BTreeSet::from_iter(
-                keys.into_iter().filter(|it| slots.contains(&it.0)).filter_map(|it| it.1),
-            );
-            for ((key, stack, etag), written) in stacks.iter_mut().zip(etags) {
-                if !unwritten.contains(key) {
-                    *etag = written;
-                } else if stack.steps.is_empty() {
-                    // No older version may pass for the damaged one: neither one that has just been added,
-                    // nor one that a removal would uncover.
-                    if etag.is_some() && *etag != current_etag(stack.latest(), &stack.removed) {
-                        stack.steps.push_back(Step::Delete);
-                    }
-                    let top = stack.latest().map(|it| it.position);
-                    stack.removed.pop_if(|it| Some(it.position) > top);
+    /// Makes one move of each of some keys.
+    async fn make_batch(
+        self: &Arc<Self>,
+        batch: Vec<(Key, Move)>,
+        detours: &mut Detours,
+        report: &mut Report,
+    ) -> Result<()> {
+        let (mut writes, mut deletes, mut copies, mut removals) =
+            <(Vec<_>, Vec<_>, Vec<_>, Vec<_>)>::default();
+        let mut written_on = BTreeMap::new();
+        for (key, next) in batch {
+            let (top, on, before) = match next {
+                Move::Add { top, on, before } => {
+                    (top, detours.current.remove(&key).unwrap_or(on), before)
                 }
+                Move::Remove { uncovers: true, .. } if detours.unfinished.remove(&key) => continue,
+                Move::Remove { version, state, .. } => {
+                    removals.push(self.remove(key, version, state));
+                    continue;
+                }
+                Move::Cover(above, top) => {
+                    let locked = detours.locked.remove(&key).filter(|it| it.position > above);
+                    let Some(on) = locked.map(|it| current(Some(&it))) else { continue };
+                    (top, on.clone(), Some(on))
+                }
+            };
+            let unchanged = on.clone().map(Condition::Matches);
+            match top {
+                Top::Value(entry) => {
+                    let condition = unchanged.unwrap_or(Condition::Absent);
+                    writes.push((*entry, Guard::of_version(condition, before.is_none())));
+                    written_on.insert(key, (on, before));
+                }
+                Top::Copy(at) => {
+                    copies.push(self.copy(key, at, unchanged.unwrap_or(Condition::Absent)))
+                }
+                Top::Marker => deletes.push((key, unchanged.unwrap_or_default().into())),
             }
-            damaged.extend(failed);
-            stacks.retain(|(_, stack, _)| !stack.steps.is_empty());
         }
-        Ok(damaged)
+        let damaged = self.write_all(writes).await?;
+        for (key, (on, before)) in
+            damaged.iter().filter_map(|it| written_on.remove_entry(it.0.key()?))
+        {
+            let Some(before) = before else {
+                detours.current.insert(key, on);
+                continue;
+            };
+            // No older version may pass for the damaged one: neither one that has just been added,
+            // nor one that a removal would uncover.
+            if let Some(etag) = on.filter(|it| Some(it) != before.as_ref()) {
+                deletes.push((key.clone(), Condition::Matches(etag).into()));
+            }
+            detours.unfinished.insert(key);
+        }
+        report.miss(damaged).await?;
+        self.collect(copies.into_iter()).await?;
+        self.delete_all(deletes.into_iter().map(Ok)).await?;
+        for (key, version, note) in self.collect(removals.into_iter()).await? {
+            report.kept.push(&note)?;
+            detours.locked.insert(key, version);
+        }
+        Ok(())
     }
 
-    async fn copy(&self, key: &Key, id: VersionId, condition: Condition) -> Result<Option<String>> {
+    /// If a lock keeps the version, this returns it with a note.
+    async fn remove(
+        &self,
+        key: Key,
+        version: Version,
+        state: Digest,
+    ) -> Result<Option<(Key, Version, String)>> {
+        let (id, client) = (version.kept.unwrap_or_default().id, self.having_seen(Some(state)));
+        let removed = client.delete_version(&key.bucket, &key.key, &id.to_string(), false).await;
+        Ok(unless_locked(&version, removed.map(drop))?.map(|note| (key, version, note)))
+    }
+
+    async fn copy(&self, key: Key, at: Position, condition: Condition) -> Result<Option<()>> {
+        let id = VersionId::Value(at);
         let copied =
             self.client.make_current(&key.bucket, &key.key, &id.to_string(), condition).await;
         unless_overtaken(copied.map(drop))
-            .with_context(|| format!("cannot keep {}", Slot::Version(key.clone(), id)))?;
+            .with_context(|| format!("cannot keep {}", Slot::Version(key, id)))?;
         Ok(None)
     }
 
@@ -167,8 +231,6 @@ impl Writer {
     }
 }
 
-/// The ETag of a key's value, given the newest of its versions that stays, and those that are yet to be removed.
-fn current_etag(staying: Option<&Version>, removed: &[Version]) -> Option<String> {
-    let latest = staying.into_iter().chain(removed).max_by_key(|it| it.position);
+fn current(latest: Option<&Version>) -> Current {
     latest.filter(|it| !it.is_marker()).map(|it| it.etag.clone())
 }

@@ -187,7 +187,7 @@ impl Runner {
         let Some(first) = sought.iter().map(|it| it.position).min() else { return Ok(()) };
         let mut heads = Vec::new();
         while let Some(name) = basis.filter(|it| it.position >= first)
-            && let Ok(manifest) = sound(self.catalog.manifest_going_back(name).await)?
+            && let Ok(manifest) = sound(self.catalog.outline(name).await)?
         {
             heads.push(name);
             basis = manifest.parent.filter(|_| !manifest.is_after_restore);

@@ -110,7 +110,7 @@ struct Restore {
     /// Delete the objects and buckets that the head does not have, even if they are newer.
     #[arg(long, conflicts_with = "keep")]
     delete_extra: bool,
-    /// Finish although the backup is damaged, or the head lacks some values.
+    /// Succeed although the backup is damaged, the head lacks some values, or --keep leaves some out in doubt.
     #[arg(long)]
     allow_missing: bool,
     /// Restore no secret of a key or a token, so that BACKUP_PASSPHRASE is not needed.
@@ -328,6 +328,13 @@ impl Restore {
             restored.missing.is_empty() || self.allow_missing,
             "the restore is unfinished, since the backup cannot give what is listed as missing. \
              Mend the backup and restore again, or finish without that with --allow-missing"
+        );
+        ensure!(
+            restored.left_out == 0 || self.allow_missing,
+            "{} of the things that are listed as kept were left out, although the cluster may never have had \
+             them. All else is restored, and `prune` keeps the head. To get a bucket's, restore it with --only \
+             and --overwrite; to do without them, give --allow-missing",
+            restored.left_out
         );
         Ok(())
     }

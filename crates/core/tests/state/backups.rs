@@ -146,6 +146,24 @@ fn a_restore_skips_only_unused_positions_and_not_too_far() {
 }
 
 #[test]
+fn from_level_14_a_restore_that_has_begun_may_skip_past_its_head() {
+    for level in [Format::V13, Format::V14] {
+        let mut story = Story::new();
+        story.apply(Record::Found(level));
+        let skip = |story: &mut Story, from, to| {
+            change(story, BackupChange::Skip(Position(from)..Position(to)))
+        };
+        assert!(!skip(&mut story, 2, 900));
+        assert!(change(&mut story, BackupChange::Begin { head: <_>::default(), skip_from: None }));
+        let tries = [(1, 900), (2, 1), (2, u64::MAX), (2, 900), (2, 900)];
+        let skips = level == Format::V14;
+        let taken = tries.map(|(from, to)| skip(&mut story, from, to));
+        assert_eq!(taken, [false, false, false, skips, skips]);
+        assert_eq!(story.write([put("key")]), [Ok(Position(if skips { 900 } else { 2 }))]);
+    }
+}
+
+#[test]
 fn the_rows_of_an_open_restore_may_be_in_a_snapshot() {
     let mut story = Story::new();
     story.apply(Record::Found(Format::V12));

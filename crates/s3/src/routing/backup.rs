@@ -76,6 +76,11 @@ pub async fn change(
     {
         crate::bucket::notification::check_level(service).await?;
     }
+    if matches!(unfenced(&mut change), BackupChange::Skip(_))
+        && !service.has_level(14).await.map_err(from_service)?
+    {
+        return Err(s3_error!(NotImplemented, "skipping past a head needs level 14"));
+    }
     if let BackupChange::Merge(access) = unfenced(&mut change) {
         access.keys.retain(|key| key.id != founder.id);
         for key in access.keys.iter().filter(|key| !key.secret.0.is_empty()) {

@@ -107,6 +107,9 @@ impl Planner<'_> {
                 }
             } else if is_shared || self.was_trimmed(position) {
                 trimmed += 1;
+                if !snapshot.skipped.contains(&position) {
+                    self.leave_out(&entry.version);
+                }
                 report.name_as_kept(Slot::Append(position)).await?;
             } else {
                 missing.push(position, &entry).await?;
@@ -122,16 +125,12 @@ impl Planner<'_> {
                 .kept
                 .push(&format!("{trimmed} appends were trimmed in the cluster: {remedy}"))?;
         }
-        let (open, unused) =
-            (&snapshot.skipped, snapshot.point.position + 1..self.head.point.position + 1);
         let fit = |range: &Range<_>| {
             ends.is_none_or(|ends| !is_any_taken && ends.iter().all(|it| range.contains(it)))
         };
-        if !relation.has_written && open.is_empty() && !unused.is_empty() && fit(&unused) {
-            self.plan.skip_from = Some(unused.start);
-        }
+        self.plan_skip(fit);
         self.plan_trim(first_own);
-        if self.plan.skip_from.is_some() || fit(open) {
+        if self.plan.skip_from.is_some() || fit(&snapshot.skipped) {
             let mut missing = missing.read().await?;
             while let Some((_, entry)) = missing.next().await? {
                 work.add((entry, Guard::default())).await?;
@@ -148,6 +147,14 @@ impl Planner<'_> {
             Amount { count: work.total.count + sizes.count, bytes: work.total.bytes + sizes.bytes };
         (work.renumbering.missing, work.renumbering.count) = (missing, count);
         Ok(())
+    }
+
+    /// A cluster with no writes of its own skips the head's positions, if they `fit`.
+    pub(super) fn plan_skip(&mut self, fit: impl Fn(&Range<Position>) -> bool) {
+        let Cluster { relation, snapshot, .. } = self.cluster;
+        let unused = snapshot.point.position + 1..self.head.point.position + 1;
+        let may_skip = !relation.has_written && snapshot.skipped.is_empty() && !unused.is_empty();
+        self.plan.skip_from = (may_skip && fit(&unused)).then_some(unused.start);
     }
 
     /// Whether the cluster may have had the head's append at this position, and has trimmed it.

@@ -86,6 +86,8 @@ impl Planner<'_> {
                     {
                         self.plan.new_buckets.insert(bucket.clone());
                     } else if deleted == Changed::Unknown {
+                        let is_new = !relation.has_held(Some(bucket), self.head.point.position);
+                        self.steps.left_out += usize::from(is_new && relation.fork.is_none());
                         self.plan.doubtful.insert(bucket.clone());
                     } else {
                         self.plan.foreign.insert(bucket.clone());
@@ -153,7 +155,9 @@ impl Planner<'_> {
             it.key.as_ref().is_some_and(|key| self.plan.closed.contains(&key.bucket))
                 && !self.cluster.same.contains(&Slot::of(it))
         };
-        for (entry, _) in self.steps.writes.extract_if(.., |(it, _)| is_new(&it.version)) {
+        let closed = self.steps.writes.extract_if(.., |(it, _)| is_new(&it.version));
+        for (entry, _) in Vec::from_iter(closed) {
+            self.leave_out(&entry.version);
             self.steps.kept.add(&Slot::of(&entry.version), CLOSED);
         }
     }

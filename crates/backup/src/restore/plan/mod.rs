@@ -18,7 +18,7 @@ mod versions;
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use shardwright_api::{Key, Position, Versioning};
+use shardwright_api::{Key, Position, Version, Versioning};
 
 pub use self::appends::Renumbering;
 use self::buckets::Seen;
@@ -70,6 +70,8 @@ struct Steps {
     conflicts: Vec<String>,
     /// The values that neither the head nor the cluster can give.
     lacking: Vec<Slot>,
+    /// As in [`Restored`](super::Restored).
+    left_out: usize,
 }
 
 /// What the history says of something that differs.
@@ -106,6 +108,14 @@ impl Planner<'_> {
             }
         }
         false
+    }
+
+    /// Notes that one of the head's values stays out, although no write of the cluster's is known to replace it.
+    fn leave_out(&mut self, version: &Version) {
+        let bucket = version.key.as_ref().map(|it| &*it.bucket);
+        self.steps.left_out += usize::from(
+            !version.is_marker() && !self.cluster.relation.has_held(bucket, version.position),
+        );
     }
 
     /// Whether an object that only the cluster has is deleted. If not, this notes why.

@@ -109,6 +109,8 @@ impl Planner<'_> {
                 entry,
                 held.map_or(Condition::Absent.into(), |it| Guard::unchanged(it, relation)),
             ));
+        } else if changed == Changed::Unknown {
+            self.leave_out(&entry.version);
         }
     }
 

@@ -46,7 +46,7 @@ impl Planner<'_> {
         }
         let is_restored = origin.is_some_and(|it| it.is_restored);
         let is_made_for_it = !is_restored
-            && (relation.is_stranger
+            && (relation.is_stranger_to(bucket)
                 && deleted.at().is_none_or(|at| !relation.has_restored_before(at))
                 || origin
                     .is_some_and(|it| relation.restorer(it.created_at) == Some(self.head.point)));

@@ -4,15 +4,15 @@ use anyhow::Result;
 use shardwright_api::Key;
 
 use super::appends::{Appends, Renumbering};
-use super::{Archive, Cluster, Guard, Holders, Plan, Planner, Retag, Stack, Steps};
-use crate::format::{Entry, Piece, Slot};
+use super::{Archive, Cluster, Guard, Holders, Plan, Planner, Retag, Steps};
+use crate::format::{Entry, Slot};
 use crate::progress::Amount;
 use crate::restore::Restore;
 use crate::restore::notes::Report;
 use crate::restore::parts::{Fact, Parts};
 use crate::restore::survey::Survey;
 use crate::restore::values::Writes;
-use crate::sorter::Sorter;
+use crate::restore::versions::Moves;
 use crate::spool::Spool;
 
 /// What is to be done to the values.
@@ -23,8 +23,7 @@ pub struct Work {
     pub renumbering: Renumbering,
     pub deletes: Spool<(Key, Guard)>,
     pub retags: Spool<Retag>,
-    /// The keys with versions that need anything, by where their first new one is in the backup.
-    pub stacks: Sorter<Option<Piece>, (Key, Stack)>,
+    pub moves: Moves,
     /// The values that all this writes.
     pub total: Amount,
     /// Whether it deletes or hides an object that would be the backup's own, if the store were this cluster.
@@ -64,9 +63,12 @@ impl Restore<'_> {
         let mut planner = self.planner(whole, holders, &mut plan);
         if self.scope.is_all() {
             planner.plan_appends(appends, &mut work, report).await?;
+        } else if whole.relation.is_stranger {
+            planner.plan_skip(|_| true);
         }
         planner.plan_buckets(&uploading);
         report.conflicts.extend(planner.steps.conflicts)?;
+        report.left_out += planner.steps.left_out;
         report.keep(planner.steps.kept).await?;
 
         for draft in drafts.iter() {
@@ -99,7 +101,8 @@ impl Restore<'_> {
         work: &mut Work,
         report: &mut Report,
     ) -> Result<()> {
-        let Steps { writes, deletes, retags, kept, conflicts, lacking } = steps;
+        let Steps { writes, deletes, retags, kept, conflicts, lacking, left_out } = steps;
+        report.left_out += left_out;
         let (store, mut readings) = (&self.writer.store, readings);
         for own in
             values.values().chain(archive.values().flat_map(|it| it.own.iter().chain(&it.removed)))
@@ -130,8 +133,7 @@ impl Restore<'_> {
             if !stack.steps.is_empty() || !stack.removed.is_empty() {
                 work.strikes_store |= !stack.steps.is_empty() && store.covers(&key);
                 stack.additions().for_each(|it| work.total += it.version.size);
-                let first = stack.additions().find_map(|it| it.pieces.first().cloned());
-                work.stacks.push(first, &(key, stack)).await?;
+                work.moves.add(&key, &stack).await?;
             }
         }
         tokio::task::yield_now().await;

@@ -82,9 +82,14 @@ impl Planner<'_> {
                     () if is_untouched => (Standing::Behind, ""),
                     () => (Standing::Unknown, "may have been removed in the cluster"),
                 };
-                version.kept.is_some()
-                    && self.replaces(standing, &Slot::of(version), what)
-                    && has_bucket
+                if version.kept.is_none() {
+                    return false;
+                }
+                let is_added = self.replaces(standing, &Slot::of(version), what) && has_bucket;
+                if !is_added && (what == CLOSED || removal == Changed::Unknown) {
+                    self.leave_out(version);
+                }
+                is_added
             });
             self.plan_tags(key, stack);
             self.plan.seen.note_stack(key, stack);

@@ -64,6 +64,12 @@ impl Machine {
                 Ok(false)
             }
             BackupChange::Begin { head, skip_from } => self.begin_restore(head, skip_from),
+            BackupChange::Skip(_)
+                if self.meta.format < Format::V14 || self.meta.backups.restoring.is_none() =>
+            {
+                Err(Refusal::ConditionFailed)
+            }
+            BackupChange::Skip(skipped) => self.skip(skipped).map(|()| true),
             BackupChange::Configure { bucket, config, is_suspended } => {
                 self.configure_wholly(&bucket, config, is_suspended || self.has_suspensions())
             }
@@ -81,20 +87,25 @@ impl Machine {
     }
 
     /// To readers of the log, skipped positions are as lines that have passed the cap on history.
-    /// Even if there are none, their range ends where the restore's own writes begin.
+    fn skip(&mut self, skipped: Range<Position>) -> std::result::Result<(), Refusal> {
+        let is_next = skipped.start == self.meta.position + 1;
+        if !is_next || skipped.is_empty() || skipped.end.0 > RESTORED_LIMIT {
+            let is_repeat = skipped == self.meta.backups.skipped;
+            return is_repeat.then_some(()).ok_or(Refusal::ConditionFailed);
+        }
+        self.meta.retained.skipped_before = skipped.end;
+        self.meta.backups.skipped = skipped;
+        Ok(())
+    }
+
+    /// Even if it skips no positions, their range ends where the restore's own writes begin.
     fn begin_restore(
         &mut self,
         head: Point,
         skip_from: Option<Position>,
     ) -> std::result::Result<bool, Refusal> {
-        let skipped = skip_from.map(|from| from..head.position.saturating_add(1));
-        if let Some(skipped) = skipped.filter(|it| *it != self.meta.backups.skipped) {
-            let is_next = skipped.start == self.meta.position + 1;
-            if !is_next || skipped.is_empty() || skipped.end.0 > RESTORED_LIMIT {
-                return Err(Refusal::ConditionFailed);
-            }
-            self.meta.retained.skipped_before = skipped.end;
-            self.meta.backups.skipped = skipped;
+        if let Some(from) = skip_from {
+            self.skip(from..head.position.saturating_add(1))?;
         }
         let has_attempts = !self.meta.follows(Old::RestoresHaveNoAttempts);
         let (backups, next) = (&mut self.meta.backups, self.meta.position + 1);

@@ -1,0 +1,82 @@
+//! What earlier restores have given a cluster: all of some head, or only some buckets.
+//!
+//! The cluster knows each restore only by its [mark](Scope::mark). One that has a head's serial number and
+//! position, but not its digest, is that of a part. Any other counts as a whole restore, which only adds doubts.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::Result;
+use shardwright_api::{BucketOrigin, Digest, Point, RestoredRun, Snapshot};
+
+use super::scope::Scope;
+use crate::catalog::Catalog;
+use crate::format::Manifest;
+use crate::store::{json, sound};
+
+/// The restores that have been finished.
+#[derive(Clone, Default)]
+pub struct Finished {
+    /// The last that was of a whole head.
+    pub whole: Option<Point>,
+    /// If none was, the buckets that they were of.
+    pub buckets: BTreeSet<String>,
+    /// Whether they were all of the head that is restored now.
+    pub are_of_head: bool,
+}
+
+/// The mark under which a restore is finished that has left out what the cluster may never have had. No later
+/// head continues the restored one's branch then, so no prune takes that one.
+pub fn incomplete(mark: Point) -> Point {
+    Point { digest: Digest::of(&json(&(mark, "incomplete"))), ..mark }
+}
+
+impl Finished {
+    /// `last` is the mark of the last one.
+    pub async fn find(
+        catalog: &mut Catalog,
+        (head, scope): (&Manifest, &Scope),
+        (snapshot, origins): (&Snapshot, &BTreeMap<String, BucketOrigin>),
+        (last, runs): (Option<Point>, &[RestoredRun]),
+    ) -> Result<Finished> {
+        let Some(last) = last else { return Ok(Finished::default()) };
+        let is_finished = |at| snapshot.restoring.is_none() || at < snapshot.skipped.end;
+        let marks = runs.iter().filter(|it| is_finished(it.positions.start)).map(|it| it.head);
+        let mut marks = Vec::from_iter(marks.chain([last]));
+        marks.dedup();
+        let mut parts = BTreeMap::<_, Vec<_>>::new();
+        for mark in marks.into_iter().rev() {
+            match head_of(catalog, mark).await?.filter(|&it| it != mark) {
+                Some(of) if mark != incomplete(of) => {
+                    parts.entry(of.digest).or_insert_with(|| vec![of]).push(mark)
+                }
+                whole => return Ok(Finished { whole: whole.or(Some(mark)), ..<_>::default() }),
+            }
+        }
+        let was_named =
+            |scope: &Scope| parts.values().any(|marks| marks[1..].contains(&scope.mark(marks[0])));
+        // A bucket's own mark goes with it when it is deleted.
+        let is_filled = |bucket: &&String| {
+            origins.get(*bucket).is_some_and(|it| it.is_restored && is_finished(it.created_at))
+                || was_named(&Scope([String::clone(bucket)].into()))
+        };
+        let mut buckets = BTreeSet::from_iter(head.buckets.keys().filter(is_filled).cloned());
+        buckets.extend(scope.0.iter().filter(|_| was_named(scope)).cloned());
+        let are_of_head = parts.values().all(|marks| marks[0] == head.point);
+        Ok(Finished { whole: None, buckets, are_of_head })
+    }
+}
+
+/// The point of the head from which a mark was made, if the backup still has that.
+async fn head_of(catalog: &mut Catalog, mark: Point) -> Result<Option<Point>> {
+    let names =
+        catalog.heads().filter(|it| (it.serial, it.position) == (mark.serial, mark.position));
+    let mut found = None;
+    for name in Vec::from_iter(names) {
+        if let Ok(head) = sound(catalog.outline(name).await)?
+            && found != Some(mark)
+        {
+            found = Some(head.point);
+        }
+    }
+    Ok(found)
+}

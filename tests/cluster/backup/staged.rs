@@ -1,0 +1,196 @@
+//! Restoring a new cluster in stages, while its clients go on and its log is trimmed.
+
+use std::collections::BTreeMap;
+use std::process::Command;
+
+use shardwright_api::Versioning;
+
+use super::generated::interrupt;
+use super::stalled::Stalled;
+use super::{command, heads, leaves_out, ok, refused};
+use crate::harness::backup::{appends, empty_cluster};
+use crate::harness::{Cluster, last_release, random, succeeds};
+
+/// The last has versions.
+const BUCKETS: [&str; 4] = ["archive", "live", "news", "tapes"];
+const KEYS: usize = 6;
+
+/// Each key's ETags, newest first. A marker has none.
+type Contents = BTreeMap<String, Vec<String>>;
+
+async fn contents(cluster: &Cluster, bucket: &str) -> Contents {
+    let mut found = Contents::new();
+    for it in cluster.client().list_all_versions(bucket, "").await.unwrap() {
+        found.entry(it.key).or_default().push(it.etag);
+    }
+    found
+}
+
+async fn backed_up() -> (Cluster, Cluster) {
+    let (source, store) = (empty_cluster().await, Cluster::new(1).await);
+    let client = source.client();
+    for bucket in BUCKETS {
+        client.create_bucket(bucket).await.unwrap();
+    }
+    client.set_versioning("tapes", Versioning::Enabled).await.unwrap();
+    for (number, bucket) in (0..2 * KEYS).flat_map(|it| BUCKETS.map(|bucket| (it, bucket))) {
+        let value = format!("{bucket} {number}");
+        client.put(bucket, &(number % KEYS).to_string(), value.clone()).await.unwrap();
+        if number == 0 {
+            client.append(value).await.unwrap();
+        }
+    }
+    ok(&source, &store, "run").await;
+    (source, store)
+}
+
+/// Makes the log lose all its lines, among which is one of a client's.
+async fn go_on_and_trim(cluster: &Cluster, bucket: &str) {
+    cluster.client().put(bucket, "own", "new").await.unwrap();
+    cluster.client().trim(u64::MAX).await.unwrap();
+}
+
+/// The appends, wherever they are.
+async fn appended(cluster: &Cluster, from: u64) -> Vec<bytes::Bytes> {
+    appends(&cluster.client(), from).await.into_values().collect()
+}
+
+async fn assert_rest_is_restored(source: &Cluster, store: &Cluster, new: &Cluster) {
+    new.client().delete("live", "0").await.unwrap();
+    go_on_and_trim(new, "live").await;
+    let (live, end) = (contents(new, "live").await, new.client().log_end().await.unwrap());
+    ok(new, store, "restore --keep").await;
+    assert_eq!(contents(new, "live").await, live);
+    for bucket in ["archive", "news", "tapes"] {
+        assert_eq!(contents(new, bucket).await, contents(source, bucket).await, "{bucket}");
+    }
+    assert_eq!(appended(new, end + 1).await, appended(source, 1).await);
+}
+
+#[tokio::test]
+async fn the_rest_comes_back_after_a_part_and_a_trim_and_the_parts_deletes_stay() {
+    let (source, store) = backed_up().await;
+    for (is_prepared, only) in [(false, "live"), (true, "live --only news")] {
+        let new = empty_cluster().await;
+        for bucket in BUCKETS.iter().filter(|_| is_prepared) {
+            new.client().create_bucket(bucket).await.unwrap();
+        }
+        ok(&new, &store, &format!("restore --only {only}")).await;
+        if is_prepared {
+            new.client().set_versioning("tapes", Versioning::Enabled).await.unwrap();
+        }
+        assert_rest_is_restored(&source, &store, &new).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cluster_that_the_last_release_has_restored_in_part_is_finished() {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    new.client().create_bucket("live").await.unwrap();
+    let (ours, mut earlier) =
+        (command(&new, &store, "restore --only live"), Command::new(last_release()));
+    let environment = ours.get_envs().filter_map(|(name, value)| Some((name, value?)));
+    succeeds(earlier.args(ours.get_args()).envs(environment)).await;
+    assert_rest_is_restored(&source, &store, &new).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn buckets_that_are_restored_in_any_order_among_writes_trims_kills_and_prunes_end_as_a_whole_restore_would()
+ {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    let (client, mut left) = (new.client(), BUCKETS.to_vec());
+    let mut expected = BTreeMap::<&str, Contents>::new();
+    loop {
+        let count = random::within(0..=left.len().min(2));
+        let stage = Vec::from_iter((0..count).map(|_| left.remove(random::within(0..left.len()))));
+        if stage.is_empty() && expected.is_empty() {
+            continue;
+        }
+        let only: String = stage.iter().map(|it| format!(" --only {it}")).collect();
+        let options = format!("--head 1 --keep{only}");
+        for _ in 0..random::within(0..3) {
+            interrupt(&new, &store, &options).await;
+            if let Some((bucket, wanted)) =
+                expected.iter_mut().next().filter(|_| random::chance(0.5))
+            {
+                client.put(bucket, "own", "new").await.unwrap();
+                *wanted = contents(&new, bucket).await;
+                // A trim would take the appends that the restore has made so far.
+                client.trim(if stage.is_empty() { 1 } else { u64::MAX }).await.unwrap();
+            }
+        }
+        ok(&new, &store, &format!("restore {options}")).await;
+        for &bucket in if stage.is_empty() { &left } else { &stage } {
+            expected.insert(bucket, contents(&source, bucket).await);
+        }
+        for (bucket, wanted) in &mut expected {
+            assert_eq!(contents(&new, bucket).await, *wanted, "{bucket} after {options}");
+            client
+                .put(bucket, &random::within(0..2 * KEYS).to_string(), options.clone())
+                .await
+                .unwrap();
+            client.delete(bucket, &random::within(0..KEYS).to_string()).await.unwrap();
+            *wanted = contents(&new, bucket).await;
+        }
+        if stage.is_empty() {
+            break;
+        }
+        if random::chance(0.7) {
+            client.trim(u64::MAX).await.unwrap();
+        }
+        if random::chance(0.5) {
+            ok(&new, &store, "run").await;
+            ok(&new, &store, "prune --keep 1").await;
+        }
+    }
+    let query = shardwright_client::LogQuery {
+        appends_only: true,
+        ..shardwright_client::LogQuery::from(1)
+    };
+    let oldest = match client.read_log(query).await {
+        Err(shardwright_client::Error::Refused(refusal)) => refusal.oldest.unwrap(),
+        _ => 1,
+    };
+    assert_eq!(appended(&new, oldest).await, appended(&source, 1).await);
+}
+
+#[tokio::test]
+async fn a_restore_that_was_killed_goes_on_after_a_trim_unless_it_has_lost_a_value_and_prune_then_keeps_the_head()
+ {
+    let (source, store) = backed_up().await;
+    for deletes in [false, true] {
+        let new = empty_cluster().await;
+        ok(&new, &store, "restore --only live").await;
+        let at = "PUT /news/3";
+        Stalled::by_source((&new, &store), "restore --keep --parallel 1", at)
+            .await
+            .kill_and_deliver()
+            .await;
+        if deletes {
+            new.client().delete("news", "3").await.unwrap();
+        }
+        go_on_and_trim(&new, "live").await;
+        if deletes {
+            leaves_out(&new, &store, "restore --keep").await;
+            assert!(new.client().get("news", "3").await.unwrap().is_none());
+            ok(&new, &store, "run").await;
+            ok(&new, &store, "prune --keep 1").await;
+            assert!(matches!(heads(&store).await[..], [(1, 1, _), (2, 2, _)]));
+            ok(&new, &store, "restore --head 1 --overwrite --only news --only tapes").await;
+        } else {
+            ok(&new, &store, "restore --keep").await;
+        }
+        for bucket in ["news", "tapes"] {
+            assert_eq!(contents(&new, bucket).await, contents(&source, bucket).await, "{bucket}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_part_that_is_refused_leaves_the_running_restore_alone() {
+    let ((source, store), new) = (backed_up().await, empty_cluster().await);
+    let whole = Stalled::by_source((&new, &store), "restore", "PUT /live/").await;
+    assert!(refused(&new, &store, "restore --only news").await.contains("another restore"));
+    whole.finish().await;
+    assert_eq!(contents(&new, "tapes").await, contents(&source, "tapes").await);
+}
