@@ -92,6 +92,9 @@ pub struct Bookmark {
     pub mark: Mark,
     /// It has passed on every write that was acknowledged before then, in milliseconds since 1970.
     pub complete_as_of_ms: u64,
+    /// Where the log ended when the first follower began. An earlier recovery has lost nothing that was read.
+    #[serde(default)]
+    pub began_at: Position,
 }
 
 impl Bookmark {
@@ -109,6 +112,7 @@ fn since_1970() -> Duration {
 pub struct Follower {
     client: Client,
     scope: LogScope,
+    began_at: Position,
     /// The latest that is known to continue all that has been read.
     mark: Mutex<Mark>,
     /// The last position that has been passed on. The lock is held meanwhile, which keeps lines in order.
@@ -139,7 +143,7 @@ impl Follower {
         Ok(Follower::resume(
             client,
             scope,
-            Bookmark { position: mark.position, mark, complete_as_of_ms },
+            Bookmark { position: mark.position, mark, complete_as_of_ms, began_at: mark.position },
         ))
     }
 
@@ -149,6 +153,7 @@ impl Follower {
         Follower {
             client: client.clone(),
             scope: LogScope { has_stored_positions: true, ..scope },
+            began_at: from.began_at,
             mark: Mutex::new(from.mark),
             followed: Mutex::new(from.position),
             watch: Mutex::new(Watch { complete_as_of, watched: Duration::ZERO }),
@@ -168,7 +173,7 @@ impl Follower {
 
     fn bookmark_at(&self, position: Position) -> Bookmark {
         let complete_as_of_ms = since_1970().saturating_sub(self.lag()).as_millis() as u64;
-        Bookmark { position, mark: *self.mark.lock(), complete_as_of_ms }
+        Bookmark { position, mark: *self.mark.lock(), complete_as_of_ms, began_at: self.began_at }
     }
 
     /// Every write that was acknowledged longer ago than this has been passed on.
@@ -299,7 +304,7 @@ impl Follower {
         let mut followed = self.followed.lock();
         for line in lines {
             if line.position > *followed {
-                if line.op == LogOp::Recover {
+                if line.op == LogOp::Recover && line.position > self.began_at {
                     return Some(Gap::Rewritten);
                 }
                 on_line(line);

@@ -2,6 +2,7 @@
 
 mod crossing;
 mod events;
+mod histories;
 mod refusals;
 
 use std::sync::atomic::AtomicU16;
