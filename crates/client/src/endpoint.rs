@@ -65,6 +65,7 @@ struct Shared {
     /// For HTTPS: the CAs, and the name that the server's certificate must have.
     tls: Option<(Trust, ServerName<'static>)>,
     idle: Mutex<Vec<(Instant, Connection)>>,
+    resets: bool,
 }
 
 pub(crate) struct Connection {
@@ -164,17 +165,27 @@ impl Endpoint {
 
     /// The server at `host:port`, perhaps after `http://` or `https://`. It connects when it is used.
     pub fn new(address: &str, config: &Config) -> Result<Endpoint> {
-        Endpoint::with(address, config, None)
+        Endpoint::with(address, config, None, false)
     }
 
     /// The same, for a caller that repeats requests. It tells the budget what happens to them, but for a
     /// [forwarded](Endpoint::forward) one's `SlowDown`, which only its body shows. While the budget is
     /// strained, it asks before it sends a body, and gives a server that is serving up to four timeouts.
     pub fn sharing(address: &str, config: &Config, budget: &RepeatBudget) -> Result<Endpoint> {
-        Endpoint::with(address, config, Some(budget.clone()))
+        Endpoint::with(address, config, Some(budget.clone()), false)
     }
 
-    fn with(address: &str, config: &Config, budget: Option<RepeatBudget>) -> Result<Endpoint> {
+    /// The same, but its connections end with a reset. So the kernel sends no more of an attempt that has been given up.
+    pub fn for_proxy(address: &str, config: &Config, budget: &RepeatBudget) -> Result<Endpoint> {
+        Endpoint::with(address, config, Some(budget.clone()), true)
+    }
+
+    fn with(
+        address: &str,
+        config: &Config,
+        budget: Option<RepeatBudget>,
+        resets: bool,
+    ) -> Result<Endpoint> {
         let invalid = || Error::Invalid(format!("{address:?} is not [http[s]://]host:port"));
         let (is_secure, bare) = match address.split_once("://") {
             None => (config.https, address),
@@ -200,6 +211,7 @@ impl Endpoint {
             idle: Mutex::default(),
             level: Mutex::default(),
             budget,
+            resets,
             served_at: Mutex::default(),
         })))
     }
@@ -389,6 +401,9 @@ impl Endpoint {
             .map_err(|elapsed| self.unreachable(&elapsed))?
             .and_then(|stream| stream.set_nodelay(true).map(|()| stream))
             .map_err(|error| self.unreachable(&error))?;
+        if self.0.resets {
+            stream.set_zero_linger().map_err(|error| self.unreachable(&error))?;
+        }
         let Some((trust, name)) = &self.0.tls else { return self.handshake(stream).await };
         let connector = trust.connector().map_err(|error| self.unreachable(&error))?;
         let stream = BufReader::with_capacity(TLS_READ_BYTES, stream);

@@ -63,6 +63,7 @@ pub struct Attempt {
     pub began: Instant,
     pub player: Player,
     pub end: BoxFuture<'static, End>,
+    pub calls_off: bool,
     /// It is a copy of a write that has made no progress.
     pub copy: Option<SemaphorePermit<'static>>,
 }
@@ -101,7 +102,9 @@ impl Attempt {
             if wants_report && has_report {
                 headers.insert(STEERING_HEADER, own_report());
             }
-            let body = match repeat == Repeat::UntilJudged || status.is_server_error() {
+            let is_refused_write = repeat == Repeat::IfUnsent && status.is_client_error();
+            let is_short = is_refused_write || status.is_server_error();
+            let body = match repeat == Repeat::UntilJudged || is_short {
                 true => Body::Whole(answer.bytes().await?),
                 false => Body::Arriving(Box::new(Source { answer, server: asked, _trip, _player })),
             };
@@ -111,7 +114,7 @@ impl Attempt {
             }))
         };
         let end = end.map(|end| end.unwrap_or_else(End::Failed)).boxed();
-        Attempt { server, trip, began: Instant::now(), player, end, copy: None }
+        Attempt { server, trip, began: Instant::now(), player, end, calls_off, copy: None }
     }
 }
 
@@ -160,6 +163,7 @@ impl Message<'_> {
                 }
             });
         }
+        let can_be_proven = credentials::can_be_proven(head);
         let invited = async move {
             if asks && holds_body {
                 let _ = timeout(CONTINUE_WAIT, tape.proven()).await;
@@ -167,7 +171,7 @@ impl Message<'_> {
                 let _ = timeout(CONTINUE_WAIT, tape.proven_or_ready()).await;
             } else if calls_off {
                 // The body is needed only if a signature covers it without declaring its hash.
-                sleep(CONTINUE_WAIT).await;
+                sleep(if can_be_proven { Duration::MAX } else { CONTINUE_WAIT }).await;
             }
             body
         };

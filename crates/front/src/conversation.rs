@@ -13,18 +13,20 @@ use futures::{FutureExt, TryStreamExt};
 use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
-    Arrivals, Challenge, CloseSignal, Crossed, Framing, HOP_HEADER_COPIES, Head, Heading, Host,
-    Input, LATE_CHALLENGE, Latest, Link, MustBeLast, RefusedEncoder, send,
+    self, Arrivals, Challenge, CloseSignal, Crossed, Framing, HOP_HEADER_COPIES, Head, Heading,
+    Host, Input, LATE_CHALLENGE, Latest, Link, MustBeLast, RefusedEncoder, send,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::unconstrained;
+use tokio::time::{Instant, timeout};
 
 use crate::credentials;
 use crate::gateway::{self, Awaited, Gateway, invalid, ready};
 use crate::http1;
 use crate::order::Predecessors;
 use crate::presence::Presence;
+use crate::recording::{Terms, record};
 use crate::reply::Reply;
 use crate::tape::{Recorder, Tape};
 
@@ -34,10 +36,10 @@ const MAX_UNANSWERED: usize = 4096;
 const MAX_UNPROVEN: usize = 32;
 /// What a spooled write costs beside its head and its body.
 const WRITE_BYTES: usize = 4 << 10;
-/// So much of a refused body is read and discarded. After that, the connection is closed.
-const MAX_DISCARDED_BYTES: usize = 32 << 20;
 /// After a stop, an encoder that keeps its connection busy may begin further writes for this long.
 const STOP_GRACE: Duration = Duration::from_secs(5);
+/// After a stop, a download has this long to end, as at a server.
+const LAST_DOWNLOAD: Duration = Duration::from_secs(10);
 
 pub struct Conversations(pub Arc<Gateway>);
 
@@ -51,7 +53,7 @@ impl Host for Conversations {
     }
 
     fn begin_closing(&self) {
-        self.0.stopped_at.get_or_init(tokio::time::Instant::now);
+        self.0.stopped_at.get_or_init(Instant::now);
     }
 
     async fn converse<S>(
@@ -65,9 +67,16 @@ impl Host for Conversations {
     {
         let (input, mut output) = tokio::io::split(stream);
         let (owe, owed) = mpsc::channel(MAX_UNANSWERED);
-        let (unanswered, presence, is_strangers) = Default::default();
-        let conversation =
-            Conversation { gateway: &self.0, link, unanswered, presence, is_strangers };
+        let conversation = Conversation {
+            gateway: &self.0,
+            link,
+            began: Instant::now(),
+            unanswered: AtomicUsize::new(0),
+            presence: Presence::of(link.peer()),
+            is_strangers: AtomicBool::new(false),
+            is_in_body: AtomicBool::new(false),
+            is_sending: AtomicBool::new(false),
+        };
         let (mut input, mut challenge) = (Input::new(input), None);
         let read = async {
             challenge = conversation.read(&mut input, owe, close).await?;
@@ -91,10 +100,15 @@ impl Host for Conversations {
 struct Conversation<'a> {
     gateway: &'a Arc<Gateway>,
     link: Link<'a>,
+    began: Instant,
     unanswered: AtomicUsize,
     presence: Presence,
     /// It has had a write refused whose credential no server had accepted.
     is_strangers: AtomicBool,
+    /// The latest request's body has not been read to its end.
+    is_in_body: AtomicBool,
+    /// An answer has begun, and not ended.
+    is_sending: AtomicBool,
 }
 
 /// An answer that the client is owed.
@@ -143,9 +157,10 @@ impl Conversation<'_> {
                 return Ok(Some(challenge));
             }
             let head_bytes = head.bytes;
-            let mut crossing = None;
+            let follows_log = proxying::follows_log(&head.parts);
+            let mut terms = Terms::default();
             let (mut recorder, owed, mut sent) =
-                self.begin(head, &mut predecessors, &mut crossing).await;
+                self.begin(head, &mut predecessors, &mut terms).await;
             let (is_spooled, is_last, is_read) =
                 (owed.is_spooled, owed.is_last, owed.method.is_safe());
             // Yielding here would let a later connection's write be taken before this one's next.
@@ -154,9 +169,11 @@ impl Conversation<'_> {
             }
             let tape = recorder.tape().clone();
             recorder.charge(2 * head_bytes + WRITE_BYTES);
-            if record(input, recorder, self.gateway, crossing).await.is_err() {
+            self.is_in_body.store(true, Ordering::Relaxed);
+            if record(input, recorder, self.gateway, terms).await.is_err() {
                 break;
             }
+            self.is_in_body.store(false, Ordering::Relaxed);
             if is_spooled
                 && !tape.is_proven()
                 && self.unanswered.load(Ordering::Relaxed) > MAX_UNPROVEN
@@ -172,7 +189,7 @@ impl Conversation<'_> {
                     biased;
                     _ = sent => {}
                     false = input.await_bytes(), if is_read => return Err(ErrorKind::BrokenPipe.into()),
-                    () = self.link.until_due(close), if is_read => return Err(ErrorKind::Interrupted.into()),
+                    () = self.end_of_read(follows_log, close), if is_read => return Err(ErrorKind::Interrupted.into()),
                 }
             }
             if is_last {
@@ -180,6 +197,20 @@ impl Conversation<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Waits until a read must end because its connection does. Only a download is worth waiting for.
+    async fn end_of_read(&self, follows_log: bool, close: &mut CloseSignal) {
+        close.wait().await;
+        if !follows_log {
+            let unanswered = async {
+                self.link.until_due(close).await;
+                if self.is_sending.load(Ordering::Relaxed) {
+                    std::future::pending().await
+                }
+            };
+            _ = Box::pin(timeout(LAST_DOWNLOAD, unanswered)).await;
+        }
     }
 
     /// Sends a challenge, and sees whether its client leaves without having begun its body.
@@ -217,7 +248,8 @@ impl Conversation<'_> {
         input: &mut Input<impl AsyncRead + Unpin>,
         close: &mut CloseSignal,
     ) -> bool {
-        if self.gateway.stopped_at.get().is_some_and(|&at| input.caught_up_at > at + STOP_GRACE) {
+        let is_over = |&at: &Instant| input.caught_up_at > at.max(self.began) + STOP_GRACE;
+        if self.gateway.stopped_at.get().is_some_and(is_over) && !self.link.peer().has_hung_up() {
             return false;
         }
         let idle = async {
@@ -234,14 +266,14 @@ impl Conversation<'_> {
         }
     }
 
-    /// Sets a request going, before its body has come. A write that [`MustBeLast`] leaves a `crossing`.
+    /// Sets a request going, before its body has come.
     async fn begin(
         &self,
         Head { mut parts, mut is_last, mut awaits_continue, .. }: Head,
         predecessors: &mut Predecessors,
-        crossing: &mut Option<oneshot::Sender<()>>,
+        terms: &mut Terms,
     ) -> (Recorder, Owed, oneshot::Receiver<()>) {
-        let Conversation { gateway, link, unanswered, presence, is_strangers } = self;
+        let Conversation { gateway, link, unanswered, presence, is_strangers, .. } = self;
         let write = gateway.write_in(&parts);
         let is_spooled = write.is_some();
         let turn = link.note_request(write.as_ref());
@@ -265,11 +297,11 @@ impl Conversation<'_> {
                 }
                 (!was_in_time.await).then(|| invalid(LATE_CHALLENGE))
             };
-            presence.attend(&mut parts);
+            terms.signer = presence.attend(&mut parts);
             let (recorder, mut reply) = gateway.spool(parts, write, turn, refusal, predecessors);
             if must_be_last {
                 let (cross, mut crossed) = oneshot::channel();
-                *crossing = Some(cross);
+                terms.crossing = Some(cross);
                 let explain = move |reply| match crossed.try_recv() {
                     Ok(()) => conflict(MustBeLast::REFUSAL).map(crate::download::whole),
                     Err(_) => reply,
@@ -283,6 +315,10 @@ impl Conversation<'_> {
             (Recorder::new(None), ready(reply))
         } else {
             predecessors.settled().await;
+            if !method.is_safe() {
+                gateway.await_abandoned(&parts).await;
+                terms.signer = presence.attend(&mut parts);
+            }
             gateway.pass(parts)
         };
         let (_sent, sent) = oneshot::channel();
@@ -341,6 +377,7 @@ impl Conversation<'_> {
             let framing = Framing::of(status, &headers, &owed.method, owed.version);
             let latest = match (owed.is_spooled, framing) {
                 (true, _) if is_followed => Latest::Followed,
+                (true, _) if self.is_in_body.load(Ordering::Relaxed) => Latest::Interrupted,
                 (true, _) => Latest::Answered,
                 (false, Framing::Unframed) => Latest::Unframed,
                 (false, _) => Latest::Ordinary,
@@ -352,6 +389,7 @@ impl Conversation<'_> {
                 || !owed.is_spooled && gateway.stopped_at.get().is_some();
             http1::remove_hop_headers(&mut headers);
             let (reason, version) = (owed.refused.map(RefusedEncoder::reason), owed.version);
+            self.is_sending.store(true, Ordering::Relaxed);
             send(
                 output,
                 Heading { status, reason, headers, framing, version, is_last },
@@ -361,6 +399,7 @@ impl Conversation<'_> {
             .await?;
             // Only at its end does the server's connection become free for another request.
             while body.try_next().await?.is_some() {}
+            self.is_sending.store(false, Ordering::Relaxed);
             owed.tape.settle();
             if is_last {
                 break;
@@ -372,32 +411,6 @@ impl Conversation<'_> {
         }
         Ok(())
     }
-}
-
-/// Reads a body onto its tape. If this fails, the tape is cut, and no further request can be read.
-async fn record(
-    input: &mut Input<impl AsyncRead + Unpin>,
-    mut recorder: Recorder,
-    gateway: &Gateway,
-    mut crossing: Option<oneshot::Sender<()>>,
-) -> io::Result<()> {
-    let mut discarded_bytes = 0;
-    while discarded_bytes <= MAX_DISCARDED_BYTES {
-        let (piece, is_last) = gateway.patiently(input.piece()).await?;
-        discarded_bytes += if recorder.tape().is_settled() { piece.len() } else { 0 };
-        if let Some(cross) = crossing.take_if(|_| is_last)
-            && input.is_followed().await
-        {
-            _ = cross.send(());
-            return Ok(());
-        }
-        recorder.push(piece, is_last);
-        recorder.await_room().await;
-        if is_last {
-            return Ok(());
-        }
-    }
-    Err(ErrorKind::FileTooLarge.into())
 }
 
 /// Refuses a head that a server might understand otherwise.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use http::StatusCode;
 use http::request::Parts;
-use shardwright_api::Referral;
+use shardwright_api::{Referral, Refusal};
 use shardwright_client::{Error, Ticket};
 use shardwright_s3::proxying::is_playlist;
 use shardwright_steering::{Errand, Outcome, Trip, Verdict};
@@ -22,8 +22,8 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::attempt::{Attempt, Body, End, Message, Repeat, own_report};
-use crate::jobs::{errand_of, is_slow_down, lacks_room, outcome_of};
-use crate::presence::departed_signer;
+use crate::jobs::{errand_of, is_refusal, is_slow_down, lacks_room, outcome_of};
+use crate::presence::{Signer, departed_signer};
 use crate::reply::Reply;
 use crate::servers::{Health, Server, Servers};
 use crate::tape::Tape;
@@ -49,7 +49,7 @@ const MAX_PARALLEL: usize = 3;
 const ROUND: u32 = 3;
 const FIRST_BACKOFF: Duration = Duration::from_millis(20);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
-/// No further attempt begins once a request that is not spooled is this old.
+/// No further attempt begins once a request that is not spooled has been failing for this long.
 const PASSING_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// S3 clients send this. They repeat a write themselves, so one that is kept here too long comes twice.
@@ -70,6 +70,8 @@ pub struct Delivery<'a> {
     awaits_tape: bool,
     /// Its leave to be sent again after a `SlowDown`.
     ticket: Option<Ticket>,
+    /// One copy's refusal, which stands once the others have been called off.
+    refusal: Option<Reply>,
 }
 
 impl<'a> Delivery<'a> {
@@ -84,6 +86,7 @@ impl<'a> Delivery<'a> {
             failed: Vec::new(),
             awaits_tape: repeat == Repeat::UntilJudged,
             ticket: None,
+            refusal: None,
         }
     }
 
@@ -96,7 +99,7 @@ impl<'a> Delivery<'a> {
         let tape = self.tape;
         let reply = tokio::select! {
             biased;
-            () = tape.cut() => Reply::cut_short().map(Body::Whole),
+            reply = tape.cut() => reply.map(Body::Whole),
             reply = self.try_servers() => reply,
         };
         if self.errand.hears_losers_out() {
@@ -111,8 +114,9 @@ impl<'a> Delivery<'a> {
         let began = Instant::now();
         let mut backoff = FIRST_BACKOFF;
         let (mut failures, mut refusals) = (0, 0);
+        let mut first_failed_at = None;
         loop {
-            let (server, trip, end) = self.next_end().await;
+            let (server, trip, called_off, end) = self.next_end().await;
             let (failure, outcome) = match end {
                 End::Answered(Reply { status, headers, body: Body::Whole(body) }) => {
                     let reply = Reply { status, headers, body };
@@ -147,8 +151,20 @@ impl<'a> Delivery<'a> {
                 }
             };
             match self.judge(&trip, outcome) {
+                Verdict::Stands if called_off => return self.after_call_off(failure),
                 Verdict::Stands => return failure.map(Body::Whole),
-                Verdict::InDoubt if !lacks_room(&failure) => return self.give_up(failure),
+                // If the id is too old, the log refuses every copy.
+                Verdict::InDoubt if is_refusal(&failure, Refusal::TooLate) => {
+                    return self.give_up(failure);
+                }
+                Verdict::InDoubt if lacks_room(&failure) => {}
+                Verdict::InDoubt if called_off || !self.can_call_off() => {
+                    return self.give_up(failure);
+                }
+                Verdict::InDoubt => {
+                    self.refusal = Some(failure);
+                    continue;
+                }
                 // A busy server would have stored it just now, even if its client has left.
                 Verdict::Follow if outcome == Outcome::Referred(Referral::Busy) => continue,
                 Verdict::Follow if !self.is_forsaken() => continue,
@@ -158,13 +174,14 @@ impl<'a> Delivery<'a> {
             server.watch();
             self.failed.push(server);
             failures += 1;
-            let has_time = began.elapsed() < PASSING_TIMEOUT;
+            let has_time =
+                first_failed_at.get_or_insert_with(Instant::now).elapsed() < PASSING_TIMEOUT;
             let may_go_on = match self.repeat {
                 Repeat::UntilJudged => true,
                 Repeat::Freely => refusals < ROUND && (has_time || failures < ROUND),
                 Repeat::IfUnsent => has_time && outcome != Outcome::Unknown,
             };
-            if !may_go_on || self.attempts.is_empty() && !self.tape.has_start() {
+            if !may_go_on || self.attempts.is_empty() && !self.can_begin() {
                 return self.give_up(failure);
             }
             if !self.attempts.is_empty() {
@@ -211,6 +228,39 @@ impl<'a> Delivery<'a> {
         }
     }
 
+    /// The answer to a write that a call-off has settled.
+    fn after_call_off(&mut self, answer: Reply) -> Reply<Body> {
+        let awaits_etag = self.head.extensions.get().is_some_and(|it: &Signer| !it.has_left());
+        let reply = match answer.status.is_success() {
+            true if awaits_etag => Reply::unavailable("it was stored, but its answer was lost"),
+            true => answer,
+            false => self.refusal.take().unwrap_or(answer),
+        };
+        reply.map(Body::Whole)
+    }
+
+    /// A client that has given the write its id may be repeating it under that, and settles it itself.
+    fn can_call_off(&self) -> bool {
+        let needs_body =
+            http1::has_body(&self.head.headers) && !credentials::can_be_proven(self.head);
+        self.repeat == Repeat::UntilJudged
+            && !self.head.extensions.get().is_some_and(|it: &Signer| it.has_own_id)
+            && (self.tape.has_start() || !needs_body)
+    }
+
+    /// Whether a copy may yet take effect, though no other is to be sent. The key's next write needs it settled.
+    fn must_call_off(&self) -> bool {
+        self.is_in_doubt()
+            && self.can_call_off()
+            && (self.refusal.is_some()
+                || !self.tape.has_start()
+                || departed_signer(self.head).is_some())
+    }
+
+    fn can_begin(&self) -> bool {
+        self.tape.has_start() || self.errand.has_lost_copy() && self.must_call_off()
+    }
+
     /// Whether it is a signed write that has had no effect, and is not to be sent now that its client has left.
     fn is_forsaken(&self) -> bool {
         !self.is_in_doubt() && departed_signer(self.head).is_some()
@@ -231,8 +281,8 @@ impl<'a> Delivery<'a> {
         self.ticket.is_some()
     }
 
-    /// Waits until an attempt ends, and begins others as they are needed.
-    async fn next_end(&mut self) -> (Arc<Server>, Trip, End) {
+    /// Waits until an attempt ends, and begins others as they are needed. It also says whether that was a call-off.
+    async fn next_end(&mut self) -> (Arc<Server>, Trip, bool, End) {
         if self.attempts.is_empty() && !self.begin(Health::Unready, None) {
             self.failed.retain(|server| server.health() == Health::Silent);
             if !self.begin(Health::Silent, None) {
@@ -281,8 +331,8 @@ impl<'a> Delivery<'a> {
             // A front's backlog must all be stored, so it drains as fast as the servers take it.
             self.ticket.take().into_iter().for_each(|ticket| ticket.give_back(true));
         }
-        let Attempt { server, trip, .. } = self.attempts.remove(at);
-        (server, trip, end)
+        let Attempt { server, trip, calls_off, .. } = self.attempts.remove(at);
+        (server, trip, calls_off, end)
     }
 
     /// Notes whether copies are of use, given the attempt that has succeeded.
@@ -328,14 +378,20 @@ impl<'a> Delivery<'a> {
     }
 
     fn is_hopeless(&self, attempt: &Attempt) -> bool {
-        self.stalled_for(attempt) >= STUCK_WRITE
+        // Its bytes may not have left yet, and must not once its client has.
+        let is_unwanted = !attempt.calls_off
+            && attempt.server.health() == Health::Silent
+            && departed_signer(self.head).is_some_and(|it| !it.has_own_id);
+        is_unwanted
+            || self.stalled_for(attempt) >= STUCK_WRITE
             || attempt.began.elapsed() >= SILENT_SERVER
                 && attempt.server.is_silent_for(SILENT_SERVER)
     }
 
     /// Begins a second attempt beside one that is late, if steering and the budget say so.
     fn hedge(&mut self) {
-        if departed_signer(self.head).is_some() || !self.tape.has_start() {
+        if departed_signer(self.head).is_some() || !self.tape.has_start() || self.refusal.is_some()
+        {
             self.errand.stop_hedging();
         }
         let Delivery { servers, errand, failed, .. } = self;
@@ -356,7 +412,7 @@ impl<'a> Delivery<'a> {
 
     /// Begins another attempt beside those under way, if their servers seem to have failed.
     fn stand_in(&mut self) {
-        if self.repeat == Repeat::IfUnsent || !self.tape.has_start() || self.is_forsaken() {
+        if self.repeat == Repeat::IfUnsent || !self.can_begin() || self.is_forsaken() {
             return;
         }
         let are_unhealthy = self.attempts.iter().all(|it| it.server.health() != Health::Good);
@@ -388,9 +444,7 @@ impl<'a> Delivery<'a> {
     }
 
     fn send(&mut self, server: Arc<Server>, trip: Trip, copy: Option<SemaphorePermit<'static>>) {
-        // The writes behind it need it settled. But a client may be repeating it under an id of its own.
-        let calls_off =
-            self.is_in_doubt() && departed_signer(self.head).is_some_and(|it| !it.has_own_id);
+        let calls_off = self.must_call_off();
         let Delivery { servers, head, tape, repeat, .. } = *self;
         let asks_first = servers.budget.asks_first();
         let message = Message { head, tape, repeat, calls_off, asks_first };

@@ -6,11 +6,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{self, BoxFuture};
 use http::header::WWW_AUTHENTICATE;
 use http::request::Parts;
-use http::{HeaderValue, StatusCode};
+use http::{HeaderMap, HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
 use shardwright_loops::hosted;
@@ -18,7 +19,7 @@ use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Turn, is_playlist}
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::attempt::{Pieces, Repeat};
+use crate::attempt::{Body, Pieces, Repeat};
 use crate::credentials;
 use crate::delivery::Delivery;
 use crate::download;
@@ -52,7 +53,7 @@ pub struct Gateway {
     servers: Arc<Servers>,
     pub spool: Arc<Spool>,
     writer: Writer,
-    metrics: Arc<Metrics>,
+    metrics: Metrics,
     /// When the present second began, and its warnings.
     warnings: Mutex<(Instant, u32)>,
 }
@@ -89,7 +90,7 @@ impl Gateway {
             writer: Writer::new(name, servers.clone()),
             servers,
             spool: Spool::new(spool_bytes),
-            metrics: Metrics::new().into(),
+            metrics: Metrics::new(),
             warnings: Mutex::new((Instant::now(), 0)),
         }
     }
@@ -97,6 +98,15 @@ impl Gateway {
     /// The write that a request is, if it is to be spooled.
     pub fn write_in(&self, head: &Parts) -> Option<ObjectWrite> {
         ObjectWrite::of(head, &self.domains)
+    }
+
+    /// Keeps a copy, a completion or a batch of deletes back, while a write that its client has given up could undo it.
+    pub async fn await_abandoned(&self, head: &Parts) {
+        if let Some(scope) = ObjectWrite::scope_of(head, &self.domains) {
+            for tape in self.order.abandoned_in(&scope) {
+                tape.settled().await;
+            }
+        }
     }
 
     /// Counts and logs a write that is refused here.
@@ -112,7 +122,7 @@ impl Gateway {
             return Some(challenge());
         }
         match head.uri.path() {
-            _ if !head.method.is_safe() => None,
+            _ if !head.method.is_safe() || proxying::names_bucket(head, &self.domains) => None,
             "/shardwright/front" => Some(self.report()),
             "/shardwright/front/metrics" => {
                 Some(self.metrics.show(&self.servers, &self.spool, self.order.count_writes()))
@@ -153,7 +163,8 @@ impl Gateway {
         let recorder = Recorder::new(Some(self.spool.room(is_playlist(&write.path))));
         let tape = recorder.tape().clone();
         let is_checkable = credentials::is_checkable(&head);
-        let place = self.order.enter(write, is_checkable, &tape, turn, predecessors);
+        let signer = head.extensions.get().cloned();
+        let place = self.order.enter(write, is_checkable, signer, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
         let (gateway, began) = (self.clone(), Instant::now());
         let storing = async move {
@@ -166,7 +177,7 @@ impl Gateway {
             };
             let reply = tokio::select! {
                 reply = write => reply,
-                () = tape.cut() => Reply::cut_short(),
+                reply = tape.cut() => reply,
             };
             gateway.count(place.path(), &reply);
             gateway.metrics.count(&head.method, reply.status, began.elapsed());
@@ -229,14 +240,25 @@ impl Gateway {
     }
 
     /// Passes on a request that is not spooled. It ends if nobody waits for its answer.
-    pub fn pass(&self, head: Parts) -> (Recorder, Awaited) {
+    pub fn pass(self: &Arc<Self>, head: Parts) -> (Recorder, Awaited) {
         let recorder = Recorder::new(None);
         let (tape, servers) = (recorder.tape().clone(), self.servers.clone());
         let repeat = if head.method.is_safe() { Repeat::Freely } else { Repeat::IfUnsent };
-        let (metrics, began) = (self.metrics.clone(), Instant::now());
+        let (gateway, began) = (self.clone(), Instant::now());
         let reply = async move {
             let reply = Delivery::new(&servers, &head, &tape, repeat).run().await;
-            metrics.count(&head.method, reply.status, began.elapsed());
+            gateway.metrics.count(&head.method, reply.status, began.elapsed());
+            match &reply {
+                Reply { status, body: Body::Whole(body), .. }
+                    if status.as_u16() >= 400
+                        && *status != StatusCode::UNAUTHORIZED
+                        && proxying::changes_objects(&head, &gateway.domains) =>
+                {
+                    let failure = Reply { status: *status, headers: HeaderMap::new(), body };
+                    gateway.count(head.uri.path(), &failure.map(Bytes::clone));
+                }
+                _ => {}
+            }
             download::stream(reply, servers, head)
         };
         (recorder, reply.boxed())

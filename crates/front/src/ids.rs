@@ -4,11 +4,15 @@
 //! open write of a credential has a *slot*, which counts as a sender of its own. No later id then shares its
 //! sender, and it is never too old, however long its upload or an outage lasts.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::SystemTime;
 
 use http::HeaderValue;
+use http::request::Parts;
 use parking_lot::Mutex;
+use shardwright_s3::proxying::has_session_token;
+
+use crate::credentials;
 
 pub struct Ids {
     name: String,
@@ -17,18 +21,55 @@ pub struct Ids {
     state: Mutex<State>,
 }
 
+/// Whose slots a write uses.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Sender {
+    Token([u8; 32]),
+    Key([u8; 32]),
+    /// The servers count a temporary key as its parent, which only they know.
+    TemporaryKeys,
+}
+
 #[derive(Default)]
 struct State {
-    /// The latest time in an id. It does not go back when the clock does.
-    latest_ms: u64,
+    /// The latest time in an id that the servers have accepted. Later ids do not go back when the clock does.
+    /// Signed writes have their own, since only a token's may be dated far ahead.
+    tokens_ms: u64,
+    signers_ms: u64,
     count: u64,
-    taken: BTreeSet<([u8; 32], usize)>,
+    /// Of the senders that have open writes.
+    slots: HashMap<Sender, Slots>,
+}
+
+#[derive(Default)]
+struct Slots {
+    count: usize,
+    free: BTreeSet<usize>,
 }
 
 /// A slot, until it is dropped.
 pub struct Slot<'a> {
     ids: &'a Ids,
-    name: ([u8; 32], usize),
+    sender: Sender,
+    number: usize,
+    /// The time in its latest id.
+    dated_ms: u64,
+}
+
+impl Sender {
+    pub fn of(head: &Parts, credential: &[u8; 32]) -> Sender {
+        match credentials::has_token(head) {
+            true => Sender::Token(*credential),
+            false if has_session_token(head) => Sender::TemporaryKeys,
+            false => Sender::Key(*credential),
+        }
+    }
+}
+
+impl State {
+    fn accepted_ms(&mut self, sender: Sender) -> &mut u64 {
+        if let Sender::Token(_) = sender { &mut self.tokens_ms } else { &mut self.signers_ms }
+    }
 }
 
 impl Ids {
@@ -36,32 +77,45 @@ impl Ids {
         Ids { name, run: rand::random(), state: Mutex::default() }
     }
 
-    /// A credential's lowest free slot. The servers keep a row for each that has been used.
-    pub fn slot(&self, sender: [u8; 32]) -> Slot<'_> {
-        let taken = &mut self.state.lock().taken;
-        let numbered = taken.range((sender, 0)..).zip(0..);
-        let name = (sender, numbered.take_while(|&(name, at)| *name == (sender, at)).count());
-        taken.insert(name);
-        Slot { ids: self, name }
+    /// A sender's lowest free slot. The servers keep a row for each that has been used.
+    pub fn slot(&self, sender: Sender) -> Slot<'_> {
+        let mut state = self.state.lock();
+        let Slots { count, free } = state.slots.entry(sender).or_default();
+        let number = free.pop_first().unwrap_or(*count);
+        *count = (number + 1).max(*count);
+        Slot { ids: self, sender, number, dated_ms: 0 }
     }
 }
 
 impl Slot<'_> {
-    pub fn new_id(&self) -> HeaderValue {
-        let Ids { name, run, state } = self.ids;
+    pub fn new_id(&mut self) -> HeaderValue {
+        let Slot { ids: Ids { name, run, state }, sender, number, dated_ms } = self;
         let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-        let State { latest_ms, count, .. } = &mut *state.lock();
-        *latest_ms = now_ms.max(*latest_ms);
-        *count += 1;
+        let mut state = state.lock();
+        *dated_ms = now_ms.max(*state.accepted_ms(*sender));
+        state.count += 1;
         let unique: u64 = rand::random();
-        let id = format!("{latest_ms} {name} {unique:x} {run:x}.{} {count}", self.name.1);
+        let group = if *sender == Sender::TemporaryKeys { "t" } else { "" };
+        let id = format!("{dated_ms} {name} {unique:x} {run:x}.{group}{number} {}", state.count);
         id.try_into().expect("the name is one word")
+    }
+
+    /// Notes that its latest id is in the log.
+    pub fn note_accepted(&self) {
+        let mut state = self.ids.state.lock();
+        let accepted_ms = state.accepted_ms(self.sender);
+        *accepted_ms = self.dated_ms.max(*accepted_ms);
     }
 }
 
 impl Drop for Slot<'_> {
     fn drop(&mut self) {
-        self.ids.state.lock().taken.remove(&self.name);
+        let all = &mut self.ids.state.lock().slots;
+        let slots = all.get_mut(&self.sender).expect("this one is taken");
+        slots.free.insert(self.number);
+        if slots.free.len() == slots.count {
+            all.remove(&self.sender);
+        }
     }
 }
 
@@ -73,12 +127,12 @@ mod tests {
     fn open_writes_share_no_sender_and_a_freed_slot_is_used_again() {
         let ids = Ids::new("front".into());
         let process =
-            |slot: &Slot| slot.new_id().to_str().unwrap().split(' ').nth(3).unwrap().to_owned();
-        let [first, second] = [(); 2].map(|()| ids.slot([1; 32]));
-        let freed = process(&first);
-        assert_ne!(process(&second), freed);
-        assert_eq!(process(&ids.slot([0; 32])), freed);
+            |slot: &mut Slot| slot.new_id().to_str().unwrap().split(' ').nth(3).unwrap().to_owned();
+        let [mut first, mut second] = [(); 2].map(|()| ids.slot(Sender::Key([1; 32])));
+        let freed = process(&mut first);
+        assert_ne!(process(&mut second), freed);
+        assert_eq!(process(&mut ids.slot(Sender::Key([0; 32]))), freed);
         drop(first);
-        assert_eq!(process(&ids.slot([1; 32])), freed);
+        assert_eq!(process(&mut ids.slot(Sender::Key([1; 32]))), freed);
     }
 }

@@ -25,6 +25,7 @@ mod metrics;
 mod mpd;
 mod order;
 mod presence;
+mod recording;
 mod reply;
 mod servers;
 mod spool;
@@ -99,7 +100,54 @@ mod tests {
     use std::io::Write;
     use std::net::TcpStream;
 
+    use shardwright_s3::proxying::{Arrivals, CloseSignal, Host, Link};
+    use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex, join, split};
+
     use super::*;
+
+    /// A front that has not got round to reading more than a connection's first bytes.
+    struct Behind(conversation::Conversations, u64);
+
+    impl Host for Behind {
+        fn arrivals(&self) -> &Arc<Arrivals> {
+            self.0.arrivals()
+        }
+
+        fn begin_closing(&self) {}
+
+        async fn converse<S>(
+            &self,
+            stream: S,
+            link: Link<'_>,
+            close: &mut CloseSignal,
+        ) -> io::Result<()>
+        where
+            S: AsyncRead + AsyncWrite + Send + Unpin + 'static,
+        {
+            let ((input, output), (never, _open)) = (split(stream), duplex(1));
+            self.0.converse(join(input.take(self.1).chain(never), output), link, close).await
+        }
+    }
+
+    #[tokio::test]
+    async fn a_refusal_is_sent_while_its_own_body_lies_unread() {
+        let head = "POST /b/k HTTP/1.1\r\nHost: h\r\nAccept: */*\r\nTransfer-Encoding: chunked\r\n\
+                    Authorization: Basic dTp0\r\n\r\n";
+        let put = format!("{head}10000\r\n{}", "x".repeat(9000));
+        let servers = Arc::new(Servers::new(Config::new("", "")));
+        let gateway = Gateway::new("front".into(), Vec::new(), servers, MIN_SPOOL_BYTES);
+        let host = Behind(conversation::Conversations(gateway.into()), head.len() as u64);
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let mut sink =
+            tokio::net::TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        sink.write_all(put.as_bytes()).await.unwrap();
+        let stop = std::future::pending();
+        tokio::spawn(proxying::accept(listener, host.into(), None, Limits::default(), stop));
+        let mut start = [0; 12];
+        let answer = tokio::time::timeout(Duration::from_secs(30), sink.read_exact(&mut start));
+        answer.await.expect("the answer is held back").unwrap();
+        assert_eq!(&start, b"HTTP/1.1 400");
+    }
 
     /// The clock stands still while the blocking task runs.
     #[tokio::test(start_paused = true)]

@@ -21,6 +21,7 @@ use shardwright_s3::proxying::{Arrivals, ObjectWrite, Turn, is_playlist, whole_f
 use tokio::time::{Instant, timeout};
 
 use crate::mpd;
+use crate::presence::Signer;
 use crate::tape::Tape;
 
 /// A count is an arrival's number, with room for the requests that came together.
@@ -48,6 +49,7 @@ struct Entry {
     /// If a write [cannot be checked](crate::credentials::is_checkable), it may be a stranger's. It then
     /// holds up only the writes of its key, and only once it is whole.
     is_checkable: bool,
+    signer: Option<Signer>,
 }
 
 /// What the next write on a connection comes after.
@@ -82,6 +84,7 @@ impl Order {
         self: &Arc<Self>,
         write: ObjectWrite,
         is_checkable: bool,
+        signer: Option<Signer>,
         tape: &Tape,
         turn: Turn,
         last: &mut Predecessors,
@@ -100,6 +103,7 @@ impl Order {
             is_in_backlog: false,
             is_delete: write.is_delete,
             is_checkable,
+            signer,
         };
         self.writes.lock().insert(name.clone(), entry);
         Place {
@@ -111,6 +115,20 @@ impl Order {
             is_checkable,
             on_connection,
         }
+    }
+
+    /// The whole writes whose signers have left, of a key or of a bucket.
+    pub fn abandoned_in(&self, ObjectWrite { sender, path, .. }: &ObjectWrite) -> Vec<Tape> {
+        let is_in = |other: &str| other == path || path.ends_with('/') && other.starts_with(path);
+        let writes = self.writes.lock();
+        writes
+            .range((*sender, path.clone(), 0)..)
+            .take_while(|((of, other, _), _)| of == sender && is_in(other))
+            .filter(|(_, it)| {
+                it.tape.is_whole() && it.signer.as_ref().is_some_and(Signer::has_left)
+            })
+            .map(|(_, it)| it.tape.clone())
+            .collect()
     }
 
     pub fn count_writes(&self) -> usize {
@@ -202,12 +220,24 @@ impl Place {
         }
     }
 
+    /// Whether the oldest write that it follows on its key is waiting for its client.
+    pub fn follows_silent_client(&self) -> bool {
+        let oldest = self.earlier_versions(&self.order.writes.lock()).next().cloned();
+        oldest.is_some_and(|tape| tape.awaits_client())
+    }
+
     /// The latest write to this key that has a lower count.
     fn earlier_version(&self) -> Option<Tape> {
+        self.earlier_versions(&self.order.writes.lock()).next_back().cloned()
+    }
+
+    fn earlier_versions<'a>(
+        &self,
+        writes: &'a BTreeMap<Name, Entry>,
+    ) -> impl DoubleEndedIterator<Item = &'a Tape> {
         let name = |count| (self.name.0, self.name.1.clone(), count);
-        let writes = self.order.writes.lock();
-        let mut earlier = writes.range(name(0)..name(self.name.2)).map(|(_, entry)| entry);
-        Some(earlier.rfind(|entry| entry.is_checkable || entry.tape.is_whole())?.tape.clone())
+        let earlier = writes.range(name(0)..name(self.name.2)).map(|(_, entry)| entry);
+        earlier.filter(|it| it.is_checkable || it.tape.is_whole()).map(|it| &it.tape)
     }
 
     /// The puts of other keys, in or below this playlist's directory, that it may have to wait for.
@@ -286,7 +316,7 @@ mod tests {
             recorder.tape().prove();
             let write = ObjectWrite { sender: [0; 32], path, is_delete: false };
             let turn = Turn { number, before: number };
-            order.enter(write, true, recorder.tape(), turn, &mut Predecessors::default())
+            order.enter(write, true, None, recorder.tape(), turn, &mut Predecessors::default())
         };
         let (mut segments, mut playlists) = (Vec::new(), Vec::new());
         for number in 1..=5 {

@@ -2,51 +2,82 @@
 //!
 //! An encoder hangs up at once, and means its write to be stored. An SDK hangs up when it has given the write
 //! up. It may then repeat the write elsewhere and go on to others, which a further copy from here would undo.
+//!
+//! The kernel is asked each time, since the connection's reader may be waiting for room, or for an earlier write.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use http::request::Parts;
 use shardwright_api::ONCE_HEADER;
-use shardwright_s3::proxying::WRITE_ID_HEADER;
+use shardwright_s3::proxying::{Peer, WRITE_ID_HEADER};
 use tokio::time::Instant;
 
 use crate::credentials;
 
 /// A client that hangs up at once may mean its write to be stored, so that has this long to get its turn, and its one attempt.
-const GRACE: Duration = Duration::from_secs(1);
+pub const GRACE: Duration = Duration::from_secs(1);
 
 /// A connection's client. It has left once this is dropped.
-#[derive(Default)]
-pub struct Presence(Arc<OnceLock<Instant>>);
+pub struct Presence(Arc<Client>);
+
+struct Client {
+    peer: Peer,
+    /// The earliest time at which it can have left.
+    left_at: OnceLock<Instant>,
+}
 
 /// What a signed write knows of its client.
 #[derive(Clone)]
 pub struct Signer {
-    left_at: Arc<OnceLock<Instant>>,
+    client: Arc<Client>,
     /// The client gave the write its id, and may be repeating it under that.
     pub has_own_id: bool,
 }
 
+impl Client {
+    fn left_at(&self) -> Option<Instant> {
+        self.left_at.get().copied().or_else(|| self.peer.has_hung_up().then(|| self.note_leaving()))
+    }
+
+    fn note_leaving(&self) -> Instant {
+        *self.left_at.get_or_init(|| Instant::now() - self.peer.silent_for())
+    }
+}
+
 impl Signer {
-    /// Whether it left so long ago that it may have gone on to other writes.
+    pub fn has_left(&self) -> bool {
+        self.client.left_at().is_some()
+    }
+
+    /// Whether it may have left so long ago that it has gone on to other writes.
     pub fn is_long_gone(&self) -> bool {
-        self.left_at.get().is_some_and(|at| at.elapsed() > GRACE)
+        self.client.left_at().is_some_and(|at| at.elapsed() > GRACE)
+    }
+
+    /// Whether its last bytes have lain unread for that long.
+    pub fn is_neglected(&self) -> bool {
+        self.client.peer.silent_for() > GRACE
     }
 }
 
 impl Presence {
+    pub fn of(peer: Peer) -> Presence {
+        Presence(Arc::new(Client { peer, left_at: OnceLock::new() }))
+    }
+
     /// Gives a write its [`Signer`], unless it is an encoder's.
-    pub fn attend(&self, head: &mut Parts) {
-        if !credentials::is_encoders(head) {
-            let has_own_id =
-                [ONCE_HEADER, WRITE_ID_HEADER].iter().any(|&it| head.headers.contains_key(it));
-            head.extensions.insert(Signer { left_at: self.0.clone(), has_own_id });
-        }
+    pub fn attend(&self, head: &mut Parts) -> Option<Signer> {
+        let has_own_id =
+            [ONCE_HEADER, WRITE_ID_HEADER].iter().any(|&it| head.headers.contains_key(it));
+        let signer = Signer { client: self.0.clone(), has_own_id };
+        (!credentials::is_encoders(head)).then_some(signer).inspect(|it| {
+            head.extensions.insert(it.clone());
+        })
     }
 
     pub fn note_leaving(&self) {
-        self.0.get_or_init(Instant::now);
+        self.0.note_leaving();
     }
 }
 
@@ -58,5 +89,5 @@ impl Drop for Presence {
 
 /// A write's signer, if that has left.
 pub fn departed_signer(head: &Parts) -> Option<&Signer> {
-    head.extensions.get().filter(|it: &&Signer| it.left_at.get().is_some())
+    head.extensions.get().filter(|it: &&Signer| it.has_left())
 }

@@ -44,6 +44,11 @@ impl Reply {
         Reply::error(StatusCode::BAD_REQUEST, "IncompleteBody", why)
     }
 
+    /// A signed write has not been sent.
+    pub fn forsaken() -> Reply {
+        Reply::unavailable("its client left before its turn")
+    }
+
     /// A write has been called off, and will never take effect.
     pub fn called_off() -> Reply {
         let mut reply = Reply::unavailable(&Refusal::CalledOff.to_string());

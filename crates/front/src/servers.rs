@@ -91,7 +91,7 @@ impl Servers {
         for address in preferred.iter().chain(spares) {
             let server = match known.get(address) {
                 Some(server) => server.clone(),
-                None => Server::new(Endpoint::sharing(address, &self.config, &self.budget)?),
+                None => Server::new(Endpoint::for_proxy(address, &self.config, &self.budget)?),
             };
             servers.push((address.to_owned(), server));
         }

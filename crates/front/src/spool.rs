@@ -2,7 +2,7 @@
 //! further until there is room, so TCP holds its encoder back.
 //!
 //! Half-received bodies could fill a plain pool, and then none would ever end. So a part is kept in
-//! reserve, for one body at a time to finish with. Playlists have a reserve of their own, since one
+//! reserve, for one body that has its turn to finish with. Playlists have a reserve of their own, since one
 //! may hold it while it waits for a segment.
 //!
 //! That body may be a recording of hours, or its encoder may be blocked on another connection. The
@@ -26,7 +26,7 @@ const MAX_PLAYLIST_BYTES: usize = 16 << 20;
 /// The most for all the writes whose credentials no server has accepted.
 const MAX_UNPROVEN_BYTES: usize = 64 << 20;
 /// A full spool is jammed once nothing has moved in it for this long.
-const JAM: Duration = Duration::from_millis(500);
+pub const JAM: Duration = Duration::from_millis(500);
 const WARNING_PERIOD: Duration = Duration::from_secs(5);
 
 pub struct Spool {
@@ -49,8 +49,8 @@ struct Ledger {
     last_room: u64,
     used_bytes: usize,
     held_back: usize,
-    /// How many of those are unproven. They cause no jam.
-    unproven_held_back: usize,
+    /// How many of those are due. The others wait for something else too, and cause no jam.
+    due_held_back: usize,
     /// When room for segments was last freed, or their reserve taken.
     moved_at: Instant,
     warned_at: Option<Instant>,
@@ -67,6 +67,8 @@ struct Holding {
     is_leaving: bool,
     /// When its write last offered to give it up.
     offered_at: Option<Instant>,
+    /// It was then held back before its turn, which may never come unless it goes on.
+    is_stuck: bool,
 }
 
 /// Which memory a write may use.
@@ -104,7 +106,7 @@ impl Spool {
                 last_room: 0,
                 used_bytes: 0,
                 held_back: 0,
-                unproven_held_back: 0,
+                due_held_back: 0,
                 moved_at: Instant::now(),
                 warned_at: None,
             }),
@@ -138,7 +140,9 @@ impl Spool {
 
 impl Ledger {
     fn is_jammed(&self) -> bool {
-        self.held_back > self.unproven_held_back && !self.is_moving(JAM)
+        let is_stuck = |room: &Holding| room.is_stuck && is_recent(room.offered_at);
+        self.due_held_back > 0 && !self.is_moving(JAM)
+            || self.held_back > 0 && self.rooms.values().any(is_stuck)
     }
 
     fn is_moving(&self, period: Duration) -> bool {
@@ -224,10 +228,13 @@ impl Room {
     }
 
     /// Notes that the write could do without its room, and says whether it must. A first offer is
-    /// never taken, so that larger uploads have time to make theirs.
-    pub fn offer(&self) -> bool {
-        let is_recent = |at: Option<Instant>| at.is_some_and(|at| at.elapsed() < JAM);
-        if !is_recent(self.with(|own| own.offered_at.replace(Instant::now())).flatten()) {
+    /// never taken, so that larger uploads have time to make theirs. One that `is_stuck` is a jam by itself.
+    pub fn offer(&self, is_stuck: bool) -> bool {
+        let note = |own: &mut Holding| {
+            own.is_stuck = is_stuck;
+            own.offered_at.replace(Instant::now())
+        };
+        if !is_recent(self.with(note).flatten()) {
             return false;
         }
         let ledger = self.spool.ledger.lock();
@@ -259,6 +266,10 @@ impl Drop for Room {
     }
 }
 
+fn is_recent(offered_at: Option<Instant>) -> bool {
+    offered_at.is_some_and(|at| at.elapsed() < JAM)
+}
+
 fn merge(held: &mut Option<OwnedSemaphorePermit>, more: Option<OwnedSemaphorePermit>) {
     match (held.as_mut(), more) {
         (Some(held), Some(more)) => held.merge(more),
@@ -273,7 +284,7 @@ impl HeldBack<'_> {
     fn new(spool: &Spool, standing: Standing) -> HeldBack<'_> {
         let mut ledger = spool.ledger.lock();
         ledger.held_back += 1;
-        ledger.unproven_held_back += usize::from(standing == Standing::Unproven);
+        ledger.due_held_back += usize::from(standing == Standing::Due);
         if ledger.warned_at.is_none_or(|at| at.elapsed() >= WARNING_PERIOD) {
             ledger.warned_at = Some(Instant::now());
             tracing::warn!(
@@ -291,7 +302,7 @@ impl Drop for HeldBack<'_> {
     fn drop(&mut self) {
         let mut ledger = self.0.ledger.lock();
         ledger.held_back -= 1;
-        ledger.unproven_held_back -= usize::from(self.1 == Standing::Unproven);
+        ledger.due_held_back -= usize::from(self.1 == Standing::Due);
     }
 }
 
@@ -324,12 +335,12 @@ mod tests {
         let mut unproven = Box::pin(stranger.grow_to(1501, Standing::Unproven));
         assert!((&mut unproven).now_or_never().is_none());
         tokio::time::advance(JAM).await;
-        assert!(!large.offer() && !large.offer(), "a stranger has jammed the spool");
+        assert!(!large.offer(false) && !large.offer(false), "a stranger has jammed the spool");
 
         let mut waiting = Box::pin(small.grow_to(3001, Standing::Due));
         assert!((&mut waiting).now_or_never().is_none());
-        assert!(!small.offer() && large.offer());
+        assert!(!small.offer(false) && large.offer(false));
         large.note_leaving();
-        assert!(!small.offer() && !large.offer());
+        assert!(!small.offer(false) && !large.offer(false));
     }
 }

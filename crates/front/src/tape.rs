@@ -16,7 +16,8 @@ use futures::{Stream, stream};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
-use crate::spool::{Room, Standing};
+use crate::reply::Reply;
+use crate::spool::{JAM, Room, Standing};
 
 /// What a piece costs beside its bytes.
 const PIECE_BYTES: usize = 64;
@@ -36,6 +37,8 @@ pub struct Player(Arc<AtomicUsize>);
 enum End {
     Whole,
     Cut,
+    /// It counts as cut, since its client has given it up.
+    Forsaken,
 }
 
 struct State {
@@ -55,6 +58,8 @@ struct State {
     is_proven: bool,
     may_use_reserve: bool,
     has_turn: bool,
+    /// The earlier write that it waits for is waiting for its client, who may be blocked on this one.
+    is_blocking: bool,
     end: Option<End>,
     /// The request has its answer, so no attempt needs the bytes.
     is_settled: bool,
@@ -90,6 +95,10 @@ impl State {
         self.has_turn && self.end == Some(End::Whole)
     }
 
+    fn is_cut(&self) -> bool {
+        matches!(self.end, Some(End::Cut | End::Forsaken))
+    }
+
     fn note_progress(&mut self) {
         self.moved_at = Instant::now();
         self.room.iter().filter(|_| self.can_end()).for_each(|room| room.note_leaving());
@@ -107,7 +116,7 @@ impl State {
             _ if self.is_settled => false,
             None => at >= recorded,
             Some(End::Whole) => !self.has_turn && at + 1 >= recorded,
-            Some(End::Cut) => false,
+            Some(End::Cut | End::Forsaken) => false,
         }
     }
 }
@@ -130,6 +139,7 @@ impl Recorder {
             is_proven: false,
             may_use_reserve: false,
             has_turn: room.is_none(),
+            is_blocking: false,
             end: None,
             is_settled: false,
             room: room.map(Arc::new),
@@ -160,6 +170,10 @@ impl Recorder {
                 state.note_progress();
             }
         });
+    }
+
+    pub fn forsake(self) {
+        self.0.0.send_modify(|state| state.end = Some(End::Forsaken));
     }
 
     /// Waits until there is room for what the tape holds, so that more may be read from its client.
@@ -201,6 +215,9 @@ impl Tape {
 
     fn set_held_back(&self, is_held_back: bool) {
         self.0.send_if_modified(|state| {
+            if state.is_held_back {
+                state.moved_at = Instant::now();
+            }
             std::mem::replace(&mut state.is_held_back, is_held_back) != is_held_back
         });
     }
@@ -226,7 +243,7 @@ impl Tape {
             let piece = {
                 let state = changes.wait_for(|state| !state.must_wait_at(at)).await;
                 let state = state.expect("the tape is the sender");
-                let is_over = state.is_settled || state.end == Some(End::Cut) || at < state.dropped;
+                let is_over = state.is_settled || state.is_cut() || at < state.dropped;
                 let played = player.upgrade().filter(|_| !is_over);
                 played.ok_or(io::ErrorKind::UnexpectedEof)?.store(at + 1, Ordering::Relaxed);
                 state.pieces.get(at - state.dropped).cloned()
@@ -243,10 +260,12 @@ impl Tape {
     pub fn leave_to(&self, player: &Player) -> bool {
         let is_left = self.0.send_if_modified(|state| {
             let Some(room) = &state.room else { return false };
-            // An attempt at a playlist begins anew at its turn.
+            // Before its turn, its server might tire of waiting for its end.
             let is_left = state.end.is_none()
-                && (state.has_turn || !room.is_for_playlist)
-                && (state.is_too_large() || state.is_held_back && !state.is_proven || room.offer());
+                && (state.has_turn || state.is_blocking)
+                && (state.is_too_large()
+                    || state.is_held_back && !state.is_proven
+                    || room.offer(!state.has_turn && state.is_held_back));
             if is_left {
                 room.release();
                 state.room = None;
@@ -286,7 +305,25 @@ impl Tape {
         self.until(|state| state.is_proven || state.can_end()).await
     }
 
-    /// Lets it finish from the spool's reserve.
+    /// Whether it is unfinished, and its client has fallen silent.
+    pub fn awaits_client(&self) -> bool {
+        let state = self.0.borrow();
+        state.end.is_none() && !state.is_held_back && state.moved_at.elapsed() >= JAM
+    }
+
+    /// Notes whether an earlier write that it waits for [awaits its client](Tape::awaits_client).
+    pub fn set_blocking(&self, is_blocking: bool) {
+        self.0.send_if_modified(|state| {
+            state.is_blocking = is_blocking;
+            false
+        });
+    }
+
+    pub fn is_held_back(&self) -> bool {
+        self.0.borrow().is_held_back
+    }
+
+    /// Lets it finish from the spool's reserve. No write that it waits for may need that.
     pub fn allow_reserve(&self) {
         self.0.send_modify(|state| state.may_use_reserve = true);
     }
@@ -362,8 +399,13 @@ impl Tape {
         String::from_utf8_lossy(&pieces.concat()).into_owned()
     }
 
-    pub async fn cut(&self) {
-        self.until(|state| state.end == Some(End::Cut)).await
+    /// Waits until it is cut, and returns the answer to that.
+    pub async fn cut(&self) -> Reply {
+        self.until(State::is_cut).await;
+        match self.0.borrow().end {
+            Some(End::Forsaken) => Reply::forsaken(),
+            _ => Reply::cut_short(),
+        }
     }
 
     /// Frees the body, fails all that still play it, and lets the writes behind it go on.

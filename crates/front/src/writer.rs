@@ -19,7 +19,7 @@ use crate::attempt::{Body, Repeat};
 use crate::credentials::{self, ProvenTokens};
 use crate::delivery::{Delivery, TICK};
 use crate::http1;
-use crate::ids::Ids;
+use crate::ids::{Ids, Sender};
 use crate::jobs::is_refusal;
 use crate::order::Place;
 use crate::presence::{Signer, departed_signer};
@@ -77,8 +77,8 @@ impl Writer {
             Some(refusal) = &mut early => return refusal,
         }
         // No attempt can have ended before the turn is given.
-        if departed_signer(head).is_some_and(Signer::is_long_gone) {
-            return Reply::unavailable("its client left before its turn");
+        if head.extensions.get().is_some_and(Signer::is_long_gone) {
+            return Reply::forsaken();
         }
         // The date in a playlist's id says which version is the newest, so it must be that of its turn.
         let early = Some(early).filter(|it| !it.is_terminated() && !is_playlist(place.path()));
@@ -95,29 +95,38 @@ impl Writer {
     async fn send_early(&self, head: &Parts, tape: &Tape, place: &Place) -> Option<Reply> {
         let needs_proof = || !self.recognise(tape, place) && credentials::can_be_proven(head);
         let may_be_long = http1::has_body(&head.headers) && !is_playlist(place.path());
-        let is_of_use = || needs_proof() || may_be_long && !tape.is_whole();
-        let should_begin = async {
-            sleep(TICK).await;
-            while is_of_use() && !self.servers.are_serving().await {}
-            is_of_use()
+        let is_of_use = || {
+            let is_arriving = may_be_long && !tape.is_whole();
+            let is_blocking = is_arriving && place.follows_silent_client();
+            tape.set_blocking(is_blocking);
+            needs_proof() || is_blocking || is_arriving && !tape.is_held_back()
         };
-        tokio::select! {
-            biased;
-            () = tape.turn() => return None,
-            should_begin = should_begin => should_begin.then_some(())?,
-        }
-        if may_be_long && !tape.is_whole() {
-            tape.allow_reserve();
-        }
-        let useless = async {
-            let is_recent = || may_be_long && tape.moved_at().elapsed() < EARLY_GRACE;
-            while tape.has_turn() || !tape.has_room() || is_of_use() || is_recent() {
+        let reply = loop {
+            let should_begin = async {
                 sleep(TICK).await;
+                while !(is_of_use() && self.servers.are_serving().await) {
+                    if !needs_proof() && (!may_be_long || tape.is_whole()) {
+                        return false;
+                    }
+                    sleep(TICK).await;
+                }
+                true
+            };
+            tokio::select! {
+                biased;
+                () = tape.turn() => return None,
+                should_begin = should_begin => should_begin.then_some(())?,
             }
-        };
-        let reply = tokio::select! {
-            reply = Box::pin(self.store(head.clone(), tape, place)) => reply,
-            () = useless => return None,
+            let useless = async {
+                let is_recent = || may_be_long && tape.moved_at().elapsed() < EARLY_GRACE;
+                while tape.has_turn() || !tape.has_room() || is_of_use() || is_recent() {
+                    sleep(TICK).await;
+                }
+            };
+            tokio::select! {
+                reply = Box::pin(self.store(head.clone(), tape, place)) => break reply,
+                () = useless => {}
+            }
         };
         // Any other refusal may rest on the key as it was before the earlier writes.
         let is_strangers = !tape.is_proven() && matches!(reply.status.as_u16(), 400 | 401 | 403);
@@ -127,7 +136,7 @@ impl Writer {
 
     async fn store(&self, mut head: Parts, tape: &Tape, place: &Place) -> Reply {
         head.headers.insert(ORDERED_HEADER, HeaderValue::from_static("true"));
-        let slot = self.ids.slot(*place.sender());
+        let mut slot = self.ids.slot(Sender::of(&head, place.sender()));
         // Voters that are short of room may find the id of a long upload too old.
         // A playlist's date must stay, and so must a client's own id, which other copies may have.
         let mut may_renew =
@@ -139,11 +148,13 @@ impl Writer {
                 Body::Whole(bytes) => bytes,
                 Body::Arriving(_) => unreachable!("the answer to a write is read whole"),
             });
-            if delivery.is_in_doubt() || departed_signer(&head).is_some() {
-                return reply;
+            if reply.status.is_success() || reply.is_settled() {
+                slot.note_accepted();
             }
             let is_too_old = reply.status.is_server_error() && is_refusal(&reply, Refusal::TooLate);
-            if !(is_too_old && tape.has_start() && std::mem::take(&mut may_renew)) {
+            let can_repeat =
+                || !delivery.is_in_doubt() && departed_signer(&head).is_none() && tape.has_start();
+            if !(is_too_old && can_repeat() && std::mem::take(&mut may_renew)) {
                 return reply;
             }
             head.headers.insert(WRITE_ID_HEADER, slot.new_id());

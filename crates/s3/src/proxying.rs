@@ -2,8 +2,10 @@
 //! how encoders are answered, and which writes may be sent twice.
 
 use std::net::IpAddr;
+use std::os::fd::RawFd;
+use std::time::Duration;
 
-use hyper::header::AUTHORIZATION;
+use hyper::header::{AUTHORIZATION, TRANSFER_ENCODING};
 use hyper::http::request::Parts;
 use hyper::{HeaderMap, Method};
 use sha2::{Digest, Sha256};
@@ -12,6 +14,7 @@ pub use crate::auth::challenges::{Challenge, Challenges, LATE_CHALLENGE};
 pub use crate::auth::hops::COPIES as HOP_HEADER_COPIES;
 use crate::auth::sigv4::Signature;
 pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented_token};
+use crate::budget::porch::APPEND_PATH;
 pub use crate::encoder::ORDERED_HEADER;
 pub use crate::encoder::agent::{RefusedEncoder, is_ffmpeg};
 pub use crate::encoder::arrivals::{Arrivals, Turn};
@@ -20,7 +23,7 @@ pub use crate::encoder::placing::{Crossed, MustBeLast, Placed};
 pub use crate::http1::{Framing, Head, Heading, Input, send};
 pub use crate::monitor::BUCKETS_S as REQUEST_BUCKETS_S;
 pub use crate::object::waiting::is_asked_for as asks_to_wait;
-use crate::request::head::RESERVED;
+use crate::request::head::{RESERVED, SESSION_TOKEN};
 pub use crate::request::redact::without_secrets;
 use crate::request::{COPY_SOURCE, Request, hoisted, query, virtual_hosts};
 pub use crate::transport::connections::CloseSignal;
@@ -42,6 +45,15 @@ pub struct ObjectWrite {
 impl ObjectWrite {
     /// Reads a request as a server with these `domains` would.
     pub fn of(head: &Parts, domains: &[String]) -> Option<ObjectWrite> {
+        Self::read(head, domains, false)
+    }
+
+    /// What any other request may change: its key, or else all that begins with `/BUCKET/`.
+    pub fn scope_of(head: &Parts, domains: &[String]) -> Option<ObjectWrite> {
+        Self::read(head, domains, true)
+    }
+
+    fn read(head: &Parts, domains: &[String], is_scope: bool) -> Option<ObjectWrite> {
         if !matches!(head.method, Method::PUT | Method::POST | Method::DELETE) {
             return None;
         }
@@ -59,7 +71,7 @@ impl ObjectWrite {
         };
         let is_of_object = *bucket != RESERVED && !key.is_empty();
         let is_copy = head.headers.contains_key(COPY_SOURCE);
-        if !is_of_object || is_copy || query.beyond(subresources).is_some() {
+        if !is_scope && (!is_of_object || is_copy || query.beyond(subresources).is_some()) {
             return None;
         }
         let sender = match Signature::find(&head, query) {
@@ -68,13 +80,66 @@ impl ObjectWrite {
         };
         let path = match (query.get("uploadId"), query.get("partNumber")) {
             (Some(upload), Some(part)) => format!("{path}?{upload}&{part}"),
+            _ if key.is_empty() => format!("/{bucket}/"),
             _ => path,
         };
         Some(ObjectWrite { sender: sender.into(), path, is_delete })
     }
 }
 
+/// Whether a request's host names a bucket, so that its path is a key.
+pub fn names_bucket(head: &Parts, domains: &[String]) -> bool {
+    virtual_hosts::bucket_of(&head.headers, domains)
+        .is_some_and(|bucket| !bucket.eq_ignore_ascii_case(RESERVED))
+}
+
+/// Whether a request is meant to change objects, with whatever credential. A POST to a bucket is a form, or
+/// a batch of deletes.
+pub fn changes_objects(head: &Parts, domains: &[String]) -> bool {
+    let path = head.uri.path().trim_start_matches('/');
+    let (bucket, key) = match virtual_hosts::bucket_of(&head.headers, domains) {
+        Some(bucket) => (bucket, path),
+        None => path.split_once('/').unwrap_or((path, "")),
+    };
+    // Under a domain that is not known here, a key may look like a bucket.
+    let is_upload = head.method == Method::POST || head.headers.contains_key(TRANSFER_ENCODING);
+    !head.method.is_safe() && !["", RESERVED].contains(&bucket) && (is_upload || !key.is_empty())
+}
+
+/// Whether a request follows the log, so that its answer may never end.
+pub fn follows_log(head: &Parts) -> bool {
+    let follows = |query: &str| query.split('&').any(|it| it == "follow=true");
+    head.uri.path() == APPEND_PATH && head.uri.query().is_some_and(follows)
+}
+
+/// Whether a request is signed with a temporary key, or claims to be.
+pub fn has_session_token(head: &Parts) -> bool {
+    let is_named = |query: &str| query.to_ascii_lowercase().contains(SESSION_TOKEN);
+    head.headers.contains_key(SESSION_TOKEN) || head.uri.query().is_some_and(is_named)
+}
+
+/// What the kernel knows of a connection's client, whatever lies unread. It means nothing once the connection has ended.
+#[derive(Clone, Copy)]
+pub struct Peer(Option<RawFd>);
+
+impl Peer {
+    /// Whether it has closed its end.
+    pub fn has_hung_up(self) -> bool {
+        self.0.is_some_and(shardwright_sys::has_hung_up)
+    }
+
+    /// How long ago its last bytes came.
+    pub fn silent_for(self) -> Duration {
+        self.0.and_then(shardwright_sys::time_since_data).unwrap_or_default()
+    }
+}
+
 impl Link<'_> {
+    /// The client, for a host that [spares unread requests](Host::spares_unread).
+    pub fn peer(&self) -> Peer {
+        Peer(self.connection.watched())
+    }
+
     /// Where the connection comes from.
     pub fn client_address(&self) -> IpAddr {
         self.connection.client_address()

@@ -45,7 +45,7 @@ pub fn next_receipt(socket: BorrowedFd) -> io::Result<Option<SystemTime>> {
 }
 
 /// Whether the other end has closed the stream, though bytes may lie unread.
-pub fn has_hung_up(socket: BorrowedFd) -> bool {
+pub fn has_hung_up(socket: impl AsRawFd) -> bool {
     #[cfg(target_os = "linux")]
     const HANG_UP: libc::c_short = libc::POLLRDHUP;
     #[cfg(not(target_os = "linux"))]
@@ -64,7 +64,7 @@ pub fn has_unread_bytes(socket: RawFd) -> bool {
 
 /// How long ago the last bytes came, whether or not a close has followed them. It goes by the kernel's ticks.
 #[cfg(target_os = "linux")]
-pub fn time_since_data(socket: BorrowedFd) -> Option<Duration> {
+pub fn time_since_data(socket: impl AsRawFd) -> Option<Duration> {
     // SAFETY: zeros are a valid `tcp_info`, of which the call writes at most `bytes` bytes.
     unsafe {
         let mut info: libc::tcp_info = std::mem::zeroed();
@@ -77,6 +77,6 @@ pub fn time_since_data(socket: BorrowedFd) -> Option<Duration> {
 
 /// Only Linux tells it.
 #[cfg(not(target_os = "linux"))]
-pub fn time_since_data(_: BorrowedFd) -> Option<Duration> {
+pub fn time_since_data(_: impl AsRawFd) -> Option<Duration> {
     None
 }

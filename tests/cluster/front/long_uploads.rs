@@ -92,6 +92,42 @@ async fn an_outage_with_a_full_spool_cuts_no_silent_upload_and_reorders_no_write
     assert!(versions.map(|(_, size)| size - MIB).eq(0..VERSIONS));
 }
 
+#[tokio::test]
+async fn a_spool_that_an_outage_has_filled_with_rewrites_stores_them_all_in_order() {
+    const KEYS: usize = 10;
+    const VERSIONS: usize = 20;
+    let mut origin = Origin::new("--spool 4M").await;
+    drop(origin.send(&origin.put("first", b"x")).await);
+    origin.front.until("stored_writes", 1).await;
+    let mut open = Vec::new();
+    for (version, key) in (0..VERSIONS).flat_map(|it| (0..KEYS).map(move |key| (it, key))) {
+        let mut start = origin.put(&format!("{key}.jpg"), &vec![7; 300 * KIB + version]);
+        let rest = start.split_off(KIB);
+        open.push((origin.send(&start).await, rest));
+    }
+    origin.front.until("spooled_writes", KEYS * VERSIONS).await;
+    // This gives the later ones the time to claim the spool's reserve, and they fill it first.
+    sleep(Duration::from_secs(1)).await;
+    let all = origin.cluster.all();
+    origin.cluster.kill(&all);
+    for (mut encoder, rest) in open.into_iter().rev() {
+        tokio::spawn(async move { encoder.write_all(&rest).await });
+    }
+    eventually("a full spool", async || {
+        ensure!(origin.front.figure("held_back_writes").await > (KEYS - 1) * VERSIONS);
+        Ok(())
+    })
+    .await;
+    origin.cluster.start(&all);
+    origin.front.until("spooled_writes", 0).await;
+    assert_eq!(origin.front.figure("failed_writes").await, 0);
+    let logged = origin.logged().await;
+    for name in (0..KEYS).map(|key| format!("{key}.jpg")) {
+        let versions = logged.iter().filter(|put| put.0 == name).map(|put| put.1 - 300 * KIB);
+        assert!(versions.eq(0..VERSIONS), "{name}");
+    }
+}
+
 /// A server that reads each request whole, and answers as it would have when that began.
 async fn answer_late(stream: TcpStream, is_serving: Arc<AtomicBool>) -> Option<()> {
     let mut stream = BufReader::new(stream);

@@ -1,11 +1,14 @@
 //! `shardwright front` before real servers. `tests/interop` has it with real encoders, and with
 //! stand-in servers that fail on cue.
 
+mod doubts;
+mod ids;
 mod long_uploads;
 mod passing;
 mod refusals;
 mod spool;
 mod steering;
+mod stops;
 mod strangers;
 
 use std::fs;
@@ -41,6 +44,16 @@ impl Origin {
         let front = shardwright(&format!("front {options} --cluster"));
         program.arg(front.get_program()).args(front.get_args()).arg(site.dir());
         self.front = Front::run(site, program).await;
+    }
+
+    /// Replaces the front with one that knows only these addresses.
+    async fn run_front_for(&mut self, endpoints: &[String], options: &str) {
+        let site = &self.cluster.site;
+        self.front.process.stop(Signal::TERM).await;
+        fs::remove_file(site.path("front.log")).unwrap();
+        let mut front =
+            shardwright(&format!("front {options} --endpoints {}", endpoints.join(",")));
+        self.front = Front::run(site, &mut front).await;
     }
 
     fn put(&self, name: &str, value: &[u8]) -> Vec<u8> {

@@ -1,15 +1,19 @@
 //! Clients that wait for their answers, and how the front finds servers for them.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use anyhow::ensure;
 use shardwright_client::{Config, SingleClient};
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::time::sleep;
 
 use super::Origin;
 use crate::harness::front::Front;
 use crate::harness::{
-    BUCKET, Cluster, MIB, Request, Up, Value, eventually, fails, refusal, shardwright, tls,
+    BUCKET, Cluster, MIB, Request, Site, Up, Value, eventually, fails, refusal, shardwright, tls,
 };
 
 #[tokio::test]
@@ -112,6 +116,43 @@ async fn a_clients_own_write_id_reaches_the_servers() {
     origin.cluster.client().put(BUCKET, "live/key", "later").await.unwrap();
     put().await;
     assert_eq!(origin.stored("key").await.unwrap(), "later");
+}
+
+#[tokio::test]
+async fn a_key_in_a_virtual_host_is_not_taken_for_one_of_the_fronts_own_paths() {
+    let origin = Origin::new("").await;
+    for key in ["shardwright/front", "shardwright/front/metrics"] {
+        origin.cluster.client().put(BUCKET, key, "value").await.unwrap();
+        let get = Request::get(&origin.front.url(&format!("/{key}")));
+        let get = get.header(&format!("Host: {BUCKET}.localhost"));
+        assert_eq!(get.signed(&origin.cluster.credentials()).send().await, (200, "value".into()));
+    }
+}
+
+/// Each of the servers that have died with the read's own costs it an attempt.
+#[tokio::test]
+async fn a_read_that_has_waited_for_long_is_repeated_like_a_new_one() {
+    let site = Site::new(1).await;
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = shardwright(&format!("front --endpoints {}", server.local_addr().unwrap()));
+    let front = Front::run(&site, &mut command).await;
+    let reads = Arc::new(AtomicUsize::new(0));
+    let answer = async |mut stream: TcpStream, reads: Arc<AtomicUsize>| {
+        let mut head = [0; 4096];
+        _ = stream.read(&mut head).await?;
+        match head.starts_with(b"GET /b/").then(|| reads.fetch_add(1, Ordering::Relaxed)) {
+            Some(0) => sleep(Duration::from_secs(6)).await,
+            Some(1..4) => {}
+            _ => stream.write_all(b"HTTP/1.0 200 -\r\n\r\n").await?,
+        }
+        std::io::Result::Ok(())
+    };
+    tokio::spawn(async move {
+        while let Ok((stream, _)) = server.accept().await {
+            tokio::spawn(answer(stream, reads.clone()));
+        }
+    });
+    assert_eq!(Request::get(&front.url("/b/k")).header("Prefer: wait=60").send().await.0, 200);
 }
 
 /// Each server's metrics of the GETs that it has answered.

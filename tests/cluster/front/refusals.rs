@@ -77,6 +77,27 @@ async fn a_persistent_ffmpeg_is_reset_at_its_first_write_whatever_it_is_called()
     .await;
 }
 
+/// With `-hls_flags single_file`, ffmpeg sends its media without the headers that it was given.
+#[tokio::test]
+async fn a_refused_write_with_no_credential_is_counted_and_logged_but_a_challenge_is_not() {
+    let origin = Origin::new("").await;
+    let head = format!(
+        "PUT /{BUCKET}/live/index.ts HTTP/1.1\r\nHost: h\r\nUser-Agent: Lavf/59.27.100\r\n\
+         Connection: close\r\nTransfer-Encoding: chunked\r\n"
+    );
+    let asking = format!("{head}Expect: 100-continue\r\n\r\n");
+    assert_eq!(&answer(&mut origin.send(asking.as_bytes()).await).await[9..12], "401");
+    assert_eq!(origin.front.figure("failed_writes").await, 0);
+    drop(origin.send(format!("{head}\r\n1\r\nx\r\n0\r\n\r\n").as_bytes()).await);
+    origin.front.until("failed_writes", 1).await;
+    eventually("the warning", async || {
+        let has_all = |line: &str| ["upload_failed", "index.ts", "403"].map(|it| line.contains(it));
+        ensure!(origin.front.log().lines().any(|line| has_all(line) == [true; 3]));
+        Ok(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn no_piece_of_gstreamers_soup_sink_is_stored() {
     let origin = Origin::new("").await;

@@ -111,9 +111,13 @@ pub struct Stage {
 
 impl Stage {
     pub async fn new(program: Program, dead: &[usize]) -> Stage {
-        let (site, record) = (Site::new(SERVERS).await, Arc::<Mutex<Record>>::default());
+        Stage::of(SERVERS, program, dead).await
+    }
+
+    async fn of(servers: usize, program: Program, dead: &[usize]) -> Stage {
+        let (site, record) = (Site::new(servers).await, Arc::<Mutex<Record>>::default());
         let mut nodes = Vec::new();
-        for id in 0..SERVERS {
+        for id in 0..servers {
             let endpoint = format!("127.0.0.1:{}", site.port() + id as u16);
             if !dead.contains(&id) {
                 let (listener, record) =
@@ -128,7 +132,7 @@ impl Stage {
         }
         let file = json!({ "access_key": "", "secret_key": "", "nodes": nodes });
         std::fs::write(site.path("cluster.json"), file.to_string()).unwrap();
-        let balancer = Balancer::start(program, &site, SERVERS, "").await;
+        let balancer = Balancer::start(program, &site, servers, "").await;
         Stage { balancer, program, record, site }
     }
 
@@ -430,6 +434,15 @@ async fn a_write_that_no_server_has_received_goes_to_another(program: Program) {
             (format!("/b/{number}"), [SIGNATURE, program.credential()][number % 2]);
         let (status, _) = stage.request("PUT", &path).header(credential).chunked("x").send().await;
         assert_eq!((status, stage.servers_of(&path).len()), (200, 1));
+    }
+}
+
+#[tokio::test]
+async fn nginx_finds_a_live_server_for_a_write_however_many_are_dead() {
+    let stage = Stage::of(25, Program::Nginx, &Vec::from_iter(0..24)).await;
+    for path in (0..10).map(|number| format!("/b/{number}")) {
+        let (status, _) = stage.request("PUT", &path).header(SIGNATURE).chunked("x").send().await;
+        assert_eq!((status, stage.servers_of(&path)), (200, vec![24]));
     }
 }
 

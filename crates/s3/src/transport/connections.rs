@@ -208,8 +208,18 @@ impl Connections {
 
     /// Closes all connections gracefully, and returns when the last has ended.
     pub async fn close(mut self) {
-        self.staying.drain().for_each(|(_, (_, signal))| _ = signal.send(self.last_request_wait));
+        self.signal_stop();
         while self.tasks.join_next().await.is_some() {}
+    }
+
+    /// The same, but it returns as soon as the limit allows another.
+    pub async fn close_for_room(&mut self) {
+        self.signal_stop();
+        while self.room() == 0 && self.tasks.join_next().await.is_some() {}
+    }
+
+    fn signal_stop(&mut self) {
+        self.staying.drain().for_each(|(_, (_, signal))| _ = signal.send(self.last_request_wait));
     }
 }
 
@@ -320,6 +330,11 @@ impl Connection {
     /// From now on it is spared while a request lies unread in this socket, which is its own.
     pub fn spare_while_unread(&self, socket: RawFd) {
         self.watched.get_or_init(|| socket);
+    }
+
+    /// That socket.
+    pub fn watched(&self) -> Option<RawFd> {
+        self.watched.get().copied()
     }
 
     pub fn note_encoders_write(&self, is_under_way: bool) {

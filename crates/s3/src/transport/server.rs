@@ -1,13 +1,13 @@
 //! Connections: how many there may be, how long they may stall, and how they end.
 
 use std::future::poll_fn;
+use std::io;
 use std::mem::MaybeUninit;
 use std::os::fd::AsRawFd;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Context;
 use std::time::Duration;
-use std::{io, iter};
 
 use parking_lot::Mutex;
 use socket2::{SockRef, TcpKeepalive};
@@ -89,13 +89,21 @@ pub async fn accept(
     host.begin_closing();
     // Closing the port resets the connections that are in their handshakes or in the backlog, whose
     // clients may have sent requests. So those are waited for, and served too.
-    if refuse_new_connections(&listener).is_ok() {
+    let is_sealed = refuse_new_connections(&listener).is_ok();
+    if is_sealed {
         sleep(ROUND_TRIP).await;
     }
     let listener = listener.into_std()?;
-    for (stream, peer) in iter::from_fn(|| listener.accept().ok()).take(connections.room()) {
-        stream.set_nonblocking(true)?;
-        open(&mut connections, TcpStream::from_std(stream)?, peer.ip(), door.round());
+    for _ in 0..if is_sealed { usize::MAX } else { connections.room() } {
+        connections.close_for_room().await;
+        match listener.accept() {
+            Ok((stream, peer)) => {
+                stream.set_nonblocking(true)?;
+                open(&mut connections, TcpStream::from_std(stream)?, peer.ip(), door.round());
+            }
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+            Err(_) => sleep(ACCEPT_PAUSE).await,
+        }
     }
     drop(listener);
     connections.close().await;

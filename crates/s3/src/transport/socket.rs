@@ -38,6 +38,8 @@ pub enum Latest {
     /// There has been none, or it is an encoder's write that is under way.
     #[default]
     Unanswered,
+    /// It is such a write, and is answered before its body has ended. What is arriving is no further request.
+    Interrupted,
     /// It is an encoder's write, whose answer is ready.
     Answered,
     /// The same, but a further request has been read ahead.
@@ -53,7 +55,10 @@ pub enum Latest {
 
 impl Latest {
     fn is_encoders(self) -> bool {
-        matches!(self, Latest::Unanswered | Latest::Answered | Latest::Followed)
+        matches!(
+            self,
+            Latest::Unanswered | Latest::Interrupted | Latest::Answered | Latest::Followed
+        )
     }
 }
 
@@ -262,6 +267,7 @@ impl AsyncWrite for Socket {
         let latest = *self.latest.lock();
         let is_more_coming = match latest {
             Latest::Answered => !self.held.is_empty() || peek(&self.stream).is_ok_and(|it| it > 0),
+            Latest::Interrupted => !self.held.is_empty(),
             latest => latest == Latest::Followed,
         };
         if latest != Latest::Unanswered {

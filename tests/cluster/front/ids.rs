@@ -1,0 +1,63 @@
+//! The ids that a front gives to writes.
+
+use std::process::Command;
+
+use tokio::io::AsyncReadExt;
+use tokio::net::TcpListener;
+
+use super::Origin;
+use crate::harness::front::{Front, send_to};
+use crate::harness::{BUCKET, Clocks, Request, Site, shardwright};
+
+#[tokio::test]
+async fn signed_writes_are_stored_as_soon_as_a_fronts_clock_has_been_put_right() {
+    let mut origin = Origin::new("").await;
+    let (clocks, mut program) = (Clocks::new(&origin.cluster.site).await, Command::new("env"));
+    clocks.give(9, &mut program);
+    origin.run_front_under(&mut program, "").await;
+    let put = async || {
+        let put = Request::new("PUT", &origin.front.url(&format!("/{BUCKET}/index.m3u8")));
+        put.signed(&origin.cluster.credentials()).chunked("#EXTM3U").send().await.0
+    };
+    clocks.set(9, 3600);
+    assert_eq!(put().await, 400);
+    drop(origin.send(&origin.put("1.ts", b"frames")).await);
+    origin.front.until("stored_writes", 1).await;
+    // Nor does a playlist count as older because the clock has gone back.
+    for seconds in [0, 60, 0, -3600] {
+        clocks.set(9, seconds);
+        assert_eq!(put().await, 200, "{seconds}");
+    }
+}
+
+/// The servers count them as one credential, and would find a long upload's id older than a sibling's.
+#[tokio::test]
+async fn open_writes_of_a_key_and_its_temporary_keys_have_different_senders() {
+    let site = Site::new(1).await;
+    let server = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut command = shardwright(&format!("front --endpoints {}", server.local_addr().unwrap()));
+    let front = Front::run(&site, &mut command).await;
+    let (mut senders, mut open) = (std::collections::BTreeSet::new(), Vec::new());
+    let session = "x-amz-security-token: t\r\n";
+    for (key, session) in [("parent", ""), ("first", session), ("second", session)] {
+        let put = format!(
+            "PUT /b/{key} HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n{session}\
+             Authorization: AWS4-HMAC-SHA256 Credential={key}/20270101/r/s3/aws4_request, \
+             SignedHeaders=host, Signature=0\r\n\r\n"
+        );
+        open.push(send_to(&front.address, put.as_bytes()).await);
+        let id = loop {
+            let (mut stream, _) = server.accept().await.unwrap();
+            let mut head = String::new();
+            while let (false, Ok(byte)) = (head.ends_with("\r\n\r"), stream.read_u8().await) {
+                head.push(byte.into());
+            }
+            open.push(stream);
+            let id = head.lines().find_map(|line| line.strip_prefix("shardwright-write-id: "));
+            if let Some(id) = id.filter(|_| head.starts_with(&format!("PUT /b/{key} "))) {
+                break id.to_owned();
+            }
+        };
+        assert!(senders.insert(id.split(' ').nth(3).unwrap().to_owned()), "{key}: {id}");
+    }
+}
