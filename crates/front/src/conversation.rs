@@ -52,6 +52,14 @@ impl Host for Conversations {
         true
     }
 
+    fn has_line(&self) -> bool {
+        true
+    }
+
+    fn note_dropped_write(&self, path: &str) {
+        self.0.count(path, &Reply::unavailable("it has waited too long for a busy front"));
+    }
+
     fn begin_closing(&self) {
         self.0.stopped_at.get_or_init(Instant::now);
     }
@@ -315,11 +323,12 @@ impl Conversation<'_> {
             (Recorder::new(None), ready(reply))
         } else {
             predecessors.settled().await;
+            let mut place = None;
             if !method.is_safe() {
-                gateway.await_abandoned(&parts).await;
+                place = gateway.await_earlier_writes(&parts, turn, predecessors).await;
                 terms.signer = presence.attend(&mut parts);
             }
-            gateway.pass(parts)
+            gateway.pass(parts, place)
         };
         let (_sent, sent) = oneshot::channel();
         let tape = recorder.tape().clone();

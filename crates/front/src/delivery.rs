@@ -380,7 +380,7 @@ impl<'a> Delivery<'a> {
     fn is_hopeless(&self, attempt: &Attempt) -> bool {
         // Its bytes may not have left yet, and must not once its client has.
         let is_unwanted = !attempt.calls_off
-            && attempt.server.health() == Health::Silent
+            && attempt.server.is_late()
             && departed_signer(self.head).is_some_and(|it| !it.has_own_id);
         is_unwanted
             || self.stalled_for(attempt) >= STUCK_WRITE

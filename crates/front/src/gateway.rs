@@ -15,7 +15,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
 use shardwright_loops::hosted;
-use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Turn, is_playlist};
+use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Scope, Turn, is_playlist};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -23,8 +23,9 @@ use crate::attempt::{Body, Pieces, Repeat};
 use crate::credentials;
 use crate::delivery::Delivery;
 use crate::download;
+use crate::http1;
 use crate::metrics::Metrics;
-use crate::order::{Order, Predecessors};
+use crate::order::{Order, Place, Predecessors};
 use crate::reply::Reply;
 use crate::servers::Servers;
 use crate::spool::Spool;
@@ -100,13 +101,25 @@ impl Gateway {
         ObjectWrite::of(head, &self.domains)
     }
 
-    /// Keeps a copy, a completion or a batch of deletes back, while a write that its client has given up could undo it.
-    pub async fn await_abandoned(&self, head: &Parts) {
-        if let Some(scope) = ObjectWrite::scope_of(head, &self.domains) {
-            for tape in self.order.abandoned_in(&scope) {
-                tape.settled().await;
-            }
+    /// Keeps a write that is not spooled behind those that are, and could undo it. A copy, which may be an encoder's,
+    /// gets a place ahead of its key's later writes.
+    pub async fn await_earlier_writes(
+        &self,
+        head: &Parts,
+        turn: Turn,
+        last: &mut Predecessors,
+    ) -> Option<Place> {
+        let scope = Scope::of(head, &self.domains)?;
+        let place = scope.copy().filter(|_| !http1::has_body(&head.headers)).map(|write| {
+            let mut recorder = Recorder::new(None);
+            recorder.push(Bytes::new(), true);
+            self.order.enter(write, false, None, recorder.tape(), turn, last)
+        });
+        self.order.arrivals.read_before(turn.before).await;
+        for tape in self.order.earlier_in(&scope, turn, place.as_ref()) {
+            tape.settled().await;
         }
+        place
     }
 
     /// Counts and logs a write that is refused here.
@@ -213,7 +226,7 @@ impl Gateway {
     }
 
     /// An encoder reads no answer, so this is the only trace of a write that has failed.
-    fn count(&self, path: &str, reply: &Reply) {
+    pub fn count(&self, path: &str, reply: &Reply) {
         if reply.status.is_success() {
             self.metrics.stored_writes.inc();
         } else if !matches!(
@@ -240,13 +253,14 @@ impl Gateway {
     }
 
     /// Passes on a request that is not spooled. It ends if nobody waits for its answer.
-    pub fn pass(self: &Arc<Self>, head: Parts) -> (Recorder, Awaited) {
+    pub fn pass(self: &Arc<Self>, head: Parts, place: Option<Place>) -> (Recorder, Awaited) {
         let recorder = Recorder::new(None);
         let (tape, servers) = (recorder.tape().clone(), self.servers.clone());
         let repeat = if head.method.is_safe() { Repeat::Freely } else { Repeat::IfUnsent };
         let (gateway, began) = (self.clone(), Instant::now());
         let reply = async move {
             let reply = Delivery::new(&servers, &head, &tape, repeat).run().await;
+            drop(place);
             gateway.metrics.count(&head.method, reply.status, began.elapsed());
             match &reply {
                 Reply { status, body: Body::Whole(body), .. }

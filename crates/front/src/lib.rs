@@ -30,6 +30,7 @@ mod reply;
 mod servers;
 mod spool;
 mod tape;
+mod uplink;
 mod writer;
 
 use std::io;

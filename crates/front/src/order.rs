@@ -17,7 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shardwright_s3::proxying::{Arrivals, ObjectWrite, Turn, is_playlist, whole_files};
+use shardwright_s3::proxying::{Arrivals, ObjectWrite, Scope, Turn, is_playlist, whole_files};
 use tokio::time::{Instant, timeout};
 
 use crate::mpd;
@@ -117,16 +117,37 @@ impl Order {
         }
     }
 
-    /// The whole writes whose signers have left, of a key or of a bucket.
-    pub fn abandoned_in(&self, ObjectWrite { sender, path, .. }: &ObjectWrite) -> Vec<Tape> {
-        let is_in = |other: &str| other == path || path.ends_with('/') && other.starts_with(path);
+    /// The writes that one which is not spooled must follow. Where it may touch any key of a bucket, those are the whole
+    /// ones that no client waits for.
+    pub fn earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) -> Vec<Tape> {
+        let before = own.map_or(turn.before << COUNT_SHIFT, |it| it.name.2);
         let writes = self.writes.lock();
-        writes
-            .range((*sender, path.clone(), 0)..)
-            .take_while(|((of, other, _), _)| of == sender && is_in(other))
-            .filter(|(_, it)| {
-                it.tape.is_whole() && it.signer.as_ref().is_some_and(Signer::has_left)
-            })
+        let of = |sender: [u8; 32], path: &str| {
+            writes.range((sender, path.to_owned(), 0)..).take_while(move |(it, _)| it.0 == sender)
+        };
+        let is_left =
+            |it: &Entry| it.tape.is_whole() && it.signer.as_ref().is_none_or(Signer::has_left);
+        let found: Vec<_> = match scope {
+            Scope::Key { write, source, .. } => [Some(&write.path), source.as_ref()]
+                .into_iter()
+                .flatten()
+                .flat_map(|path| of(write.sender, path).take_while(move |(it, _)| it.1 == *path))
+                .filter(|(_, it)| it.is_checkable || it.tape.is_whole())
+                .collect(),
+            Scope::Bucket { sender: Some(sender), prefix } => of(*sender, prefix)
+                .take_while(|(name, _)| name.1.starts_with(prefix))
+                .filter(|(_, it)| is_left(it))
+                .collect(),
+            Scope::Bucket { sender: None, prefix } => writes
+                .iter()
+                .filter(|(name, it)| {
+                    it.signer.is_some() && name.1.starts_with(prefix) && is_left(it)
+                })
+                .collect(),
+        };
+        found
+            .into_iter()
+            .filter(|(name, _)| name.2 < before)
             .map(|(_, it)| it.tape.clone())
             .collect()
     }

@@ -3,20 +3,17 @@
 //! An encoder hangs up at once, and means its write to be stored. An SDK hangs up when it has given the write
 //! up. It may then repeat the write elsewhere and go on to others, which a further copy from here would undo.
 //!
+//! But a client that hangs up at once may mean its write to be stored, so that has a [`GRACE`] to get its one attempt.
 //! The kernel is asked each time, since the connection's reader may be waiting for room, or for an earlier write.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use http::request::Parts;
 use shardwright_api::ONCE_HEADER;
-use shardwright_s3::proxying::{Peer, WRITE_ID_HEADER};
+use shardwright_s3::proxying::{GRACE, Peer, WRITE_ID_HEADER};
 use tokio::time::Instant;
 
 use crate::credentials;
-
-/// A client that hangs up at once may mean its write to be stored, so that has this long to get its turn, and its one attempt.
-pub const GRACE: Duration = Duration::from_secs(1);
 
 /// A connection's client. It has left once this is dropped.
 pub struct Presence(Arc<Client>);

@@ -2,13 +2,13 @@
 
 use std::io::{self, ErrorKind};
 
-use shardwright_s3::proxying::Input;
+use shardwright_s3::proxying::{GRACE, Input};
 use tokio::io::AsyncRead;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::gateway::Gateway;
-use crate::presence::{GRACE, Signer};
+use crate::presence::Signer;
 use crate::tape::Recorder;
 
 /// So much of a refused body is read and discarded. After that, the connection is closed.

@@ -15,8 +15,12 @@ use shardwright_client::{Config, Endpoint, Error, RepeatBudget, routing};
 use shardwright_steering::{Errand, Gauge, Job, Kind, Steering, Trip, are_overloaded};
 use tokio::time::{Instant, sleep, timeout};
 
-/// A server that has not answered a health check for this long is silent.
+use crate::uplink::Uplink;
+
+/// A server that has not answered a health check for this long is silent, unless the [`Uplink`] is to blame.
 const SILENCE: Duration = Duration::from_millis(500);
+/// A check takes so many round trips if it must connect, with TLS.
+const CHECK_TRIPS: u32 = 3;
 /// The check goes on for this long, since a distant server may need it.
 const CHECK_TIMEOUT: Duration = Duration::from_secs(3);
 const CHECK_PAUSE: Duration = Duration::from_millis(150);
@@ -47,6 +51,9 @@ pub struct Server {
     /// When it last failed one, and not only by being slow.
     failed_at: Mutex<Option<Instant>>,
     is_watched: AtomicBool,
+    /// Its last check has been late, whoever is to blame.
+    is_late: AtomicBool,
+    uplink: Arc<Uplink>,
 }
 
 pub struct Servers {
@@ -56,6 +63,7 @@ pub struct Servers {
     /// How many slow writes have lately been answered before their copies.
     pub vain_copies: Mutex<u32>,
     members: RwLock<Members>,
+    uplink: Arc<Uplink>,
 }
 
 type Offers<'a, 'b> = std::iter::Copied<std::slice::Iter<'a, (usize, &'b Arc<Gauge>)>>;
@@ -78,6 +86,7 @@ impl Servers {
             steering: routing::new_steering(),
             vain_copies: Mutex::default(),
             members,
+            uplink: Arc::default(),
         }
     }
 
@@ -91,10 +100,14 @@ impl Servers {
         for address in preferred.iter().chain(spares) {
             let server = match known.get(address) {
                 Some(server) => server.clone(),
-                None => Server::new(Endpoint::for_proxy(address, &self.config, &self.budget)?),
+                None => {
+                    let endpoint = Endpoint::for_proxy(address, &self.config, &self.budget)?;
+                    Server::new(endpoint, self.uplink.clone())
+                }
             };
             servers.push((address.to_owned(), server));
         }
+        *self.uplink.servers.write() = servers.iter().map(|(_, it)| it.endpoint.clone()).collect();
         *self.members.write() = Members { servers, preferred: preferred.len() };
         Ok(())
     }
@@ -187,7 +200,7 @@ impl membership::Members for Servers {
 }
 
 impl Server {
-    fn new(endpoint: Endpoint) -> Arc<Server> {
+    fn new(endpoint: Endpoint, uplink: Arc<Uplink>) -> Arc<Server> {
         let health = Mutex::new((Health::Good, Instant::now()));
         Arc::new(Server {
             gauge: Gauge::new(endpoint.address()).into(),
@@ -197,6 +210,8 @@ impl Server {
             passed_at: None.into(),
             failed_at: None.into(),
             is_watched: false.into(),
+            is_late: false.into(),
+            uplink,
         })
     }
 
@@ -207,6 +222,10 @@ impl Server {
     pub fn is_silent_for(&self, time: Duration) -> bool {
         let (health, since) = *self.health.lock();
         health == Health::Silent && since.elapsed() >= time
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.is_late.load(Ordering::Relaxed)
     }
 
     /// Whether it has just passed a health check, and has failed none lately.
@@ -244,8 +263,16 @@ impl Server {
             answer.bytes().await?;
             Ok::<_, Error>(answer.status())
         };
-        let mut ask = std::pin::pin!(ask);
+        let (began, mut ask) = (Instant::now(), std::pin::pin!(ask));
         let mut outcome = timeout(SILENCE, &mut ask).await;
+        self.is_late.store(outcome.is_err(), Ordering::Relaxed);
+        if outcome.is_err() {
+            outcome = tokio::select! {
+                biased;
+                answer = &mut ask => Ok(answer),
+                trip = self.uplink.round_trip() => timeout(CHECK_TRIPS * trip, &mut ask).await,
+            };
+        }
         if outcome.is_err() {
             self.set_health(Health::Silent, "it does not answer");
             outcome = timeout(patience - SILENCE, ask).await;
@@ -255,6 +282,9 @@ impl Server {
             Ok(Ok(_)) => self.set_health(Health::Unready, "it fails its health check"),
             Ok(Err(error)) => self.set_health(Health::Silent, &error.to_string()),
             Err(_) => {}
+        }
+        if began.elapsed() >= CHECK_TIMEOUT {
+            *self.failed_at.lock() = Some(Instant::now());
         }
         let health = self.health();
         let time = if health == Health::Good { &self.passed_at } else { &self.failed_at };

@@ -25,14 +25,16 @@ pub use crate::monitor::BUCKETS_S as REQUEST_BUCKETS_S;
 pub use crate::object::waiting::is_asked_for as asks_to_wait;
 use crate::request::head::{RESERVED, SESSION_TOKEN};
 pub use crate::request::redact::without_secrets;
-use crate::request::{COPY_SOURCE, Request, hoisted, query, virtual_hosts};
+use crate::request::{COPY_SOURCE, Request, copy_source, hoisted, query, virtual_hosts};
 pub use crate::transport::connections::CloseSignal;
 pub use crate::transport::host::{Host, Link};
+pub use crate::transport::line::GRACE;
 pub use crate::transport::server::accept;
 pub use crate::transport::socket::Latest;
 pub use crate::write::id::{HEADER as WRITE_ID_HEADER, is_playlist};
 
 /// A request that takes effect only once, however often it is sent with one write id.
+#[derive(Clone)]
 pub struct ObjectWrite {
     /// A hash of its token, or of its key's id. Neither has been verified.
     pub sender: [u8; 32],
@@ -42,48 +44,96 @@ pub struct ObjectWrite {
     pub is_delete: bool,
 }
 
+/// What any other write may touch.
+pub enum Scope {
+    /// One key.
+    Key {
+        /// Its sender and path.
+        write: ObjectWrite,
+        /// The path that it copies, if it does.
+        source: Option<String>,
+    },
+    /// Any key of a bucket.
+    Bucket {
+        /// A form has it in its body, so it is not known.
+        sender: Option<[u8; 32]>,
+        /// What their paths begin with.
+        prefix: String,
+    },
+}
+
+/// Reads a write as a server with these `domains` would, along with its decoded path.
+fn read<T>(
+    head: &Parts,
+    domains: &[String],
+    judge: impl FnOnce(&Request, &str) -> Option<T>,
+) -> Option<T> {
+    if !matches!(head.method, Method::PUT | Method::POST | Method::DELETE) {
+        return None;
+    }
+    let mut head = head.clone();
+    virtual_hosts::rewrite(&mut head, domains).ok()?;
+    hoisted::restore(&mut head).ok()?;
+    let path = query::decode(head.uri.path()).ok()?;
+    judge(&Request::new(&head, &path).ok().filter(|it| it.bucket != RESERVED)?, &path)
+}
+
+fn sender_of(Request { head, query, .. }: &Request) -> Option<[u8; 32]> {
+    Some(match Signature::find(head, query) {
+        Ok(signature) => Sha256::digest(signature?.access_key).into(),
+        Err(_) => Sha256::digest(head.headers.get(AUTHORIZATION)?).into(),
+    })
+}
+
 impl ObjectWrite {
     /// Reads a request as a server with these `domains` would.
     pub fn of(head: &Parts, domains: &[String]) -> Option<ObjectWrite> {
-        Self::read(head, domains, false)
+        read(head, domains, |request, path| {
+            let Request { head, key, query, .. } = request;
+            let subresources: &[_] = match head.method {
+                Method::PUT => &["uploadId", "partNumber"],
+                Method::DELETE => &["versionId"],
+                _ => &[],
+            };
+            let is_copy = head.headers.contains_key(COPY_SOURCE);
+            if key.is_empty() || is_copy || query.beyond(subresources).is_some() {
+                return None;
+            }
+            ObjectWrite::to(request, path)
+        })
     }
 
-    /// What any other request may change: its key, or else all that begins with `/BUCKET/`.
-    pub fn scope_of(head: &Parts, domains: &[String]) -> Option<ObjectWrite> {
-        Self::read(head, domains, true)
-    }
-
-    fn read(head: &Parts, domains: &[String], is_scope: bool) -> Option<ObjectWrite> {
-        if !matches!(head.method, Method::PUT | Method::POST | Method::DELETE) {
-            return None;
-        }
-        let mut head = head.clone();
-        virtual_hosts::rewrite(&mut head, domains).ok()?;
-        hoisted::restore(&mut head).ok()?;
-        let path = query::decode(head.uri.path()).ok()?.into_owned();
-        let request = Request::new(&head, &path).ok()?;
-        let Request { bucket, key, query, .. } = &request;
-        let is_delete = head.method == Method::DELETE;
-        let subresources: &[_] = match head.method {
-            Method::PUT => &["uploadId", "partNumber"],
-            Method::DELETE => &["versionId"],
-            _ => &[],
-        };
-        let is_of_object = *bucket != RESERVED && !key.is_empty();
-        let is_copy = head.headers.contains_key(COPY_SOURCE);
-        if !is_scope && (!is_of_object || is_copy || query.beyond(subresources).is_some()) {
-            return None;
-        }
-        let sender = match Signature::find(&head, query) {
-            Ok(signature) => Sha256::digest(signature?.access_key),
-            Err(_) => Sha256::digest(head.headers.get(AUTHORIZATION)?),
-        };
-        let path = match (query.get("uploadId"), query.get("partNumber")) {
+    fn to(request: &Request, path: &str) -> Option<ObjectWrite> {
+        let path = match (request.query.get("uploadId"), request.query.get("partNumber")) {
             (Some(upload), Some(part)) => format!("{path}?{upload}&{part}"),
-            _ if key.is_empty() => format!("/{bucket}/"),
-            _ => path,
+            _ => path.to_owned(),
         };
-        Some(ObjectWrite { sender: sender.into(), path, is_delete })
+        let is_delete = request.head.method == Method::DELETE;
+        Some(ObjectWrite { sender: sender_of(request)?, path, is_delete })
+    }
+}
+
+impl Scope {
+    /// Reads a request as a server with these `domains` would.
+    pub fn of(head: &Parts, domains: &[String]) -> Option<Scope> {
+        read(head, domains, |request, path| {
+            if request.key.is_empty() {
+                let prefix = format!("/{}/", request.bucket);
+                let is_post = request.head.method == Method::POST;
+                return is_post.then(|| Scope::Bucket { sender: sender_of(request), prefix });
+            }
+            let source = copy_source(&request.head.headers).ok()?;
+            let source = source.map(|(it, _)| format!("/{}/{}", it.bucket, it.key));
+            Some(Scope::Key { write: ObjectWrite::to(request, path)?, source })
+        })
+    }
+
+    /// The write, if it is a copy.
+    pub fn copy(&self) -> Option<ObjectWrite> {
+        match self {
+            Scope::Key { write, source: Some(_) } => Some(write.clone()),
+            _ => None,
+        }
     }
 }
 

@@ -153,6 +153,37 @@ async fn a_copy_waits_until_an_abandoned_write_of_its_key_has_been_called_off() 
 }
 
 #[tokio::test]
+async fn a_tokens_copy_follows_the_earlier_writes_of_its_source_and_key_and_precedes_the_later() {
+    let origin = Origin::new("").await;
+    for (name, later) in [("a", None), ("b", Some("later"))] {
+        let mut open = Vec::new();
+        for name in [name.to_owned(), format!("{name}-source")] {
+            let mut start = origin.put(&name, name.as_bytes());
+            let end = start.split_off(start.len() - 2);
+            open.push((origin.send(&start).await, end));
+        }
+        let copy = format!(
+            "PUT /{BUCKET}/live/{name} HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer {}\r\n\
+             x-amz-copy-source: {BUCKET}/live/{name}-source\r\nContent-Length: 0\r\n\r\n",
+            origin.token
+        );
+        open.push((origin.send(copy.as_bytes()).await, Vec::new()));
+        if let Some(later) = later {
+            drop(origin.send(&origin.put(name, later.as_bytes())).await);
+        }
+        origin.front.until("spooled_writes", 3 + later.iter().len()).await;
+        for (mut stream, end) in open {
+            stream.write_all(&end).await.unwrap();
+            let mut start = [0; 12];
+            stream.read_exact(&mut start).await.unwrap();
+            assert_eq!(&start, b"HTTP/1.1 200");
+        }
+        origin.front.until("spooled_writes", 0).await;
+        assert_eq!(origin.stored(name).await.unwrap(), later.unwrap_or("a-source"));
+    }
+}
+
+#[tokio::test]
 async fn a_signed_write_that_waits_for_room_ends_with_its_client() {
     let mut origin = Origin::new("--spool 1M").await;
     let all = origin.cluster.all();

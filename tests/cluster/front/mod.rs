@@ -3,6 +3,7 @@
 
 mod doubts;
 mod ids;
+mod load;
 mod long_uploads;
 mod passing;
 mod refusals;

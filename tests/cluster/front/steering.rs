@@ -134,6 +134,7 @@ async fn a_segment_goes_on_from_a_server_that_others_have_made_busy() {
         })
         .await;
     }
+    assert!(cluster.all().into_iter().all(|id| !cluster.log(id).contains("status=421")));
 }
 
 #[tokio::test]

@@ -5,16 +5,17 @@
 
 use std::future::poll_fn;
 use std::io;
-use std::net::SocketAddr;
-use std::os::fd::AsFd;
+use std::net::{IpAddr, TcpStream};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::Arc;
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
 use futures::task::AtomicWaker;
 use parking_lot::Mutex;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpStream, UnixStream};
+use socket2::SockRef;
+use tokio::io::{AsyncReadExt, AsyncWriteExt, Interest};
+use tokio::net::{TcpListener, UnixStream};
 use tokio::sync::watch;
 use tokio::task::coop::{consume_budget, unconstrained};
 use tokio::time::timeout;
@@ -83,8 +84,41 @@ impl Wake for Bell {
     }
 }
 
+/// A listener whose connections the runtime does not know yet, so that they cost little to close. The runtime
+/// reports a socket's readiness, and does no more, only if it takes that for a stream.
+pub struct Listener(tokio::net::TcpStream);
+
+impl Listener {
+    pub fn new(listener: TcpListener) -> io::Result<Listener> {
+        Ok(Listener(TcpStream::from(OwnedFd::from(listener.into_std()?)).try_into()?))
+    }
+
+    /// Takes a connection from the kernel's queue, if there is one.
+    pub fn accept_now(&self) -> io::Result<(TcpStream, IpAddr)> {
+        let (socket, peer) = SockRef::from(self).accept()?;
+        socket.set_nonblocking(true)?;
+        Ok((socket.into(), peer.as_socket().ok_or(io::ErrorKind::ConnectionAborted)?.ip()))
+    }
+
+    fn poll_accept(&self, cx: &mut Context) -> Poll<io::Result<(TcpStream, IpAddr)>> {
+        loop {
+            ready!(self.0.poll_read_ready(cx))?;
+            match self.0.try_io(Interest::READABLE, || self.accept_now()) {
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+                accepted => return Poll::Ready(accepted),
+            }
+        }
+    }
+}
+
+impl AsFd for Listener {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
 impl Door {
-    pub fn new(listener: &TcpListener, arrivals: Arc<Arrivals>) -> io::Result<Door> {
+    pub fn new(listener: &Listener, arrivals: Arc<Arrivals>) -> io::Result<Door> {
         shardwright_sys::note_receipts(listener.as_fd())?;
         let bell = Arc::new(Bell { arrivals, task: AtomicWaker::new() });
         bell.clone().wake();
@@ -102,7 +136,7 @@ impl Door {
         self.round
     }
 
-    pub async fn accept(&mut self, listener: &TcpListener) -> io::Result<(TcpStream, SocketAddr)> {
+    pub async fn accept(&mut self, listener: &Listener) -> io::Result<(TcpStream, IpAddr)> {
         let (bell, rounds) = (Waker::from(self.bell.clone()), &self.bell.arrivals.rounds);
         rounds.progress.send_if_modified(|it| std::mem::take(&mut it.is_shut));
         consume_budget().await;

@@ -196,14 +196,14 @@ impl Entry<'_> {
     }
 
     /// Whether to warn about this request. A 412 is the answer that a conditional write asked for,
-    /// and ffmpeg begins every upload by waiting for a 401, so neither counts.
+    /// ffmpeg begins every upload by waiting for a 401, and after a 421 another server takes it.
     fn is_failed_upload(&self, method: &Method) -> bool {
         let is_upload = match self.kind {
             Kind::Put | Kind::Part | Kind::Copy | Kind::Append => true,
             Kind::Multipart => method == Method::POST,
             _ => false,
         };
-        is_upload && self.status >= 400 && !matches!(self.status, 401 | 412)
+        is_upload && self.status >= 400 && !matches!(self.status, 401 | 412 | 421)
     }
 
     fn warn(&self, uri: &Uri) {

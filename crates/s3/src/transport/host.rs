@@ -32,6 +32,14 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
+    /// Whether new connections wait in a [line](super::line) while it is short of time.
+    fn has_line(&self) -> bool {
+        false
+    }
+
+    /// Notes that a signed write to this path has been closed there, unread.
+    fn note_dropped_write(&self, _path: &str) {}
+
     /// Keeps a new plain connection waiting, if need be. Some of its bytes may have been `read` already.
     fn receive(&self, _read: &[u8], _stream: &TcpStream) -> impl Future<Output = Reception> + Send {
         async { Reception::Serve }

@@ -5,6 +5,7 @@ pub(crate) mod conversation;
 pub(crate) mod eviction;
 pub(crate) mod host;
 pub(crate) mod https;
+pub(crate) mod line;
 pub(crate) mod panics;
 pub(crate) mod proxies;
 pub(crate) mod server;

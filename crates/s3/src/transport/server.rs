@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::io;
 use std::mem::MaybeUninit;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsFd, AsRawFd};
 use std::pin::{Pin, pin};
 use std::sync::Arc;
 use std::task::Context;
@@ -19,11 +19,12 @@ use tokio::time::{sleep, timeout};
 use super::connections::{CloseSignal, Connection, Connections};
 use super::host::{Host, Link, Reception};
 use super::https::Https;
+use super::line::{Line, Visitor};
 use super::proxies::{
     Opening, {self},
 };
 use super::socket::{Latest, Lent, Socket, hang_up};
-use crate::encoder::door::Door;
+use crate::encoder::door::{Door, Listener};
 use crate::encoder::merge::Receipt;
 use crate::encoder::newcomers::{Newcomer, Newcomers};
 use crate::limits::Limits;
@@ -49,8 +50,14 @@ pub async fn accept(
     let mut connections = Connections::new(limits);
     let mut stop = pin!(stop);
     let mut newcomers = Newcomers::default();
+    let listener = Listener::new(listener)?;
     let mut door = Door::new(&listener, host.arrivals().clone())?;
-    let mut open = |connections: &mut Connections, stream: TcpStream, peer, round| {
+    let mut line = Line::new(limits.connections, |path| host.note_dropped_write(path));
+    let mut open = |connections: &mut Connections, Visitor { stream, peer, round }| {
+        let stream = match TcpStream::from_std(stream) {
+            Ok(stream) => stream,
+            Err(error) => return tracing::warn!(%error, "cannot accept an HTTP connection"),
+        };
         let watched = host.spares_unread().then(|| stream.as_raw_fd());
         let (host, https, counted) = (host.clone(), https.clone(), host.count_connection());
         let newcomer = newcomers.admit(stream, host.arrivals(), round);
@@ -64,11 +71,23 @@ pub async fn accept(
     };
     loop {
         let next = async {
-            if connections.are_too_many() {
+            if connections.are_too_many() || line.is_full() {
                 door.shut();
             }
             connections.enforce_limit().await;
-            door.accept(&listener).await
+            // The door's round would be spoilt if it were cancelled, so that is done only at the limit.
+            let mut accept = pin!(door.accept(&listener));
+            loop {
+                let has_room = !line.is_full();
+                tokio::select! {
+                    biased;
+                    visitor = line.next() => open(&mut connections, visitor),
+                    accepted = &mut accept, if has_room => return Some(accepted),
+                }
+                if connections.are_too_many() {
+                    return None;
+                }
+            }
         };
         let accepted = tokio::select! {
             biased;
@@ -76,9 +95,15 @@ pub async fn accept(
             accepted = next => accepted,
         };
         match accepted {
-            Ok((stream, peer)) => open(&mut connections, stream, peer.ip(), door.round()),
-            Err(error) if error.kind() == io::ErrorKind::ConnectionAborted => {}
-            Err(error) => {
+            None => {}
+            Some(Ok((stream, peer))) => {
+                let visitor = Visitor { stream, peer, round: door.round() };
+                let visitor =
+                    if host.has_line() { line.enter(visitor).await } else { Some(visitor) };
+                visitor.into_iter().for_each(|visitor| open(&mut connections, visitor));
+            }
+            Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
+            Some(Err(error)) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
                 door.shut();
                 sleep(ACCEPT_PAUSE).await;
@@ -93,13 +118,15 @@ pub async fn accept(
     if is_sealed {
         sleep(ROUND_TRIP).await;
     }
-    let listener = listener.into_std()?;
+    for visitor in line.disband() {
+        connections.close_for_room().await;
+        open(&mut connections, visitor);
+    }
     for _ in 0..if is_sealed { usize::MAX } else { connections.room() } {
         connections.close_for_room().await;
-        match listener.accept() {
+        match listener.accept_now() {
             Ok((stream, peer)) => {
-                stream.set_nonblocking(true)?;
-                open(&mut connections, TcpStream::from_std(stream)?, peer.ip(), door.round());
+                open(&mut connections, Visitor { stream, peer, round: door.round() })
             }
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
             Err(_) => sleep(ACCEPT_PAUSE).await,
@@ -113,12 +140,12 @@ pub async fn accept(
 /// Has the kernel refuse new clients while the port still listens, by tying it to a network interface
 /// that does not exist. Linux allows that since 5.7.
 #[cfg(target_os = "linux")]
-fn refuse_new_connections(listener: &TcpListener) -> io::Result<()> {
+fn refuse_new_connections(listener: &impl AsFd) -> io::Result<()> {
     SockRef::from(listener).bind_device_by_index_v4(std::num::NonZero::new(i32::MAX as u32))
 }
 
 #[cfg(not(target_os = "linux"))]
-fn refuse_new_connections(_: &TcpListener) -> io::Result<()> {
+fn refuse_new_connections(_: &impl AsFd) -> io::Result<()> {
     Err(io::ErrorKind::Unsupported.into())
 }
 

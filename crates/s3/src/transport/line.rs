@@ -1,0 +1,253 @@
+//! Beginning new connections no faster than the process finishes requests.
+//!
+//! One that is short of time must not take on more: each request then waits behind all others, until all time out.
+//! To refuse one costs a third of serving it, and it comes again. So only a few connections begin for each *turn* of
+//! the runtime's queue, which is no time if that is short. The others wait here, unknown to the runtime, where one
+//! whose client gives up has cost a few system calls.
+//!
+//! They must not wait in the kernel's queue, since that would fill and turn encoders away too. An encoder does not wait here.
+
+use std::collections::VecDeque;
+use std::net::{IpAddr, TcpStream};
+use std::os::fd::AsFd;
+use std::time::Duration;
+
+use memchr::memmem;
+use shardwright_loops::hosted;
+use shardwright_sys::{has_hung_up, time_since_data};
+use tokio::task::{JoinHandle, yield_now};
+use tokio::time::Instant;
+
+use crate::encoder::door::Round;
+
+/// So many connections may begin after a turn that was prompt, and only one after any other.
+const BATCH: u32 = 16;
+const PROMPT_TURN: Duration = Duration::from_millis(25);
+/// Once the oldest has waited this long, the newest goes first. In their own order, all would begin just as their
+/// clients give up.
+const BEHIND: Duration = Duration::from_millis(250);
+/// But one in so many is still the oldest, which may be an encoder behind TLS.
+const OLDEST_EVERY: u32 = 4;
+/// A signed write whose client has hung up is still carried out within this time.
+pub const GRACE: Duration = Duration::from_secs(1);
+const PEEKED_BYTES: usize = 2048;
+const TLS_HANDSHAKE: u8 = 22;
+
+/// A connection that has been accepted.
+pub struct Visitor {
+    pub stream: TcpStream,
+    pub peer: IpAddr,
+    pub round: Round,
+}
+
+/// How a connection begins, if its client tries again after a failure or may be kept waiting.
+#[derive(PartialEq)]
+enum Start {
+    Handshake,
+    Read,
+    /// It has the path.
+    SignedWrite(Box<str>),
+}
+
+struct Waiting {
+    visitor: Visitor,
+    start: Start,
+    since: Instant,
+}
+
+pub struct Line<F> {
+    waiting: VecDeque<Waiting>,
+    capacity: usize,
+    /// How many more may begin before the next turn has ended.
+    credit: u32,
+    turn: Option<JoinHandle<Duration>>,
+    is_strained: bool,
+    begun: u32,
+    swept_at: Instant,
+    /// It is told the path of each write that is closed unread.
+    note_dropped: F,
+}
+
+impl<F: Fn(&str)> Line<F> {
+    pub fn new(capacity: usize, note_dropped: F) -> Self {
+        Line {
+            waiting: VecDeque::new(),
+            capacity,
+            credit: BATCH,
+            turn: None,
+            is_strained: false,
+            begun: 0,
+            swept_at: Instant::now(),
+            note_dropped,
+        }
+    }
+
+    /// Whether no connection can be accepted.
+    pub fn is_full(&self) -> bool {
+        self.waiting.len() >= self.capacity
+    }
+
+    /// Keeps a connection, unless it may begin now.
+    pub async fn enter(&mut self, visitor: Visitor) -> Option<Visitor> {
+        if self.waiting.is_empty() && self.credit > 0 {
+            self.credit -= 1;
+            return Some(visitor);
+        }
+        let mut bytes = [0; PEEKED_BYTES];
+        let age = time_since_data(visitor.stream.as_fd()).unwrap_or_default();
+        let mut peeked = visitor.stream.peek(&mut bytes);
+        // It has only just connected. Those that come meanwhile will have their bytes too.
+        if peeked.is_err() && self.is_strained && age < PROMPT_TURN {
+            _ = tokio::spawn(hosted(yield_now())).await;
+            peeked = visitor.stream.peek(&mut bytes);
+        }
+        let Some(start) = Start::of(&bytes[..peeked.unwrap_or(0)]) else { return Some(visitor) };
+        self.waiting.push_back(Waiting { visitor, start, since: Instant::now() - age });
+        if self.is_full()
+            && self.is_strained
+            && let Some(oldest) = self.waiting.pop_front_if(|it| it.start != Start::Handshake)
+        {
+            oldest.close(&self.note_dropped);
+        }
+        None
+    }
+
+    /// Waits until one may begin. It loses none if it is cancelled.
+    pub async fn next(&mut self) -> Visitor {
+        loop {
+            if self.credit == 0 {
+                self.await_turn().await;
+            }
+            if self.swept_at.elapsed() >= BEHIND {
+                self.sweep();
+            }
+            let Some(waiting) = self.choose() else { return std::future::pending().await };
+            if waiting.is_abandoned() {
+                waiting.close(&self.note_dropped);
+            } else {
+                self.credit -= 1;
+                return waiting.visitor;
+            }
+        }
+    }
+
+    /// All that wait, oldest first.
+    pub fn disband(self) -> impl Iterator<Item = Visitor> {
+        self.waiting.into_iter().map(|it| it.visitor)
+    }
+
+    async fn await_turn(&mut self) {
+        let began = Instant::now();
+        let turn = self.turn.get_or_insert_with(|| {
+            tokio::spawn(hosted(async move {
+                yield_now().await;
+                began.elapsed()
+            }))
+        });
+        self.is_strained = turn.await.is_ok_and(|took| took > PROMPT_TURN);
+        (self.turn, self.credit) = (None, if self.is_strained { 1 } else { BATCH });
+    }
+
+    fn choose(&mut self) -> Option<Waiting> {
+        self.begun = (self.begun + 1) % OLDEST_EVERY;
+        if self.waiting.front()?.since.elapsed() < BEHIND || self.begun == 0 {
+            return self.waiting.pop_front();
+        }
+        // No write passes an earlier one of its key.
+        let at = match &self.waiting.back()?.start {
+            write @ Start::SignedWrite(_) => {
+                self.waiting.iter().position(|it| it.start == *write)?
+            }
+            _ => self.waiting.len() - 1,
+        };
+        self.waiting.remove(at)
+    }
+
+    fn sweep(&mut self) {
+        for waiting in std::mem::take(&mut self.waiting) {
+            match waiting.is_abandoned() {
+                true => waiting.close(&self.note_dropped),
+                false => self.waiting.push_back(waiting),
+            }
+        }
+        self.swept_at = Instant::now();
+    }
+}
+
+impl Waiting {
+    fn is_abandoned(&self) -> bool {
+        self.since.elapsed() > GRACE && has_hung_up(self.visitor.stream.as_fd())
+    }
+
+    fn close(self, note_dropped: impl Fn(&str)) {
+        if let Start::SignedWrite(path) = &self.start {
+            note_dropped(path);
+        }
+    }
+}
+
+impl Start {
+    fn of(bytes: &[u8]) -> Option<Start> {
+        if *bytes.first()? == TLS_HANDSHAKE {
+            return Some(Start::Handshake);
+        }
+        let head = &bytes[..memmem::find(bytes, b"\r\n\r\n").unwrap_or(bytes.len())];
+        let has = |text: &str| memmem::find(head, text.as_bytes()).is_some();
+        let mut words = head.split(|byte| b" ?".contains(byte));
+        let (method, path) = (words.next()?, str::from_utf8(words.next()?).ok()?);
+        match method {
+            _ if path == "/shardwright/health" || path.starts_with("/shardwright/front") => None,
+            b"GET" | b"HEAD" => Some(Start::Read),
+            _ if has("Lavf") || has("Icy-MetaData") => None,
+            _ => has("AWS4-HMAC-SHA256").then(|| Start::SignedWrite(path.into())),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::RefCell;
+    use std::io::Write;
+    use std::net::TcpListener;
+
+    use super::*;
+
+    fn signed(path: &str) -> String {
+        format!("PUT {path} HTTP/1.1\r\nAuthorization: AWS4-HMAC-SHA256 x\r\n\r\n")
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_line_that_is_behind_passes_encoders_serves_the_newest_and_drops_the_abandoned() {
+        let (listener, dropped) = (TcpListener::bind("127.0.0.1:0").unwrap(), RefCell::new(vec![]));
+        let mut line = Line::new(100, |path: &str| dropped.borrow_mut().push(path.to_owned()));
+        line.credit = 0;
+        let mut clients = Vec::new();
+        for (head, waits) in [
+            (signed("/b/abandoned"), true),
+            ("GET /b/old HTTP/1.1\r\n\r\n".into(), true),
+            (signed("/b/key?first"), true),
+            ("\x16\x03\x01".into(), true),
+            (signed("/b/key?second"), true),
+            (
+                "PUT /b/1.ts HTTP/1.1\r\nAuthorization: Bearer t\r\n\r\nAWS4-HMAC-SHA256".into(),
+                false,
+            ),
+            (signed("/b/2.ts HTTP/1.1\r\nUser-Agent: Lavf/59"), false),
+        ] {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            client.write_all(head.as_bytes()).unwrap();
+            clients.push(client);
+            let (stream, peer) = listener.accept().unwrap();
+            let visitor = Visitor { stream, peer: peer.ip(), round: Round::default() };
+            assert_eq!(line.enter(visitor).await.is_none(), waits, "{head}");
+        }
+        clients[0].shutdown(std::net::Shutdown::Write).unwrap();
+        while !has_hung_up(line.waiting[0].visitor.stream.as_fd()) {}
+        tokio::time::advance(2 * GRACE).await;
+        for number in [2, 4, 3, 1] {
+            let next = line.next().await.stream.peer_addr().unwrap();
+            assert_eq!(next, clients[number].local_addr().unwrap());
+        }
+        assert_eq!(*dropped.borrow(), ["/b/abandoned"]);
+    }
+}
