@@ -263,6 +263,10 @@ impl Service for Node {
         self.server.peek(|server| server.as_ref()?.order.peek_catalog(|it| it.created_at(name)))
     }
 
+    fn bucket_created_ms(&self, name: &str) -> Option<u64> {
+        self.server.peek(|server| server.as_ref()?.order.peek_catalog(|it| it.created_ms(name)))
+    }
+
     async fn current_bucket(&self, name: &str) -> Result<Option<Arc<BucketConfig>>> {
         self.serve(async |server| {
             Ok(server.order.current().await.catalog.configs.get(name).cloned())

@@ -14,4 +14,4 @@ Reading for the same mistake found two more. A query of one-letter parameters to
 
 **Cost.** While strangers fill those 64 MiB, a form whose key this server has yet to hear of gets `SlowDown`.
 
-**Test.** `large_requests_that_name_an_unknown_key_wait_in_bounded_memory`.
+**Tests.** `large_requests_that_name_an_unknown_key_wait_in_bounded_memory` and `a_query_and_a_signatures_scope_have_limits`.

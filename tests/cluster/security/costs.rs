@@ -121,3 +121,14 @@ async fn large_requests_that_name_an_unknown_key_wait_in_bounded_memory() {
         println!("{request:.20} took {} MiB", grown_bytes / MIB);
     }
 }
+
+#[tokio::test]
+async fn a_query_and_a_signatures_scope_have_limits() {
+    let cluster = &Cluster::new(1).await;
+    for (parameters, region_bytes, status) in [(256, 200, 404), (257, 200, 400), (256, 300, 400)] {
+        let query = String::from_iter((0..parameters).map(|number| format!("&p{number}=v")));
+        let key = Config { region: "r".repeat(region_bytes), ..cluster.credentials() };
+        let get = Request::get(&at(cluster, 0, &format!("missing?{}", &query[1..])));
+        assert_eq!(get.signed(&key).send().await.0, status, "{parameters} {region_bytes}");
+    }
+}

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, ensure};
 use futures::future::{join, join_all};
 use shardwright_api::Versioning;
-use shardwright_client::Config;
+use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right};
 
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::front::Front;
@@ -225,4 +225,31 @@ async fn an_expired_one_is_called_so_and_a_restore_gets_none() {
 
     let ask = assume_role(cluster, "").header("x-shardwright-restore: 1");
     assert_eq!(ask.signed(&cluster.credentials()).send().await.0, 400);
+}
+
+#[tokio::test]
+async fn a_restore_lets_none_into_the_next_bucket_of_its_name() {
+    let (cluster, store) = join(Cluster::new(1), Cluster::new(1)).await;
+    let (place, client) = ((store.endpoint(0), &store.credentials()), cluster.client());
+    let grant = Grant::everywhere(Right::Write);
+    let made =
+        client.create_credential(&NewCredential::new(CredentialKind::Key, grant)).await.unwrap();
+    let parent = Config { access_key: made.id, secret_key: made.secret.0, ..cluster.credentials() };
+    let first_owners = Temporary::new(&cluster, &parent, "s3:*", "").await;
+    client.delete_bucket(BUCKET).await.unwrap();
+    client.create_bucket(BUCKET).await.unwrap();
+    client.put(BUCKET, "secret", "the next owner's").await.unwrap();
+    succeeds(&mut backup::command(&cluster, place, "run")).await;
+
+    // This one's bucket is at the position of the first owner's, and is made to stand for the next one's.
+    let new = Cluster::new(1).await;
+    let adopted = Temporary::new(&new, &new.credentials(), "s3:*", "").await;
+    succeeds(&mut backup::command(&new, place, "restore")).await;
+    run(&new, "key confirm --all").await;
+    let read = || Request::get(&at(&new, 0, "secret"));
+    for key in [first_owners, adopted] {
+        assert_eq!([key.send(read()).await.0, key.put(&new, 0, "secret").await.0], [403; 2]);
+    }
+    let renewed = Temporary::new(&new, &parent, "s3:*", "").await;
+    assert_eq!(renewed.send(read()).await, (200, "the next owner's".into()));
 }

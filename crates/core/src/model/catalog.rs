@@ -61,7 +61,8 @@ pub struct BucketEntry {
     /// The position at which it was created. That is its identity, which no later bucket of its name
     /// shares. It is 0 for one from long before format 11.
     pub created_at: Position,
-    /// When it was created, in milliseconds since 1970.
+    /// When it was created, in milliseconds since 1970. It tells apart the buckets that two histories have created
+    /// at one position, so a restore that makes it stand for another bucket adds one.
     pub created_ms: u64,
 }
 
@@ -171,6 +172,11 @@ impl Catalog {
     /// Where the bucket of this name was created.
     pub fn created_at(&self, bucket: &str) -> Option<Position> {
         self.buckets.get(bucket).map(|entry| entry.created_at)
+    }
+
+    /// When it was created.
+    pub fn created_ms(&self, bucket: &str) -> Option<u64> {
+        self.buckets.get(bucket).map(|entry| entry.created_ms)
     }
 
     /// Whether one who once had a right to a bucket of this name still has.

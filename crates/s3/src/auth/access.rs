@@ -142,18 +142,13 @@ impl<'a> Need<'a> {
 
 /// Whether a temporary key may make a request that its parent may.
 fn delegates(service: &dyn Service, key: &Temporary, request: &Request) -> bool {
-    let Request { head, query, bucket, .. } = request;
+    let Request { head, query, .. } = request;
     let locks = !request.reads() && (query.has("retention") || query.has("legal-hold"))
         || lock::HEADERS.iter().any(|name| head.headers.contains_key(*name));
     // This server may not have heard of the key's own bucket yet. `tenure` and the voters judge exactly.
-    let is_replaced = |own| service.bucket_created_at(bucket).is_some_and(|known| known > own);
     !locks
         && !query.has("versions")
-        && key
-            .terms
-            .scope
-            .as_ref()
-            .is_none_or(|it| it.allows(request) && !is_replaced(it.created_at))
+        && key.terms.scope.as_ref().is_none_or(|it| it.allows(request) && !it.is_replaced(service))
 }
 
 /// Whether a caller's credential allows this to an object that the request's path need not name.

@@ -9,7 +9,7 @@ use hyper::header::{IF_MATCH, IF_NONE_MATCH};
 use s3s::{S3Error, S3ErrorCode, S3Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use shardwright_api::{Position, PrefixPattern, TAGS_HEADER};
+use shardwright_api::{Position, PrefixPattern, Service, TAGS_HEADER};
 
 use crate::bucket::policy::{before_wildcard, fields, list, listings_of, statements};
 use crate::reply::error::custom;
@@ -100,6 +100,10 @@ pub struct Scope {
     pub bucket: String,
     /// Where that bucket was created. No later one of its name is in the scope.
     pub created_at: Position,
+    /// And when, since another history may have created one at that position. It follows the rest of a session
+    /// token, where earlier releases neither wrote nor read it.
+    #[serde(skip)]
+    pub created_ms: Option<u64>,
     /// The objects that the actions are for.
     pub prefix: Option<String>,
     actions: Vec<Action>,
@@ -107,7 +111,7 @@ pub struct Scope {
 }
 
 impl Scope {
-    /// Reads a policy. The caller sets `created_at`.
+    /// Reads a policy. The caller sets `created_at` and `created_ms`.
     pub fn parse(policy: &str) -> S3Result<Scope> {
         if policy.chars().count() > MAX_POLICY_CHARACTERS {
             return Err(malformed(format!("the limit is {MAX_POLICY_CHARACTERS} characters")));
@@ -161,6 +165,18 @@ impl Scope {
         let Some(pattern) = pattern else { return Some(false) };
         let prefix = before_wildcard(pattern)?;
         (*self.prefix.get_or_insert(prefix.clone()) == prefix).then_some(true)
+    }
+
+    /// Whether this server knows that another bucket has its name. It may not have heard of its own yet.
+    pub fn is_replaced(&self, service: &dyn Service) -> bool {
+        service.bucket_created_at(&self.bucket).is_some_and(|known| {
+            match known == self.created_at {
+                true => self
+                    .created_ms
+                    .is_some_and(|own| service.bucket_created_ms(&self.bucket) != Some(own)),
+                false => known > self.created_at,
+            }
+        })
     }
 
     pub fn allows_object(&self, action: Action, bucket: &str, key: &str) -> bool {

@@ -102,6 +102,7 @@ async fn scope(service: &dyn Service, parent: &Credential, policy: &str) -> S3Re
         service.current_bucket(&scope.bucket).await.map_err(from_service)?;
         let missing = || malformed(format!("the bucket {} does not exist", scope.bucket));
         scope.created_at = service.bucket_created_at(&scope.bucket).ok_or_else(missing)?;
+        scope.created_ms = Some(service.bucket_created_ms(&scope.bucket).ok_or_else(missing)?);
     }
     Ok(scope)
 }

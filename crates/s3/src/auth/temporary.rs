@@ -36,7 +36,8 @@ pub struct Terms {
 
 impl Terms {
     pub fn session_token(&self) -> String {
-        let encoded = postcard::to_extend(self, Vec::new()).expect("terms serialize");
+        let mut encoded = postcard::to_extend(self, Vec::new()).expect("terms serialize");
+        encoded.extend(self.scope.iter().flat_map(|it| it.created_ms).flat_map(u64::to_be_bytes));
         format!("{SESSION_TOKEN_PREFIX}{}", BASE64.encode_to_string(encoded))
     }
 
@@ -44,7 +45,13 @@ impl Terms {
     pub fn decode(session_token: &str, id: &str) -> S3Result<Terms> {
         let encoded = session_token.strip_prefix(SESSION_TOKEN_PREFIX);
         let encoded = encoded.and_then(|text| BASE64.decode_to_vec(text).ok());
-        let terms = encoded.and_then(|bytes| postcard::from_bytes::<Terms>(&bytes).ok());
+        let terms = encoded.and_then(|bytes| {
+            let (mut terms, rest) = postcard::take_from_bytes::<Terms>(&bytes).ok()?;
+            if let Some(scope) = &mut terms.scope {
+                scope.created_ms = rest.first_chunk().copied().map(u64::from_be_bytes);
+            }
+            Some(terms)
+        });
         let why = "the session token is damaged, or is another key's";
         terms
             .filter(|terms| terms.id == id)
@@ -118,5 +125,11 @@ mod tests {
         );
         assert_eq!(Terms::decode(&token, "id").unwrap().session_token(), token);
         assert!(Terms::decode(&token, "other").is_err());
+
+        let mut terms = Terms::decode(&token, "id").unwrap();
+        terms.scope.as_mut().unwrap().created_ms = Some(1);
+        let dated = terms.session_token();
+        assert_eq!(dated, format!("{token}AAAAAAAAAB"));
+        assert_eq!(Terms::decode(&dated, "id").unwrap().session_token(), dated);
     }
 }

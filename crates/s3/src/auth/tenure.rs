@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use s3s::S3Result;
-use shardwright_api::{Bucket, Grantee, Keyring, Line, Op, Position, Refusal, Service};
+use shardwright_api::{Bucket, Keyring, Line, Op, Position, Refusal, Service};
 
 use super::caller::Caller;
 use crate::reply::Finding;
@@ -17,10 +17,11 @@ use crate::request::head::RESERVED;
 /// Succeeds if what a read has found is in the bucket that its sender has a right to.
 pub async fn confirm(
     service: &dyn Service,
-    grantee: &Grantee,
+    caller: &Caller,
     bucket: &str,
     found: Finding,
 ) -> S3Result<()> {
+    let Some(grantee) = caller.grantee() else { return Ok(()) };
     let position = match found {
         // The caller's own bucket was empty when it was deleted, so a miss reveals nothing.
         Finding::Nothing | Finding::Absence => return Ok(()),
@@ -28,8 +29,9 @@ pub async fn confirm(
         Finding::Other => Position(u64::MAX),
     };
     let keyring = service.keyring_at(position).await.map_err(from_service)?;
-    let has_outlived = grantee.has_outlived(|| service.bucket_created_at(bucket));
-    (keyring.still_grants(grantee, bucket) && !has_outlived)
+    let has_outlived = grantee.has_outlived(|| service.bucket_created_at(bucket))
+        || matches!(caller, Caller::Temporary(key) if key.terms.scope.iter().any(|it| it.is_replaced(service)));
+    (keyring.still_grants(&grantee, bucket) && !has_outlived)
         .then_some(())
         .ok_or_else(|| from_service(Refusal::Revoked.into()))
 }

@@ -94,11 +94,9 @@ impl Copy {
         };
         let source = Name::of(self.source.clone(), self.version);
         let download = open(&*service, client, &source, request, limits.value_bytes).await;
-        if let Some(grantee) = caller.grantee() {
-            let found =
-                download.as_ref().map_or(Finding::Other, |it| Finding::Version(it.info.position));
-            tenure::confirm(&*service, &grantee, &self.source.bucket, found).await?;
-        }
+        let found =
+            download.as_ref().map_or(Finding::Other, |it| Finding::Version(it.info.position));
+        tenure::confirm(&*service, &caller, &self.source.bucket, found).await?;
         let download = download?;
         if caller.has_no_versions() && self.version.is_some() && download.info.version.is_some() {
             return Err(from_service(Refusal::TokenNamesVersion.into()));

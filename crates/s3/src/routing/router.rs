@@ -489,6 +489,7 @@ impl Router {
         self.backlog.admit(service, head, &operation)?;
         payload.grantee = if request.reads() { caller.grantee() } else { caller.sender() };
         let reader = payload.grantee.take_if(|_| request.reads() && basis == Basis::Credential);
+        let reader = reader.map(|_| caller.clone());
         let waiter = waiting::may_wait(service, request, &operation).then(|| caller.clone());
         let visitor = (basis == Basis::OpenBucket).then(|| caller.clone());
         let bearer = (request.reads() && request.query.has("versionId")).then(|| caller.clone());
@@ -503,8 +504,8 @@ impl Router {
         {
             self.requests.last_writes.note(token, request.bucket, now.latest_ms);
         }
-        if let Some(grantee) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
-            Box::pin(tenure::confirm(service, &grantee, request.bucket, Finding::of(&outcome)))
+        if let Some(caller) = reader.filter(|_| !["", head::RESERVED].contains(&request.bucket)) {
+            Box::pin(tenure::confirm(service, &caller, request.bucket, Finding::of(&outcome)))
                 .await?;
         }
         if let Some(caller) = bearer {

@@ -452,6 +452,10 @@ impl Service for Memory {
         self.state.lock().buckets.contains_key(name).then_some(Position(0))
     }
 
+    fn bucket_created_ms(&self, name: &str) -> Option<u64> {
+        self.bucket_created_at(name).map(|_| NOW_MS)
+    }
+
     async fn health(&self) -> Result<()> {
         self.with(|_| Ok(()))
     }

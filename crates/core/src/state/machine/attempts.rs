@@ -14,6 +14,7 @@ use crate::model::backups::{Attempt, BucketMark, Table, interim};
 use crate::model::index::Result;
 use crate::model::migration::Old;
 use crate::model::rows;
+use crate::model::stored::Format;
 use crate::state::read::Answer;
 
 impl Incoming {
@@ -72,6 +73,13 @@ impl Machine {
         let old = self.buffer.get::<BucketMark>(&BucketMark::row(bucket))?.unwrap_or_default();
         let mut new = old;
         change(&mut new);
+        // It now stands for another bucket, to which its temporary keys have no right.
+        if new.identity.is_some_and(|it| Some(it) != old.identity)
+            && self.meta.format >= Format::V14
+            && let Some(entry) = self.catalog().buckets.get_mut(bucket)
+        {
+            entry.created_ms = entry.created_ms.saturating_add(1);
+        }
         match new {
             _ if new == old => {}
             _ if new == BucketMark::default() => self.buffer.remove(BucketMark::row(bucket)),
