@@ -19,6 +19,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
+use clap::error::{ContextKind, ContextValue};
 use clap::{CommandFactory, Parser, Subcommand};
 
 /// Whether the simulator's planted bugs are built in, with which the program refuses to compile.
@@ -89,9 +90,22 @@ fn run(cli: Cli) -> anyhow::Result<()> {
     }
 }
 
+/// clap quotes an argument that it cannot use, which may be a URL with a password that is in the wrong place.
+fn without_passwords(mut error: clap::Error) -> clap::Error {
+    for kind in [ContextKind::InvalidValue, ContextKind::InvalidArg, ContextKind::InvalidSubcommand]
+    {
+        if let Some(ContextValue::String(text)) = error.get(kind)
+            && let Some((start, _)) = text.split_once("://").filter(|(_, rest)| rest.contains('@'))
+        {
+            error.insert(kind, ContextValue::String(format!("{start}://…")));
+        }
+    }
+    error
+}
+
 /// Runs the command that this process's arguments name.
 pub fn main() -> ExitCode {
-    let cli = Cli::parse();
+    let cli = Cli::try_parse().unwrap_or_else(|error| without_passwords(error).exit());
     let is_server = matches!(cli.command, Command::Node(_) | Command::Front(_));
     let report =
         |error: &_| eprintln!("error: {}", terminal::printable_lines(&format!("{error:#}")));

@@ -6,7 +6,7 @@
 
 **Cause.** clap quotes a value that it cannot parse.
 
-**Fix.** The command takes strings and parses them itself. The error names the argument by its number.
+**Fix.** The command takes strings and parses them itself. The error names the argument by its number. Any other error of clap's cuts off a URL that has a user or a password.
 
 **Cost.** Such a slip exits with 1, and no longer with 2.
 

@@ -110,6 +110,7 @@ async fn a_slip_in_a_receivers_url_is_named_without_its_password() {
         ("jobs=htps://hooks:s3cret@127.0.0.1/events", "a URL"),
         ("my/jobs=https://hooks:s3cret@127.0.0.1/events", "a queue's name"),
         ("https://hooks:s3cret@127.0.0.1/events", "must be like"),
+        ("--batch=jobs=https://hooks:s3cret@127.0.0.1/events", "--batch"),
     ] {
         let said =
             fails(shardwright("notify --state b/k --endpoints 127.0.0.1:1").arg(target)).await;
