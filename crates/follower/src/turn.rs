@@ -4,11 +4,14 @@
 //! same version for three seconds. The first may only have been paused, and then both work until it next
 //! tries to write that key. So the turn is never a reason to believe that nobody else writes.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use shardwright_client::{Client, Error};
+use shardwright_client::{Client, Error, Mark, Position};
 use tokio::time::{sleep, timeout};
 use tracing::{info, warn};
 
@@ -23,6 +26,15 @@ const LOOKS_BEFORE_TAKING: u32 = 12;
 struct Note {
     /// There is none after a clean stop.
     holder: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    arrival: Option<Arrival>,
+}
+
+/// Where in the log the key was first found in the history of this mark.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Arrival {
+    mark: Mark,
+    position: Position,
 }
 
 /// One copy's claim to be the one at work.
@@ -32,6 +44,8 @@ pub struct Turn {
     key: String,
     holder: u64,
     held: Option<Version>,
+    arrival: Option<Arrival>,
+    arrived_at: Option<Arc<AtomicU64>>,
     warnings: Warnings,
 }
 
@@ -44,8 +58,28 @@ impl Turn {
             key: key.into(),
             holder: rand::random(),
             held: None,
+            arrival: None,
+            arrived_at: None,
             warnings: Warnings::default(),
         }
+    }
+
+    /// Has it notice a key that comes from another history, by a restore, a mirror or a recovery. Before it works, it
+    /// sets `arrived_at` to where the log ended when a copy first did. That says nothing of what led to earlier writes.
+    pub fn noting_arrival(self, arrived_at: Arc<AtomicU64>) -> Turn {
+        Turn { arrived_at: Some(arrived_at), ..self }
+    }
+
+    async fn note_arrival(&mut self, last: Option<Arrival>) -> Result<()> {
+        let Some(arrived_at) = &self.arrived_at else { return Ok(()) };
+        let history = self.client.history(last.map(|it| it.mark)).await?;
+        let position = match history.continues {
+            Some(false) => history.mark.position,
+            _ => last.map_or(0, |it| it.position),
+        };
+        arrived_at.store(position, SeqCst);
+        self.arrival = Some(Arrival { mark: history.mark, position });
+        Ok(())
     }
 
     /// Stands by, and runs `work` whenever it has the turn, until that ends or `stop` comes.
@@ -80,9 +114,10 @@ impl Turn {
             let look = async {
                 let found = Document::read(&self.client, &self.bucket, &self.key).await?;
                 let version = found.as_ref().map(|it| it.version.clone());
+                let arrival = found.as_ref().and_then(|it| it.note::<Note>()?.arrival);
                 let is_free = match found.map(|it| it.note()) {
-                    None | Some(Some(Note { holder: None })) => true,
-                    Some(Some(Note { holder })) => holder == Some(self.holder),
+                    None | Some(Some(Note { holder: None, .. })) => true,
+                    Some(Some(Note { holder, .. })) => holder == Some(self.holder),
                     Some(None) => Err(Error::Invalid("it holds something else".into()))?,
                 };
                 if !is_free && seen.is_none() {
@@ -92,6 +127,7 @@ impl Turn {
                 seen = version;
                 let may_take = is_free || looks >= LOOKS_BEFORE_TAKING;
                 if may_take {
+                    self.note_arrival(arrival).await?;
                     self.held = Some(self.write(seen.as_ref(), Some(self.holder)).await?);
                 }
                 Ok(may_take)
@@ -150,7 +186,14 @@ impl Turn {
     async fn write(&self, base: Option<&Version>, holder: Option<u64>) -> Result<Version> {
         let beat = format!("{:032x}\n", rand::random::<u128>());
         let key = (&*self.bucket, &*self.key);
-        Document::replace(&self.client, key, base, beat.into(), &Note { holder }).await
+        Document::replace(
+            &self.client,
+            key,
+            base,
+            beat.into(),
+            &Note { holder, arrival: self.arrival },
+        )
+        .await
     }
 
     /// Passes on an error that an operator has to mend. A full bucket may have room again.

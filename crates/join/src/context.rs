@@ -1,6 +1,8 @@
 //! What all of a process's tasks share, for as long as it runs.
 
 use std::iter;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
 use shardwright_client::Client;
@@ -49,6 +51,8 @@ pub struct Context {
     pub janitor: Janitor,
     pub metrics: Metrics,
     pub warnings: Warnings,
+    /// What was stored up to this position may have been restored or mirrored.
+    pub arrived_at: Arc<AtomicU64>,
 }
 
 impl Context {
@@ -64,6 +68,7 @@ impl Context {
             janitor: Janitor::default(),
             metrics: Metrics::new(),
             warnings: Warnings::default(),
+            arrived_at: Arc::default(),
         }
     }
 }

@@ -1,6 +1,9 @@
 //! What was deleted stays deleted: a stream begins only from a playlist that is newer than its last output.
 //!
-//! The log says so, to any process. Where that has been trimmed nobody knows, and the stream waits for the next version.
+//! The log says so, to any process. Where that has been trimmed, or was another cluster's, nobody knows, and the
+//! stream waits for the next version.
+
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::{Context as _, Result};
 use shardwright_client::{Error, LogOp, LogQuery, LogScope, Position};
@@ -17,17 +20,21 @@ pub async fn may_have_been_since(context: &Context, name: &str, since: Position)
         prefix: Some(key.clone()),
         ..LogScope::STORED
     };
+    let unknown = || {
+        info!(
+            "{output}{name} may have been deleted: its input is older than the log, so it waits for a newer"
+        );
+        Ok(true)
+    };
+    if since <= context.arrived_at.load(SeqCst) {
+        return unknown();
+    }
     let mut from = since + 1;
     loop {
         // A server searches until it has filled the answer, and the line is usually the next or so.
         let query = LogQuery { limit: Some(1), ..LogQuery::from(from) };
         let line = match context.patient.read_log_within(query, &scope).await {
-            Err(Error::Refused(refusal)) if refusal.oldest.is_some() => {
-                info!(
-                    "{output}{name} may have been deleted: its input is older than the log, so it waits for a newer"
-                );
-                return Ok(true);
-            }
+            Err(Error::Refused(refusal)) if refusal.oldest.is_some() => return unknown(),
             lines => lines.with_context(|| format!("reading the log of {output}{name}"))?.pop(),
         };
         let Some(line) = line else { return Ok(false) };

@@ -8,6 +8,8 @@ use crate::context::Context;
 use crate::step::{Input, Step, Wait, digest, playlist_of_copy};
 
 const HEADS_AT_ONCE: usize = 8;
+/// No playlist overtakes more of its files than this, and one that lists nothing real must not cost a request each.
+const MOST_UNSTORED: usize = 256;
 
 /// A file of an input, as it was found.
 #[derive(Clone)]
@@ -57,17 +59,20 @@ impl Step<'_> {
     pub async fn first_new(
         &self,
         input: usize,
-        files: &[(&str, Option<(u64, u64)>)],
+        count: usize,
+        file: impl Fn(usize) -> Option<(String, Option<(u64, u64)>)>,
     ) -> Result<Option<usize>> {
+        let file = &file;
         let locate = |index: usize| async move {
-            anyhow::Ok((index, self.locate(input, files[index].0, files[index].1).await?))
+            let (name, range) = file(index).expect("it is within the count");
+            anyhow::Ok((index, self.locate(input, &name, range).await?))
         };
-        let mut found = stream::iter((0..files.len()).rev()).map(locate).buffered(HEADS_AT_ONCE);
+        let mut found = stream::iter((0..count).rev()).map(locate).buffered(HEADS_AT_ONCE);
         let mut first = None;
         while let Some((index, source)) = found.try_next().await? {
             match source {
                 Some(source) if source.position > self.memory.floor => first = Some(index),
-                None if first.is_none() => {}
+                None if first.is_none() && count - index < MOST_UNSTORED => {}
                 _ => break,
             }
         }

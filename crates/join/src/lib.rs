@@ -74,7 +74,8 @@ impl Join {
             found = try_join_all(buckets.map(|it| warnings.persist(|| require_bucket(quick, it)))) => found?,
             () = &mut stop => return Ok(()),
         };
-        let turn = Turn::new(quick, &options.output.bucket, &options.output.key(TURN_NAME));
+        let turn = Turn::new(quick, &options.output.bucket, &options.output.key(TURN_NAME))
+            .noting_arrival(self.context.arrived_at.clone());
         tokio::select! {
             outcome = turn.work(|| self.work(), stop) => outcome,
             never = janitor.run(quick, &options.output) => never,

@@ -4,6 +4,8 @@ A model, as a tester, wrote a manifest of 51 kB whose 3,000 representations shar
 
 Each track was bounded, but not their sum, and each segment had its own copy of the keys.
 
-Both parsers now count what a file expands to, with all that is inherited or repeated, and refuse it at 128 MiB. Tags share their text. What was searched pairwise is bounded too: 16 formats of keys, 128 attributes of an element, 1,000 playlists in a multivariant one, and names no longer than a key. The cost is those limits. They hold for each file, and not for the sum of a channel's files.
+Both parsers now count what a file expands to, with all that is inherited or repeated, and refuse it at 128 MiB. Tags share their text. What was searched pairwise is bounded too: 16 formats of keys, 128 attributes of an element, 1,000 playlists in a multivariant one, and names no longer than a key.
 
-The tests are `bad_manifests_change_nothing` and `a_malformed_or_undated_playlist_is_named_and_changes_nothing`.
+That left a few dozen small manifests, each just within the limit, able to do the same. So a timeline now stays in runs, and a manifest may keep at most 256 times its own size. The search for a stored file gives up after 256 that are missing. The cost is those limits. Memory still grows with the bytes of playlists that a channel stores, which only a quota bounds.
+
+The tests are `small_manifests_with_long_timelines_take_little_memory`, `bad_manifests_change_nothing` and `a_malformed_or_undated_playlist_is_named_and_changes_nothing`.

@@ -10,7 +10,7 @@ use super::{
     END, Encoder, TIMELESS, between, command, listing, log, master, put, put_segments, says, start,
     text, until_acted_on, until_has,
 };
-use crate::harness::{BUCKET, Cluster, Process, eventually, last_release};
+use crate::harness::{BUCKET, Cluster, Process, backup, eventually, last_release, succeeds};
 
 fn key_at(url: &str) -> String {
     format!("#EXT-X-KEY:METHOD=AES-128,URI=\"{url}\"\n")
@@ -78,6 +78,33 @@ async fn a_deleted_show_stays_deleted_through_a_restart_and_a_trim_and_the_next_
     viewer.until_shown(&cluster, &pair[1].add(2).await).await;
     assert_eq!(viewer.shown(), "[b2]b2:0;b2:1;");
     until_has(&cluster, "out/master.m3u8", "index").await;
+}
+
+#[tokio::test]
+async fn a_deleted_show_stays_deleted_in_a_restored_cluster() {
+    let (cluster, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let mut a = Encoder::new(&cluster, "a", TIMELESS);
+    a.add(1).await;
+    let mut join = start(&cluster, "");
+    until_has(&cluster, "out/index.m3u8", "#EXTINF").await;
+    assert!(join.stop(Signal::TERM).await.success());
+    a.client.delete(BUCKET, "out/index.m3u8").await.unwrap();
+    let there = (store.endpoint(0), &store.credentials());
+    succeeds(&mut backup::command(&cluster, there, "run")).await;
+    let restored = backup::empty_cluster().await;
+    succeeds(&mut backup::command(&restored, there, "restore")).await;
+
+    a.client = restored.client();
+    for _ in 0..2 {
+        let mut join = start(&restored, "");
+        says(&restored, "index.m3u8 may have been deleted").await;
+        assert!(join.stop(Signal::TERM).await.success());
+        assert!(a.client.get(BUCKET, "out/index.m3u8").await.unwrap().is_none());
+        std::fs::remove_file(restored.site.path("join.log")).unwrap();
+    }
+    let last = a.add(1).await;
+    let _join = start(&restored, "");
+    Viewer::new(&restored, "index").until_shown(&restored, &last).await;
 }
 
 #[tokio::test]

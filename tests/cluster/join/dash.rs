@@ -1,7 +1,7 @@
 //! What viewers of DASH are given. `tests/interop/join.rs` plays it.
 
 use super::viewer::Viewer;
-use super::{Encoder, TIMELESS, between, says, start, text, until_has};
+use super::{Encoder, TIMELESS, between, says, start, text, until_acted_on, until_has};
 use crate::harness::{BUCKET, Cluster};
 
 fn manifest(head: &str, template: &str) -> String {
@@ -111,6 +111,11 @@ async fn bad_manifests_change_nothing() {
                 .replace("<Representation id='v'/>", &"<Representation id='v'/>".repeat(50)),
             "its tracks and segments come to over",
         ),
+        (
+            manifest("", &format!("x:long='{}'>", "x".repeat(20_000)))
+                .replace("<Representation id='v'/>", &"<Representation id='v'/>".repeat(1000)),
+            "times its own size",
+        ),
     ] {
         client.put(BUCKET, "a/stream.mpd", bad).await.unwrap();
         says(&cluster, why).await;
@@ -204,4 +209,20 @@ async fn a_locked_encoders_next_period_keeps_its_own_init_segment() {
         joined = until_has(&cluster, "out/stream.mpd", &wanted).await;
     }
     assert_eq!(between(&joined, "initialization=\"", "\""), ["init0", "init1"]);
+}
+
+#[tokio::test]
+async fn small_manifests_with_long_timelines_take_little_memory() {
+    let cluster = Cluster::new(1).await;
+    let join = start(&cluster, "--metrics 127.0.0.1:0");
+    let long =
+        manifest(&running_since(0), "><SegmentTimeline><S d='1' r='199999'/></SegmentTimeline>")
+            .replace("<Representation id='v'/>", &"<Representation id='v'/>".repeat(10));
+    for number in 0..10 {
+        cluster.client().put(BUCKET, &format!("a/{number}.mpd"), long.clone()).await.unwrap();
+    }
+    until_acted_on(&cluster).await;
+    let status = std::fs::read_to_string(format!("/proc/{}/status", join.pid())).unwrap();
+    let most_kb: u64 = between(&status, "VmHWM:", "kB")[0].trim().parse().unwrap();
+    assert!(most_kb < 250_000, "it has taken {most_kb} kB");
 }

@@ -28,15 +28,15 @@ impl Manifest {
         let new = self.periods.iter_mut().find(|it| it.id == old.id && it.is_like(old));
         let Some(new) = new.filter(|_| is_same_run) else { return };
         for ((new, old), taken) in new.tracks.iter_mut().zip(&old.tracks).zip(&taken.tracks) {
-            let (Some(first), Some(taken)) = (new.slots().first(), taken.slots().last()) else {
-                continue;
-            };
-            let Some(end) = old.slots().iter().position(|it| it.time == first.time) else {
-                continue;
-            };
-            let start = old.slots()[..end].partition_point(|it| it.time < taken.time);
-            let kept = &old.slots()[start.max(end.saturating_sub(MOST_UNTAKEN_SLOTS))..end];
-            new.change_slots(|slots| drop(slots.splice(..0, kept.iter().copied())));
+            let Some((first, taken)) = new.slots.get(0).zip(taken.slots.last()) else { continue };
+            let start = old.slots.count(|it| it.time < taken.time);
+            let end = old.slots.count(|it| it.time < first.time);
+            if old.slots.get(end).is_some_and(|it| it.time == first.time) {
+                let listed = std::mem::take(&mut new.slots);
+                new.slots
+                    .append(&old.slots, start.max(end.saturating_sub(MOST_UNTAKEN_SLOTS))..end);
+                new.slots.append(&listed, 0..listed.len());
+            }
         }
     }
 }

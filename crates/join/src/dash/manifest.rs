@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use shardwright_playlist::dates;
 use shardwright_playlist::place::{Directory, directory_of, has_scheme};
 
-use super::track::{Slot, Track, is_trick_mode};
+use super::track::{Track, is_trick_mode};
 use super::xml::Element;
 use crate::content::Copies;
 use crate::step::copies_of;
@@ -20,6 +20,8 @@ const DIRECT_CLOCK: &str = "urn:mpeg:dash:utc:direct:";
 const LEAST_TARGET_MS: i64 = 500;
 /// Templates are inherited and timelines repeat, so a small file may stand for a great deal.
 const MAX_EXPANDED_BYTES: usize = 128 << 20;
+/// What stays in memory is bounded by the file's size too, or a few small files would do what one cannot.
+const MAX_GROWTH: usize = 256;
 
 #[derive(Clone)]
 pub struct Manifest {
@@ -126,7 +128,7 @@ impl Manifest {
             let is_direct = it.get("schemeIdUri").is_some_and(|it| it.starts_with(DIRECT_CLOCK));
             !is_direct && !DROPPED.contains(&&*it.name)
         });
-        let budget = &mut Budget(0);
+        let (budget, mut kept_bytes) = (&mut Budget(0), 0);
         let inherited = Inherited::default().take_from(&mut root, budget)?;
         let resolve = |uri: &str| {
             let whole = directory.resolve(name, uri)?;
@@ -159,9 +161,14 @@ impl Manifest {
                         own.template.clone().context("a representation has no SegmentTemplate")?;
                     let track = Track::parse(&described, template, |uri| resolve(&own.uri(uri)));
                     let track = track.context("a SegmentTemplate")?;
-                    let slots =
-                        track.slots().len() * (size_of::<Slot>() + name.len() + track.media.len());
-                    budget.spend(size_of::<Track>() + described.bytes() + slots)?;
+                    let names =
+                        track.slots.len() * (size_of::<String>() + name.len() + track.media.len());
+                    budget.spend(described.bytes() + names + track.bytes())?;
+                    kept_bytes += track.bytes();
+                    ensure!(
+                        kept_bytes <= MAX_GROWTH * text.len(),
+                        "its tracks come to over {MAX_GROWTH} times its own size"
+                    );
                     tracks.push(track);
                 }
             }
@@ -218,7 +225,7 @@ impl Manifest {
 
     pub fn retention(&self) -> Duration {
         let listed = |track: &Track| {
-            track.slots().iter().map(|it| track.ms(it.end()) - track.ms(it.time)).sum::<i64>()
+            track.slots.iter().map(|it| track.ms(it.end()) - track.ms(it.time)).sum::<i64>()
         };
         let periods = self.periods.iter().filter_map(|it| it.tracks.iter().map(listed).max());
         Duration::from_millis((periods.sum::<i64>() + 3 * self.target_ms()) as u64)
@@ -231,7 +238,7 @@ impl Manifest {
                 copies.lasting.extend(track.init.iter().map(|it| period.copy(name, it)));
                 copies
                     .segments
-                    .extend(track.slots().iter().map(|&it| period.copy(name, &track.name(it))));
+                    .extend(track.slots.iter().map(|it| period.copy(name, &track.name(it))));
             }
         }
         copies
@@ -264,15 +271,14 @@ impl Period {
 
     /// How far it can be played, from the manifest's start. Players keep time by audio, and stall at a hole in it.
     pub fn end_ms(&self) -> i64 {
-        let end = |track: &Track| {
-            (track.is_audio, track.slots().last().map_or(0, |it| track.ms(it.end())))
-        };
+        let end =
+            |track: &Track| (track.is_audio, track.slots.last().map_or(0, |it| track.ms(it.end())));
         self.start_ms + self.leading().map(end).max().map_or(0, |it| it.1.max(0))
     }
 
     /// How far all its leading tracks have got, from its own start.
     pub fn reach_ms(&self) -> i64 {
-        let end = |track: &Track| track.slots().last().map_or(0, |it| track.ms(it.end()));
+        let end = |track: &Track| track.slots.last().map_or(0, |it| track.ms(it.end()));
         self.leading().map(end).min().unwrap_or(0)
     }
 
@@ -313,10 +319,13 @@ pub fn check(last: &Manifest, next: &Manifest) -> Result<()> {
             expected.element.clone_from(&new.element);
         }
         for (track, grown) in expected.tracks.iter_mut().zip(&new.tracks) {
-            track.change_slots(|slots| {
-                slots.retain(|it| grown.slots().first().is_some_and(|first| first.time <= it.time));
-                slots.extend(grown.slots().iter().skip(slots.len()).filter(|_| is_last));
-            });
+            let first = grown.slots.get(0);
+            track
+                .slots
+                .drop_first(track.slots.count(|it| first.is_none_or(|first| it.time < first.time)));
+            if is_last {
+                track.slots.append(&grown.slots, track.slots.len()..grown.slots.len());
+            }
         }
         ensure!(expected == *new, "period {} changes", old.id);
     }

@@ -7,6 +7,7 @@ mod changes;
 mod manifest;
 mod new_period;
 mod splice;
+mod timeline;
 mod track;
 mod xml;
 

@@ -9,6 +9,7 @@ use shardwright_playlist::place::{directory_of, escaped, relative_uri};
 
 use super::manifest::{Manifest, Period};
 use super::splice::{Splice, manifest_of, run_of};
+use super::timeline::Timeline;
 use super::track::Track;
 use super::xml::Element;
 use crate::files::Source;
@@ -19,7 +20,7 @@ impl Splice<'_, '_> {
     pub async fn begin_period(&mut self, input: usize, least_segments: usize) -> Result<bool> {
         let Some(from) = manifest_of(self.step, input) else { return Ok(false) };
         let is_restart = self.input == Some(input)
-            && matches!(&from.periods[..], [only] if only.leading().any(|it| it.slots().len() == 1));
+            && matches!(&from.periods[..], [only] if only.leading().any(|it| it.slots.len() == 1));
         for source in &from.periods {
             let mut period = source.clone();
             period.id = format!("{:016x}", rand::random::<u64>());
@@ -30,12 +31,12 @@ impl Splice<'_, '_> {
             let Some(inits) = self.copy_inits(input, &period, is_restart).await? else { continue };
             period.bases = self.bases(input, &period);
             let wanted = period.clone();
-            period.tracks.iter_mut().for_each(|it| it.change_slots(Vec::clear));
+            period.tracks.iter_mut().for_each(|it| it.slots = Timeline::default());
             let before = (self.has_grown, self.step.memory.floor);
             self.manifest.periods.push(period);
             self.has_more = false;
             self.extend(input, &wanted).await?;
-            if self.last().leading().any(|it| it.slots().is_empty()) {
+            if self.last().leading().any(|it| it.slots.is_empty()) {
                 self.manifest.periods.pop();
                 (self.has_grown, self.step.memory.floor) = before;
                 break;
@@ -74,14 +75,11 @@ impl Splice<'_, '_> {
     ) -> Result<bool> {
         let (mut begin_ms, leads) = (i64::MIN, period.leads());
         for track in &mut period.tracks {
-            let names =
-                Vec::from_iter(track.slots().iter().map(|&it| self.beside(&track.name(it))));
-            let files = Vec::from_iter(names.iter().map(|it| (&**it, None)));
-            match self.step.first_new(input, &files).await? {
-                first if !leads(track) => {
-                    track.change_slots(|slots| drop(slots.drain(..first.unwrap_or(slots.len()))));
-                }
-                Some(first) => begin_ms = begin_ms.max(track.ms(track.slots()[first].time)),
+            let file = |index| Some((self.beside(&track.name(track.slots.get(index)?)), None));
+            let first = self.step.first_new(input, track.slots.len(), file).await?;
+            match first.and_then(|it| track.slots.get(it)) {
+                _ if !leads(track) => track.slots.drop_first(first.unwrap_or(usize::MAX)),
+                Some(first) => begin_ms = begin_ms.max(track.ms(first.time)),
                 None => return Ok(false),
             }
         }
@@ -91,24 +89,23 @@ impl Splice<'_, '_> {
         {
             begin_ms = begin_ms.max(last.end_ms() - shift_ms - period.start_ms);
         }
-        let count_old = |track: &Track| {
-            track.slots().partition_point(|it| track.ms(it.time + it.duration / 2) < begin_ms)
-        };
-        let first_ms = |track: &Track| Some(track.ms(track.slots().get(count_old(track))?.time));
+        let count_old =
+            |track: &Track| track.slots.count(|it| track.ms(it.time + it.duration / 2) < begin_ms);
+        let first_ms = |track: &Track| Some(track.ms(track.slots.get(count_old(track))?.time));
         let frame_ms = period.tracks.iter().filter(|it| it.is_video).filter_map(first_ms).min();
         for track in period.tracks.iter_mut().filter(|it| leads(it)) {
             let mut old = count_old(track);
             // A player stalls before a hole, so audio that is cut at other times begins before the first frame.
-            if let Some(&before) = track.slots()[..old].last()
+            if let Some(before) = old.checked_sub(1).and_then(|it| track.slots.get(it))
                 && frame_ms.is_some_and(|it| it < track.ms(before.end()))
                 && track.is_audio
                 && self.step.locate(input, &self.beside(&track.name(before)), None).await?.is_some()
             {
                 old -= 1;
             }
-            track.change_slots(|slots| drop(slots.drain(..old)));
+            track.slots.drop_first(old);
         }
-        Ok(period.leading().all(|it| it.slots().len() >= least))
+        Ok(period.leading().all(|it| it.slots.len() >= least))
     }
 
     /// How much later an input's manifest starts than the output.
@@ -122,7 +119,7 @@ impl Splice<'_, '_> {
         let start_ms = self.shift_ms(from).map(|it| it + period.start_ms);
         let end_ms = last.end_ms().max(last.start_ms + 1);
         // A period can begin in the middle of a segment of audio, but not of video.
-        let first = |track: &Track| Some((!track.is_video, track.ms(track.slots().first()?.time)));
+        let first = |track: &Track| Some((!track.is_video, track.ms(track.slots.get(0)?.time)));
         let skipped_ms = period.leading().filter_map(first).min().map_or(0, |it| it.1.max(0));
         let length_ms = period.end_ms() - period.start_ms - skipped_ms;
         let by_clock = start_ms.map(|it| (it + skipped_ms).min(self.now_ms() - length_ms));

@@ -8,7 +8,8 @@ use shardwright_playlist::dates;
 use shardwright_playlist::place::directory_of;
 
 use super::manifest::{Manifest, Period, duration_text};
-use super::track::{Slot, Track};
+use super::timeline::Slot;
+use super::track::Track;
 use crate::content::{Content, Draft, Note};
 use crate::files::Source;
 use crate::step::{GRACE, Step, Wait};
@@ -198,14 +199,14 @@ impl<'a> Splice<'_, 'a> {
         };
         let leads = last.leads();
         let reaches = |(ours, theirs): (&Track, &Track)| {
-            let Some(&own) = ours.slots().last() else { return true };
-            let next = theirs.slots().iter().find(|it| it.time > own.time);
+            let Some(own) = ours.slots.last() else { return true };
+            let next = theirs.slots.get(theirs.slots.count(|it| it.time <= own.time));
             match next {
                 Some(next) if ours.is_numbered() => next.number == own.number + 1,
                 Some(next) => next.time < own.end() + own.duration / 2,
                 None if !leads(ours) => true,
                 None => {
-                    theirs.slots().last().is_some_and(|it| it.end() + 2 * own.duration > own.time)
+                    theirs.slots.last().is_some_and(|it| it.end() + 2 * own.duration > own.time)
                 }
             }
         };
@@ -229,19 +230,20 @@ impl<'a> Splice<'_, 'a> {
         let (reach_ms, leads) = (from.reach_ms(), from.leads());
         for (index, track) in from.tracks.iter().enumerate() {
             let own = &self.last().tracks[index];
-            let (taken, begin) = (own.slots().last().map(|it| it.time), own.offset);
-            let is_new = |it: &&Slot| Some(it.time) > taken && (leads(track) || it.end() > begin);
-            let listed = &track.slots()[..track.slots().len().saturating_sub(spares_last.into())];
+            let taken = own.slots.last().map(|it| it.time);
+            let is_old =
+                |it: Slot| Some(it.time) <= taken || !leads(track) && it.end() <= own.offset;
+            let listed = track.slots.len().saturating_sub(spares_last.into());
             // A track that ran ahead would leave a hole in the others, if its encoder then died.
-            let usable = &listed
-                [..listed.partition_point(|it| track.ms(it.time + it.duration / 2) <= reach_ms)];
-            for (count, &slot) in usable.iter().filter(is_new).enumerate() {
+            let usable = track.slots.count(|it| track.ms(it.time + it.duration / 2) <= reach_ms);
+            let new = track.slots.count(is_old)..usable.min(listed);
+            for (count, slot) in new.filter_map(|it| track.slots.get(it)).enumerate() {
                 if count == MOST_SEGMENTS {
                     self.step.retry(Wait::Other);
                     self.has_more = true;
                     break;
                 }
-                let is_newest = !has_ended && track.slots().last() == Some(&slot);
+                let is_newest = !has_ended && track.slots.last() == Some(slot);
                 if !self.take(input, index, slot, is_newest).await? {
                     (is_missing, is_still) = (true, is_still || count == 0);
                     break;
@@ -267,7 +269,7 @@ impl<'a> Splice<'_, 'a> {
     ) -> Result<bool> {
         let own = &self.last().tracks[track];
         let (file, before) =
-            (own.name(slot), own.slots().last().filter(|_| is_newest).map(|&it| own.name(it)));
+            (own.name(slot), own.slots.last().filter(|_| is_newest).map(|it| own.name(it)));
         let Some(source) = self.step.locate(input, &self.beside(&file), None).await? else {
             return Ok(false);
         };
@@ -285,7 +287,7 @@ impl<'a> Splice<'_, 'a> {
         self.copy(&source, &self.last().copy(self.step.name, &file)).await?;
         self.step.note_progress(self.step.memory.floor.max(source.position));
         let last = self.manifest.periods.last_mut().expect("it has been read");
-        last.tracks[track].change_slots(|slots| slots.push(slot));
+        last.tracks[track].slots.push(slot, 1);
         self.has_grown = true;
         Ok(true)
     }
@@ -330,11 +332,8 @@ impl<'a> Splice<'_, 'a> {
         periods.drain(..periods.iter().skip(1).take_while(|it| it.start_ms <= gone_ms).count());
         for Period { tracks, start_ms, .. } in &mut *periods {
             for track in tracks {
-                let is_old = |it: &&Slot| *start_ms + track.ms(it.end()) < oldest_ms;
-                let old = track.slots().iter().take_while(is_old).count();
-                track.change_slots(|slots| {
-                    drop(slots.drain(..old.min(slots.len().saturating_sub(1))))
-                });
+                let old = track.slots.count(|it| *start_ms + track.ms(it.end()) < oldest_ms);
+                track.slots.drop_first(old.min(track.slots.len().saturating_sub(1)));
             }
         }
         // Players ignore a manifest that is dated no later than the one that they have.

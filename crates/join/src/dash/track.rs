@@ -4,9 +4,10 @@ use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
 use shardwright_playlist::place::escaped;
 
+use super::timeline::{Slot, Timeline};
 use super::xml::Element;
 
-const MAX_SLOTS: usize = 200_000;
+const MAX_SLOTS: u64 = 200_000;
 /// These bounds keep all sums far from overflowing.
 const MAX_NUMBER: u64 = 1 << 62;
 const MAX_DURATION_S: u64 = 86_400;
@@ -32,20 +33,7 @@ pub struct Track {
     pub timescale: u64,
     /// The media time at which the period begins.
     pub offset: u64,
-    slots: Vec<Slot>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Slot {
-    pub number: u64,
-    pub time: u64,
-    pub duration: u64,
-}
-
-impl Slot {
-    pub fn end(self) -> u64 {
-        self.time + self.duration
-    }
+    pub slots: Timeline,
 }
 
 fn number(element: &Element, name: &str) -> Result<Option<u64>> {
@@ -125,18 +113,17 @@ impl Track {
             "it has no SegmentTimeline, so players would ask for segments before they can be copied; \
              give it one, as ffmpeg's -use_timeline 1 does"
         );
-        let mut slots: Vec<Slot> = Vec::new();
+        let mut slots = Timeline::default();
         for run in timeline.unwrap_or_else(|| Element::new("SegmentTimeline")).all("S") {
             let end = slots.last().map_or(0, |it| it.end());
             let duration = number(run, "d")?.filter(|it| durations.contains(it));
             let duration = duration.context("a segment has no usable duration")?;
-            let mut time = number(run, "t")?.unwrap_or(end);
+            let time = number(run, "t")?.unwrap_or(end);
             ensure!(slots.last().is_none_or(|it| it.time < time), "its timeline goes back");
-            for _ in 0..=number(run, "r")?.unwrap_or(0) {
-                ensure!(slots.len() < MAX_SLOTS && time < MAX_NUMBER, "its timeline is too long");
-                slots.push(Slot { number: first + slots.len() as u64, time, duration });
-                time += duration;
-            }
+            let (count, before) = (number(run, "r")?.unwrap_or(0) + 1, slots.len() as u64);
+            let end = duration.saturating_mul(count).saturating_add(time);
+            ensure!(before + count <= MAX_SLOTS && end <= MAX_NUMBER, "its timeline is too long");
+            slots.push(Slot { number: first + before, time, duration }, count as usize);
         }
         let offset = number(&template, "presentationTimeOffset")?.unwrap_or(0);
         template.unset(&[
@@ -188,17 +175,15 @@ impl Track {
         template.set("presentationTimeOffset", self.offset);
         self.init.iter().for_each(|it| template.set("initialization", uri(it)));
         template.set("media", uri(&self.media));
-        template.set("startNumber", self.slots.first().map_or(1, |it| it.number));
-        let run = |slots: &[Slot]| {
+        template.set("startNumber", self.slots.get(0).map_or(1, |it| it.number));
+        let run = |(first, count): (Slot, usize)| {
             let mut run = Element::new("S");
-            run.set("t", slots[0].time);
-            run.set("d", slots[0].duration);
-            run.set("r", slots.len() - 1);
+            run.set("t", first.time);
+            run.set("d", first.duration);
+            run.set("r", count - 1);
             run
         };
-        let runs = (self.slots)
-            .chunk_by(|one, next| (one.end(), one.duration) == (next.time, next.duration));
-        let children = runs.map(run).collect();
+        let children = self.slots.runs().map(run).collect();
         template.children.insert(0, Element { children, ..Element::new("SegmentTimeline") });
         template
     }
@@ -208,12 +193,11 @@ impl Track {
         (!self.is_video && !self.is_audio, self.is_preview)
     }
 
-    pub fn slots(&self) -> &[Slot] {
-        &self.slots
-    }
-
-    pub fn change_slots(&mut self, change: impl FnOnce(&mut Vec<Slot>)) {
-        change(&mut self.slots);
+    /// About how much memory it takes.
+    pub fn bytes(&self) -> usize {
+        let texts = self.signature.iter().flatten().chain(&self.init).chain([&self.media]);
+        let runs = self.slots.runs().count() * 2 * size_of::<Slot>();
+        size_of::<Track>() + self.rest.bytes() + runs + texts.map(String::len).sum::<usize>()
     }
 
     pub fn is_numbered(&self) -> bool {
@@ -232,7 +216,7 @@ impl Track {
     pub fn is_later(&self, name: &str) -> bool {
         let Some((before, _, after)) = self.media.split('$').collect_tuple() else { return false };
         let value = name.strip_prefix(before).and_then(|it| it.strip_suffix(after)?.parse().ok());
-        value > self.slots().last().map(|&it| self.value(it))
+        value > self.slots.last().map(|it| self.value(it))
     }
 
     /// A media time, in milliseconds from the period's start.
@@ -242,7 +226,7 @@ impl Track {
     }
 
     pub fn longest_ms(&self) -> i64 {
-        let longest = self.slots.iter().map(|it| it.duration).max().unwrap_or(0);
+        let longest = self.slots.runs().map(|it| it.0.duration).max().unwrap_or(0);
         (longest * 1000 / self.timescale) as i64
     }
 

@@ -78,7 +78,7 @@ impl Splice<'_, '_> {
             self.media = window::empty_like(from, self.step);
             let Some(at) = self.first_new(input, from, 1).await? else { continue };
             let period_at = |sequence| from.segment(sequence).map_or(0, |it| it.period);
-            let breaks_to_come = period_at(from.end() - 1) - period_at(at.sequence);
+            let breaks_to_come = period_at(from.end() - 1).saturating_sub(period_at(at.sequence));
             let period = match choice.incumbent {
                 Some(_) if choice.period >= breaks_to_come => choice.period - breaks_to_come,
                 _ => period_at(at.sequence),
@@ -359,8 +359,11 @@ impl Splice<'_, '_> {
         if self.shares_numbers(input) {
             pieces.retain(|(at, ..)| (at.sequence, at.part.unwrap_or(0)) > self.cursor.at.next());
         }
-        let files = Vec::from_iter(pieces.iter().map(|it| (&*it.2.file.name, it.2.file.range)));
-        let Some(first) = self.step.first_new(input, &files).await? else { return Ok(None) };
+        let file =
+            |index: usize| pieces.get(index).map(|it| (it.2.file.name.clone(), it.2.file.range));
+        let Some(first) = self.step.first_new(input, pieces.len(), file).await? else {
+            return Ok(None);
+        };
         // Dates tell what has been shown already, unless this encoder's clock is far behind.
         let slack_ms = 2000 * self.media.target_s as i64;
         let shown_ms = (self.media.segments.last().and_then(Segment::end_ms))
