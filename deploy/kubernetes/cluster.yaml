@@ -61,7 +61,8 @@ items:
                 args: ["node", "--config=/etc/shardwright/node-$(ID).toml"]
                 env: *env
                 securityContext: *confined
-                resources: {requests: {cpu: "1", memory: 2Gi}}
+                # A server fills most of its limit, and a pod that exceeds its request is evicted first.
+                resources: {requests: {cpu: "1", memory: 2Gi}, limits: {memory: 2Gi}}
                 volumeMounts: [*config, *data]
                 ports: [{name: s3, containerPort: 9000}]
                 readinessProbe:

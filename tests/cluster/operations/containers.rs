@@ -25,6 +25,14 @@ async fn so_do_those_of_the_stateful_set() {
     found_and_lose(STATEFUL_SET, files::remove).await;
 }
 
+/// A server borrows free memory up to its limit, and Kubernetes first evicts the pods that exceed their requests.
+#[test]
+fn a_pod_is_limited_to_the_memory_that_it_requests() {
+    let resources = STATEFUL_SET.lines().find(|line| line.contains("memory:")).unwrap();
+    assert_eq!(resources.matches("memory: 2Gi").count(), 2, "{resources}");
+    assert!(resources.contains("requests:") && resources.contains("limits:"), "{resources}");
+}
+
 #[tokio::test]
 async fn a_permission_to_found_that_a_killed_script_has_left_lapses() {
     found_and_lose(STATEFUL_SET, |file| permit_for(&file, 0)).await;

@@ -1,74 +1,73 @@
 //! How much memory this process's machine and control groups have to spare.
 
-use std::fs;
 use std::path::Path;
 
-/// The files in which one version of control groups gives the limits and the use, and the prefix of
-/// the statistics that include a group's children.
-struct Files {
-    limits: &'static [&'static str],
-    used: &'static str,
-    prefix: &'static str,
+use super::control_groups::{Groups, Limit, field, text};
+
+/// The memory that this process can see.
+pub struct Memory {
+    machine: Limit,
+    groups: Groups,
 }
 
-const V1: Files =
-    Files { limits: &["memory.limit_in_bytes"], used: "memory.usage_in_bytes", prefix: "total_" };
-const V2: Files =
-    Files { limits: &["memory.max", "memory.high"], used: "memory.current", prefix: "" };
+impl Memory {
+    /// As it is now, unless the system does not say.
+    pub fn read() -> Option<Memory> {
+        Memory::under(Path::new("/"))
+    }
+
+    fn under(root: &Path) -> Option<Memory> {
+        let table = text(&root.join("proc/meminfo"));
+        let bytes = |name| Some(field::<u64>(&table, name)? << 10);
+        let (total_bytes, available_bytes) = (bytes("MemTotal:")?, bytes("MemAvailable:")?);
+        let machine = Limit { total_bytes, available_bytes };
+        Some(Memory { machine, groups: Groups::read(root, total_bytes) })
+    }
+
+    /// The most that this process may have.
+    pub fn total_bytes(&self) -> u64 {
+        self.groups.least_bytes().unwrap_or(self.machine.total_bytes)
+    }
+
+    fn unclaimed_bytes(&self) -> u64 {
+        let unclaimed = |it: &Limit| it.available_bytes.saturating_sub(it.total_bytes / 4);
+        self.groups.limits.iter().map(unclaimed).fold(unclaimed(&self.machine), u64::min)
+    }
+}
 
 /// How much more may be taken for caches, so that a quarter of the machine and of every group that
-/// this process is in stays available. The page cache counts as available. It is 0 if it is unknown.
+/// this process is in stays available. It is 0 if it is unknown.
 pub fn unclaimed_bytes() -> u64 {
-    unclaimed_under(Path::new("/")).unwrap_or(0)
+    Memory::read().map_or(0, |memory| memory.unclaimed_bytes())
 }
 
-fn unclaimed_under(root: &Path) -> Option<u64> {
-    let machine = fs::read_to_string(root.join("proc/meminfo")).ok()?;
-    let (total, available) = (field(&machine, "MemTotal:")?, field(&machine, "MemAvailable:")?);
-    let mut least = unclaimed(total << 10, available << 10);
-    for line in fs::read_to_string(root.join("proc/self/cgroup")).unwrap_or_default().lines() {
-        let (mount, files, group) = match line.splitn(3, ':').collect::<Vec<_>>()[..] {
-            [_, "", group] => ("sys/fs/cgroup", V2, group),
-            [_, "memory", group] => ("sys/fs/cgroup/memory", V1, group),
-            _ => continue,
-        };
-        // A parent's limit is shared with others. In a container, only the mount itself may exist.
-        let groups = Path::new(group.trim_start_matches('/')).ancestors();
-        let spare =
-            groups.filter_map(|it| unclaimed_in(&root.join(mount).join(it), &files, total << 10));
-        least = spare.fold(least, u64::min);
-    }
-    Some(least)
+/// Whether all that seems unclaimed can be had. Otherwise the kernel may kill a server that borrows it.
+pub fn is_known() -> bool {
+    is_known_under(Path::new("/"))
 }
 
-/// The same for one group, if it has a limit that is less than the machine's memory.
-fn unclaimed_in(group: &Path, files: &Files, machine_bytes: u64) -> Option<u64> {
-    let number = |name| fs::read_to_string(group.join(name)).ok()?.trim().parse::<u64>().ok();
-    let limit = files.limits.iter().copied().filter_map(number).min();
-    let limit = limit.filter(|&limit| limit < machine_bytes)?;
-    let statistics = fs::read_to_string(group.join("memory.stat")).unwrap_or_default();
-    let cached = ["active_file", "inactive_file"]
-        .map(|name| field(&statistics, &format!("{}{name}", files.prefix)).unwrap_or(0));
-    let used = number(files.used).unwrap_or(limit).saturating_sub(cached.iter().sum());
-    Some(unclaimed(limit, limit.saturating_sub(used)))
+fn is_known_under(root: &Path) -> bool {
+    Memory::under(root).is_some_and(|it| !it.groups.may_hide_a_limit()) && !is_bound_to_nodes(root)
 }
 
-fn unclaimed(total_bytes: u64, available_bytes: u64) -> u64 {
-    available_bytes.saturating_sub(total_bytes / 4)
-}
-
-/// The number after a name at the start of a line.
-pub(super) fn field(table: &str, name: &str) -> Option<u64> {
-    let mut rows = table.lines().map(str::split_whitespace);
-    rows.find_map(|mut words| (words.next()? == name).then(|| words.next()?.parse().ok())?)
+/// Whether this process may use only some of the machine's NUMA nodes, by its cpuset or its own policy.
+fn is_bound_to_nodes(root: &Path) -> bool {
+    let all = text(&root.join("sys/devices/system/node/has_memory"));
+    let allowed = field::<String>(&text(&root.join("proc/self/status")), "Mems_allowed_list:");
+    let mappings = text(&root.join("proc/self/numa_maps"));
+    let bound = mappings.split_whitespace().nth(1).and_then(|policy| policy.strip_prefix("bind:"));
+    all.contains([',', '-'])
+        && allowed.as_deref().into_iter().chain(bound).any(|it| it != all.trim())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     /// On a machine of 800 KiB, of which 700 are available, unless the files say otherwise.
-    fn unclaimed_with(files: &[(&str, &str)]) -> u64 {
+    fn machine_with(files: &[(&str, &str)]) -> tempfile::TempDir {
         let root = tempfile::tempdir().unwrap();
         let machine = ("proc/meminfo", "MemTotal: 800 kB\nMemFree: 1 kB\nMemAvailable: 700 kB\n");
         for (path, text) in [machine].iter().chain(files) {
@@ -76,7 +75,50 @@ mod tests {
             fs::create_dir_all(path.parent().unwrap()).unwrap();
             fs::write(path, text).unwrap();
         }
-        unclaimed_under(root.path()).unwrap()
+        root
+    }
+
+    fn unclaimed_with(files: &[(&str, &str)]) -> u64 {
+        Memory::under(machine_with(files).path()).unwrap().unclaimed_bytes()
+    }
+
+    fn is_known_with(files: &[&[(&str, &str)]]) -> bool {
+        is_known_under(machine_with(&files.concat()).path())
+    }
+
+    #[test]
+    fn a_container_of_version_2_knows_its_memory_only_if_it_has_a_limit_of_its_own() {
+        let me = &std::process::id().to_string();
+        let host = [("proc/self/cgroup", "0::/one\n"), ("sys/fs/cgroup/one/cgroup.procs", me)];
+        let unshared = [("proc/self/cgroup", "0::/\n"), ("sys/fs/cgroup/cgroup.procs", "")];
+        let mounted = [("sys/fs/cgroup/cgroup.procs", &**me), ("sys/fs/cgroup/cgroup.type", "")];
+        let with_limit =
+            |limit| is_known_with(&[&unshared, &mounted, &[("sys/fs/cgroup/memory.max", limit)]]);
+        assert_eq!(["max\n", "1000\n"].map(with_limit), [false, true]);
+        assert!(is_known_with(&[&host]) && !is_known_with(&[&unshared]));
+    }
+
+    #[test]
+    fn a_container_of_version_1_does_not_know_what_is_left_of_a_lower_limit_above_it() {
+        let container = |(own, above)| {
+            let root = machine_with(&[
+                ("proc/self/cgroup", "4:cpu,memory:/pod/a\n0::/\n"),
+                ("sys/fs/cgroup/memory/memory.limit_in_bytes", own),
+                ("sys/fs/cgroup/memory/memory.stat", &format!("hierarchical_memory_limit {above}")),
+            ]);
+            (is_known_under(root.path()), Memory::under(root.path()).unwrap().total_bytes())
+        };
+        let limits = [("100", 100), ("100", 60), ("9223372036854771712", 60)];
+        assert_eq!(limits.map(container), [(true, 100), (false, 60), (false, 60)]);
+    }
+
+    #[test]
+    fn nor_does_a_process_know_its_memory_that_is_bound_to_some_numa_nodes() {
+        let with =
+            |file| is_known_with(&[&[("sys/devices/system/node/has_memory", "0-1\n"), file]]);
+        assert!(with(("proc/self/status", "Mems_allowed_list:\t0-1\n")));
+        assert!(!with(("proc/self/status", "Mems_allowed_list:\t1\n")));
+        assert!(!with(("proc/self/numa_maps", "55f2ea9ba000 bind:0 file=/bin/shardwright\n")));
     }
 
     #[test]
@@ -92,7 +134,7 @@ mod tests {
             ])
         };
         assert_eq!(["50\n", "90\n"].map(container), [35, 0]);
-        assert!(unclaimed_under(Path::new("/")).is_some());
+        assert!(Memory::read().is_some());
     }
 
     #[test]

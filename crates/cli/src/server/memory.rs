@@ -11,7 +11,7 @@ use std::time::Duration;
 use shardwright_node::{Node, Settings};
 use toml::Table;
 
-use super::free_memory;
+use super::{control_groups, free_memory};
 
 const GIB: u64 = 1 << 30;
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -65,6 +65,15 @@ fn scaled(usual_bytes: u64, total_bytes: u64) -> u64 {
     (u128::from(usual_bytes) * u128::from(total_bytes) / usual_total_bytes) as u64
 }
 
+/// The same settings, but they borrow no free memory unless this process can know how much there is.
+pub fn within_known_limits(mut settings: Settings) -> Settings {
+    if settings.uses_free_memory() && !free_memory::is_known() {
+        tracing::info!("this server cannot see its limit on memory, so it keeps to memory_bytes");
+        settings.recent_in_free_memory = false;
+    }
+    settings
+}
+
 /// Keeps telling a server how much memory its process has, and warns whenever that has become too much.
 pub async fn watch(node: Arc<Node>, memory_bytes: u64) {
     let (mut worst_bytes, mut uncounted_bytes, mut is_machine_short) = (memory_bytes, 0, false);
@@ -108,7 +117,7 @@ async fn runs_short(mut unclaimed_bytes: impl FnMut() -> u64) -> bool {
 
 fn resident_bytes() -> u64 {
     let status = fs::read_to_string("/proc/self/status").unwrap_or_default();
-    free_memory::field(&status, "VmRSS:").unwrap_or(0) << 10
+    control_groups::field::<u64>(&status, "VmRSS:").unwrap_or(0) << 10
 }
 
 #[cfg(test)]

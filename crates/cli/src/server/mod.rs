@@ -5,6 +5,7 @@ mod certificates;
 pub mod cluster;
 mod config;
 mod configured_drives;
+mod control_groups;
 pub mod data_dir;
 mod descriptors;
 pub mod drives;

@@ -165,7 +165,8 @@ async fn serve(
         numbering: config.all_sizes().through(voters.set.max(config.set())),
         voting_set: voters.set,
     };
-    let node = Node::start(config.identity()?, config.settings()?, surroundings);
+    let settings = super::memory::within_known_limits(config.settings()?);
+    let node = Node::start(config.identity()?, settings, surroundings);
     mesh.start(node.clone());
     tokio::spawn(super::memory::watch(node.clone(), config.settings()?.memory_bytes));
     let certificates = Certificates::new(mesh.clone(), s3_options.https.clone());

@@ -2,11 +2,12 @@
 //! each.
 
 use std::num::NonZero;
-use std::{fs, thread};
+use std::thread;
 
 use shardwright_node::Settings;
 
 use crate::server::config::Config;
+use crate::server::free_memory::Memory;
 
 const MIB: u64 = 1 << 20;
 /// All the servers' caches together may take a quarter of the memory.
@@ -25,13 +26,9 @@ pub struct Machine {
 
 impl Machine {
     pub fn this() -> Machine {
-        let number = |path: &str, word| -> Option<u64> {
-            fs::read_to_string(path).ok()?.split_whitespace().nth(word)?.parse().ok()
-        };
-        let installed = number("/proc/meminfo", 1).map_or(8192 * MIB, |kib| kib << 10);
-        let allowed = number("/sys/fs/cgroup/memory.max", 0).unwrap_or(u64::MAX);
+        let memory_bytes = Memory::read().map_or(8192 * MIB, |it| it.total_bytes());
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        Machine { cores, memory_bytes: installed.min(allowed) }
+        Machine { cores, memory_bytes }
     }
 
     /// Limits one of `servers` to its share of the machine.
