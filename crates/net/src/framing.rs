@@ -34,6 +34,14 @@ impl Outgoing {
         size_of::<Outgoing>() + size_of_val(self.pieces.as_slice()) + self.wire_bytes()
     }
 
+    /// Copies its bytes, so that it keeps no more memory than it counts. A piece is usually a slice of
+    /// something far larger. An empty one is there only to be dropped with the frame, and stays.
+    pub fn detach(&mut self) {
+        for piece in self.pieces.iter_mut().filter(|piece| !piece.is_empty()) {
+            *piece = Bytes::copy_from_slice(piece);
+        }
+    }
+
     fn slices(&self) -> impl Iterator<Item = &[u8]> {
         iter::once(&self.header[..]).chain(self.pieces.iter().map(|piece| &piece[..]))
     }

@@ -30,7 +30,7 @@ use crate::framing::Outgoing;
 /// The most bytes that all the links of a server may queue in total.
 const POOL_BYTES: usize = 192 << 20;
 
-/// A link may queue this many bytes even when that pool is used up.
+/// A link may queue this many bytes even when that pool is used up. More than that is a backlog.
 const GUARANTEED_BYTES: usize = 512 << 10;
 
 /// An unreachable peer is redialled for this long after the last attempt to send to it. Then the
@@ -127,8 +127,8 @@ impl Link {
     }
 
     /// Queues a frame, unless the peer is unreachable or the link has used its allowance. The
-    /// frame's own size is not counted, so any frame fits in an empty queue.
-    pub fn push(&self, frame: Outgoing, due: Option<Instant>) -> bool {
+    /// frame's own size is not counted, so any frame fits in an empty queue. One that joins a backlog is copied.
+    pub fn push(&self, mut frame: Outgoing, due: Option<Instant>) -> bool {
         let mut state = self.state.lock();
         if state.active.is_none() {
             if state.address.is_none() {
@@ -139,6 +139,9 @@ impl Link {
         }
         if state.unreachable || state.held_bytes >= self.allowance_bytes() {
             return false;
+        }
+        if state.held_bytes >= GUARANTEED_BYTES {
+            frame.detach();
         }
         state.held_bytes += frame.memory_bytes();
         self.pooled_bytes.fetch_add(frame.memory_bytes(), Relaxed);

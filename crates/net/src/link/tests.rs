@@ -33,6 +33,18 @@ fn a_stuck_peer_costs_its_limit_until_it_is_given_up() {
 }
 
 #[test]
+fn the_shares_that_wait_for_a_slow_peer_do_not_keep_their_packs() {
+    let (links, mut packs) = (links(1), Vec::new());
+    for number in 0..200 {
+        let pack = Bytes::from(vec![number; 13 * FRAME_BYTES]);
+        assert!(links[0].push(Outgoing::new(vec![pack.slice(..FRAME_BYTES)]).unwrap(), None));
+        packs.push(pack);
+    }
+    let kept = packs.iter().filter(|pack| !pack.is_unique()).count();
+    assert!(kept <= GUARANTEED_BYTES / FRAME_BYTES, "{kept} packs are kept");
+}
+
+#[test]
 fn stuck_peers_leave_room_for_a_healthy_one() {
     let links = links(25);
     let (stuck, healthy) = (fill(&links[..24]), fill(&links[24..]));
