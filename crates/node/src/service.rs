@@ -4,7 +4,6 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
 
 use async_trait::async_trait;
 use shardwright_api::{
@@ -37,7 +36,6 @@ use crate::telemetry::{status, survey};
 
 const TOO_FEW_FRAGMENTS: &str = "the value exists, but too few of its fragments could be read: \
     the servers that hold the rest are away, or have lost them";
-const HEALTH_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl Node {
     /// Does `work` on the running server, unless that knows the history to be an old one.
@@ -447,7 +445,7 @@ impl Service for Node {
     }
 
     async fn health(&self) -> Result<()> {
-        let Context { env, peers, isolation, identity, .. } = &*self.context;
+        let Context { peers, isolation, identity, .. } = &*self.context;
         if peers.is_leaving() || self.context.is_closing.get() {
             return Err(errors::stopping());
         }
@@ -476,12 +474,12 @@ impl Service for Node {
                 return Err(Error::Unavailable(problem));
             }
         }
-        let ready = async {
-            self.serving.wait(Clone::clone).await;
+        // A backlog is the same at every voter, so the check has as long as any request.
+        self.serve(async |server| {
             server.order.current().await;
             server.gateway.ready().await;
             server.holder.check_history(&server.order).await
-        };
-        isolation.timeout(env, HEALTH_TIMEOUT, ready).await.ok_or_else(|| self.timed_out())?
+        })
+        .await
     }
 }

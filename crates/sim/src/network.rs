@@ -264,6 +264,16 @@ impl SimNetwork {
         self.state.lock().bytes_per_s = Some(bytes_per_s);
     }
 
+    /// Has a client's bytes cross a server's inbound link, and says how long that takes.
+    #[cfg(test)]
+    pub fn carry_to(&self, server: usize, bytes: usize) -> Duration {
+        let (mut state, now) = (self.state.lock(), self.world.now());
+        let rate = state.bytes_per_s.expect("the links have a rate");
+        let busy_until = &mut state.busy_until[server][1];
+        *busy_until = now.max(*busy_until) + Duration::from_secs_f64(bytes as f64 / rate as f64);
+        *busy_until - now
+    }
+
     /// Gives each of these links this rate, whatever its server's other links carry.
     #[cfg(test)]
     pub fn throttle(&self, links: &[Link], bytes_per_s: u64) {

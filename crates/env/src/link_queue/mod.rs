@@ -7,6 +7,7 @@
 //!
 //! - Every waiting message has a [`Rank`]. Bulk work goes only when no live work waits, apart from
 //!   a guaranteed tenth of the link, or half while it is [urgent](LinkQueue::set_bulk_urgent).
+//!   Reads of old values are between the two: they get a tenth of what bulk work leaves.
 //! - Small messages do not wait, and nor can bytes that arrive unasked. They are
 //!   [charged](LinkQueue::charge) to the link, and so delay the rest.
 //! - While the link's rate is unknown, nothing waits at all.
@@ -34,11 +35,13 @@ const OLDEST: Duration = Duration::from_millis(250);
 /// A transfer may be granted this much of the link's time before it uses it.
 const MAX_CREDIT: Duration = Duration::from_millis(3);
 
-/// Whether a client is waiting for some work, or only its throughput matters.
+/// How much it matters that some work is done soon.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Class {
     /// A client's ordinary request.
     Live,
+    /// A client's read of a value that is no longer new.
+    Old,
     /// An import, repair, compaction or a snapshot.
     Bulk,
 }
@@ -109,7 +112,7 @@ impl LinkQueue {
         self.schedule.lock().is_bulk_urgent = is_urgent;
     }
 
-    /// How long a live request that began now would wait.
+    /// How long the link needs for all that clients are waiting for.
     pub fn queue_delay(&self) -> Duration {
         let Some(rate) = self.bytes_per_s() else { return Duration::ZERO };
         self.schedule.lock().queue_delay(self.env.now(), rate)

@@ -22,8 +22,8 @@ const MAX_BOOKED: Duration = Duration::from_millis(50);
 /// alone fill the link for long, its rate was measured too low, and that must not starve every
 /// request.
 const MIN_PART: u32 = 4;
-/// While both classes wait, bulk work gets 1 byte for every 9 of live work.
-const LIVE_BYTES_PER_BULK_BYTE: u64 = 9;
+/// While both wait, a lower class gets 1 byte for every 9 of those above it.
+const LIVE_BYTES_PER_LOWER_BYTE: u64 = 9;
 /// At most this much of the link's lost time is remembered.
 const MAX_LOST: Duration = Duration::from_secs(1);
 /// What a message costs on the wire beyond its own bytes: its TLS record, its packet and the ACK.
@@ -31,6 +31,7 @@ const MESSAGE_OVERHEAD_BYTES: u64 = 160;
 
 pub(super) struct Schedule<J> {
     live: ClassQueue<J>,
+    old: ClassQueue<J>,
     bulk: ClassQueue<J>,
     /// When the link will have carried all the bytes released so far.
     busy_until: Moment,
@@ -41,6 +42,8 @@ pub(super) struct Schedule<J> {
     /// The live bytes released while bulk work waited, less 9 for each bulk byte. Bulk work goes
     /// next if this is positive.
     owed_to_bulk: i64,
+    /// The same between live work and the reads of old values.
+    owed_to_old: i64,
     /// A bulk byte counts as 1 live byte, not 9.
     pub(super) is_bulk_urgent: bool,
     /// What the link could have carried while bytes waited for a late timer. That comes out of urgent
@@ -70,11 +73,13 @@ impl<J> Default for Schedule<J> {
         let queue = || ClassQueue { entries: BTreeMap::new(), bytes: 0 };
         Schedule {
             live: queue(),
+            old: queue(),
             bulk: queue(),
             busy_until: Moment::ZERO,
             busy_time: Duration::ZERO,
             starved_at: Moment::ZERO,
             owed_to_bulk: 0,
+            owed_to_old: 0,
             is_bulk_urgent: false,
             lost_bytes: 0,
             is_backlogged: false,
@@ -89,15 +94,24 @@ fn time_for(bytes: u64, bytes_per_s: u64) -> Duration {
 
 impl<J> Schedule<J> {
     pub(super) fn is_empty(&self) -> bool {
-        self.live.entries.is_empty() && self.bulk.entries.is_empty()
+        !self.do_clients_wait() && self.bulk.entries.is_empty()
+    }
+
+    fn do_clients_wait(&self) -> bool {
+        !self.live.entries.is_empty() || !self.old.entries.is_empty()
     }
 
     pub(super) fn waiting_bytes(&self, class: Class) -> u64 {
-        if class == Class::Live { self.live.bytes } else { self.bulk.bytes }
+        match class {
+            Class::Live => self.live.bytes,
+            Class::Old => self.old.bytes,
+            Class::Bulk => self.bulk.bytes,
+        }
     }
 
     pub(super) fn queue_delay(&self, now: Moment, bytes_per_s: u64) -> Duration {
-        self.busy_until.saturating_sub(now) + time_for(self.live.bytes, bytes_per_s)
+        self.busy_until.saturating_sub(now)
+            + time_for(self.live.bytes + self.old.bytes, bytes_per_s)
     }
 
     pub(super) fn charge(&mut self, now: Moment, bytes_per_s: u64, bytes: u64) {
@@ -112,7 +126,11 @@ impl<J> Schedule<J> {
         let head_start = time_for(rank.bytes * HEAD_START, bytes_per_s).min(super::OLDEST);
         let place = rank.began.as_nanos() as i64 - head_start.as_nanos() as i64;
         self.arrivals += 1;
-        let queue = if rank.class == Class::Live { &mut self.live } else { &mut self.bulk };
+        let queue = match rank.class {
+            Class::Live => &mut self.live,
+            Class::Old => &mut self.old,
+            Class::Bulk => &mut self.bulk,
+        };
         queue.bytes += bytes;
         queue.entries.insert((place, self.arrivals), Entry { job: Some(job), bytes });
     }
@@ -136,11 +154,12 @@ impl<J> Schedule<J> {
                 self.is_backlogged = true;
                 return Some((due - now).max(TICK));
             }
-            let do_both_wait = !self.live.entries.is_empty() && !self.bulk.entries.is_empty();
-            let is_bulks_turn =
-                self.live.entries.is_empty() || do_both_wait && self.owed_to_bulk > 0;
-            let queue = if is_bulks_turn { &mut self.bulk } else { &mut self.live };
-            let bytes = queue.take_quantum(&mut run);
+            let do_both_wait = self.do_clients_wait() && !self.bulk.entries.is_empty();
+            let is_bulks_turn = !self.do_clients_wait() || do_both_wait && self.owed_to_bulk > 0;
+            let bytes = match is_bulks_turn {
+                true => self.bulk.take_quantum(&mut run),
+                false => self.take_for_clients(&mut run),
+            };
             self.owed_to_bulk = match (do_both_wait, is_bulks_turn) {
                 (false, _) => 0,
                 (true, false) => self.owed_to_bulk + bytes as i64,
@@ -155,9 +174,22 @@ impl<J> Schedule<J> {
         None
     }
 
+    /// Lets a quantum of live work go, or of an old value's read if that is owed one.
+    fn take_for_clients(&mut self, run: impl FnOnce(J) -> bool) -> u64 {
+        let do_both_wait = !self.live.entries.is_empty() && !self.old.entries.is_empty();
+        let is_olds_turn = self.live.entries.is_empty() || do_both_wait && self.owed_to_old > 0;
+        let bytes = if is_olds_turn { &mut self.old } else { &mut self.live }.take_quantum(run);
+        self.owed_to_old = match (do_both_wait, is_olds_turn) {
+            (false, _) => 0,
+            (true, false) => self.owed_to_old + bytes as i64,
+            (true, true) => self.owed_to_old - (bytes * LIVE_BYTES_PER_LOWER_BYTE) as i64,
+        };
+        bytes
+    }
+
     /// How many live bytes go for these bulk ones.
     fn pay_for_bulk(&mut self, bytes: u64) -> u64 {
-        let most = bytes * LIVE_BYTES_PER_BULK_BYTE;
+        let most = bytes * LIVE_BYTES_PER_LOWER_BYTE;
         let made_up = self.lost_bytes.min(most - bytes);
         self.lost_bytes -= made_up;
         if self.is_bulk_urgent { bytes + made_up } else { most }

@@ -83,6 +83,17 @@ fn bulk_work_gets_a_tenth_of_a_busy_link_and_all_of_an_idle_one() {
 }
 
 #[test]
+fn reads_of_old_values_get_a_tenth_of_what_bulk_work_leaves() {
+    let mut schedule = Schedule::default();
+    for (job, class) in [('b', Class::Bulk), ('o', Class::Old), ('l', Class::Live)] {
+        let rank = Rank { class, ..live(0, 1) };
+        (0..100).for_each(|_| schedule.push(rank, RATE, QUANTUM_BYTES, job));
+    }
+    let first = order(&drain(&mut schedule)[..100]);
+    assert_eq!(['l', 'o', 'b'].map(|job| first.matches(job).count()), [81, 9, 10]);
+}
+
+#[test]
 fn time_that_is_lost_to_late_timers_comes_out_of_urgent_bulk_works_half() {
     let released_in_a_second = |timer_ms| {
         let (mut schedule, mut counts) = (Schedule::default(), [0; 2]);

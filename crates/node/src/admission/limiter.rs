@@ -51,6 +51,8 @@ pub(crate) struct Limiter {
 struct State {
     target: Duration,
     pace: Pace,
+    /// The most that the link allows, whatever the pace.
+    link_bytes: u64,
     /// How long the last request to end had taken.
     latest_time: Duration,
     /// When a request was last shed, and whose it was. The time moves on while the gateway is still filling up.
@@ -167,6 +169,15 @@ impl Limiter {
         self.update(|state| state.pace.narrow(bytes as u64));
     }
 
+    /// Keeps the limit to what the link carries in twice the target's time, even if that is below the minimum.
+    /// On a slow link the minimum is seconds of work, and what is that late is asked for again.
+    pub(crate) fn hold_to_link(&self) {
+        let Context { peers, settings, .. } = &*self.context;
+        let time = 2 * settings.queue_delay() + ROUND_TRIPS * peers.least_round_trip();
+        let bytes = peers.outbound.bytes_per_s().map(|rate| rate as f64 * time.as_secs_f64());
+        self.update(|state| state.link_bytes = bytes.map_or(u64::MAX, |bytes| bytes as u64 + 1));
+    }
+
     /// Lowers the limit to its minimum. Quick requests will raise it again.
     pub(super) fn restart(&self) {
         self.update(|state| state.pace.narrow(MIN_BYTES));
@@ -270,11 +281,19 @@ impl State {
     fn new(target: Duration, max_bytes: u64) -> State {
         let pace = Pace::new(target, MIN_BYTES, max_bytes);
         let latest_time = Duration::ZERO;
-        State { target, pace, latest_time, last_shed: None, other_shed_at: None, fullest_bytes: 0 }
+        State {
+            target,
+            pace,
+            link_bytes: u64::MAX,
+            latest_time,
+            last_shed: None,
+            other_shed_at: None,
+            fullest_bytes: 0,
+        }
     }
 
     fn limit_bytes(&self) -> u64 {
-        self.pace.window_bytes()
+        self.pace.window_bytes().min(self.link_bytes)
     }
 
     /// The capacity at which a principal that is alone reaches its threshold exactly at the limit.

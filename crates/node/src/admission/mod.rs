@@ -10,6 +10,7 @@
 //! - Where links or processors are too slow for that, live writes also wait at a [`turnstile`].
 //!   Small values have one of their own, while the link is full or their clients are [giving up](departures).
 //! - A [`Buffer`] applies all this to one value as it arrives.
+//! - Deletes of many keys, and small values with long headers, are admitted by what their [`records`] cost the leader.
 //!
 //! An upload has memory and a place in a limiter while it waits for its client, who may be hostile. So
 //! both are shared [fairly](shardwright_api::fair), and a principal that takes all it can leaves room.
@@ -19,6 +20,7 @@ mod buffer;
 mod departures;
 mod limiter;
 mod pace;
+mod records;
 mod turnstile;
 
 use std::pin::{Pin, pin};
@@ -39,6 +41,7 @@ pub(crate) use self::buffer::{Buffer, WRITE_OVERHEAD_BYTES};
 pub(crate) use self::departures::Awaited;
 use self::departures::Departures;
 pub(crate) use self::limiter::{Limiter, Permit};
+pub(crate) use self::records::{RecordAdmission, RecordPermit};
 use self::turnstile::Turnstile;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
@@ -225,9 +228,11 @@ impl WriteAdmission {
             WriteClass::Bulk => self.join_bulk_queue(client, memory_bytes),
         };
         // An import that began at full speed would fill the queues before its first pack had measured them.
+        let peers = &self.context.peers;
         if class == WriteClass::Bulk
             && !self.write_classes().bulk
-            && self.context.peers.write_classes().iter().any(|gateway| gateway.live)
+            && (peers.inbound.is_paced()
+                || peers.write_classes().iter().any(|gateway| gateway.live))
         {
             self.bulk.limiter.restart();
         }

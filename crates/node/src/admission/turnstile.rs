@@ -120,24 +120,28 @@ impl Turnstile {
     /// Ends when a waiting client is to be refused, if it is one that asks first. It would send its body
     /// unasked after a second. Time in which nothing is stored, as in an election, does not count. A client
     /// with few attempts is refused only in an overload, since a burst or a few busy writers need only wait.
-    /// Its last attempts go first, and are refused only if many do.
+    /// Its last attempts go first, and are refused early only if many do.
+    ///
+    /// But in an overload none waits out its second, whether or not the line moves. The bodies would then
+    /// come unasked, and stop the line for good.
     pub(super) async fn early_refusal(&self, asking: Asking) {
         if asking == Asking::Never {
             return std::future::pending().await;
         }
         let (period, mut moving) = (self.state.lock().late_after, 0);
-        loop {
+        for periods in 1.. {
             let before = self.state.lock().pace.delivered_bytes();
             self.env.sleep(period).await;
             let mut state = self.state.lock();
             moving += u32::from(state.pace.delivered_bytes() > before);
+            let is_overloaded = self.env.now() < state.overloaded_until;
             let waiters = state.lines.values().flat_map(|line| &line.waiting);
             let may_refuse = match asking {
                 Asking::LastTimes => waiters.filter(|it| !it.may_be_passed).count() > MANY_WAITERS,
-                Asking::FewTimes => self.env.now() < state.overloaded_until,
+                Asking::FewTimes => is_overloaded,
                 _ => true,
             };
-            if moving >= ASKING_PERIODS && may_refuse {
+            if moving >= ASKING_PERIODS && may_refuse || periods > ASKING_PERIODS && is_overloaded {
                 return state.overloaded_until = self.env.now() + OVERLOAD_MEMORY;
             }
         }

@@ -104,8 +104,7 @@ impl Reader {
         }
         let bytes = self.bytes_to_fetch(&extent, &range);
         let memory = self.read_ahead.memory.try_reserve(bytes as u64);
-        let is_old = responder.rank().began > self.context.env.now();
-        let limiter = if is_old { &self.old_limiter } else { &self.limiter };
+        let limiter = self.limiter_for(responder.rank());
         let permit = limiter.try_admit(self.bytes_to_move(&extent, &range));
         let Some((memory, permit)) = memory.zip(permit) else {
             return responder.reply(Reply::Busy);
@@ -119,13 +118,16 @@ impl Reader {
             let fetch = reader.fetch_from_set(&extent, range, responder.rank());
             let read = async {
                 match is_kept {
-                    true => reader.cache.get_or_fetch(&extent, fetch).await.ok()?,
-                    false => Some(join(fetch.await.ok()??)),
+                    true => reader.cache.get_or_fetch(&extent, fetch).await,
+                    false => Ok(fetch.await?.map(join)),
                 }
             };
             let bytes = context.env.timeout(context.settings.request_timeout(), read).await;
-            let reply = bytes.flatten().map(|bytes| Reply::Extent { bytes, was_cached: false });
-            responder.reply(reply.unwrap_or(Reply::Short));
+            responder.reply(match bytes {
+                Some(Ok(Some(bytes))) => Reply::Extent { bytes, was_cached: false },
+                Some(Err(_)) => Reply::Busy,
+                Some(Ok(None)) | None => Reply::Short,
+            });
         });
     }
 

@@ -14,13 +14,13 @@ use std::sync::Arc;
 use shardwright_api::{Client, Layout, Name, Position, Refusal, Result};
 use shardwright_core::model::rows::{Extent, Value};
 use shardwright_core::state::query::PartValues;
+use shardwright_env::Rank;
 use shardwright_runtime::budget::Reservation;
 use shardwright_runtime::errors;
 
 use super::Reader;
 use super::fetch::Source;
 use super::leases::Lease;
-use super::old::Urgency;
 use super::read_ahead::BufferHandle;
 
 const PAGE_PARTS: usize = 256;
@@ -61,12 +61,12 @@ impl Chunk {
         reader: &Arc<Reader>,
         client: Client,
         range: Range<usize>,
-        urgency: Urgency,
+        rank: Rank,
     ) -> Result<Option<BufferHandle>> {
         let Some(extent) = self.hashed(reader).await else { return Ok(None) };
         let source =
             if range.len() == extent.len as usize { self.source } else { Source::Fragments };
-        reader.read_chunk(client, &extent, range, source, urgency).await
+        reader.read_chunk(client, &extent, range, source, rank).await
     }
 }
 

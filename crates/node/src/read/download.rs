@@ -25,7 +25,6 @@ use shardwright_runtime::settings::PACKS_IN_SEGMENT;
 
 use super::Reader;
 use super::chunks::{Chunk, Remaining};
-use super::old::Urgency;
 use super::read_ahead::{BufferHandle, Taken};
 
 /// How long a retry waits to learn whether its extent has moved. It is short, because a download
@@ -62,7 +61,7 @@ pub(super) struct DownloadStream {
     owed_bytes: u64,
     /// The length of the response.
     bytes: u64,
-    urgency: Urgency,
+    rank: Rank,
 }
 
 impl DownloadStream {
@@ -74,7 +73,7 @@ impl DownloadStream {
         client: Client,
         mut remaining: Remaining,
         bytes: u64,
-        urgency: Urgency,
+        rank: Rank,
     ) -> Result<Option<DownloadStream>> {
         if bytes > reader.context.settings.pack_bytes {
             reader.ask_at_once(&remaining.lease);
@@ -91,10 +90,10 @@ impl DownloadStream {
             streak_bytes: u64::MAX,
             owed_bytes: bytes,
             bytes,
-            urgency,
+            rank,
         };
         let Some(first) = first else { return Ok(Some(download)) };
-        let read = first.read(&reader, client, first.range.clone(), urgency);
+        let read = first.read(&reader, client, first.range.clone(), rank);
         // The read is polled first, so it comes first in every queue.
         let (handle, ()) = join(read, async { download.fetch_ahead_of(&first) }).await;
         Ok(handle?.map(|handle| DownloadStream { current: Some((first, handle)), ..download }))
@@ -114,7 +113,7 @@ impl DownloadStream {
     /// The response's body, paced by the outbound link queue.
     pub(super) fn into_body(self) -> BoxStream<'static, Result<Bytes>> {
         let batches = stream::try_unfold(self, async |mut download| -> Result<_> {
-            let (_, rank) = download.reader.queue_for(download.urgency());
+            let rank = download.rank();
             let Some(pieces) = download.next().await? else { return Ok(None) };
             Ok(Some((
                 paced(&download.reader.context.peers.outbound, pieces, rank).map(Ok),
@@ -126,10 +125,10 @@ impl DownloadStream {
 
     /// The link queue serves the oldest first. Only the first `pack_bytes` are as old as the
     /// request, or a long download would always go first.
-    fn urgency(&self) -> Urgency {
+    fn rank(&self) -> Rank {
         let context = &self.reader.context;
         let is_start = self.bytes - self.owed_bytes < context.settings.pack_bytes;
-        if is_start { self.urgency } else { self.urgency.begun_at(context.env.now()) }
+        if is_start { self.rank } else { Rank { began: context.env.now(), ..self.rank } }
     }
 
     async fn next(&mut self) -> Result<Option<Vec<Bytes>>> {
@@ -221,8 +220,7 @@ impl DownloadStream {
     fn spawn_fetch(&self, chunk: Chunk) -> BoxFuture<'static, Result<Fetched>> {
         let earned_bytes = (self.streak_bytes / 2).min(chunk.range.len() as u64) as usize;
         let bytes = earned_bytes.max(self.reader.read_ahead.copy_bytes());
-        let fetch =
-            fetch_with_retries(self.reader.clone(), self.client, chunk, bytes, self.urgency());
+        let fetch = fetch_with_retries(self.reader.clone(), self.client, chunk, bytes, self.rank());
         self.reader.spawn_for_request(fetch).boxed()
     }
 }
@@ -259,7 +257,7 @@ async fn fetch_with_retries(
     client: Client,
     mut chunk: Chunk,
     max_bytes: usize,
-    urgency: Urgency,
+    rank: Rank,
 ) -> Result<Fetched> {
     // A step is a leaf of a hash tree, so a fetch that stops at the end of one can be verified without fetching more.
     let step_bytes = reader.read_ahead.copy_bytes();
@@ -270,7 +268,7 @@ async fn fetch_with_retries(
     let range = chunk.range.start..end;
     let mut misses = 0;
     loop {
-        let is_miss = match chunk.read(&reader, client, range.clone(), urgency).await {
+        let is_miss = match chunk.read(&reader, client, range.clone(), rank).await {
             Ok(Some(handle)) => return Ok((chunk, handle)),
             outcome => outcome.is_ok(),
         };

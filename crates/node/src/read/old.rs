@@ -2,15 +2,14 @@
 //!
 //! A segment that is not stored in time is lost, and a viewer at the live edge has little in its buffer.
 //! An old value can be read again, and costs the most while servers are down. So in every link queue its
-//! read counts as if it began `queue_delay_ms` later. That costs nothing while the links keep up, and
-//! starves nobody. When they do not, such reads are the first to be late. They have a limiter of their
-//! own, so it is they that are then held back.
+//! read is of a lower class. That costs nothing while the links keep up. When they do not, such reads are the
+//! first to be late. They have a limiter of their own, so it is they that are then held back.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::rows::Value;
-use shardwright_env::{Moment, Rank};
+use shardwright_env::{Class, Rank};
 
 use super::Reader;
 use crate::admission::Limiter;
@@ -18,32 +17,24 @@ use crate::admission::Limiter;
 /// The readers at the live edge have come before a value has this age.
 const OLD: Duration = Duration::from_secs(5);
 
-/// What decides a client's read's place in the queues.
-#[derive(Clone, Copy)]
-pub(super) struct Urgency {
-    rank: Rank,
-    is_old: bool,
-}
-
-impl Urgency {
-    pub(super) fn begun_at(self, began: Moment) -> Urgency {
-        Urgency { rank: Rank { began, ..self.rank }, ..self }
-    }
-}
-
 impl Reader {
     pub(super) fn age_of(&self, value: &Value) -> Duration {
         let now_ms = self.context.peers.time().guess_ms();
         Duration::from_millis(now_ms.saturating_sub(value.info.modified.latest_ms()))
     }
 
-    pub(super) fn urgency_of(&self, value: &Value, rank: Rank) -> Urgency {
-        Urgency { rank, is_old: self.age_of(value) >= OLD }
+    pub(super) fn class_of(&self, value: &Value) -> Class {
+        if self.age_of(value) >= OLD { Class::Old } else { Class::Live }
     }
 
-    /// The limiter that admits a read, and its rank in the link queues.
-    pub(super) fn queue_for(&self, Urgency { rank, is_old }: Urgency) -> (&Arc<Limiter>, Rank) {
-        let later = Rank { began: rank.began + self.context.settings.queue_delay(), ..rank };
-        if is_old { (&self.old_limiter, later) } else { (&self.limiter, rank) }
+    /// The limiter that admits a read. One burst of new segments may take the link for longer than old
+    /// values do, which have all the time before and after it.
+    pub(super) fn limiter_for(&self, rank: Rank) -> &Arc<Limiter> {
+        if rank.class == Class::Old {
+            self.old_limiter.hold_to_link();
+            return &self.old_limiter;
+        }
+        self.limiter.fit_link();
+        &self.limiter
     }
 }

@@ -4,7 +4,7 @@
 //! next would be late too. So meanwhile its values are read from their shares, and its fragments are rebuilt
 //! from others' where that is cheap. Neither moves a byte twice.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
@@ -35,5 +35,21 @@ impl Drop for Late<'_> {
         if *count == 0 {
             counts.remove(&self.1);
         }
+    }
+}
+
+/// The servers whose last fragment of an old value was slow to come. If most are among them, the links are full,
+/// and asking others for a late fragment would only fill them more.
+#[derive(Default)]
+pub(super) struct Backlogged(Mutex<BTreeSet<ServerId>>);
+
+impl Backlogged {
+    pub(super) fn note(&self, server: ServerId, was_slow: bool) {
+        let mut servers = self.0.lock();
+        _ = if was_slow { servers.insert(server) } else { servers.remove(&server) };
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.0.lock().len()
     }
 }

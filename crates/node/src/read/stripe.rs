@@ -6,6 +6,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -15,7 +16,7 @@ use shardwright_core::model::ids::ServerId;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::seal::whole_blocks;
 use shardwright_core::policy::health::Work;
-use shardwright_env::{Lane, Rank};
+use shardwright_env::{Class, Lane, Moment, Rank};
 use shardwright_erasure::{Code, CodeRow, PackLayout};
 use shardwright_runtime::rpc::message::{Reply, Request};
 use shardwright_runtime::rpc::peers::CallId;
@@ -102,6 +103,7 @@ struct Ask {
     row: CodeRow,
     blocks: Range<usize>,
     call: CallId,
+    sent_at: Moment,
     state: State,
 }
 
@@ -168,7 +170,7 @@ impl<'a> StripeRead<'a> {
     pub(super) async fn run(&mut self) -> Result<Vec<Bytes>, TooFew> {
         let (reader, env) = (self.reader, &self.reader.context.env);
         let (lane, shape) = (lane_of(self.rank), reader.context.identity.shape);
-        let transfer = transfer_time(self.stripe.columns.len());
+        let transfer = self.transfer_time();
         let mut degraded = !self.ask_for_wanted().await;
         let started = env.now();
         let observe = || reader.observe(lane, env.since(started).saturating_sub(transfer));
@@ -219,6 +221,15 @@ impl<'a> StripeRead<'a> {
         self.finish()
     }
 
+    /// How much longer than usual a reply may take for its size. An old value's may be a whole fragment of a
+    /// large pack, and may wait for one more such.
+    fn transfer_time(&self) -> Duration {
+        let (bytes, link) = (self.stripe.columns.len(), &self.reader.context.peers.inbound);
+        let rate = link.bytes_per_s().filter(|_| self.rank.class == Class::Old);
+        let on_link = rate.map(|rate| Duration::from_secs_f64(2.0 * bytes as f64 / rate as f64));
+        transfer_time(bytes).max(on_link.unwrap_or_default())
+    }
+
     /// Asks for the wanted pieces, each when the inbound link has time for it. If they were all asked for at
     /// once, they would arrive at K times the link's rate and overflow the switch's buffer. Returns
     /// `false` if some of their servers are not worth asking.
@@ -242,14 +253,21 @@ impl<'a> StripeRead<'a> {
     }
 
     /// Whether the replies are late only because they wait for their holders' links, which only a
-    /// background read is told. If most do, a hedge would queue too. If nobody is left to ask, even
+    /// background read or an old value's is told. If most do, a hedge would queue too. If nobody is left to ask, even
     /// one is worth waiting for, since whole shares would take longer still.
     fn is_only_queued(&self, has_asked_all: bool) -> bool {
         let peers = &self.reader.context.peers;
         // A row may have been asked for twice, and one slow link must not count as several.
         let queued = self.asks.iter().filter(|ask| peers.is_under_way(ask.call));
         let queued = BTreeSet::from_iter(queued.map(|ask| ask.row)).len();
-        queued > if has_asked_all { 0 } else { (self.found.len() / 2).max(1) }
+        // A short range has too few holders to compare, so the other reads' are counted.
+        let is_usual = self.rank.class == Class::Old
+            && self.reader.backlogged.count() >= self.threshold()
+            && self
+                .asks
+                .iter()
+                .all(|it| !matches!(it.state, State::Coming) || peers.is_under_way(it.call));
+        queued > if has_asked_all || is_usual { 0 } else { (self.found.len() / 2).max(1) }
     }
 
     /// Lets other reads avoid the servers that have yet to answer, if most others have.
@@ -327,13 +345,19 @@ impl<'a> StripeRead<'a> {
         };
         let (server, lane, index) = (self.server(row), lane_of(self.rank), self.asks.len());
         let (call, reply) = self.reader.context.peers.begin_call(server, lane, None, request);
-        self.asks.push(Ask { row, blocks, call, state: State::Coming });
+        let sent_at = self.reader.context.env.now();
+        self.asks.push(Ask { row, blocks, call, sent_at, state: State::Coming });
         self.replies.push(reply.map(move |reply| (index, reply)).boxed());
     }
 
     /// Takes in a reply, and says whether it had the bytes.
     fn take(&mut self, (index, reply): (usize, Reply)) -> bool {
         self.late.retain(|it| it.0 != index);
+        if self.rank.class == Class::Old {
+            let (Ask { row, sent_at, .. }, context) = (&self.asks[index], &self.reader.context);
+            let was_slow = context.env.since(*sent_at) > context.settings.queue_delay() / 2;
+            self.reader.backlogged.note(self.server(*row), was_slow);
+        }
         let state = self.open(&self.asks[index], reply).map_or(State::Failed, State::Came);
         let ask = &mut self.asks[index];
         ask.state = state;

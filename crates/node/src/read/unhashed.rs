@@ -194,7 +194,7 @@ impl Reader {
     async fn digest_all(&self, extents: &[Extent]) -> Option<([u8; 16], Vec<Hash>)> {
         let (mut md5, mut hashes) = (Md5::new(), Vec::new());
         for extent in extents {
-            let _memory = self.verified.fetches.wait_for(extent.len.into()).await;
+            let _permit = self.wait_for_whole(extent).await;
             let bytes = self.read_candidate(extent).await?;
             hashes.push(self.hash_of(bytes.clone()).await);
             md5 = self.digest(md5, bytes).await;

@@ -3,7 +3,7 @@
 //! A block's own checksum shows only that it has not changed since it was coded, and a change can keep
 //! any CRC. So a whole extent must have its hash. A range is widened to whole leaves of the extent's
 //! [hash tree](shardwright_core::model::tree), and must match those. The tree is read from behind the
-//! extent. If none is there, the extent is read whole, and the tree is computed. Either way it is remembered.
+//! extent. If none is there, it is [computed](super::treeless). Either way it is remembered.
 
 use std::ops::Range;
 
@@ -13,19 +13,16 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::model::rows::Extent;
 use shardwright_core::model::seal::checksum_of;
 use shardwright_core::model::tree::{self, LEAF_BYTES, MAX_TREELESS_BYTES, Tree};
-use shardwright_env::{Env, Rank};
-use shardwright_runtime::budget::Budget;
+use shardwright_env::Rank;
 
 use super::Reader;
 use super::cache::{Key, Memo, key, memo};
-use super::fetch::lane_of;
+use super::fetch::{Fetched, lane_of};
 use super::stripe::Stripe;
 
 /// Enough for 7,000 extents of 4 MiB.
 const MEMORY_BYTES: u64 = 16 << 20;
 const ENTRY_OVERHEAD_BYTES: u64 = 256;
-/// The memory for whole extents that are read only to learn their trees or their hashes.
-const FETCH_BYTES: u64 = 32 << 20;
 
 #[derive(Clone)]
 struct ByLength;
@@ -39,15 +36,20 @@ impl Weighter<Key, Tree> for ByLength {
 /// The extents of which ranges have been read lately.
 pub(super) struct Verified {
     trees: Memo<Key, Tree, ByLength>,
-    pub(super) fetches: Budget,
+}
+
+/// What a look for an extent's tree has found.
+pub(super) enum Look<T> {
+    Found(Tree),
+    /// It has none. Other readers of the extent wait until this has been given the tree, or is dropped.
+    Treeless(T),
+    /// Too few servers answered, which says nothing about the extent.
+    Unfetched,
 }
 
 impl Verified {
-    pub(super) fn new(env: &Env) -> Verified {
-        Verified {
-            trees: memo(16 << 10, MEMORY_BYTES, ByLength),
-            fetches: Budget::new(env.clone(), FETCH_BYTES),
-        }
+    pub(super) fn new() -> Verified {
+        Verified { trees: memo(16 << 10, MEMORY_BYTES, ByLength) }
     }
 }
 
@@ -59,17 +61,17 @@ impl Reader {
         extent: &Extent,
         range: Range<usize>,
         rank: Rank,
-    ) -> Option<Vec<Bytes>> {
+    ) -> Fetched {
         let (len, fetched) = (extent.len as usize, widened(extent, &range));
         if range.len() < len && Flaw::TrustBlocksOfRanges.is_planted() {
-            return self.fetch_stripes(extent, range, rank).await;
+            return Ok(self.fetch_stripes(extent, range, rank).await);
         }
         let pieces = match fetched.len() == len {
-            true => self.fetch_all(extent, rank).await?,
+            true => self.fetch_all(extent, rank).await,
             false => Box::pin(self.fetch_leaves(extent, fetched.clone(), rank)).await?,
         };
         let wanted = range.start - fetched.start..range.end - fetched.start;
-        Some(if fetched == range { pieces } else { vec![copy_of(&pieces, wanted)] })
+        Ok(pieces.map(|it| if fetched == range { it } else { vec![copy_of(&it, wanted)] }))
     }
 
     /// How many bytes this server must fetch in order to read a range of an extent.
@@ -105,28 +107,53 @@ impl Reader {
         expected == self.compute(extent.len, hash).await.into()
     }
 
-    /// A range of whole leaves. Readers that want the same extent's tree at the same time share one fetch.
-    async fn fetch_leaves(
+    /// A range of whole leaves.
+    async fn fetch_leaves(&self, extent: &Extent, range: Range<usize>, rank: Rank) -> Fetched {
+        match self.look_for_tree(extent, rank).await {
+            Look::Found(tree) => Ok(self.fetch_by_tree(extent, tree, range, rank).await),
+            Look::Unfetched => Ok(None),
+            Look::Treeless(remember) => {
+                let _permit = self.admit_whole(extent).await?;
+                let Some((tree, pieces)) = self.computed_tree(extent, rank).await else {
+                    return Ok(None);
+                };
+                let leaves = copy_of(&pieces, range);
+                // It has been paid for, and the next range usually lies in it.
+                self.cache.get_or_fetch(extent, async { Ok(Some(pieces)) }).await?;
+                remember(tree);
+                Ok(Some(vec![leaves]))
+            }
+        }
+    }
+
+    /// Readers that want the same extent's tree at the same time share one fetch.
+    pub(super) async fn look_for_tree(
         &self,
         extent: &Extent,
+        rank: Rank,
+    ) -> Look<impl FnOnce(Tree)> {
+        let remember = match self.verified.trees.get_value_or_guard_async(&key(extent)).await {
+            Ok(tree) => return Look::Found(tree),
+            Err(place) => move |tree| drop(place.insert(tree)),
+        };
+        let Some(place) = tree::place_of(extent) else { return Look::Treeless(remember) };
+        let Some(pieces) = self.fetch_stripes(extent, place, rank).await else {
+            return Look::Unfetched;
+        };
+        let Some(tree) = Tree::stored(extent, &pieces.concat()) else {
+            return Look::Treeless(remember);
+        };
+        remember(tree.clone());
+        Look::Found(tree)
+    }
+
+    async fn fetch_by_tree(
+        &self,
+        extent: &Extent,
+        tree: Tree,
         range: Range<usize>,
         rank: Rank,
     ) -> Option<Vec<Bytes>> {
-        let tree = match self.verified.trees.get_value_or_guard_async(&key(extent)).await {
-            Ok(tree) => tree,
-            Err(place) => match self.stored_tree(extent, rank).await {
-                Some(tree) => {
-                    place.insert(tree.clone()).ok();
-                    tree
-                }
-                None => {
-                    let _memory = self.verified.fetches.reserve(extent.len.into()).await.ok()?;
-                    let (tree, pieces) = self.computed_tree(extent, rank).await?;
-                    place.insert(tree).ok();
-                    return Some(vec![copy_of(&pieces, range)]);
-                }
-            },
-        };
         let pieces = self.fetch_unchecked(extent, range.clone(), rank).await?;
         let (start, checked) = (range.start, pieces.clone());
         if self.compute(range.len() as u32, move || tree.matches(start, &checked)).await
@@ -135,11 +162,6 @@ impl Reader {
             return Some(pieces);
         }
         Some(vec![copy_of(&[self.search_shares(extent, lane_of(rank)).await?], range)])
-    }
-
-    async fn stored_tree(&self, extent: &Extent, rank: Rank) -> Option<Tree> {
-        let pieces = self.fetch_stripes(extent, tree::place_of(extent)?, rank).await?;
-        Tree::stored(extent, &pieces.concat())
     }
 
     /// An extent's tree, and all its bytes.

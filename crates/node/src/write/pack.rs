@@ -59,7 +59,7 @@ impl PendingWrite {
 
     /// About what it adds to a record.
     pub(super) fn record_bytes(&self) -> u64 {
-        postcard::experimental::serialized_size(&self.action).expect("an action encodes") as u64
+        size_in_record(&self.action)
     }
 }
 
@@ -85,6 +85,10 @@ impl Writes {
     pub(super) fn vouch_for(&self, copy: &[Write]) -> bool {
         copy.iter().map(|write| checksum_of(&write.action)).eq(self.checksums.iter().copied())
     }
+}
+
+pub(super) fn size_in_record(action: &impl serde::Serialize) -> u64 {
+    postcard::experimental::serialized_size(action).expect("an action encodes") as u64
 }
 
 pub(super) fn checksum_of(action: &impl serde::Serialize) -> u32 {

@@ -5,6 +5,7 @@
 mod admission;
 mod asking;
 mod bare_majorities;
+mod bodies;
 mod boots;
 mod brief_leaders;
 mod cache_owners;
@@ -17,6 +18,7 @@ mod drained_uploads;
 mod drive_copies;
 mod drives;
 mod expiry;
+mod floods;
 mod found_disks;
 mod full_voters;
 mod given_up;

@@ -1,6 +1,6 @@
 //! Telling a background call that is waiting for a link from one that will never be answered.
 //!
-//! On a slow or busy link, repair and merging can queue for any length of time, so no timeout suits
+//! On a slow or busy link, repair, merging and the reads of old values can queue for any length of time, so no timeout suits
 //! them. A call that is known to be advancing is an [`Errand`]: its request or its reply is in a
 //! link queue or in its connection's, or a helper is working on it. With each round of pings, a server
 //! tells the askers which of their calls are under way, and they name those that they have given up.
@@ -14,7 +14,7 @@ use std::sync::{Arc, Weak};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use shardwright_core::model::ids::ServerId;
-use shardwright_env::Lane;
+use shardwright_env::{Class, Lane, Rank};
 
 use super::Peers;
 use crate::rpc::message::Body;
@@ -81,15 +81,17 @@ impl Errands {
 
 impl Peers {
     /// The errand that a frame belongs to while it waits for the link, if it is background work
-    /// within this set.
+    /// within this set, or an old value's read that gives way to others.
     pub(super) fn errand_of(
         &self,
         to: ServerId,
         lane: Lane,
+        rank: Option<Rank>,
         body: &Body,
     ) -> Option<(ServerId, u64)> {
+        let gives_way = rank.is_some_and(|it| it.class == Class::Old) && self.outbound.is_paced();
         match *body {
-            _ if lane != Lane::Background || self.identity.is_foreign(to) => None,
+            _ if lane != Lane::Background && !gives_way || self.identity.is_foreign(to) => None,
             Body::Request(id, _) => Some((self.identity.me, id)),
             Body::Reply(id, _) => Some((to, id)),
             _ => None,

@@ -1,0 +1,36 @@
+# Work that escaped admission
+
+**What holds now.** Whole extents, long records and invited bodies are admitted by what they cost the link that they fill. Reads of old values are a class of their own in the link queues.
+
+## The problem
+
+Testers, who were models, showed seven ways to disable a sound cluster behind slow links. In each, admission counted an estimate at the door, and the work grew afterwards, just when the links were full.
+
+## What was tried
+
+The figures are single runs of the testers' scripts, with a lightly optimized build, on four cores of a busy machine.
+
+| the load | the change | the result |
+|---|---|---|
+| 960 ranges of values without trees | none | 49 served, 41 of 144 puts stored |
+| | Admit the extent, and shed the rest | Not built. Every server would still read every extent, which takes more than the links carry. |
+| | Admit it, and have one server fetch it for the set | 896 served; all puts stored, in a median of 0.37 s |
+| | and the class and the limit for old reads | 926 served; 0.19 s |
+| batch deletes | The live limiter, weighed by the record | Not built. Its minimum is for each gateway, and all share the leader's link: nine would still admit 2.5 s of it. It also takes a late request that was alone for the unloaded time, and so would grow. |
+| | A window of the leader's link, and a pause after a late record | 415 requests in 40 s, which is about what that link carries; the encoder's median 0.17 s |
+| old reads beside new segments | The class of bulk work | Not built. Viewers would wait behind the shares of volumes, and take repair's part. |
+| | A third class | new segments read in 0.16 s, from 3.5 |
+| 1.5 times the links, from old volumes | The class, and 500 ms of the link in flight | all puts stored; 2,456 reads served for 2,397 MB of shares, so most were still hedged |
+| boto3 at twice the peak | Invite bodies at the inbound link's pace | It was well again 10 s after the overload, but stored nothing during it. |
+
+**Wrong guesses.**
+
+- We thought that pacing the invitations would be enough, and so did the simulator. But boto3 sends its body unasked after a second, and a line that stands still refused nobody. The scenario's clients now do that too.
+- Starting every import at the least limit held back one that ran alone on free links, which a scenario forbids. It is now done only on a paced link, or beside live writes.
+
+## What is left
+
+- The leader should admit records itself. Gateways can only guess its link, and their first records all come together.
+- `Limiter::force` and the 200 ms after which a body loses its permit remain. A read's permit still ends before its bytes have left.
+- The limiter's minimum of 4 MiB, and its rule for the unloaded time, suit only fast links. A limit from the link's rate did better wherever it was tried.
+- In the simulator, whose links have one queue without a bound, 60 extents without trees that are all wanted at once still cost a leader, and hold segments up for 4 s. Hedges do not wait for the inbound link. That did not show on real servers.
