@@ -8,7 +8,7 @@
 
 **Fix.** A key names the millisecond of the creation too. That follows the rest of its session token, where earlier releases do not look, so it needs no level. From level 14, a restore that adopts a bucket adds one to that millisecond.
 
-**What remains.** A key that an earlier release has issued lacks the date, for the 12 hours that it can last.
+**What remains.** A key that an earlier release has issued lacks the date, for the 12 hours that it can last. And [a bucket is adopted only at the restore's end](temporary-key-reads-during-a-restore.md).
 
 **Cost.** Session tokens are 11 characters longer. Keys for a bucket that an operator has made for a restore end with that restore.
 

@@ -4,13 +4,16 @@ use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
+use futures::FutureExt;
 use futures::future::{join, join_all};
 use shardwright_api::Versioning;
 use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right};
 
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::front::Front;
-use crate::harness::{BUCKET, Cluster, Request, eventually, mirror, random, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, Request, eventually, expect_failure, mirror, random, shardwright, succeeds,
+};
 
 const PREFIXES: [&str; 3] = ["ch1/", "ch10/", "ch2/"];
 const TURNS: usize = 60;
@@ -252,4 +255,28 @@ async fn a_restore_lets_none_into_the_next_bucket_of_its_name() {
     }
     let renewed = Temporary::new(&new, &parent, "s3:*", "").await;
     assert_eq!(renewed.send(read()).await, (200, "the next owner's".into()));
+}
+
+#[tokio::test]
+async fn none_reads_what_a_restore_is_putting_into_its_bucket_from_another() {
+    let (cluster, store) = join(Cluster::new(1), Cluster::new(1)).await;
+    let (place, client) = ((store.endpoint(0), &store.credentials()), cluster.client());
+    let names = Vec::from_iter((0..300).map(|number| format!("{number:03}")));
+    for put in join_all(names.iter().map(|name| client.put(BUCKET, name, "secret"))).await {
+        put.unwrap();
+    }
+    succeeds(&mut backup::command(&cluster, place, "run")).await;
+
+    let new = Cluster::new(1).await;
+    let key = Temporary::new(&new, &new.credentials(), "s3:GetObject", "").await;
+    let (mut restore, has_ended) = (backup::command(&new, place, "restore"), Cell::new(false));
+    let reads = async {
+        while !has_ended.get() {
+            let (status, _) = key.send(Request::get(&at(&new, 0, &names[0]))).await;
+            ensure!(status != 200, "the key has read the other bucket's object");
+        }
+        Ok(())
+    };
+    let (_, verdict) = join(succeeds(&mut restore).map(|_| has_ended.set(true)), reads).await;
+    expect_failure("temporary-key-reads-during-a-restore", "has read the other", verdict);
 }
