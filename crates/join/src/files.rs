@@ -3,6 +3,7 @@
 use anyhow::{Context as _, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use shardwright_client::{Condition, Info, Position, Span};
+use shardwright_playlist::tables;
 
 use crate::context::Context;
 use crate::step::{Input, Step, Wait, digest, playlist_of_copy};
@@ -124,7 +125,7 @@ impl Step<'_> {
         Ok(range.map_or_else(|| source.info.etag.clone(), |it| digest(&it)))
     }
 
-    pub async fn read_range(&self, source: &Source) -> Result<Option<Vec<u8>>> {
+    async fn read_range(&self, source: &Source) -> Result<Option<Vec<u8>>> {
         let Some((first, length)) = source.range else { return Ok(None) };
         let client = self.shared.context.client_for(source.info.size);
         let input = &self.options.inputs[source.input];
@@ -156,6 +157,17 @@ impl Step<'_> {
         Ok(source.info.etag.clone())
     }
 
+    /// The same, for an I-frame of MPEG-TS.
+    pub async fn copy_with_tables(&mut self, source: &Source, to: &str) -> Result<String> {
+        let start = Source { range: source.range.and_then(tables::range_for), ..source.clone() };
+        let Some(start) = self.read_range(&start).await? else {
+            return self.copy(source, to).await;
+        };
+        let frame = self.read_range(source).await?.unwrap_or_default();
+        self.put(to, [tables::within(&start), &frame].concat()).await?;
+        Ok(digest(&frame))
+    }
+
     /// Writes the bytes of several copies, one after another, as a new one.
     pub async fn concatenate(&mut self, names: &[String], to: &str) -> Result<()> {
         let Context { options, patient, .. } = &*self.shared.context;
@@ -170,7 +182,7 @@ impl Step<'_> {
         self.put(to, Vec::from_iter(all.into_iter().flatten()).concat()).await
     }
 
-    pub async fn put(&mut self, to: &str, bytes: Vec<u8>) -> Result<()> {
+    async fn put(&mut self, to: &str, bytes: Vec<u8>) -> Result<()> {
         let Context { options, patient, metrics, .. } = &*self.shared.context;
         ensure!(playlist_of_copy(to) == Some(self.name), "{to} is not the name of a copy");
         self.made.push(to.into());

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use shardwright_client::{Condition, Error, Position};
 use shardwright_follower::{Document, Version, is_conflict};
+use shardwright_playlist::place::copies_of;
 use tokio::time::{Instant, timeout};
 use tracing::{error, info, warn};
 
@@ -15,7 +16,7 @@ use crate::board::{Head, Inbox, News, Status};
 use crate::content::{Content, Copies, Draft, Note, is_noted_as, noted};
 use crate::context::Context;
 use crate::inputs::{Inputs, Reading, Taken, keep_up};
-use crate::step::{Input, Memory, Shared, Step, copies_of};
+use crate::step::{Input, Memory, Shared, Step};
 use crate::{dash, deleted, hls};
 
 const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(20), Duration::from_secs(2));

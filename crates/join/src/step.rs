@@ -7,7 +7,7 @@ use std::time::Duration;
 use md5::{Digest, Md5};
 use shardwright_client::Position;
 use shardwright_follower::{Follower, Version};
-use shardwright_playlist::place::is_playlist;
+use shardwright_playlist::place::{COPIES_SUFFIX, is_playlist};
 use tokio::sync::Semaphore;
 use tracing::warn;
 
@@ -15,7 +15,6 @@ use crate::board::{Board, Choice, Run};
 use crate::content::Content;
 use crate::context::{Context, Options};
 
-const COPIES_SUFFIX: &str = ".copies/";
 /// How long another input must be the better before it takes over. Renditions do not arrive at once, and
 /// encoders that are stopped together do not end at once.
 pub const GRACE: Duration = Duration::from_millis(200);
@@ -37,11 +36,6 @@ impl Shared {
     pub fn now(&self) -> Duration {
         self.followers[0].time_watched()
     }
-}
-
-/// The directory of a playlist's copies.
-pub fn copies_of(name: &str) -> String {
-    format!("{name}{COPIES_SUFFIX}")
 }
 
 pub fn playlist_of_copy(name: &str) -> Option<&str> {

@@ -10,6 +10,7 @@ pub mod multivariant;
 mod parse;
 pub mod place;
 pub mod ranges;
+pub mod tables;
 pub mod tag;
 
 use anyhow::{Result, bail};

@@ -12,6 +12,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, utf8_perc
 const IN_PATH: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~').remove(b'/');
 
+pub const COPIES_SUFFIX: &str = ".copies/";
 const MAX_KEY_BYTES: usize = 1024;
 
 /// Gives the name that a URI leads to.
@@ -83,6 +84,11 @@ impl Directory {
             _ => bail!("{path:?} is not a file under {self}"),
         }
     }
+}
+
+/// The directory of the copies that `join` makes for a playlist. None of its names ever gets other bytes.
+pub fn copies_of(playlist: &str) -> String {
+    format!("{playlist}{COPIES_SUFFIX}")
 }
 
 pub fn is_playlist(name: &str) -> bool {

@@ -17,7 +17,7 @@ use shardwright_follower::{
 };
 use shardwright_playlist::media::File;
 use shardwright_playlist::multivariant::Multivariant;
-use shardwright_playlist::place::{Directory, directory_of, relative_uri};
+use shardwright_playlist::place::{Directory, relative_uri};
 use shardwright_playlist::{Playlist, dates};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -54,10 +54,6 @@ struct Stream {
     multivariant: Option<Multivariant>,
     /// The first decides where the cuts fall.
     renditions: Vec<String>,
-    /// The directory that has them all, and that the output stands for.
-    base: String,
-    /// The directory that its URIs may not leave.
-    bounds: String,
 }
 
 struct Watch {
@@ -128,7 +124,7 @@ impl Clip {
             *last.lock() = Some(Summary { expiry_s: first.expiry_s, ..summary });
             Ok(())
         };
-        let turn = turn_key(&output.key(&self.options.key[stream.base.len()..]));
+        let turn = turn_key(&output.key(&self.options.key[self.options.directory().len()..]));
         Turn::new(&self.client, &output.bucket, &turn).work(work, stop).await?;
         Ok(last.into_inner())
     }
@@ -155,7 +151,8 @@ impl Clip {
 
     async fn follow(&self, stream: &Stream) -> Result<Summary> {
         loop {
-            let (bucket, prefix) = (Some(self.options.bucket.clone()), Some(stream.base.clone()));
+            let (bucket, prefix) =
+                (Some(self.options.bucket.clone()), Some(self.options.directory().into()));
             let follower =
                 Follower::begin(&self.client, LogScope { bucket, prefix, ..LogScope::default() })
                     .await?;
@@ -187,33 +184,22 @@ impl Clip {
         }
     }
 
-    async fn read(&self, source: &Source, within: &str) -> Result<Option<(Playlist, Document)>> {
+    async fn read(&self, source: &Source) -> Result<Option<(Playlist, Document)>> {
         let found = Document::read(&self.client, &source.bucket, &source.key).await;
         let Some(document) = found.with_context(|| format!("reading {source}"))? else {
             return Ok(None);
         };
-        let within = Directory { bucket: source.bucket.clone(), prefix: within.into() };
-        let playlist = live::parse(&document, source, &within)
+        let within =
+            Directory { bucket: source.bucket.clone(), prefix: self.options.directory().into() };
+        let variant = live::read_variant(&self.client, source).await?;
+        let playlist = live::parse(&document, source, &within, variant.as_ref())
             .with_context(|| format!("{source} cannot be used"))?;
         Ok(Some((playlist, document)))
     }
 
-    /// The widest directory that `record` has been run for, or else the playlist's own. So whoever writes a
-    /// playlist cannot have other keys of the bucket published.
-    async fn bounds(&self) -> Result<String> {
-        let ClipOptions { bucket, key, .. } = &self.options;
-        for prefix in [""].into_iter().chain(key.match_indices('/').map(|it| &key[..=it.0])) {
-            if self.client.head_with_expiry(bucket, &turn_key(prefix)).await?.is_some() {
-                return Ok(prefix.into());
-            }
-        }
-        Ok(directory_of(key).into())
-    }
-
     async fn stream(&self) -> Result<Stream> {
         let source = Source { bucket: self.options.bucket.clone(), key: self.options.key.clone() };
-        let bounds = self.bounds().await?;
-        let multivariant = match self.read(&source, &bounds).await? {
+        let multivariant = match self.read(&source).await? {
             Some((Playlist::Multivariant(multivariant), _)) => Some(multivariant),
             None if PageName::list(&self.client, &source).await?.is_empty() => {
                 return Err(refusal(format!("{source} does not exist, and has no record")));
@@ -224,17 +210,12 @@ impl Clip {
             multivariant.as_ref().and_then(Multivariant::first_variant).unwrap_or(&source.key);
         let others = multivariant.iter().flat_map(|it| &it.playlists).filter(|&it| it != first);
         let renditions = Vec::from_iter([first.to_owned()].into_iter().chain(others.cloned()));
-        let mut base = directory_of(&source.key);
-        while !renditions.iter().all(|it| it.starts_with(base)) {
-            base = directory_of(&base[..base.len() - 1]);
-        }
-        Ok(Stream { base: base.into(), bounds, multivariant, renditions })
+        Ok(Stream { multivariant, renditions })
     }
 
     /// What a rendition has to add, unless that is about to come.
     async fn select(
         &self,
-        stream: &Stream,
         rendition: &Rendition<'_>,
         wanted: Wanted,
         grows: bool,
@@ -248,7 +229,7 @@ impl Clip {
                 is_complete: true,
             }));
         }
-        let live = match self.read(source, &stream.bounds).await? {
+        let live = match self.read(source).await? {
             Some((Playlist::Media(media), document)) => Some(Live::new(media, &document)),
             Some(_) => return Err(refusal(format!("{source} is not a media playlist"))),
             None => None,
@@ -278,7 +259,7 @@ impl Clip {
     /// rendition has been checked, and a multivariant playlist comes last.
     async fn advance(&self, stream: &Stream, grows: bool) -> Result<Option<Summary>> {
         let ClipOptions { key, from_ms, to_ms, .. } = &self.options;
-        let open = |key| Rendition::open(&self.client, &self.options, key, &stream.base);
+        let open = |key| Rendition::open(&self.client, &self.options, key);
         let (all, top) =
             tokio::try_join!(try_join_all(stream.renditions.iter().map(|it| open(it))), open(key))?;
         let wanted = Wanted {
@@ -287,7 +268,7 @@ impl Clip {
             slack_ms: ROUNDING_MS,
             after: None,
         };
-        let Some(lead) = self.select(stream, &all[0], wanted, grows).await? else {
+        let Some(lead) = self.select(&all[0], wanted, grows).await? else {
             return Ok(None);
         };
         let moments = all[0]
@@ -304,8 +285,7 @@ impl Clip {
             slack_ms: OTHER_CUTS_MS,
             after: None,
         };
-        let others =
-            try_join_all(all[1..].iter().map(|it| self.select(stream, it, wanted, grows))).await?;
+        let others = try_join_all(all[1..].iter().map(|it| self.select(it, wanted, grows))).await?;
         let Some(selections) = [Some(lead)].into_iter().chain(others).collect::<Option<Vec<_>>>()
         else {
             return Ok(None);
@@ -317,10 +297,9 @@ impl Clip {
             .flat_map(|it| &it.files)
             .map(|it| (File::whole(it.clone()), Expected::Current));
         let session = top.check(session_files.collect()).await?;
-        let checked = try_join_all(
-            all.iter().zip(&selections).map(|(it, new)| it.check_entries(&new.entries)),
-        )
-        .await?;
+        let checked =
+            try_join_all(all.iter().zip(&selections).map(|(it, new)| it.check_entries(new)))
+                .await?;
         let drafts = all
             .iter()
             .zip(selections)

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use shardwright_playlist::media::{File, Piece, Segment, milliseconds};
-use shardwright_playlist::place::Directory;
+use shardwright_playlist::place::{Directory, copies_of};
 use shardwright_playlist::tag::Tag;
 
 /// What a record adds to each segment. This is a stored format.
@@ -24,6 +24,11 @@ impl Source {
     /// The key that one of its URIs leads to.
     pub fn resolve(&self, uri: &str) -> Result<String> {
         Directory { bucket: self.bucket.clone(), prefix: String::new() }.resolve(&self.key, uri)
+    }
+
+    /// Whether `join` has made a file for it, which is then of no other run, whenever it was last written.
+    pub fn is_copy(&self, file: &File) -> bool {
+        file.name.starts_with(&copies_of(&self.key))
     }
 
     /// The file of a key's tag, unless another service has that.
@@ -75,7 +80,7 @@ impl Moment {
 #[derive(Clone)]
 pub struct Entry {
     pub moment: Moment,
-    /// It has no parts, and each of its keys states an IV.
+    /// It has its playlist's discontinuity number and no parts, and each of its keys states an IV.
     pub segment: Segment,
     /// Segments before it may have been listed while nobody looked.
     pub follows_unseen: bool,
@@ -109,9 +114,11 @@ impl Entry {
         let files = self.fingerprints.iter().map(|it| it.as_deref().unwrap_or(UNKNOWN)).join(" ");
         let unseen = if self.follows_unseen { ",FOLLOWS-UNSEEN=YES" } else { "" };
         let mut segment = self.segment.clone();
+        let period =
+            if segment.period > 0 { format!(",PERIOD={}", segment.period) } else { String::new() };
         segment.tags.push(Tag::new(
             TAG,
-            format!("SEQUENCE={},FILES=\"{files} \"{unseen}", self.moment.sequence),
+            format!("SEQUENCE={},FILES=\"{files} \"{unseen}{period}", self.moment.sequence),
         ));
         segment
     }
@@ -122,6 +129,7 @@ impl Entry {
             .pop()
             .filter(|it| it.name == TAG)
             .context("a segment lacks its fingerprints")?;
+        segment.period = tag.get("PERIOD").map_or(Ok(0), |it| it.parse())?;
         let known = |it: &str| Some(it.into()).filter(|_| it != UNKNOWN);
         Ok(Entry {
             moment: Moment::of(tag.require("SEQUENCE")?.parse()?, &segment)

@@ -8,6 +8,7 @@ use itertools::Itertools;
 use md5::{Digest, Md5};
 use shardwright_client::{Client, Condition, Error, Info, Span};
 use shardwright_playlist::media::File;
+use shardwright_playlist::tables;
 use tokio::sync::Semaphore;
 
 const LOOKS_AT_ONCE: usize = 64;
@@ -92,11 +93,16 @@ pub async fn copy(
     client: &Client,
     (bucket, file, found): (&str, &File, &Found),
     to: (&str, &str),
+    needs_tables: bool,
 ) -> Result<()> {
     let copied = match file.range {
         None => client.copy_to_new_key((bucket, &file.name, &found.info.etag), to).await.map(drop),
         Some(range) => {
-            let bytes = read(client, bucket, &file.name, range, &found.info).await?;
+            let mut bytes = read(client, bucket, &file.name, range, &found.info).await?;
+            if let Some(start) = tables::range_for(range).filter(|_| needs_tables) {
+                let start = read(client, bucket, &file.name, start, &found.info).await?;
+                bytes = [tables::within(&start), &bytes].concat();
+            }
             client.put_if(to.0, to.1, bytes, Condition::Absent).await.map(drop)
         }
     };

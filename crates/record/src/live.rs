@@ -1,6 +1,6 @@
 //! A playlist as its encoder last wrote it, and what that adds to its record.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use shardwright_client::{Client, Position};
 use shardwright_follower::Document;
 use shardwright_playlist::media::{FOLLOWS_UNSEEN, File, Media, Segment, milliseconds, with_iv};
@@ -19,21 +19,51 @@ const DATE_SLACK_MS: i64 = 1000;
 const ROUNDING_MS: i64 = 2;
 /// So many segments may overtake one, and it is still known to be of their run.
 const MOST_ANCHORS: usize = 32;
+const SUBTITLES_SUFFIX: &str = "_vtt.m3u8";
 /// What says how to read segments, and so holds for any part of a playlist.
 const KEPT_TAGS: [&str; 3] = ["-X-VERSION", "-X-INDEPENDENT-SEGMENTS", "-X-I-FRAMES-ONLY"];
 
+/// ffmpeg does not date its subtitles, but cuts and numbers them with their variant, which this reads.
+pub async fn read_variant(client: &Client, source: &Source) -> Result<Option<Media>> {
+    let Some(stem) = source.key.strip_suffix(SUBTITLES_SUFFIX) else { return Ok(None) };
+    let found = Document::read(client, &source.bucket, &format!("{stem}.m3u8")).await;
+    let found = found.with_context(|| format!("reading the variant of {source}"))?;
+    Ok(found.and_then(|it| Media::parse(it.text().ok()?, &|uri| Ok(uri.into())).ok()))
+}
+
 /// Reads a playlist whose URIs must lead to keys in a directory.
-pub fn parse(document: &Document, source: &Source, within: &Directory) -> Result<Playlist> {
+pub fn parse(
+    document: &Document,
+    source: &Source,
+    within: &Directory,
+    variant: Option<&Media>,
+) -> Result<Playlist> {
     ensure!(source.key.split('/').all(|it| it != "." && it != ".."), "no URL can lead to its key");
     let name = &source.key[within.prefix.len()..];
-    let playlist =
+    let mut playlist =
         Playlist::parse(document.text()?, &|uri| Ok(within.key(&within.resolve(name, uri)?)))?;
-    ensure!(
-        !matches!(&playlist, Playlist::Media(it) if it.segments.last().is_some_and(|it| it.date_ms.is_none())),
-        "it has no #EXT-X-PROGRAM-DATE-TIME, which ffmpeg writes with -hls_flags program_date_time"
-    );
     playlist.check_for_credentials()?;
+    if let Playlist::Media(media) = &mut playlist {
+        let is_dated = |media: &Media| media.segments.last().is_none_or(|it| it.date_ms.is_some());
+        if let Some(variant) = variant.filter(|_| !is_dated(media)) {
+            date_like(media, variant);
+        }
+        let advice = match source.key.ends_with(SUBTITLES_SUFFIX) {
+            true => "and its variant dates no segment of the same number",
+            false => "which ffmpeg writes with -hls_flags program_date_time",
+        };
+        ensure!(is_dated(media), "it has no #EXT-X-PROGRAM-DATE-TIME, {advice}");
+    }
     Ok(playlist)
+}
+
+fn date_like(media: &mut Media, variant: &Media) {
+    let mut end_ms = None;
+    for (sequence, segment) in (media.first..).zip(&mut media.segments) {
+        let same = variant.segment(sequence).filter(|it| it.period == segment.period);
+        segment.date_ms = same.and_then(|it| it.date_ms).or(end_ms);
+        end_ms = segment.end_ms();
+    }
 }
 
 pub struct Live {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use prometheus::IntCounter;
 use prometheus::core::Collector;
 use prometheus::proto::MetricFamily;
-use shardwright_client::{Client, Config, LogLine, LogScope, Position};
+use shardwright_client::{Client, Config, LogLine, LogOp, LogScope, Position};
 use shardwright_follower::{
     Follower, Gap, Names, Pages, QUICK_TIMEOUT, Shown, Turn, Warnings, is_conflict, require_bucket,
 };
@@ -150,7 +150,9 @@ impl Session {
     async fn run(self: Arc<Session>) -> Result<Gap> {
         let (starter, mut keys) = unbounded_channel();
         let hear = |line: &LogLine| {
-            let versions = if self.is_listing.load(SeqCst) { 2 } else { 1 };
+            // A delete hides nothing.
+            let versions =
+                if self.is_listing.load(SeqCst) { 2 } else { u32::from(line.op != LogOp::Delete) };
             line.key.iter().for_each(|key| self.tell(key, (versions, line.position), &starter));
         };
         let supervise = async {
@@ -236,7 +238,7 @@ impl Session {
             }
             let (began_at, Inbox { versions, position, .. }) =
                 (Instant::now(), self.inboxes.lock()[&key].clone());
-            let outcome = track.step((versions <= 1).then_some(position)).await;
+            let outcome = track.step(versions, position).await;
             drop(place);
             let pause = match outcome {
                 Ok(outcome) => {

@@ -9,8 +9,9 @@ use shardwright_client::Client;
 use shardwright_follower::{Document, Version};
 use shardwright_playlist::dates;
 use shardwright_playlist::media::{File, Map, Media, Segment};
-use shardwright_playlist::place::{Directory, extension, relative_uri};
+use shardwright_playlist::place::{Directory, directory_of, extension, relative_uri};
 use shardwright_playlist::ranges::Ranges;
+use shardwright_playlist::tables;
 use shardwright_playlist::tag::Tag;
 
 use crate::entry::{Entry, Moment, Source};
@@ -38,6 +39,12 @@ pub struct ClipOptions {
 }
 
 impl ClipOptions {
+    /// The directory that the output stands for. No URI may leave it, or one channel could have another's files
+    /// published.
+    pub(crate) fn directory(&self) -> &str {
+        directory_of(&self.key)
+    }
+
     fn clip(&self) -> String {
         let ClipOptions { bucket, key, output, from_ms, to_ms, copies } = self;
         digest(
@@ -66,14 +73,17 @@ pub struct Rendition<'a> {
 /// What a stored file is compared with.
 #[derive(Clone, Copy)]
 pub enum Expected<'a> {
-    /// It is of no particular time, as a multivariant playlist's files are.
+    /// It is of no particular time, as a multivariant playlist's files are, or never changes.
     Current,
     /// Without a fingerprint, no file can be shown to be the one that was listed.
     Recorded(Option<&'a String>),
 }
 
 /// The files that a next version needs, all of which are as they were recorded.
-pub struct Checked(HashMap<File, Found>);
+pub struct Checked {
+    found: HashMap<File, Found>,
+    needs_tables: bool,
+}
 
 impl<'a> Rendition<'a> {
     /// It fails if its key holds anything else.
@@ -81,10 +91,10 @@ impl<'a> Rendition<'a> {
         client: &'a Client,
         options: &'a ClipOptions,
         key: &str,
-        base: &str,
     ) -> Result<Rendition<'a>> {
         let source = Source { bucket: options.bucket.clone(), key: key.into() };
-        let (bucket, key) = (&options.output.bucket, options.output.key(&key[base.len()..]));
+        let (bucket, key) =
+            (&options.output.bucket, options.output.key(&key[options.directory().len()..]));
         let found = Document::read(client, bucket, &key)
             .await
             .with_context(|| format!("reading {bucket}/{key}"))?;
@@ -114,7 +124,13 @@ impl<'a> Rendition<'a> {
 
     /// Fails unless each file is stored, and is the one that is expected.
     pub async fn check(&self, wanted: Vec<(File, Expected<'_>)>) -> Result<Checked> {
-        let bucket = &self.source.bucket;
+        let (bucket, bounds) = (&self.source.bucket, self.options.directory());
+        if let Some((file, _)) = wanted.iter().find(|it| !it.0.name.starts_with(bounds)) {
+            return Err(refusal(format!(
+                "{bucket}/{} is not a file under {bucket}/{bounds}",
+                file.name
+            )));
+        }
         let found =
             find_all(self.client, bucket, wanted.iter().map(|it| it.0.clone()).collect()).await?;
         let mut faults =
@@ -129,7 +145,9 @@ impl<'a> Rendition<'a> {
                 }
                 _ => None,
             });
-        let Some((first, fault)) = faults.next() else { return Ok(Checked(found)) };
+        let Some((first, fault)) = faults.next() else {
+            return Ok(Checked { found, needs_tables: false });
+        };
         let others =
             HashSet::<&File>::from_iter(faults.map(|it| it.0).filter(|&it| it != first)).len();
         let more = if others > 0 {
@@ -140,14 +158,22 @@ impl<'a> Rendition<'a> {
         Err(refusal(format!("{bucket}/{} {fault}{more}", first.name)))
     }
 
-    pub async fn check_entries(&self, entries: &[Entry]) -> Result<Checked> {
+    pub async fn check_entries(
+        &self,
+        Selection { head, entries, .. }: &Selection,
+    ) -> Result<Checked> {
         let files = |entry: &'_ Entry| entry.files(&self.source).into_iter().enumerate();
         let wanted = entries.iter().flat_map(|entry| {
             files(entry).map(|(at, file)| {
-                (file, Expected::Recorded(entry.fingerprints.get(at).and_then(Option::as_ref)))
+                let expected = match entry.fingerprints.get(at).and_then(Option::as_ref) {
+                    None if self.source.is_copy(&file) => Expected::Current,
+                    recorded => Expected::Recorded(recorded),
+                };
+                (file, expected)
             })
         });
-        self.check(wanted.collect()).await
+        let needs_tables = entries.iter().all(|it| tables::are_needed(head, &it.segment));
+        Ok(Checked { needs_tables, ..self.check(wanted.collect()).await? })
     }
 
     /// It is named for its bytes, so every attempt agrees on it, and it never holds others.
@@ -158,14 +184,15 @@ impl<'a> Rendition<'a> {
     }
 
     /// Makes any copies, and returns when a rule will first expire a file that the clip lists.
-    pub async fn copy(&self, Checked(found): &Checked) -> Result<Option<i64>> {
+    pub async fn copy(&self, Checked { found, needs_tables }: &Checked) -> Result<Option<i64>> {
         if !self.options.copies {
             return Ok(found.values().filter_map(|it| it.expiry_s).min());
         }
         let (from, to) = (&self.source.bucket, &self.options.output.bucket);
         let copy = async |(file, found): (&File, &Found)| {
             let key = self.copy_of(file, found);
-            let copied = files::copy(self.client, (from, file, found), (to, &key)).await;
+            let copied =
+                files::copy(self.client, (from, file, found), (to, &key), *needs_tables).await;
             copied.with_context(|| format!("copying {from}/{}", file.name))?;
             anyhow::Ok(File::whole(key))
         };
@@ -178,7 +205,7 @@ impl<'a> Rendition<'a> {
     }
 
     /// A file as the clip lists it, with its URI as its name. A gap has no file to copy.
-    pub fn listed(&self, file: &File, Checked(found): &Checked) -> File {
+    pub fn listed(&self, file: &File, Checked { found, .. }: &Checked) -> File {
         let own = format!("{}/{}", self.options.output.bucket, self.key);
         match found.get(file).filter(|_| self.options.copies) {
             Some(found) => File::whole(relative_uri(&self.key, &self.copy_of(file, found))),
@@ -226,7 +253,8 @@ impl<'a> Rendition<'a> {
             let mut segment = self.moved(segment, checked);
             segment.date_ranges.retain(|it| ranges.admit(it));
             match media.segments.last() {
-                None => (segment.breaks, segment.period) = (0, 0),
+                // It keeps its number, since another rendition may begin before a discontinuity that this is after.
+                None => segment.breaks = 0,
                 Some(last) if last.map.is_some() && segment.map.is_none() => {
                     let at = dates::format(moment.start_ms);
                     return Err(refusal(format!(

@@ -164,8 +164,8 @@ impl Listing<'_> {
                 let position = position_of(stored);
                 let is_old = is_new && run.is_restart && position <= run.floor
                     || doubted_map.as_ref() == Some(file) && position < run.start();
-                (position < self.position && !(is_old && Some(file) == map))
-                    .then(|| stored.fingerprint.clone())
+                let is_own = position < self.position && !(is_old && Some(file) == map);
+                (is_own || self.source.is_copy(file)).then(|| stored.fingerprint.clone())
             };
             let (files, has_own) = (entry.files(self.source), !entry.whole().is_gap);
             let own = has_own.then(|| fingerprint.map(|it| it.1));

@@ -8,6 +8,7 @@ use prometheus::IntCounter;
 use shardwright_client::{Client, Position};
 use shardwright_follower::{Document, Warnings};
 use shardwright_playlist::Playlist;
+use shardwright_playlist::media::Media;
 use shardwright_playlist::place::Directory;
 use shardwright_playlist::ranges::{Ranges, Span};
 use shardwright_playlist::tag::Tag;
@@ -42,6 +43,8 @@ pub struct Track {
     complaint: Option<String>,
     /// Some version has gone unread or unused since the playlist last listed the end of the record.
     has_missed: bool,
+    /// The last version that was read.
+    read_at: Option<Position>,
     /// Rung when there may be a page to delete.
     pub sweep_bell: Arc<Notify>,
 }
@@ -58,7 +61,7 @@ struct Tail {
 #[derive(PartialEq)]
 pub enum Outcome {
     UpToDate,
-    /// For a segment that is listed.
+    /// For a segment that is listed, or for a line of the log.
     Waiting,
     /// It has no record, and nothing to record.
     Empty,
@@ -73,19 +76,29 @@ impl Track {
             tail: None,
             complaint: None,
             has_missed: false,
+            read_at: None,
             sweep_bell: Arc::default(),
         }
     }
 
-    /// Every version of the playlist before the one at `watched` has had a step.
-    pub async fn step(&mut self, watched: Option<Position>) -> Result<Outcome> {
+    /// The log has had so many `versions` of the playlist since the last step, and its last line is at `heard_at`.
+    pub async fn step(&mut self, versions: u32, heard_at: Position) -> Result<Outcome> {
         let (context, source) = (self.context.clone(), self.source.clone());
         let place = context.readers.acquire().await?;
         let document = Document::read(&context.client, &source.bucket, &source.key).await;
         let document = document.with_context(|| format!("reading {source}"))?;
-        let live = document.as_ref().and_then(|it| self.usable(it));
-        let is_next = document.as_ref().is_some_and(|it| Some(it.version.position) == watched);
-        self.has_missed |= !is_next || live.is_none();
+        let position = document.as_ref().map(|it| it.version.position);
+        if versions == 0 && position > Some(heard_at) && position != self.read_at {
+            // Its line is about to come, and says whether it is the next.
+            return Ok(Outcome::Waiting);
+        }
+        let variant = live::read_variant(&context.client, &source).await?;
+        let live = document.as_ref().and_then(|it| self.usable(it, variant.as_ref()));
+        self.has_missed |= match position {
+            Some(position) => live.is_none() || versions > 1 || position != heard_at,
+            None => versions > 0,
+        };
+        self.read_at = position;
         // Without a playlist, even the last page may have been swept.
         let known = self.tail.take().filter(|_| document.is_some());
         let last_page = known.as_ref().and_then(|it| Some(it.page.as_ref()?.name));
@@ -120,11 +133,11 @@ impl Track {
         })
     }
 
-    fn usable(&mut self, document: &Document) -> Option<Live> {
+    fn usable(&mut self, document: &Document, variant: Option<&Media>) -> Option<Live> {
         if document.note::<Note>().is_some() {
             return None;
         }
-        let parsed = live::parse(document, &self.source, &self.context.directory);
+        let parsed = live::parse(document, &self.source, &self.context.directory, variant);
         let complaint = parsed.as_ref().err().map(|why| format!("{why:#}"));
         if let Some(why) = &complaint {
             self.context.refused_playlists.inc();

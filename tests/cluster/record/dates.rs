@@ -76,3 +76,22 @@ async fn a_clip_has_the_date_ranges_of_its_time_wherever_they_stood() {
         assert_eq!(ids.join(" "), expected, "{text}");
     }
 }
+
+#[tokio::test]
+async fn the_next_show_can_be_cut_from_before_its_first_segment() {
+    let cluster = Cluster::new(1).await;
+    let _record = start(&cluster);
+    until_recorded(&cluster).await;
+    list(&cluster, 0..2, &time(0), ("", "#EXT-X-ENDLIST\n")).await;
+    cluster.client().delete(BUCKET, "live/index.m3u8").await.unwrap();
+    until_recorded(&cluster).await;
+    list(&cluster, 50..52, &time(100), ("", "")).await;
+    assert_eq!(cut(&cluster, 90, 104).await.0, "50;51;.");
+
+    // The next playlist follows the delete at once.
+    let encoder = Encoder::new(&cluster, 0);
+    encoder.put("99.ts", "99;".into()).await;
+    encoder.client.delete(BUCKET, "live/index.m3u8").await.unwrap();
+    list(&cluster, 99..100, &time(200), ("", "")).await;
+    assert_eq!(cut(&cluster, 190, 202).await.0, "99;.");
+}

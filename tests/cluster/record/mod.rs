@@ -4,6 +4,7 @@ mod clips;
 mod crossing;
 mod dates;
 mod doubts;
+mod ladders;
 mod refusals;
 mod runs;
 mod starts;

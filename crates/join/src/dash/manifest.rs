@@ -4,12 +4,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shardwright_playlist::dates;
-use shardwright_playlist::place::{Directory, directory_of, has_scheme};
+use shardwright_playlist::place::{Directory, copies_of, directory_of, has_scheme};
 
 use super::track::{Track, is_trick_mode};
 use super::xml::Element;
 use crate::content::Copies;
-use crate::step::copies_of;
 
 /// These would lead a player back to the input.
 const DROPPED: [&str; 2] = ["Location", "PatchLocation"];

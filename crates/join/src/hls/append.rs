@@ -3,16 +3,16 @@
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use shardwright_playlist::media::{File, Map, Media, Piece, Segment, milliseconds, with_iv};
-use shardwright_playlist::place::{directory_of, extension, relative_uri};
+use shardwright_playlist::place::{copies_of, directory_of, extension, relative_uri};
+use shardwright_playlist::tables;
 use shardwright_playlist::tag::Tag;
 use tracing::warn;
 
 use super::splice::media_of;
-use super::tables;
 use crate::board::Run;
 use crate::content::{is_noted_as, noted};
 use crate::files::Source;
-use crate::step::{Step, copies_of};
+use crate::step::Step;
 
 const PART: &str = "part";
 
@@ -330,10 +330,10 @@ impl Splice<'_, '_> {
                 .unwrap_or_else(|| new_part_name(playlist, like)),
             None => new_name(playlist, &(self.media.end() - 1).to_string(), like),
         };
+        let is_frame =
+            self.media.segments.last().is_some_and(|it| tables::are_needed(&self.media, it));
         let fingerprint = match source {
-            Some(source) if tables::are_needed(&self.media, source) => {
-                Some(tables::copy_with(self.step, source, &name).await?)
-            }
+            Some(source) if is_frame => Some(self.step.copy_with_tables(source, &name).await?),
             Some(source) => Some(self.step.copy(source, &name).await?),
             None => self.step.concatenate(&[], &name).await.map(|()| None)?,
         };

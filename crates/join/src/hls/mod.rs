@@ -9,7 +9,6 @@ mod multivariant;
 mod ranges;
 mod splice;
 mod successor;
-mod tables;
 mod window;
 
 use std::time::Duration;
