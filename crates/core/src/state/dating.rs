@@ -23,8 +23,9 @@ pub struct Dater<'a> {
     doubts: Doubts,
     /// Writes from this position on were stored with their bounds.
     bounded_from: Position,
-    /// A date after this may lie in the future.
+    /// A date after this may lie in the future, and one after that surely does.
     horizon_ms: u64,
+    far_horizon_ms: u64,
 }
 
 impl<'a> Dater<'a> {
@@ -32,17 +33,23 @@ impl<'a> Dater<'a> {
     pub fn of(state: &'a State, now: Present) -> Result<Dater<'a>> {
         let State { meta, .. } = state;
         let (view, doubts) = (state.view(), Doubts::read(state.view())?);
-        let bounded_from = match meta.format >= Format::V13 && doubts.has_any() {
-            true => {
+        let bounded_from = match (meta.format >= Format::V13, doubts.has_any()) {
+            (true, true) => {
                 view.get(rows::BOUNDED_FROM)?.map_or(Ok(Position(0)), |it| rows::decode(&it))?
             }
-            false => Position::MAX,
+            (true, false) => Position(0),
+            (false, _) => Position::MAX,
         };
-        let passed_ms = now.known().map_or(0, |time| time.earliest_ms).max(meta.passed_ms);
+        let [passed_ms, latest_ms] = match now {
+            Present::Known(time) => [time.earliest_ms, time.latest_ms],
+            Present::Unknown { .. } => [0, u64::MAX],
+        }
+        .map(|ms| ms.max(meta.passed_ms));
         Ok(Dater {
             view: Some(view),
             doubts,
             bounded_from,
+            far_horizon_ms: latest_ms.saturating_add(Time::TOLERANCE_MS),
             ..Dater::without_index(&meta.catalog, passed_ms)
         })
     }
@@ -51,7 +58,7 @@ impl<'a> Dater<'a> {
     pub fn without_index(catalog: &'a Catalog, passed_ms: u64) -> Dater<'a> {
         let horizon_ms = passed_ms.saturating_add(Time::TOLERANCE_MS);
         let (doubts, bounded_from) = (Doubts::default(), Position::MAX);
-        Dater { catalog, view: None, doubts, bounded_from, horizon_ms }
+        Dater { catalog, view: None, doubts, bounded_from, horizon_ms, far_horizon_ms: u64::MAX }
     }
 
     pub(super) fn date_named(&self, name: &Name, info: &mut Info) -> Result<()> {
@@ -85,7 +92,8 @@ impl<'a> Dater<'a> {
         let is_append = matches!(op, Op::Append { .. });
         if date.is_in_doubt() {
             *date = Date::between(date.earliest_ms(), date.latest_ms());
-        } else if self.is_ahead(*date) || is_append && self.is_suspect(*position, *date) {
+        } else if self.is_ahead(*position, *date) || is_append && self.is_suspect(*position, *date)
+        {
             let found = self.bounds_of(*position, date.latest_ms(), op.bucket())?;
             *date = match found.is_in_doubt() {
                 true => Date::between(found.earliest_ms(), found.latest_ms()),
@@ -95,14 +103,20 @@ impl<'a> Dater<'a> {
         Ok(())
     }
 
-    fn is_ahead(&self, date: Date) -> bool {
-        date.is_plain() && date.latest_ms() > self.horizon_ms
+    /// A write that could have had bounds, and has none, was dated by a majority. A reader that knows less must
+    /// not change that date.
+    fn horizon_ms(&self, position: Position) -> u64 {
+        if position < self.bounded_from { self.horizon_ms } else { self.far_horizon_ms }
+    }
+
+    fn is_ahead(&self, position: Position, date: Date) -> bool {
+        date.is_plain() && date.latest_ms() > self.horizon_ms(position)
     }
 
     /// Whether a date that was stored as one time may be later than its write.
     fn is_suspect(&self, position: Position, date: Date) -> bool {
         let may_be_in_doubt = position < self.bounded_from && self.doubts.covers(date.latest_ms());
-        (self.is_ahead(date) || date.is_plain() && may_be_in_doubt)
+        (self.is_ahead(position, date) || date.is_plain() && may_be_in_doubt)
             && !Flaw::ShowStoredDates.is_planted()
     }
 
@@ -113,13 +127,18 @@ impl<'a> Dater<'a> {
     /// The bounds on a write for which only `date_ms` was stored. Clients may have been shown that.
     fn bounds_of(&self, position: Position, date_ms: u64, bucket: Option<&str>) -> Result<Date> {
         let is_before = |ms: u64| ms.saturating_add(Time::TOLERANCE_MS) < date_ms;
-        let earliest_ms = match self.line_at(position)?.filter(|&line| !self.is_ahead(line)) {
-            Some(line) if line.is_in_doubt() => line.earliest_ms(),
-            // It has inherited the date of an earlier value.
-            Some(line) if is_before(line.latest_ms()) => return Ok(line.behind(date_ms)),
-            None if date_ms > self.horizon_ms || is_before(self.ceiling_ms(position, date_ms)) => 0,
-            _ => return Ok(date_ms.into()),
-        };
+        let earliest_ms =
+            match self.line_at(position)?.filter(|&line| !self.is_ahead(position, line)) {
+                Some(line) if line.is_in_doubt() => line.earliest_ms(),
+                // It has inherited the date of an earlier value.
+                Some(line) if is_before(line.latest_ms()) => return Ok(line.behind(date_ms)),
+                None if date_ms > self.horizon_ms(position)
+                    || is_before(self.ceiling_ms(position, date_ms)) =>
+                {
+                    0
+                }
+                _ => return Ok(date_ms.into()),
+            };
         let created_ms = self.creation_ms(bucket, position)?;
         Ok(Date::between(earliest_ms.max(created_ms), date_ms).behind(date_ms))
     }

@@ -1,8 +1,8 @@
 //! The dates in answers, for writes that were made while the time was in doubt.
 
 use shardwright_api::{
-    Command, Condition, Date, ExpectedFields, Grantee, Info, LogRequest, Name, Position, Refusal,
-    Time, Versioning,
+    Command, Condition, Date, ExpectedFields, Grantee, Info, LogRequest, Name, Position, Present,
+    Refusal, Time, Versioning,
 };
 use shardwright_core::model::doubts::Doubts;
 use shardwright_core::model::record::Record;
@@ -10,6 +10,7 @@ use shardwright_core::model::retained::Caps;
 use shardwright_core::model::stored::Format;
 use shardwright_core::state::query::Query;
 
+use crate::locks::{expiring, search};
 use crate::story::{Story, append, delete, key, put};
 
 const NOW_MS: u64 = 1 << 40;
@@ -63,6 +64,31 @@ fn a_marker_and_the_version_after_it_show_no_later_time_either() {
     let versions = request.answer_at(&story.state, IN_DOUBT.into()).unwrap().unwrap().versions;
     assert_eq!(versions.len(), 3);
     assert!(versions.iter().all(|(_, info)| info.modified.earliest_ms() <= NOW_MS));
+}
+
+/// An expiry does not move the time that the log knows to have passed.
+#[test]
+fn what_expiry_has_written_has_one_date_whatever_its_reader_knows_of_the_time() {
+    let (story, expired_ms) = (&mut expiring(0), NOW_MS + HOUR_MS);
+    let position = story.write_dated(Time::exactly(NOW_MS), put("k")).unwrap();
+    search(story, expired_ms).into_iter().for_each(|record| story.apply(record));
+    let dates_at = |now: Present| {
+        let keys =
+            shardwright_api::ListRequest { bucket: "b".into(), limit: 9, ..Default::default() };
+        let versions = shardwright_api::VersionsRequest { keys, after_version: None };
+        let marker = versions.answer_at(&story.state, now).unwrap().unwrap().versions.remove(0).1;
+        let lines = LogRequest { from: position + 1, limit: 1, appends_only: false };
+        let line = lines.answer_at(&story.state, now).unwrap().unwrap().remove(0);
+        [marker.modified, line.stamp.unwrap().time]
+    };
+    let beside_a_slow_clock = Time { earliest_ms: NOW_MS - HOUR_MS, latest_ms: expired_ms };
+    for now in [
+        Time::exactly(expired_ms).into(),
+        beside_a_slow_clock.into(),
+        Present::Unknown { own_ms: 0 },
+    ] {
+        assert_eq!(dates_at(now), [expired_ms.into(); 2], "{now:?}");
+    }
 }
 
 #[test]

@@ -31,9 +31,17 @@ struct Witness {
     writes: BTreeMap<Position, [u64; 2]>,
     /// Each date that it has been shown, with its key and its value's position.
     held: Vec<(String, Position, u64)>,
+    /// The first date that it was shown for each value, and for each line. Those of level 12 may change.
+    first: Option<BTreeMap<(Position, bool), u64>>,
 }
 
 impl Witness {
+    fn new(cluster: &Arc<Cluster>, rng: SimRng) -> Witness {
+        let is_old = cluster.meta().expect("a voter runs").format < Format::V13;
+        let first = (!is_old).then(BTreeMap::new);
+        Witness { cluster: cluster.clone(), rng, writes: [].into(), held: Vec::new(), first }
+    }
+
     fn now_ms(&self) -> u64 {
         ORIGIN_MS + self.cluster.world.now().as_millis() as u64
     }
@@ -63,9 +71,9 @@ impl Witness {
         let (pid, node) = self.cluster.process(server).expect("it runs");
         let found = self.cluster.world.call(pid, dates_at(node)).await.expect("it keeps running");
         let Ok((values, lines)) = found else { return };
-        lines.into_iter().for_each(|(position, date)| self.judge(position, date));
+        lines.into_iter().for_each(|(position, date)| self.judge(position, date, true));
         for (key, info) in values {
-            self.judge(info.position, info.modified);
+            self.judge(info.position, info.modified, false);
             for (_, _, held_ms) in self.held.iter().filter(|it| it.0 == key && it.1 < info.position)
             {
                 let (own_s, held_s) = (info.modified.later_ms() / 1000, held_ms / 1000);
@@ -76,7 +84,11 @@ impl Witness {
         }
     }
 
-    fn judge(&self, position: Position, date: Date) {
+    fn judge(&mut self, position: Position, date: Date, is_line: bool) {
+        if let Some(first) = &mut self.first {
+            let first_ms = *first.entry((position, is_line)).or_insert(date.earliest_ms());
+            assert_eq!(date.earliest_ms(), first_ms, "the date of position {position} has changed");
+        }
         let Some(&[sent_ms, answered_ms]) = self.writes.get(&position) else { return };
         let late_ms = date.earliest_ms().saturating_sub(answered_ms);
         assert!(late_ms <= Time::TOLERANCE_MS, "position {position} is dated {late_ms} ms ahead");
@@ -129,8 +141,7 @@ async fn write_in_doubt(cluster: Arc<Cluster>) {
     let wrong_ms = if rng.chance(0.7) { ORIGIN_MS + error_ms } else { ORIGIN_MS - error_ms };
     let absent = cluster.shape.threshold()..cluster.shape.servers();
     let present = Vec::from_iter(cluster.ids().filter(|id| !absent.contains(id)));
-    let mut witness =
-        Witness { cluster: cluster.clone(), rng, writes: [].into(), held: Vec::new() };
+    let mut witness = Witness::new(&cluster, rng);
     witness.work(&all).await;
 
     all.iter().for_each(|&id| cluster.stop(id, End::Kill));
@@ -146,7 +157,7 @@ async fn write_in_doubt(cluster: Arc<Cluster>) {
     if is_old {
         for id in cluster.ids() {
             cluster.stop(id, End::Kill);
-            cluster.server(id).highest_level = Format::V13;
+            cluster.server(id).highest_level = Format::CURRENT;
             cluster.start(id);
         }
         check::recovers(&cluster).await;
@@ -168,8 +179,7 @@ async fn write_beside_a_slow_clock(cluster: Arc<Cluster>) {
     cluster.sleep(Duration::from_secs(5)).await;
     check::recovers(&cluster).await;
     let (rng, all) = (cluster.world.with_rng(SimRng::fork), Vec::from_iter(cluster.ids()));
-    let mut witness =
-        Witness { cluster: cluster.clone(), rng, writes: [].into(), held: Vec::new() };
+    let mut witness = Witness::new(&cluster, rng);
     witness.work(&all).await;
 
     all.iter().for_each(|&id| cluster.stop(id, End::Kill));
