@@ -108,6 +108,7 @@ fn hundreds_of_seeds_pass_and_reach_every_fault_and_recovery(part: u64, parts: u
         "operator: kept a set after all",
         "operator: told a voter to go on",
         "server: an acknowledgement waits for the applier",
+        "server: archiving entries that have yet to be applied",
         "server: gave up archived entries that a voter may still need",
         "server: sent a follower entries from the archive",
         "server: this server lags behind the others",

@@ -1,7 +1,7 @@
-//! The archive: old Raft entries, kept on disk for voters that have yet to get them.
+//! The archive: old Raft entries, kept on disk for voters that have yet to get or to apply them.
 //!
-//! Every entry here is committed and checkpointed, so this server does not depend on it, and it
-//! never changes. A file is a sequence of [frames](crate::frame) with consecutive entries of one
+//! Every entry here is committed, and never changes. This server itself depends only on those after its
+//! checkpoint, which it has from level 14. A file is a sequence of [frames](crate::frame) with consecutive entries of one
 //! term. Its name gives that term, and the index and term of the entry before its first. So a
 //! restart only lists the directory, and no file stays open.
 //!
@@ -56,19 +56,52 @@ struct Body {
 /// This server's files that begin before `base`, oldest first. It removes those that begin later:
 /// their entries are still in the Raft log, or belong to a log that has been replaced.
 pub fn open(disk: &dyn Disk, owner: Owner, base: Base) -> Result<Vec<ArchiveFile>> {
+    let (files, later): (Vec<_>, Vec<_>) =
+        list(disk, owner)?.into_iter().partition(|file| file.after.index < base.index);
+    remove(disk, &later)?;
+    Ok(files)
+}
+
+fn list(disk: &dyn Disk, owner: Owner) -> Result<Vec<ArchiveFile>> {
     let names = match disk.list(DIR) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         names => names.map_err(|error| StoreError::io(DIR, error))?,
     };
-    let found = names.iter().filter_map(|name| ArchiveFile::parse(owner, name));
-    let (mut files, later): (Vec<_>, Vec<_>) = found.partition(|f| f.after.index < base.index);
-    remove(disk, &later)?;
-    for file in &mut files {
-        // A file that cannot be opened counts as empty. The first read of it then reports it as
-        // damaged.
-        file.bytes = disk.open(&file.path()).and_then(|opened| opened.size()).unwrap_or(0);
+    // A file that cannot be opened counts as empty. The first read of it then reports it as damaged.
+    let measured = |file: ArchiveFile| {
+        let bytes = disk.open(&file.path()).and_then(|opened| opened.size()).unwrap_or(0);
+        ArchiveFile { bytes, ..file }
+    };
+    Ok(names.iter().filter_map(|name| ArchiveFile::parse(owner, name)).map(measured).collect())
+}
+
+/// Visits the entries that lead from `after` to `last`, a page at a time in memory. It stops before any
+/// that are missing, rotten or of another history, and returns the last one that it has reached.
+pub fn replay<E: From<StoreError>>(
+    disk: &dyn Disk,
+    owner: Owner,
+    (mut after, last): (Base, Base),
+    mut visit: impl FnMut(Entry) -> std::result::Result<(), E>,
+) -> std::result::Result<Base, E> {
+    let files = if after.index < last.index { list(disk, owner)? } else { Vec::new() };
+    let mut bookmark = Bookmark::default();
+    while after.index < last.index
+        && let Some(file) = files.iter().rfind(|file| file.after.index <= after.index)
+        && after.term == if file.after.index == after.index { file.after.term } else { file.term }
+    {
+        let page = match file.read(disk, after.index + 1, FRAME_BYTES as u64, &mut bookmark) {
+            Err(StoreError::Damaged(_)) => break,
+            page => page?,
+        };
+        for entry in page.into_iter().filter(|entry| entry.index <= last.index) {
+            if entry.index == last.index && entry.term != last.term {
+                return Ok(after);
+            }
+            after = Base { index: entry.index, term: entry.term };
+            visit(entry)?;
+        }
     }
-    Ok(files)
+    Ok(after)
 }
 
 /// Removes all of this server's files, durably.

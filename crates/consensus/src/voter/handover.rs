@@ -3,14 +3,13 @@
 //! One of them may be on an old disk, and they wait only so long for an answer. What this voter has
 //! read must not be overruled merely because its index or its shares are slow to open.
 
-use raft::eraftpb::EntryType;
 use shardwright_core::model::ids::Incarnation;
 use shardwright_core::model::lineage::Lineage;
-use shardwright_core::model::record::Record;
 use shardwright_core::recovery::tail::{self, LogEnd, Tail};
 use shardwright_runtime::context::Context;
 use shardwright_store::{Entry, RaftLog, Recovered};
 
+use super::backlog;
 use super::storage::VoterStorage;
 
 impl VoterStorage {
@@ -29,11 +28,10 @@ impl VoterStorage {
     /// Offers the log's whole tail.
     pub fn offer_tail(&self, context: &Context) {
         let (committed, entries) = split(&self.recovered);
-        let mut history = self.state.meta.lineage.clone();
+        let mut history = self.backlog.lineage.clone();
         let unapplied = history.last_index() + 1..=committed.index;
         for entry in self.recovered.entries.iter().filter(|it| unapplied.contains(&it.index)) {
-            let is_record = entry.kind == EntryType::EntryNormal as u8;
-            history.extend(entry.term, Record::leader_nonce(&entry.data).filter(|_| is_record));
+            backlog::extend(&mut history, entry);
         }
         let entry =
             |it: &Entry| tail::Entry { term: it.term, kind: it.kind, data: it.data.clone() };

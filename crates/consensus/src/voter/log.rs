@@ -33,13 +33,15 @@ pub(super) struct Log {
     end_bytes: u64,
 }
 
-/// How much Raft may send of the entries up to an index; see `driver/rationing.rs`.
+/// How much Raft may send one follower of the entries up to an index; see `driver/rationing.rs`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Ration {
     pub(super) through: u64,
     pub(super) room_bytes: u64,
-    /// None of it is in use, so any one entry may be sent.
-    pub(super) is_whole: bool,
+    /// Any one entry may be sent, however large.
+    pub(super) may_exceed: bool,
+    /// How much Raft has taken.
+    pub(super) taken_bytes: u64,
 }
 
 /// An entry in the tail.
@@ -236,8 +238,8 @@ impl Storage for Log {
         }
         let mut room = max_bytes.into().unwrap_or(u64::MAX);
         let ration = (context.can_async() && self.is_rationed(low)).then(|| self.ration.get());
-        if let Some(Ration { room_bytes, is_whole, .. }) = ration {
-            if !is_whole && self.bytes_after(low - 1) - self.bytes_after(low) > room_bytes {
+        if let Some(Ration { room_bytes, may_exceed, .. }) = ration {
+            if !may_exceed && self.bytes_after(low - 1) - self.bytes_after(low) > room_bytes {
                 return Err(StorageError::LogTemporarilyUnavailable.into());
             }
             room = room.min(room_bytes);
@@ -251,9 +253,8 @@ impl Storage for Log {
             entries.push(wire::raft_entry(entry.clone()));
         }
         if let Some(ration) = ration {
-            let bytes = entries.iter().map(|entry| cost(&entry.data)).sum();
-            let room_bytes = ration.room_bytes.saturating_sub(bytes);
-            self.ration.set(Ration { room_bytes, is_whole: false, ..ration });
+            let taken_bytes = entries.iter().map(|entry| cost(&entry.data)).sum();
+            self.ration.set(Ration { taken_bytes, ..ration });
         }
         Ok(entries)
     }

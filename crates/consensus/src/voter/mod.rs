@@ -15,6 +15,7 @@
 
 mod apply;
 mod appointment;
+mod backlog;
 mod change_log;
 mod comparing;
 mod copied;
@@ -129,7 +130,7 @@ impl Voter {
         observer: Arc<dyn PackTableObserver>,
     ) -> Arc<Voter> {
         let (shared, inbox) = Shared::new(context, &storage);
-        let VoterStorage { log, recovered, archived, owed, machine, .. } = storage;
+        let VoterStorage { log, recovered, archived, backlog, owed, machine, .. } = storage;
         let proposers = Proposers::new(&shared);
         let reads = Reads::new(&shared);
         let watches = Watches::new(&shared);
@@ -138,7 +139,8 @@ impl Voter {
         let writes = writer::start(&shared, log, owed);
         let applies = apply::start(&shared, incarnation, machine, observer, &watches, &lookahead);
         let id = raft_id(context.identity.me, incarnation);
-        let driver = Driver::new(&shared, id, recovered, archived, writes, applies, &lookahead);
+        let stored = (recovered, archived, backlog);
+        let driver = Driver::new(&shared, id, stored, writes, applies, &lookahead);
         let crew = &shared.crew;
         crew.spawn_urgent(context.vital(driver.run(inbox)));
         crew.spawn_vital(snapshot::run(shared.clone(), reads.clone()));

@@ -1,4 +1,4 @@
-//! Sending an append in parts, if one entry is larger than a leader's whole ration.
+//! Sending an append in parts, if one entry is larger than its follower's window.
 //!
 //! As one frame it would hold up the pings and heartbeats behind it for as long as the link takes.
 
@@ -32,8 +32,8 @@ impl Split {
         RaftPart { offset, bytes, ..self.rest }
     }
 
-    pub(super) fn is_sent(&self) -> bool {
-        self.rest.bytes.is_empty()
+    pub(super) fn rest_bytes(&self) -> u64 {
+        self.rest.bytes.len() as u64
     }
 }
 
@@ -78,7 +78,7 @@ mod tests {
         append.entries = vec![(1, 0, Bytes::from_iter(0..=255))];
         let mut split = Split::new(&append, 1);
         let [first, second, third] = [100, 100, 1000].map(|bytes| split.next(bytes));
-        assert!(split.is_sent());
+        assert_eq!(split.rest_bytes(), 0);
         let join = |parts: &[&RaftPart]| {
             let mut joiner = Joiner::default();
             parts.iter().find_map(|&part| Some(joiner.take(ServerId(0), part.clone())?.entries))

@@ -13,8 +13,9 @@ use shardwright_core::voting::disk_budget::Limits;
 use shardwright_runtime::context::Context;
 use shardwright_runtime::stop::Stop;
 use shardwright_store::archive::{self, ArchiveFile};
-use shardwright_store::{Base, LogWrite, RaftLog, Recovered, births};
+use shardwright_store::{LogWrite, RaftLog, Recovered, births};
 
+use super::backlog::Backlog;
 use super::disk_budget::limits_for;
 use super::replaced::Replaced;
 
@@ -23,6 +24,7 @@ pub struct VoterStorage {
     pub(super) log: RaftLog,
     pub(super) recovered: Recovered,
     pub(super) archived: Vec<ArchiveFile>,
+    pub(super) backlog: Backlog,
     /// The writes that will make `log` on disk match `recovered`. They go out with the next write.
     pub(super) owed: Vec<LogWrite>,
     pub(super) replaced: Arc<Replaced>,
@@ -60,7 +62,8 @@ impl VoterStorage {
         let mut machine = Machine::open(index.clone(), context.peers.span(SetId::FIRST).shape)?;
         let (state, _) = machine.publish();
         context.peers.learn_sizes(&state.meta.numbering);
-        let applied = Base { index: state.meta.applied, term: state.meta.term };
+        let backlog = Backlog::read(context, &state.meta, recovered.base)?;
+        let applied = backlog.end;
         check_fit(applied.index, &recovered, context.peers.generation()).map_err(Stop::Restart)?;
         let offset = applied.index - recovered.base.index;
         let logged_term = match offset.checked_sub(1) {
@@ -89,6 +92,7 @@ impl VoterStorage {
             log,
             recovered,
             archived,
+            backlog,
             owed,
             replaced,
             index,
@@ -132,7 +136,7 @@ fn origin_of(context: &Context, incarnation: Incarnation, is_empty: bool) -> Ori
     }
 }
 
-/// Says why a voter cannot run on this Raft log and an index that has applied entry `applied`.
+/// Says why a voter cannot run on this Raft log and an index that, with its backlog, reaches entry `applied`.
 pub fn check_fit(applied: u64, log: &Recovered, generation: Generation) -> Result<(), String> {
     let logged = log.entries.last().map_or(log.base.index, |entry| entry.index);
     for (part, end) in [("index", applied), ("Raft log", logged)] {

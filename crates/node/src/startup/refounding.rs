@@ -20,7 +20,9 @@ use shardwright_runtime::divergence::DIVERGED;
 use shardwright_runtime::identity::Identity;
 use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::IndexDir;
-use shardwright_store::{Base, HardState, LogWrite, RaftLog, Recovered, ShareStore, archive};
+use shardwright_store::{
+    Base, Entry, HardState, LogWrite, RaftLog, Recovered, ShareStore, archive,
+};
 
 use super::directory::{self, exists, read_identity, remove};
 use super::generation;
@@ -182,7 +184,7 @@ fn continue_history(
     directory::seal(identity, plan.generation, plan.incarnation, &**disk)
 }
 
-/// Applies every entry of the Raft log that continues the index's checkpoint. A log that is missing
+/// Applies every entry of the archive and the Raft log that continues the index's checkpoint. A log that is missing
 /// or damaged adds nothing, and leaves the checkpoint as the history. A read that fails is an error,
 /// since no other voter is left to make up for what it hides.
 fn replay(identity: Identity, disk: &dyn Disk, index: &dyn IndexDir) -> Result<Replayed, Stop> {
@@ -201,9 +203,14 @@ fn replay_with(
     let meta = machine.publish().0.meta;
     let checkpoint = Base { index: meta.applied, term: meta.term };
     let log = read_log(identity, disk)?.map(|(_, log)| log).unwrap_or_default();
-    let mut continues = log.base == checkpoint;
+    let (mut continues, mut has_ended) =
+        (log.base.index > checkpoint.index || log.base == checkpoint, false);
     let (mut written_ms, mut lineage) = (None, meta.lineage.clone());
-    for entry in log.entries {
+    let commit = log.hard_state.commit.max(log.base.index);
+    let mut take = |entry: Entry| {
+        if has_ended {
+            return Ok(());
+        }
         // A change of membership is passed over, since the recovery replaces every voter.
         let mut payload = Payload::Empty;
         if let Some(bytes) = record_bytes(&entry) {
@@ -215,28 +222,33 @@ fn replay_with(
         {
             written_ms = Some(batch.ordered.map_or(batch.time_ms, |time| time.latest_ms));
         }
+        // The backlog may have a gap.
+        continues &= entry.index == machine.meta().applied + 1;
         // These voters never applied a hand-over, or anything after it.
-        if Record::hand_over(&entry.data)
-            .is_some_and(|at| continues && machine.meta().may_hand_over(at))
-        {
-            break;
+        has_ended = Record::hand_over(&entry.data)
+            .is_some_and(|at| continues && machine.meta().may_hand_over(at));
+        if has_ended {
+            return Ok(());
         }
-        if entry.index > log.hard_state.commit {
+        if entry.index > commit {
             before_uncommitted(&mut machine);
         }
         if continues {
             machine.apply(entry.index, entry.term, payload).map_err(IndexError::insisting)?;
-            if entry.index <= log.hard_state.commit {
+            if entry.index <= commit {
                 lineage = machine.meta().lineage.clone();
             }
         }
         continues |= (entry.index, entry.term) == (checkpoint.index, checkpoint.term);
-    }
+        Ok::<_, Stop>(())
+    };
+    let reached = archive::replay(disk, identity.owner(), (checkpoint, log.base), &mut take)?;
+    log.entries.into_iter().try_for_each(take)?;
     let committed = machine.committed_position();
     let history =
         History::of(&machine.publish().0.meta, committed, written_ms.filter(|_| continues));
     let history = History { lineage: lineage.since(0), ..history };
-    Ok(Replayed { index, machine, checkpoint: checkpoint.index, history })
+    Ok(Replayed { index, machine, checkpoint: reached.index, history })
 }
 
 /// The Raft log and its incarnation, or how it is damaged. A read that fails is an error.

@@ -58,13 +58,13 @@ async fn leave_behind(cluster: &Arc<Cluster>, seconds: u64) -> (usize, usize) {
     (late, gateway)
 }
 
-fn archive(cluster: &Cluster, id: usize) -> Vec<(String, u64)> {
+pub(super) fn archive(cluster: &Cluster, id: usize) -> Vec<(String, u64)> {
     let mut files = cluster.disk(id).files();
     files.retain(|(path, _)| path.starts_with("archive/"));
     files
 }
 
-fn position(cluster: &Cluster, id: usize) -> u64 {
+pub(super) fn position(cluster: &Cluster, id: usize) -> u64 {
     cluster.process(id).map_or(0, |(_, node)| node.status().position)
 }
 

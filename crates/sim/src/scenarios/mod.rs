@@ -4,6 +4,7 @@
 
 mod admission;
 mod asking;
+mod backlogs;
 mod bare_majorities;
 mod bodies;
 mod boots;

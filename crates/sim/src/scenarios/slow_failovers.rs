@@ -197,8 +197,13 @@ fn a_large_new_record_on_slow_links_deposes_no_leader() {
 
 /// Deletes 1,000 long keys in one record, and says whether that was acknowledged.
 pub(super) async fn write_a_megabyte(cluster: &Cluster, gateway: usize) -> bool {
+    delete_at_once(cluster, gateway, 1000).await
+}
+
+/// Deletes long keys in one record.
+pub(super) async fn delete_at_once(cluster: &Cluster, gateway: usize, keys: usize) -> bool {
     let mut rng = cluster.world.with_rng(SimRng::fork);
-    let deletes = Vec::from_iter((0..1000).map(|_| delete_of_a_long_key(&mut rng)));
+    let deletes = Vec::from_iter((0..keys).map(|_| delete_of_a_long_key(&mut rng)));
     let node = cluster.process(gateway).expect("it runs").1;
     node.execute_all(deletes).await.is_ok()
 }

@@ -16,9 +16,10 @@ use shardwright_core::model::record::Record;
 use shardwright_core::state::lookahead::{Lookup, Needs};
 use shardwright_core::state::read::State;
 use shardwright_env::Pool;
+use shardwright_store::Entry;
 use tokio::sync::Notify;
 
-use crate::voter::log::{Log, cost};
+use crate::voter::log::cost;
 use crate::voter::shared::Shared;
 
 /// The most bytes of entries that wait to be looked at. The driver adds more at least once a tick.
@@ -68,13 +69,16 @@ impl Lookahead {
     }
 
     /// Queues the log's next entries that have not been applied, as far as there is room.
-    pub(in crate::voter) fn enqueue(&self, log: &Log) {
+    pub(in crate::voter) fn enqueue<'a, I>(&self, entries_after: impl FnOnce(u64) -> I)
+    where
+        I: Iterator<Item = &'a Entry>,
+    {
         if !self.is_worthwhile.load(Ordering::Relaxed) {
             return;
         }
         let applied = self.shared.state.peek(|state| state.meta.applied);
         let mut queue = self.queue.lock();
-        for entry in log.after(queue.last.max(applied)) {
+        for entry in entries_after(queue.last.max(applied)) {
             if queue.bytes >= QUEUE_BYTES {
                 break;
             }

@@ -74,8 +74,7 @@ struct Applier {
     checkpoints: mpsc::Sender<Arc<ClusterMeta>>,
 }
 
-/// Starts the three tasks, and returns the applier's queue. That needs no bound of its own, since
-/// its entries are also in the log in memory, which has one.
+/// Starts the three tasks, and returns the applier's queue. The driver bounds that.
 pub(super) fn start(
     shared: &Arc<Shared>,
     incarnation: Incarnation,

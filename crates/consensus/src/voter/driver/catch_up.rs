@@ -1,10 +1,11 @@
-//! Bringing a follower up to date from the archive, at the pace at which it applies entries.
+//! Bringing a follower up to date from the archive, at the pace at which it stores entries.
 //!
 //! Raft finds archived entries "temporarily unavailable", so it sends that follower nothing and
 //! goes on with the others. The leader's [`Feeder`] reads a page of entries on another thread, and
-//! makes it available to Raft for one append. At most four pages are unacknowledged, and the
-//! follower's [`Throttle`] delays its acknowledgements while its applier is behind. So neither side
-//! fills its memory, and no page is sent only to be dropped.
+//! makes it available to Raft for one append. Only so many pages are unacknowledged, and the
+//! follower's [`Throttle`] delays its acknowledgements while too many entries wait in its memory, until they
+//! have been applied or have joined its [backlog](crate::voter::backlog). So neither side fills its memory, and no
+//! page is sent only to be dropped.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -17,13 +18,16 @@ use shardwright_env::Moment;
 use shardwright_store::StoreError;
 use shardwright_store::archive::Bookmark;
 
+use super::rationing::Rationing;
 use crate::voter::event::{Event, Page};
 use crate::voter::library::{APPEND_BYTES, RaftNode};
 use crate::voter::log::Log;
 use crate::voter::shared::Shared;
 
-/// The pages that a follower may leave unacknowledged.
+/// The pages that a follower may leave unacknowledged. Once the link has carried those, they wait only for its
+/// disk. More may then follow, up to this part of the log in memory, or it would get 2 MB for each sync.
 const PAGES_IN_FLIGHT: usize = 4;
+const LOG_PART_IN_FLIGHT: u64 = 4;
 /// After this long without an acknowledgement, one more page is sent. If the others were lost, the
 /// follower's refusal of it shows that.
 const RESEND_WAIT: Duration = Duration::from_secs(1);
@@ -49,7 +53,12 @@ struct Feed {
 
 impl Feeder {
     /// Begins to read a page for each follower that needs one, and has room for it.
-    pub(super) fn read_pages(&mut self, shared: &Arc<Shared>, raft: &RaftNode) {
+    pub(super) fn read_pages(
+        &mut self,
+        shared: &Arc<Shared>,
+        raft: &RaftNode,
+        windows: &Rationing,
+    ) {
         let log = raft.log();
         let is_leader = raft.is_leader();
         let archived = log.base().index + 1..=log.tail_base().index;
@@ -58,10 +67,13 @@ impl Feeder {
         if !is_leader || archived.is_empty() {
             return;
         }
+        let log_bytes = shared.disk_budget.limits().log_bytes;
+        let most_pages = (log_bytes / LOG_PART_IN_FLIGHT / page_bytes(shared).max(1)) as usize;
         for peer in raft.replicas().filter(|peer| peer.id != raft.id() && is_fed(peer.id)) {
             let feed = self.feeds.entry(peer.id).or_default();
             feed.in_flight.retain(|&last| peer.matched < last && last < peer.next);
             let has_room = feed.in_flight.len() < PAGES_IN_FLIGHT
+                || feed.in_flight.len() < most_pages && windows.flights_to(peer.id) <= 1
                 || shared.context.env.since(feed.sent_at) >= RESEND_WAIT;
             if has_room && !feed.is_reading && !peer.is_paused {
                 feed.is_reading = true;
@@ -88,7 +100,6 @@ impl Feeder {
         if raft.is_leader() && next(raft) == Some(first) {
             tracing::debug!("sent a follower entries from the archive");
             feed.in_flight.extend(entries.last().map(|last| last.index));
-            feed.in_flight.drain(..feed.in_flight.len().saturating_sub(PAGES_IN_FLIGHT));
             feed.sent_at = now;
             raft.log_mut().page = entries;
             raft.send_append(to);
@@ -98,10 +109,20 @@ impl Feeder {
     }
 }
 
-fn read_page(shared: &Arc<Shared>, log: &Log, to: RaftId, first: u64, mut bookmark: Bookmark) {
+fn page_bytes(shared: &Shared) -> u64 {
+    APPEND_BYTES.min(shared.disk_budget.limits().log_bytes) / 2
+}
+
+/// Begins to read a page for a replica, which may be this one. It arrives as an [`Event::Page`].
+pub(super) fn read_page(
+    shared: &Arc<Shared>,
+    log: &Log,
+    to: RaftId,
+    first: u64,
+    mut bookmark: Bookmark,
+) {
     let (file, last) = log.archive.find(first, log.tail_base()).expect("the entry is archived");
-    let page_bytes = APPEND_BYTES.min(shared.disk_budget.limits().log_bytes) / 2;
-    let shared = shared.clone();
+    let (page_bytes, shared) = (page_bytes(shared), shared.clone());
     shared.context.env.clone().spawn(async move {
         let env = &shared.context.env;
         let mut attempts = 0;
@@ -122,8 +143,7 @@ fn read_page(shared: &Arc<Shared>, log: &Log, to: RaftId, first: u64, mut bookma
     });
 }
 
-/// The follower's side. It delays only the acknowledgements of entries that are committed already,
-/// for which no write waits.
+/// The follower's side. It delays only the acknowledgements of entries that are committed already.
 #[derive(Default)]
 pub(super) struct Throttle {
     /// The commit index in the last append.
@@ -155,6 +175,10 @@ impl Throttle {
         let rank = |message: &Message| (message.term, message.index);
         self.held = self.held.take().filter(|held| rank(held) > rank(&message)).or(Some(message));
         None
+    }
+
+    pub(super) fn is_holding(&self) -> bool {
+        self.held.is_some()
     }
 
     pub(super) fn release(&mut self, is_behind: impl Fn() -> bool) -> Option<Message> {

@@ -70,6 +70,7 @@ use self::unpersisted::Held;
 use self::votes::Votes;
 use super::apply::Apply;
 use super::apply::lookahead::Lookahead;
+use super::backlog::Backlog;
 use super::event::{Event, Fetched};
 use super::library::RaftNode;
 use super::log::Log;
@@ -126,8 +127,7 @@ impl Driver {
     pub(super) fn new(
         shared: &Arc<Shared>,
         id: RaftId,
-        recovered: Recovered,
-        archived: Vec<ArchiveFile>,
+        (recovered, archived, backlog): (Recovered, Vec<ArchiveFile>, Backlog),
         writes: mpsc::UnboundedSender<Job>,
         applies: mpsc::UnboundedSender<Apply>,
         lookahead: &Arc<Lookahead>,
@@ -141,7 +141,8 @@ impl Driver {
         let identity = context.identity;
         let doubts = context.peers.doubts();
         let run = context.peers.voting_run();
-        let mut raft = RaftNode::new(id, log, meta.applied, election_ticks);
+        let mut raft = RaftNode::new(id, log, backlog.end.index, election_ticks);
+        let handoff = Handoff::new(applies, &mut raft, meta.applied, &backlog);
         let least_term = context.startup_status.least_term.get();
         if raft.term() < least_term {
             raft.enter_term(least_term, None);
@@ -165,16 +166,16 @@ impl Driver {
             tails: Default::default(),
             votes: Votes::new(run),
             pledge: Default::default(),
-            history: History::new(context.clone(), meta.lineage.clone()),
+            history: History::new(context.clone(), backlog.lineage),
             leading: Leading::new(&context.settings),
             confirmation: Confirmation::new(identity.shape, context.settings.read_spares as usize),
             polls: Polls::new(identity.shape, context.settings.read_spares as usize),
             pacing: Pacing::default(),
-            retention: Retention::default(),
+            retention: Retention::new(meta.applied),
             feeder: Feeder::default(),
             rationing: Rationing::default(),
             throttle: Throttle::default(),
-            handoff: Handoff::new(applies, meta.applied),
+            handoff,
             persistence,
             backpressure: Backpressure::new(context.settings.log_tail_bytes(), meta.applied),
             headway: Headway::new(context.settings.resign_after_ms / TICK.as_millis() as u64),
@@ -226,7 +227,8 @@ impl Driver {
             self.finish_polls();
             self.hold_answers();
             self.persistence.save_commit_if_idle(&self.raft);
-            self.feeder.read_pages(&self.shared, &self.raft);
+            self.feeder.read_pages(&self.shared, &self.raft, &self.rationing);
+            self.keep_taking_entries();
         }
     }
 
@@ -280,19 +282,25 @@ impl Driver {
             }
             Event::Checkpointed(index) => {
                 self.backpressure.note_checkpoint(index);
+                self.retention.note_checkpoint(index);
                 if self.shared.disk_budget.is_low_on_disk() {
                     self.compact_log();
                 }
             }
             Event::Archived(job) => {
                 if let Some(base) = self.retention.finish_job(self.raft.log_mut(), *job) {
-                    self.persistence.save_base(base, self.backpressure.checkpointed());
+                    self.persistence.save_base(
+                        base,
+                        self.raft.log(),
+                        self.backpressure.checkpointed(),
+                    );
                 }
             }
+            Event::Page(page) if page.to == self.raft.id() => self.handoff.take_page(*page)?,
             Event::Page(page) => {
                 let now = self.shared.context.env.now();
                 if let Some(lost) = self.feeder.send(&mut self.raft, *page, now) {
-                    self.retention.forget_through(self.raft.log_mut(), lost);
+                    self.retention.forget_through(self.raft.log_mut(), lost)?;
                 }
             }
             Event::Landed(flight) => self.rationing.note_landed(&self.shared, &self.raft, flight),
@@ -361,10 +369,6 @@ impl Driver {
             tracing::debug!("a round of reads is late, so every voter is asked");
             followers.into_iter().for_each(|follower| self.raft.send_heartbeat(follower));
         }
-        let is_behind = || self.handoff.is_applier_behind(&self.shared, self.raft.log());
-        if let Some(acknowledgement) = self.throttle.release(is_behind) {
-            self.send(vec![acknowledgement]);
-        }
         self.judge_room();
         self.tick_backpressure();
         let is_housekeeping_due = self.ticks.is_multiple_of(HOUSEKEEPING_TICKS);
@@ -392,6 +396,18 @@ impl Driver {
             return Err(Stop::Superseded);
         }
         Ok(())
+    }
+
+    /// Keeps a voter that is catching up from waiting for its applier.
+    fn keep_taking_entries(&mut self) {
+        let log = self.raft.log();
+        if self.throttle.is_holding() || self.handoff.has_backlog(&self.shared, log) {
+            self.retention.spill(&self.shared, log, self.raft.applied());
+        }
+        let is_behind = || self.handoff.is_applier_behind(&self.shared, log);
+        if let Some(acknowledgement) = self.throttle.release(is_behind) {
+            self.send(vec![acknowledgement]);
+        }
     }
 
     /// Resigns if this leader's disk has held it up for too long, or if it commits nothing.
@@ -651,7 +667,8 @@ impl Driver {
             self.handoff.commit(&mut self.raft, committed)?;
             offered.into_iter().for_each(|index| self.raft.note_applied(index));
         }
-        self.lookahead.enqueue(self.raft.log());
+        self.handoff.feed(&self.shared, &self.raft);
+        self.lookahead.enqueue(|index| self.handoff.after(self.raft.log(), index));
         let raft = &self.raft;
         // A learner never stands for election, so Raft would let it believe in a silent leader for
         // ever.
@@ -693,8 +710,7 @@ impl Driver {
             self.retention.forget_archive(self.raft.log_mut());
             self.raft.log_mut().reset(base);
         }
-        let is_new =
-            ready.entries().first().is_none_or(|first| first.index > self.handoff.handed());
+        let is_new = ready.entries().first().is_none_or(|first| first.index > self.handoff.due());
         assert!(is_new, "a committed entry is never replaced");
         let now = self.shared.context.env.now();
         Some(self.persistence.store(&mut self.raft, ready, installed, now))
@@ -728,7 +744,8 @@ impl Driver {
             if message.msg_type == MessageType::MsgHeartbeat {
                 recovery::name_commit_term(&self.raft, &mut message);
             }
-            let (to, rationed_bytes) = (message.to, Rationing::bytes_of(&self.raft, &message));
+            let to = message.to;
+            let [rationed_bytes, page_bytes] = Rationing::bytes_of(&self.raft, &message);
             let history = self.history.summary_for(&message);
             let is_vote = message.msg_type == MessageType::MsgRequestVoteResponse;
             let run = is_vote.then(|| self.recovery.run());
@@ -740,7 +757,7 @@ impl Driver {
             }
             let last_index = message.index + message.entries.len() as u64;
             let message = self.compressor.compress(message);
-            if self.rationing.must_split(&self.shared, rationed_bytes) {
+            if self.rationing.must_split(&self.shared, to, rationed_bytes) {
                 self.rationing.split(&self.shared, &message, last_index);
                 continue;
             }
@@ -751,7 +768,12 @@ impl Driver {
                 self.raft.report_unreachable(to);
             }
             let may_yield = self.raft.has_committed_in_term();
-            self.rationing.note_sent(&self.shared, server_of(to), rationed_bytes, may_yield);
+            self.rationing.note_sent(
+                &self.shared,
+                server_of(to),
+                rationed_bytes + page_bytes,
+                may_yield,
+            );
         }
     }
 
@@ -761,7 +783,7 @@ impl Driver {
             && self.shared.disk_budget.own_room() >= Room::Reserve;
         let expendable = if is_saving { 0 } else { self.backpressure.expendable(&self.raft) };
         if let Some(base) = self.retention.trim(&self.shared, self.raft.log_mut(), expendable) {
-            self.persistence.save_base(base, self.backpressure.checkpointed());
+            self.persistence.save_base(base, self.raft.log(), self.backpressure.checkpointed());
         }
     }
 }

@@ -67,7 +67,7 @@ impl Driver {
     /// Passes on the entries that a `Ready` will remove, and that are not known to be committed.
     pub(super) fn pass_on_replaced(&self, ready: &Ready) {
         let kept = match ready.entries().first() {
-            _ if !ready.snapshot().is_empty() => self.handoff.handed(),
+            _ if !ready.snapshot().is_empty() => self.handoff.due(),
             Some(first) => first.index - 1,
             None => return,
         };

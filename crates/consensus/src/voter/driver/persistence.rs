@@ -9,6 +9,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::unpersisted::{Held, Unpersisted};
 use crate::voter::library::RaftNode;
+use crate::voter::log::Log;
 use crate::voter::wire;
 use crate::voter::writer::Job;
 
@@ -90,8 +91,9 @@ impl Persistence {
 
     /// Drops the entries up to `base` from the log on disk, as they have been dropped from the
     /// tail.
-    pub(super) fn save_base(&mut self, base: Base, checkpointed: u64) {
-        assert!(base.index <= checkpointed, "an entry stays until a checkpoint holds it");
+    pub(super) fn save_base(&mut self, base: Base, log: &Log, checkpointed: u64) {
+        let is_held = log.base().index <= checkpointed;
+        assert!(is_held, "an entry stays until a checkpoint or the archive holds it");
         self.save(LogWrite::Compact(base));
     }
 

@@ -4,12 +4,16 @@
 //! entry that leaves it goes to the [archive](shardwright_store::archive) if some voter still needs
 //! it, and is dropped otherwise. So with every voter up the archive is empty.
 //! [`shardwright_core::recovery::retention`] has the rule for what is needed.
+//!
+//! A [backlog](crate::voter::backlog) leaves memory before it is checkpointed. This voter then needs those
+//! entries itself, and they stay until it no longer does, whatever the budget says.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::stored::Format;
 use shardwright_core::policy::health::Work;
 use shardwright_core::recovery::retention::{Budget, Need};
 use shardwright_core::voting::disk_budget::{ArchiveRoom, TAIL_OVERDRAFT};
@@ -69,9 +73,43 @@ pub(super) struct Retention {
     is_busy: bool,
     /// Whether that job is storing the start of the tail, which must not change meanwhile.
     is_storing: bool,
+    /// The index is durable up to here.
+    checkpointed: u64,
+    /// No file is removed before the checkpoint has got this far. Until a snapshot is in the index, a restart needs
+    /// the backlog that it replaces.
+    removes_from: u64,
+    /// Nor is a backlog begun before this, where the archive has failed to take one.
+    spills_from: u64,
 }
 
 impl Retention {
+    pub(super) fn new(checkpointed: u64) -> Retention {
+        Retention { checkpointed, ..Retention::default() }
+    }
+
+    pub(super) fn note_checkpoint(&mut self, index: u64) {
+        self.checkpointed = self.checkpointed.max(index);
+    }
+
+    /// Begins to archive the tail up to a committed and durable entry, if that is worth a job and there is room.
+    pub(super) fn spill(&mut self, shared: &Arc<Shared>, log: &Log, through: u64) {
+        let Context { env, peers, settings, .. } = &*shared.context;
+        let bytes = log.bytes() - log.bytes_after(through);
+        if self.is_busy
+            || bytes <= settings.checkpoint_bytes / 2
+            || !self.unwanted.is_empty()
+            || self.checkpointed < self.spills_from.max(log.base().index)
+            || peers.level() < Format::V14
+            || shared.disk_budget.is_low_on_disk()
+            || log.archive.bytes() + bytes >= shared.disk_budget.archive_room().room_bytes
+        {
+            return;
+        }
+        tracing::debug!("archiving entries that have yet to be applied");
+        let budget = self.demand(shared, log, env.now()).budget;
+        self.begin_job(shared, log, log.last_of_oldest(|index, _, _| index <= through), budget);
+    }
+
     /// Drops the entries that no voter needs, and begins to archive those that are due to leave
     /// memory. All entries after `expendable` stay in the tail. Returns the tail's new base, if
     /// that has moved.
@@ -84,6 +122,7 @@ impl Retention {
         let now = shared.context.env.now();
         let demand = self.demand(shared, log, now);
         while let Some(last) = log.archive.end_of_oldest(log.tail_base())
+            && last <= self.checkpointed
             && !demand.wants(log, last, log.archive.bytes())
         {
             if demand.needs.iter().any(|need| need.checkpointed < last) {
@@ -103,7 +142,7 @@ impl Retention {
             }
             None => {}
         }
-        if !self.is_busy && (stored.is_some() || !self.unwanted.is_empty()) {
+        if !self.is_busy && (stored.is_some() || self.removable() > 0) {
             self.begin_job(shared, log, stored, demand.budget);
         }
         self.report(shared, log);
@@ -175,9 +214,14 @@ impl Retention {
         })
     }
 
+    /// How many unwanted files the next job removes.
+    fn removable(&self) -> usize {
+        let most = if self.checkpointed >= self.removes_from { REMOVALS_PER_JOB } else { 0 };
+        self.unwanted.len().min(most)
+    }
+
     fn begin_job(&mut self, shared: &Arc<Shared>, log: &Log, last: Option<Base>, budget: Budget) {
-        let count = self.unwanted.len().min(REMOVALS_PER_JOB);
-        let unwanted: Vec<_> = self.unwanted.drain(..count).collect();
+        let unwanted: Vec<_> = self.unwanted.drain(..self.removable()).collect();
         self.removing_bytes = unwanted.iter().map(|file| file.bytes).sum();
         let after = log.tail_base();
         let last = last.unwrap_or(after);
@@ -214,6 +258,15 @@ impl Retention {
         // A snapshot may have replaced the log meanwhile, or the open file have been given up.
         let is_current = job.after == log.tail_base();
         let is_attached = job.files[0].after == job.after || log.archive.ends_with(&job.files[0]);
+        if is_current && job.last.index > self.checkpointed && !(is_attached && job.outcome.is_ok())
+        {
+            if let Err(error) = &job.outcome {
+                tracing::warn!(%error, "entries wait in memory, so this voter catches up more slowly");
+            }
+            (self.open, self.spills_from) = (None, job.last.index);
+            self.unwanted.extend(job.files.into_iter().filter(|it| !log.archive.ends_with(it)));
+            return None;
+        }
         if let Err(error) = &job.outcome {
             tracing::warn!(%error, "the archive is given up, so a voter may need a snapshot");
         }
@@ -233,16 +286,24 @@ impl Retention {
 
     /// Gives up the whole archive, because the log will no longer follow on from it.
     pub(super) fn forget_archive(&mut self, log: &mut Log) {
-        self.forget_through(log, u64::MAX);
-    }
-
-    /// Gives up the file that should hold this entry, and those before it.
-    pub(super) fn forget_through(&mut self, log: &mut Log, index: u64) {
-        while log.base().index < index
-            && let Some(file) = log.archive.pop_oldest()
-        {
+        while let Some(file) = log.archive.pop_oldest() {
+            self.removes_from = log.tail_base().index;
             self.unwanted.push_back(file);
         }
+    }
+
+    /// Gives up the file that should hold this entry, and those before it. If this voter needs one of them
+    /// itself, its log is damaged.
+    pub(super) fn forget_through(&mut self, log: &mut Log, index: u64) -> Result<(), StoreError> {
+        while log.base().index < index
+            && let Some(last) = log.archive.end_of_oldest(log.tail_base())
+        {
+            if last > self.checkpointed {
+                return Err(StoreError::Damaged(format!("archived entry {index} cannot be read")));
+            }
+            self.unwanted.extend(log.archive.pop_oldest());
+        }
+        Ok(())
     }
 
     fn report(&self, shared: &Shared, log: &Log) {
