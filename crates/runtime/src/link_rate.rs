@@ -184,7 +184,7 @@ fn are_agreed(rates: &VecDeque<Option<u64>>) -> bool {
 }
 
 /// Waits for an interval in which bytes had to wait for the link, or for many in which none did. A probe
-/// delays clients, so a rate that is agreed on is doubted only once the link has been full. So is a leader's,
+/// delays clients, so a rate that is agreed on is doubted early only if the link has been full. So is a leader's,
 /// whose probe would delay every request.
 async fn until_next_probe(
     context: &Context,
@@ -192,14 +192,14 @@ async fn until_next_probe(
     jittered: impl Fn(Duration) -> Duration,
 ) {
     let (env, link) = (&context.env, &context.peers.outbound);
-    for intervals in 1.. {
+    for _ in 0..IDLE_INTERVALS {
         let (wait, busy_before) = (jittered(INTERVAL), link.busy_time());
         env.sleep(wait).await;
         let was_full = link.busy_time() - busy_before > wait.mul_f64(FULL);
         let has_queue = link.queue_delay() > context.settings.queue_delay() / 10;
         let me = context.identity.me;
         let is_spared = link.is_paced() && context.peers.report_of(me).0.leader == Some(me);
-        if was_full || !is_spared && (has_queue && !is_agreed || intervals >= IDLE_INTERVALS) {
+        if was_full || has_queue && !is_agreed && !is_spared {
             return;
         }
     }

@@ -56,6 +56,12 @@ fn total(cluster: &Cluster, counter: &str) -> u64 {
     cluster.ids().map(|id| cluster.counter(id, counter)).sum()
 }
 
+fn link_rate(cluster: &Cluster, id: usize) -> f64 {
+    let metrics = cluster.process(id).expect("it runs").1.metrics();
+    let rate = metrics.iter().find(|it| it.name() == "shardwright_link_bytes_per_second");
+    rate.expect("it is reported").get_metric()[0].get_gauge().get_value()
+}
+
 #[test]
 fn servers_find_out_the_rate_of_their_links() {
     run(5, Settings::default(), |cluster| async move {
@@ -65,10 +71,23 @@ fn servers_find_out_the_rate_of_their_links() {
         cluster.ids().for_each(|id| cluster.start(id));
         cluster.sleep(Duration::from_secs(8)).await;
         for id in cluster.ids() {
-            let metrics = cluster.process(id).expect("it runs").1.metrics();
-            let rate = metrics.iter().find(|it| it.name() == "shardwright_link_bytes_per_second");
-            let rate = rate.expect("it is reported").get_metric()[0].get_gauge().get_value();
+            let rate = link_rate(&cluster, id);
             assert!((0.9..1.1).contains(&(rate / bytes_per_s as f64)), "s{id} measured {rate}");
+        }
+    });
+}
+
+#[test]
+fn even_the_leader_finds_out_that_its_link_has_become_faster() {
+    run_on_sizes(&[(3, 2)], Settings::default(), |cluster| async move {
+        cluster.network.limit_links(10_000_000);
+        cluster.ids().for_each(|id| cluster.stop(id, End::Kill));
+        cluster.ids().for_each(|id| cluster.start(id));
+        cluster.sleep(Duration::from_secs(20)).await;
+        cluster.network.limit_links(40_000_000);
+        cluster.sleep(Duration::from_secs(460)).await;
+        for id in cluster.ids() {
+            assert!(link_rate(&cluster, id) > 30e6, "s{id} has {}", link_rate(&cluster, id));
         }
     });
 }
