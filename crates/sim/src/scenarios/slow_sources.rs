@@ -3,12 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shardwright_env::Lane;
 use shardwright_node::Settings;
 
 use super::lasting::{self, follower};
 use super::snapshots::{INSTALLS, SOURCES_GIVEN_UP, fill, progress, slow_copies};
 use super::{until, wipe};
 use crate::cluster::Cluster;
+use crate::network::Link;
 use crate::trace::counted;
 
 /// Plays a scenario from the start of a copy of about 300 KB. It is given the receiver and the source.
@@ -83,5 +85,34 @@ fn a_source_whose_disk_is_slow_at_moments_far_apart_is_kept() {
         cluster.sleep(Duration::from_secs(65)).await;
         slow_moment(&cluster, source).await;
         ends_with_its_source(&cluster).await;
+    });
+}
+
+/// The chunks that are under way take the link for several times as long as the first wait for one.
+#[test]
+fn a_copy_over_a_slow_link_fetches_each_chunk_once() {
+    const BYTES_PER_S: u64 = 1500;
+    let settings = Settings { snapshot_page_bytes: 1000, ..slow_copies() };
+    lasting::run_on_sizes(&[(3, 10)], settings, |cluster| async move {
+        lasting::end_disk_stalls(&cluster);
+        fill(&cluster, 0).await;
+        let receiver = follower(&cluster);
+        let links = Vec::from_iter(cluster.ids().map(|from| Link {
+            from,
+            to: receiver,
+            lane: Lane::Background,
+        }));
+        cluster.network.throttle(&links, BYTES_PER_S);
+        wipe(&cluster, receiver);
+        until(&cluster, || progress(&cluster, receiver).is_some()).await;
+        let bytes = progress(&cluster, receiver).expect("as above").total_bytes;
+        // Tables are so small here that headers and other messages take half of the link.
+        let deadline = cluster.world.now() + Duration::from_secs(20 + 3 * bytes / BYTES_PER_S);
+        while counted(INSTALLS) == 0 {
+            assert!(cluster.world.now() < deadline, "it has {:?}", progress(&cluster, receiver));
+            cluster.sleep(Duration::from_secs(1)).await;
+        }
+        let repeats = counted("server: a request for a snapshot is repeated");
+        assert!(repeats < 20, "{repeats} of over {} requests were repeated", bytes / 1000);
     });
 }

@@ -335,7 +335,7 @@ impl<'a> Pass<'a> {
         }
     }
 
-    /// Repeats a request until `accept` finds its reply valid.
+    /// Repeats a request until `accept` finds its reply valid. A late reply counts too.
     async fn insist<T>(
         &self,
         request: SnapshotRequest,
@@ -346,20 +346,39 @@ impl<'a> Pass<'a> {
             && request == (SnapshotRequest::Tables { from: 0 })
             && self.staged.held().is_none_or(|(source, _)| source != self.source);
         let attempts = if is_opening { OPENING_ATTEMPTS } else { ATTEMPTS };
-        for attempt in 1..=attempts {
+        let mut calls = FuturesUnordered::from_iter([self.call(request)]);
+        let (mut attempt, mut is_due) = (1, false);
+        while attempt <= attempts {
             if self.abandons_slow_source && is_slow(context, self.source) {
                 return Err(Failure::Slow(context.env.now()));
             }
-            match context.env.timeout(FIRST_WAIT * attempt, self.call(request)).await {
+            let heard_at = *self.heard_at.lock();
+            let reply = async {
+                // The reply may still be on its way. An echo comes behind it.
+                if std::mem::take(&mut is_due) {
+                    tokio::select! {
+                        biased;
+                        Some(reply) = calls.next() => return Some(reply),
+                        _ = context.peers.flush(self.source, Lane::Background) => {}
+                    }
+                    tracing::debug!("a request for a snapshot is repeated");
+                    calls.push(self.call(request));
+                }
+                calls.next().await
+            };
+            match context.env.timeout(FIRST_WAIT * attempt, reply).await.flatten() {
                 Some(Reply::Refused) => break,
                 Some(reply) => match accept(reply) {
                     Some(found) => return Ok(found),
                     None => tracing::debug!("a garbled chunk of a snapshot is fetched again"),
                 },
+                // It may wait behind this pass's other chunks, which is no fault of the source.
+                None if *self.heard_at.lock() > heard_at => continue,
                 None if context.identity.is_foreign(self.source) => {}
                 None if context.peers.can_do(self.source, Work::Necessary) => {}
                 None => break,
             }
+            (attempt, is_due) = (attempt + 1, true);
         }
         Err(Failure::Source)
     }
