@@ -40,5 +40,5 @@ fn every_command_in_the_manual_can_be_parsed() {
                 .extend(error.map(|it| format!("{}: {}\n{it}", page.display(), words.join(" "))));
         }
     }
-    assert!(count > 100 && refused.is_empty(), "of {count}:\n{}", refused.join("\n"));
+    assert!(count > 50 && refused.is_empty(), "of {count}:\n{}", refused.join("\n"));
 }

@@ -148,8 +148,7 @@ fn a_restore_skips_only_unused_positions_and_not_too_far() {
 #[test]
 fn from_level_14_a_restore_that_has_begun_may_skip_past_its_head() {
     for level in [Format::V13, Format::V14] {
-        let mut story = Story::new();
-        story.apply(Record::Found(level));
+        let mut story = Story::at(level);
         let skip = |story: &mut Story, from, to| {
             change(story, BackupChange::Skip(Position(from)..Position(to)))
         };
