@@ -183,6 +183,8 @@ pub enum BackupChange {
     Mark { bucket: String, identity: Option<Digest>, is_half_configured: bool },
     /// From level 14: skips these positions, as `Begin` does, in a restore that has begun.
     Skip(Range<Position>),
+    /// From level 14: ends the temporary keys for a bucket, which is about to get another's objects.
+    EndTemporaryKeys(String),
 }
 
 /// What a backup or a restore wants to know.

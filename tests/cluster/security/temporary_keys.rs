@@ -11,9 +11,7 @@ use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right};
 
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::front::Front;
-use crate::harness::{
-    BUCKET, Cluster, Request, eventually, expect_failure, mirror, random, shardwright, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, Request, eventually, mirror, random, shardwright, succeeds};
 
 const PREFIXES: [&str; 3] = ["ch1/", "ch10/", "ch2/"];
 const TURNS: usize = 60;
@@ -278,5 +276,6 @@ async fn none_reads_what_a_restore_is_putting_into_its_bucket_from_another() {
         Ok(())
     };
     let (_, verdict) = join(succeeds(&mut restore).map(|_| has_ended.set(true)), reads).await;
-    expect_failure("temporary-key-reads-during-a-restore", "has read the other", verdict);
+    verdict.unwrap();
+    assert_eq!(new.client().list_all(BUCKET, "").await.unwrap().len(), names.len());
 }

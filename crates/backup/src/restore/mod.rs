@@ -269,6 +269,9 @@ impl Restore<'_> {
                     || !self.scope.has_bucket(bucket)
             })
             .await?;
+        for bucket in plan.others.intersection(&work.buckets) {
+            self.change_from_level_14(BackupChange::EndTemporaryKeys(bucket.clone())).await?;
+        }
         self.configure_all(plan, withheld).await?;
         if let Some(from) = plan.skip_from {
             self.skip(from).await.context("cannot begin the restore: are the writers kept out?")?;
@@ -304,5 +307,14 @@ impl Restore<'_> {
     async fn change(&self, change: BackupChange) -> Result<()> {
         let change = BackupChange::Within(self.attempt, Box::new(change));
         Ok(self.writer.client.change_for_backup(&change).await?)
+    }
+
+    /// Returns whether the cluster's level has this change.
+    async fn change_from_level_14(&self, change: BackupChange) -> Result<bool> {
+        let is_unknown = |it: &shardwright_client::Error| matches!(it.status(), Some(400 | 501));
+        match self.change(change).await {
+            Err(error) if error.downcast_ref().is_some_and(is_unknown) => Ok(false),
+            changed => changed.map(|()| true),
+        }
     }
 }

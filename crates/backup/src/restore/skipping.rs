@@ -7,7 +7,6 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use shardwright_api::{BackupChange, Position};
-use shardwright_client::Error;
 
 use super::Restore;
 
@@ -18,15 +17,13 @@ impl Restore<'_> {
     pub(super) async fn skip(&self, from: Position) -> Result<()> {
         let head = self.head.point;
         let now_us = SystemTime::now().duration_since(UNIX_EPOCH)?.as_micros() as u64;
-        let skipped = self.change(BackupChange::Skip(from..unused(head.position, now_us))).await;
-        let status = skipped.as_ref().err().and_then(|it| it.downcast_ref::<Error>()?.status());
-        match status {
-            // Below level 14, a cluster can skip only the head's own positions.
-            Some(400 | 501) => {
-                self.change(BackupChange::Begin { head, skip_from: Some(from) }).await
-            }
-            _ => skipped,
+        if !self
+            .change_from_level_14(BackupChange::Skip(from..unused(head.position, now_us)))
+            .await?
+        {
+            self.change(BackupChange::Begin { head, skip_from: Some(from) }).await?;
         }
+        Ok(())
     }
 }
 

@@ -95,6 +95,7 @@ fn describe_backup(change: &BackupChange) -> String {
         BackupChange::KeepVersions { bucket, .. } => format!("restore the versioning of {bucket}"),
         BackupChange::Mark { bucket, .. } => format!("note the origin of {bucket}"),
         BackupChange::Skip(skipped) => format!("skip to position {}", skipped.end),
+        BackupChange::EndTemporaryKeys(bucket) => format!("end the temporary keys for {bucket}"),
         BackupChange::ReadSecrets => "read the secrets of all keys and tokens".into(),
         BackupChange::Begin { head, .. } => format!("begin to restore position {}", head.position),
         BackupChange::Configure { bucket, .. } => format!("restore the configuration of {bucket}"),

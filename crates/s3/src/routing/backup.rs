@@ -76,10 +76,10 @@ pub async fn change(
     {
         crate::bucket::notification::check_level(service).await?;
     }
-    if matches!(unfenced(&mut change), BackupChange::Skip(_))
+    if matches!(unfenced(&mut change), BackupChange::Skip(_) | BackupChange::EndTemporaryKeys(_))
         && !service.has_level(14).await.map_err(from_service)?
     {
-        return Err(s3_error!(NotImplemented, "skipping past a head needs level 14"));
+        return Err(s3_error!(NotImplemented, "this step of a restore needs level 14"));
     }
     if let BackupChange::Merge(access) = unfenced(&mut change) {
         access.keys.retain(|key| key.id != founder.id);

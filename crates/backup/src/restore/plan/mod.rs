@@ -44,6 +44,8 @@ pub struct Plan {
     pub new_buckets: BTreeSet<String>,
     /// The buckets that it has, and that get the head's configuration.
     pub configured: BTreeSet<String>,
+    /// Those that it has, and that are not known to be the head's.
+    pub others: BTreeSet<String>,
     /// Those that it has, and that stand for the head's from now on, although they are others.
     pub adopted: BTreeSet<String>,
     /// The head's buckets for which none of the cluster's will stand.

@@ -44,6 +44,7 @@ impl Planner<'_> {
         if is_same {
             return;
         }
+        self.plan.others.insert(bucket.clone());
         let is_restored = origin.is_some_and(|it| it.is_restored);
         let is_made_for_it = !is_restored
             && (relation.is_stranger_to(bucket)

@@ -1,5 +1,7 @@
 //! The passes over a cluster's parts that make a plan, and the work that they leave.
 
+use std::collections::BTreeSet;
+
 use anyhow::Result;
 use shardwright_api::Key;
 
@@ -24,6 +26,8 @@ pub struct Work {
     pub deletes: Spool<(Key, Guard)>,
     pub retags: Spool<Retag>,
     pub moves: Moves,
+    /// The buckets that get any of the head's values.
+    pub buckets: BTreeSet<String>,
     /// The values that all this writes.
     pub total: Amount,
     /// Whether it deletes or hides an object that would be the backup's own, if the store were this cluster.
@@ -119,6 +123,9 @@ impl Restore<'_> {
         report.keep(kept).await?;
         let why = "the cluster could not read it when the head was made";
         report.miss(lacking.into_iter().map(|slot| (slot, why))).await?;
+        let growing = archive.iter().filter(|it| it.1.additions().next().is_some()).map(|it| it.0);
+        let keys = writes.iter().filter_map(|it| it.0.version.key.as_ref()).chain(growing);
+        work.buckets.extend(BTreeSet::from_iter(keys.map(|it| &it.bucket)).into_iter().cloned());
         for write in writes {
             work.add(write).await?;
         }

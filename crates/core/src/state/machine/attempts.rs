@@ -74,11 +74,8 @@ impl Machine {
         let mut new = old;
         change(&mut new);
         // It now stands for another bucket, to which its temporary keys have no right.
-        if new.identity.is_some_and(|it| Some(it) != old.identity)
-            && self.meta.format >= Format::V14
-            && let Some(entry) = self.catalog().buckets.get_mut(bucket)
-        {
-            entry.created_ms = entry.created_ms.saturating_add(1);
+        if new.identity.is_some_and(|it| Some(it) != old.identity) {
+            self.end_temporary_keys(bucket);
         }
         match new {
             _ if new == old => {}
@@ -86,6 +83,14 @@ impl Machine {
             _ => self.buffer.put(BucketMark::row(bucket), &new),
         }
         Ok(())
+    }
+
+    /// Those with a policy name the time of their bucket's creation. Returns whether it has changed that.
+    pub(super) fn end_temporary_keys(&mut self, bucket: &str) -> bool {
+        self.meta.format >= Format::V14
+            && (self.catalog().buckets.get_mut(bucket))
+                .map(|entry| entry.created_ms = entry.created_ms.saturating_add(1))
+                .is_some()
     }
 
     /// Applies a restore's write.

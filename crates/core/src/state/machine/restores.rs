@@ -69,6 +69,7 @@ impl Machine {
             {
                 Err(Refusal::ConditionFailed)
             }
+            BackupChange::EndTemporaryKeys(bucket) => Ok(self.end_temporary_keys(&bucket)),
             BackupChange::Skip(skipped) => self.skip(skipped).map(|()| true),
             BackupChange::Configure { bucket, config, is_suspended } => {
                 self.configure_wholly(&bucket, config, is_suspended || self.has_suspensions())
