@@ -21,7 +21,7 @@ const READ_AHEAD: usize = 64;
 pub struct Listed {
     /// Its name.
     pub name: HeadName,
-    /// When the store says that it was written. Nothing is decided by this.
+    /// When the store says that it was written.
     pub written: String,
     /// Its manifest without the buckets, or what is wrong with that.
     pub manifest: Result<Arc<Manifest>, String>,

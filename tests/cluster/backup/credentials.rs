@@ -7,7 +7,7 @@ use shardwright_client::{
 
 use super::faults::READ;
 use super::stalled::Stalled;
-use super::{command, objects, ok, signed};
+use super::{command, objects, ok, refused, signed};
 use crate::harness::backup::{PLACE, empty_cluster};
 use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
 use crate::mirror::{go_back, keep_disk, put, recover};
@@ -334,4 +334,41 @@ async fn a_trim_before_the_credentials_are_read_does_not_begin_the_head_again() 
     ok(&new, &store, "restore").await;
     confirm(&new).await;
     assert_eq!(statuses(&new, &issued).await, [200; 2]);
+}
+
+/// The disk goes back to before a revocation that was made before the first head. Returns the credentials.
+async fn lose_early_revocation(source: &mut Cluster, store: &Cluster) -> [IssuedCredential; 2] {
+    put(source, "key", "value").await;
+    let leaked = issue(source).await;
+    // The store dates a head in whole seconds.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    keep_disk(source).await;
+    revoke(source, &leaked).await;
+    ok(source, store, "run").await;
+    go_back(source).await;
+    assert_eq!(statuses(source, &leaked).await, [200; 2]);
+    leaked
+}
+
+#[tokio::test]
+async fn a_revocation_from_before_the_first_head_is_made_again() {
+    let (mut source, store) = (Cluster::new(1).await, Cluster::new(1).await);
+    let leaked = lose_early_revocation(&mut source, &store).await;
+    ok(&source, &store, "restore --keep").await;
+    assert_eq!(statuses(&source, &leaked).await, [403; 2]);
+}
+
+#[tokio::test]
+async fn a_key_that_was_revoked_before_the_first_head_below_level_14_is_a_conflict() {
+    let (mut source, store) = (Cluster::formatted(1).await, Cluster::new(1).await);
+    let mut previous = source.command("node", 0);
+    source.start_with(0, previous.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));
+    source.open().await;
+    let leaked = lose_early_revocation(&mut source, &store).await;
+    let (own, id) = (issue(&source).await, &leaked[0].id);
+    assert!(refused(&source, &store, "restore").await.contains(id));
+    assert!(ok(&source, &store, "restore --keep").await.contains(id));
+    assert!(ok(&source, &store, "restore --overwrite").await.contains(id));
+    assert_eq!(statuses(&source, &leaked).await, [403; 2]);
+    assert_eq!(statuses(&source, &own).await[0], 200);
 }

@@ -9,11 +9,14 @@ use shardwright_api::{
     Access, AttemptId, BackupChange, Credential, Grant, KeyIdentity, RevokedTokens, token_id,
 };
 use shardwright_client::Client;
+use time::OffsetDateTime;
+use time::format_description::well_known::Rfc3339;
 
-use super::RestoreOptions;
+use super::notes::Report;
+use super::{Resolution, RestoreOptions};
 use crate::access;
 use crate::catalog::Catalog;
-use crate::format::Manifest;
+use crate::format::{HeadName, Manifest};
 use crate::store::{Store, sound};
 
 /// How many keys, tokens or revocations go into one request, and so into one record of the Raft log.
@@ -27,6 +30,8 @@ pub struct Credentials {
     secrets: Access,
     /// What the head and the tips have revoked.
     revocations: Vec<Access>,
+    /// When the store says that the head was written, if its credentials could be read.
+    written_ms: Option<i128>,
     /// The objects with credentials that could not be read.
     pub damage: Vec<String>,
 }
@@ -56,7 +61,7 @@ impl Credentials {
     pub async fn read(
         store: &Store,
         catalog: &mut Catalog,
-        head: &Manifest,
+        (name, head): (HeadName, &Manifest),
         options: &RestoreOptions,
     ) -> Result<Credentials> {
         let mut found = Credentials::default();
@@ -76,6 +81,9 @@ impl Credentials {
             if let Some(access) = found.note(store.read_json::<Access>(&object).await)? {
                 if object == head.access.object {
                     found.listed = access.clone();
+                    let date = OffsetDateTime::parse(&catalog.names[&name], &Rfc3339);
+                    found.written_ms =
+                        Some(date.map_or(i128::MAX, |it| it.unix_timestamp_nanos() / 1_000_000));
                 }
                 let (keys, tokens) = <_>::default();
                 found.revocations.push(Access { keys, tokens, last_token: 0, ..access });
@@ -123,6 +131,46 @@ impl Credentials {
         let ranges = ranges.chain(dropped.map(|key| key.serials.clone()));
         ranges.filter(|it| !it.is_empty()).for_each(|serials| all.insert(serials));
         all
+    }
+
+    /// Below level 14, what was revoked before the first backup is in no head's revocations. So in a cluster
+    /// whose history has parted from the head's before that, a credential that is older than the head, and
+    /// unknown to it, is a conflict. Returns the ids of those that now count as revoked.
+    pub fn doubt_unlisted(
+        &mut self,
+        own: &Access,
+        resolution: Option<Resolution>,
+        report: &mut Report,
+    ) -> Result<Vec<String>> {
+        let is_older = |created_ms: u64| Some(created_ms.into()) < self.written_ms;
+        let mut known = self.revoked_keys();
+        known.extend(keys_by_identity(&self.listed).into_keys());
+        let keys = own.keys.iter().filter(|it| it.issuer.as_deref() != Some(Credential::RECOVERY));
+        let keys = keys.map(|key| key.identity());
+        let keys = Vec::from_iter(keys.filter(|it| is_older(it.created_ms) && !known.contains(it)));
+        let mut ids = Vec::from_iter(keys.iter().map(|key| key.id.clone()));
+        let token_keys = own.token_keys.clone();
+        let mut doubted = Access { revoked_keys: keys, token_keys, ..Access::default() };
+        // A token's revocation is lost only with the key that has signed it.
+        let mut known = self.revoked_tokens(own);
+        own.serials_shared_with(&self.listed.token_keys)
+            .into_iter()
+            .for_each(|it| known.insert(it));
+        for &(serial, ref token) in &own.tokens {
+            if is_older(token.created_ms) && !known.contains(serial) {
+                doubted.revoked_tokens.insert(serial..serial + 1);
+                ids.push(token_id(serial));
+            }
+        }
+        let describe =
+            |id| format!("{id} is older than the head, which lacks it, and may have been revoked");
+        match resolution {
+            None => report.conflicts.extend(ids.drain(..).map(describe))?,
+            Some(Resolution::Keep) => report.kept.extend(ids.drain(..).map(describe))?,
+            Some(Resolution::Overwrite) if ids.is_empty() => {}
+            Some(Resolution::Overwrite) => self.revocations.push(doubted),
+        }
+        Ok(ids)
     }
 
     /// Compares them with the cluster's `own`.

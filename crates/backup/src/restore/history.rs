@@ -51,6 +51,8 @@ pub struct History {
     untraced_until: Position,
     /// Whether the cluster has been through the head, so that every difference is its own doing.
     pub includes_head: bool,
+    /// Whether it is the head's cluster, and may have parted from its history before the first backup.
+    pub precedes_backups: bool,
     /// Whether it is another cluster, into which no whole head has been restored yet.
     pub is_stranger: bool,
     finished: Finished,
@@ -132,6 +134,7 @@ impl History {
         if history.fork == Some(head.point) || has_descendant(catalog, name, &ancestry).await? {
             (history.fork, history.includes_head) = (Some(head.point), true);
         }
+        history.precedes_backups = history.fork.is_none() && held.cluster.id == head.cluster.id;
         if history.fork.is_some_and(|it| it.serial + 1 < first_unshared.serial) {
             history.untraced_until = first_unshared.position;
         }

@@ -119,6 +119,8 @@ pub struct Restored {
     pub differences: Spool<String>,
     /// The ids of the head's keys and tokens that the cluster does not have.
     pub absent_credentials: Vec<String>,
+    /// The ids of the cluster's keys and tokens that it has revoked because the head lacks them.
+    pub revoked: Vec<String>,
     /// Whether some access waits to be confirmed.
     pub has_suspended: bool,
     /// The versions that have got the head's lock, although the cluster may have lifted it.
@@ -168,7 +170,7 @@ pub async fn restore(
                     "with --allow-missing, what the index lists after its damaged part is restored";
                 return Err(damage).context(hint).with_context(cannot);
             }
-            let credentials = Credentials::read(store, catalog, &head, options).await?;
+            let credentials = Credentials::read(store, catalog, (name, &head), options).await?;
             Ok((name, (whole, head), index, credentials))
         };
         Catalog::despite_prunes(store, read, |(.., index, credentials)| {
@@ -176,7 +178,7 @@ pub async fn restore(
         })
         .await
     };
-    let (mut catalog, (name, (whole, head), index, credentials)) = tokio::select! {
+    let (mut catalog, (name, (whole, head), index, mut credentials)) = tokio::select! {
         read = read => read?,
         error = &mut stop => return Err(error),
     };
@@ -193,8 +195,7 @@ pub async fn restore(
             memory: Semaphore::new(WRITING_BYTES).into(),
             progress: progress.clone(),
         };
-        let (writer, index, credentials) = (Arc::new(writer), &index, &credentials);
-        let restore = Restore { writer, options, head, index, scope, credentials, attempt };
+        let (writer, index) = (Arc::new(writer), &index);
         let work = async |held: &Held| {
             let mut traces = Facts::default();
             let history = History::find(
@@ -204,10 +205,19 @@ pub async fn restore(
                 &mut traces,
             );
             let (history, traces) = (history.await?, traces.finish().await?);
+            let mut report = Report::default();
+            let revoked = match history.precedes_backups {
+                true => {
+                    let own = access::read(client, false).await?;
+                    credentials.doubt_unlisted(&own, options.resolution, &mut report)?
+                }
+                false => Vec::new(),
+            };
+            let credentials = &credentials;
+            let restore = Restore { writer, options, head, index, scope, credentials, attempt };
             let (cluster, parts) = restore.list((held, history), &traces).await?;
             let mut holders = credentials.holders(&access::read(client, false).await?);
             holders.heads.retain(|_| scope.is_all());
-            let mut report = Report::default();
             let (plan, work) = restore.plan((&cluster, parts), &holders, &mut report).await?;
             ensure!(
                 !work.strikes_store || store.client.identity().await? != Some(held.cluster),
@@ -227,6 +237,7 @@ pub async fn restore(
             let withheld = restore.withheld(&plan, &cluster);
             let restored =
                 restore.carry_out((&cluster, &withheld), (&plan, work), &mut report).await?;
+            let restored = Restored { revoked, ..restored };
             let concluded =
                 restore.conclude((held, cluster, traces), (plan, withheld), report, restored);
             Box::pin(concluded).await

@@ -294,6 +294,7 @@ impl Restore {
         print_spooled("conflict", &restored.conflicts)?;
         print_spooled("missing", &restored.missing)?;
         print_spooled("differs", &restored.differences)?;
+        print_all("revoked, since it is older than the head and not in it", &restored.revoked);
         print_all("credential not restored", &restored.absent_credentials);
         let (number, conflicts) = (name.number, restored.conflicts.len());
         ensure!(

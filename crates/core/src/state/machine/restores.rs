@@ -1,8 +1,8 @@
 //! The changes that backups ask for, and above all the writes that only a restore makes: appends at
 //! their old positions, and credentials with their old secrets.
 //!
-//! A restore never lifts a revocation. For that, a cluster that has backups remembers each key that it
-//! has revoked. Nor does it give any access while a recovery has some suspended: what it brings back
+//! A restore never lifts a revocation. For that, a cluster remembers each key that it has
+//! revoked. Nor does it give any access while a recovery has some suspended: what it brings back
 //! then waits to be confirmed too.
 
 use std::ops::Range;
@@ -213,16 +213,17 @@ impl Machine {
             && self.meta.catalog.keyring.suspended != Suspended::default()
     }
 
-    /// Remembers the keys that this entry has removed from the keyring.
+    /// Remembers the keys that this entry has removed from the keyring. Below level 14, only a cluster
+    /// that has backups does.
     pub(super) fn remember_revoked(&mut self, before: &Keyring) {
-        if self.meta.backups.point.is_some()
+        if (self.meta.format >= Format::V14 || self.meta.backups.point.is_some())
             && self.meta.catalog.keyring.revision != before.revision
         {
             self.remember_dropped(before);
         }
     }
 
-    /// The same, even in a cluster that has no backup.
+    /// The same, at any level.
     pub(super) fn remember_dropped(&mut self, before: &Keyring) {
         let now = self.meta.catalog.keyring.clone();
         let keys = before.credentials.values().filter(|key| !now.holds(&key.id, key.created_ms));
