@@ -120,6 +120,11 @@ impl<R: Route> Client<R> {
         Ok(self.find(&Request::bucket(Method::HEAD, bucket)?).await?.is_some())
     }
 
+    /// The position at which a bucket was created, if it exists and the store says so.
+    pub async fn bucket_created_at(&self, bucket: &str) -> Result<Option<Position>> {
+        Ok(self.find(&Request::bucket(Method::HEAD, bucket)?).await?.and_then(|it| it.position()))
+    }
+
     /// Writes a value.
     pub async fn put(&self, bucket: &str, key: &str, value: impl Into<Payload>) -> Result<Written> {
         self.put_with(bucket, key, value, PutOptions::default()).await

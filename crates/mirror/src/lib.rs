@@ -14,7 +14,7 @@
 //! 2. `feed` reads the log, and `listing` compares both stores when the log does not reach back far enough.
 //! 3. `schedule` says which key is next and how far all are done, and `workers` takes keys from it.
 //! 4. `copier` brings one key up to date, through `destination`, if `names` finds that the store can hold it.
-//!    `unanswered` looks out for late writes.
+//!    `unanswered` looks out for late writes, and `owners` for a bucket's name that has passed on.
 //! 5. `state` keeps that progress in a file.
 //!
 //! `fill` copies in the other direction, into a new cluster.
@@ -27,6 +27,7 @@ mod guard;
 mod history;
 mod listing;
 mod names;
+mod owners;
 mod sample;
 mod schedule;
 mod state;
@@ -340,6 +341,9 @@ impl Mirror {
                 stores.check_beginning(options, &known, &Vec::from_iter(known.copies())).await?;
             }
             witness.check(self, &self.copier(&stores)?, &known).await?;
+            if options.start_over {
+                owners::check_all(self, &stores.source.client()?, &known).await?;
+            }
             anyhow::Ok(mark)
         };
         let checked = check.await;
@@ -361,7 +365,10 @@ impl Mirror {
         self.shared.witness.get_or_init(|| witness);
         if is_afresh {
             *self.schedule.lock() = Schedule::new(Progress::default());
-            *self.state.known.lock() = known.afresh(&options.buckets, was_in_doubt);
+            let mut known = known.afresh(&options.buckets, was_in_doubt);
+            // Without progress, nothing has shown that this is the same source.
+            known.begun_at.retain(|_, _| progress.followed.is_some());
+            *self.state.known.lock() = known;
         }
         stores.note(options, &mut self.state.known.lock());
         Ok(stores)

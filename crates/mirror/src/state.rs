@@ -106,6 +106,9 @@ pub struct Known {
     pub target: Target,
     /// The buckets that are being copied.
     pub buckets: BTreeMap<String, Bucket>,
+    /// For each, a position at which its name was that of the bucket whose copy was begun.
+    #[serde(default)]
+    pub begun_at: BTreeMap<String, Position>,
     #[serde(default)]
     pub source_cluster: Option<ClusterIdentity>,
     /// There is none for another kind of store.
@@ -152,7 +155,11 @@ impl Known {
         let doubted = self.left_in_doubt.iter().chain(self.copies().filter(|_| was_in_doubt));
         let is_left_out =
             |name: &&String| !names.is_empty() && names.values().all(|it| it != *name);
+        let target = Target { endpoints: Vec::new(), names: names.clone() };
+        let mut begun_at = self.begun_at.clone();
+        begun_at.retain(|it, _| !was_in_doubt && target.copy_of(it) == self.target.copy_of(it));
         Known {
+            begun_at,
             left_in_doubt: doubted.filter(is_left_out).cloned().collect(),
             unanswered: self.unanswered.afresh(),
             has_more_unanswered: self.has_more_unanswered,
@@ -201,7 +208,11 @@ impl StateFile {
         let path = dir.join(NAME);
         let saved = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let is_in_doubt = saved.as_ref().is_some_and(|it| !it.is_stopped && !it.has_leases);
-        let (progress, known) = saved.map(|it| (it.progress, it.known)).unwrap_or_default();
+        let (progress, mut known) = saved.map(|it| (it.progress, it.known)).unwrap_or_default();
+        // Earlier releases did not note this.
+        for (bucket, followed) in known.buckets.keys().zip(progress.followed.iter().cycle()) {
+            known.begun_at.entry(bucket.clone()).or_insert(*followed);
+        }
         let state = StateFile {
             dir: dir.to_owned(),
             known: Mutex::new(known),

@@ -155,6 +155,11 @@ impl Witness {
         Ok(())
     }
 
+    /// For a copy that is to be deleted with its marks.
+    pub fn forget(&self, name: &str) {
+        self.left.lock().remove(name);
+    }
+
     /// Replaces every mark, so that it is younger than the copy's objects, and than lifecycle rules allow.
     pub async fn renew(&self, copier: &Copier) -> Result<()> {
         let names = Vec::from_iter(self.left.lock().keys().cloned());

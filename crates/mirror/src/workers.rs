@@ -12,7 +12,7 @@ use crate::copier::{Altered, Copied, Copier, Differs, Unfit};
 use crate::destination::PATIENCE;
 use crate::schedule::{Key, Task};
 use crate::stores::{Doubt, Stores};
-use crate::{LATE_WRITE_WINDOW, Mirror, is_other_cluster};
+use crate::{LATE_WRITE_WINDOW, Mirror, is_other_cluster, owners};
 
 /// How often delayed keys are looked for.
 const TICK: Duration = Duration::from_millis(100);
@@ -75,7 +75,7 @@ impl<'a> Workers<'a> {
     }
 
     fn start_all(&mut self) {
-        let Mirror { options, schedule, .. } = self.mirror;
+        let Mirror { options, schedule, state, .. } = self.mirror;
         let mut schedule = schedule.lock();
         let complete = schedule.done().complete;
         let most_retries = options.workers.div_ceil(WORKERS_PER_RETRY);
@@ -84,6 +84,7 @@ impl<'a> Workers<'a> {
         {
             let copy = options.copy_of(&task.key.bucket).expect("the feed checked that").to_owned();
             let mut copier = self.idle.pop().expect("there is an idle worker");
+            copier.reach = owners::reach(&state.known.lock(), &schedule, &task.key.bucket);
             copier.set_patience(if task.failures == 0 { FIRST_PATIENCE } else { PATIENCE });
             self.busy.spawn(async move {
                 let outcome = copier.update(&task, &copy, complete).await;

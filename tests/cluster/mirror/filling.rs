@@ -25,11 +25,25 @@ async fn a_copy_fills_a_new_cluster_and_is_merged_with_no_other() {
     for options in ["--fill", "--restore --delete-extra"] {
         succeeds(&mut command(&new, &copy, options)).await;
         assert_copied(&source, &new).await;
-        new.client().delete(BUCKET, "film").await.unwrap();
+        put(&copy, "later", "value").await;
+        put(&source, "later", "value").await;
     }
+    put(&copy, "film-2", "value").await;
     new.client().put(BUCKET, "md5", colliding('E')).await.unwrap();
     assert!(fails(&mut command(&new, &copy, "--fill --overwrite")).await.contains("\"md5\""));
-    assert_holds(&new, "film").await;
+    assert_holds(&new, "film-2").await;
+}
+
+#[tokio::test]
+async fn a_second_fill_adds_the_rest_but_not_what_a_client_has_deleted() {
+    let (source, copy, new) = (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    put(&source, "deleted", "value").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    succeeds(&mut command(&new, &copy, "--fill")).await;
+    put(&copy, "rest", "value").await;
+    new.client().delete(BUCKET, "deleted").await.unwrap();
+    assert!(fails(&mut command(&new, &copy, "--fill")).await.contains("\"deleted\""));
+    assert_holds(&new, "deleted rest=value").await;
 }
 
 /// No ETag can show that such an object has been read in full.

@@ -7,6 +7,7 @@ mod late_writes;
 mod odd_stores;
 mod old_disks;
 mod own_etags;
+mod owners;
 pub mod proxy;
 mod recovered;
 mod stores;

@@ -24,11 +24,11 @@ use tokio::sync::Semaphore;
 use self::fit::Fit;
 pub use self::fit::Unfit;
 pub use self::read_back::Altered;
-use crate::Store;
 use crate::destination::{Destination, Leases};
 use crate::guard::Guard;
 use crate::schedule::{Approach, Key, Task};
 use crate::witness::Witness;
+use crate::{Store, owners};
 
 /// How many parts and large objects are in transit at once, whatever the number of workers.
 const LARGE_TRANSFERS: usize = 16;
@@ -90,6 +90,8 @@ impl Shared {
 pub struct Copier {
     pub source: Client,
     pub destination: Destination,
+    /// The [reach](owners) of the copy that is being updated.
+    pub reach: Option<Position>,
     shared: Arc<Shared>,
 }
 
@@ -98,6 +100,7 @@ impl Copier {
         Ok(Copier {
             source: Client::new(&source.endpoints, &source.config)?,
             destination: Destination::new(destination, &shared.leases)?,
+            reach: None,
             shared: shared.clone(),
         })
     }
@@ -196,6 +199,7 @@ impl Copier {
             let download = self.source.download_part(&key.bucket, &key.key, None).await;
             let Some(download) = download.context(SOURCE)? else { return Ok(None) };
             let (info, headers) = (download.info.clone(), download.metadata());
+            owners::check_value(&self.source, &key.bucket, info.position, self.reach).await?;
             let read_back = || self.read_back(key, copy_bucket, (info.clone(), headers));
             let metadata = match info.position {
                 Some(_) => self.forestall_guess(copy_bucket, &key.key, download.metadata()).await?,
@@ -270,7 +274,8 @@ impl Copier {
         found.context("reading the copy")
     }
 
-    async fn delete(&self, key: &Key, copy_bucket: &str, is_flat: bool) -> Result<Copied> {
+    /// Deletes a key from the copy, whatever the source holds.
+    pub async fn delete(&self, key: &Key, copy_bucket: &str, is_flat: bool) -> Result<Copied> {
         self.confirm(copy_bucket, None).await?;
         if !is_flat && self.would_delete_others(copy_bucket, &key.key).await? {
             return Ok(Copied::Nothing);

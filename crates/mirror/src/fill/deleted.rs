@@ -1,5 +1,5 @@
-//! What a cluster has deleted. If nothing says whose copy a bucket is, the cluster may be its source, and a
-//! fill must bring none of that back.
+//! What a cluster has deleted, none of which a fill may bring back. Its clients may have deleted what an earlier
+//! fill added. And if nothing says whose copy a bucket is, the cluster may be its source.
 
 use std::collections::{BTreeMap, HashSet};
 
@@ -10,12 +10,16 @@ use shardwright_client::{Client, Error, LogOp, LogQuery, LogScope, Refusal};
 pub struct Deleted {
     /// Each with its bucket.
     keys: HashSet<(String, String)>,
-    /// If the log has been trimmed: the date of the oldest bucket, or nothing if there is none.
+    /// If it may be the source, and the log has been trimmed: the date of the oldest bucket, or nothing if there is none.
     unknown_since: Option<String>,
 }
 
 impl Deleted {
-    pub async fn read(cluster: &Client, buckets: &BTreeMap<String, String>) -> Result<Deleted> {
+    pub async fn read(
+        cluster: &Client,
+        buckets: &BTreeMap<String, String>,
+        may_be_source: bool,
+    ) -> Result<Deleted> {
         let (mut deleted, mut from, mut is_trimmed) = (Deleted::default(), 1, false);
         let end = cluster.history(None).await?.mark.position;
         while from <= end {
@@ -34,7 +38,7 @@ impl Deleted {
             let keys = deletes.filter_map(|it| it.bucket.zip(it.key));
             deleted.keys.extend(keys.filter(|(bucket, _)| buckets.contains_key(bucket)));
         }
-        if is_trimmed {
+        if is_trimmed && may_be_source {
             let dates = cluster.dated_buckets().await?.into_iter().filter_map(|(_, date)| date);
             deleted.unknown_since = Some(dates.min().unwrap_or_default());
         }
@@ -45,8 +49,10 @@ impl Deleted {
     pub fn check(&self, bucket: &str, key: &str, copied: &str) -> Result<()> {
         let second = crate::witness::second_of;
         let is_unknown = self.unknown_since.as_ref().is_some_and(|it| second(it) <= second(copied));
+        let is_deleted = self.keys.contains(&(bucket.into(), key.into()));
+        ensure!(!is_deleted, "it has been deleted from this cluster, and stays so");
         ensure!(
-            !is_unknown && !self.keys.contains(&(bucket.into(), key.into())),
+            !is_unknown,
             "this cluster may be the copy's source, and have deleted it. Fill a new cluster, or give the mirror's --state"
         );
         Ok(())

@@ -75,12 +75,10 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         );
         are_all_marked &= is_own.is_some();
     }
-    let deleted = match known.source_cluster.is_some() || are_all_marked {
-        true => Deleted::default(),
-        false => Deleted::read(&forward.source.giving_up_after(PATIENCE), &buckets)
-            .await
-            .context("reading the cluster's log")?,
-    };
+    let may_be_source = known.source_cluster.is_none() && !are_all_marked;
+    let deleted = Deleted::read(&forward.source.giving_up_after(PATIENCE), &buckets, may_be_source)
+        .await
+        .context("reading the cluster's log")?;
     let fill = Fill { mirror, copiers, buckets, deleted };
     let outcome = fill.all().await;
     let _ = timeout(STOP_TIMEOUT, fill.copiers[0].destination.tidy_up()).await;

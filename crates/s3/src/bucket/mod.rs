@@ -113,9 +113,13 @@ impl S3 for Buckets {
         &self,
         request: S3Request<HeadBucketInput>,
     ) -> S3Result<S3Response<HeadBucketOutput>> {
-        check_bucket(&*self.service, request.input.bucket).await?;
+        let buckets = self.service.buckets().await.map_err(from_service)?;
+        let bucket = buckets.iter().find(|it| it.name == request.input.bucket);
+        let bucket = bucket.ok_or_else(|| from_service(Refusal::NoSuchBucket.into()))?;
         let bucket_region = Some(self.region.clone());
-        Ok(S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() }))
+        let mut answer = S3Response::new(HeadBucketOutput { bucket_region, ..Default::default() });
+        answer.headers.insert(reply::POSITION, bucket.created_at.0.into());
+        Ok(answer)
     }
 
     async fn get_bucket_location(

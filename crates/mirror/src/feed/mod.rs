@@ -4,14 +4,16 @@
 //! listing runs. So a listing may take longer than the source keeps its history. When it ends, each
 //! key has been either listed or named by a line, and the copy is complete as far as the log is followed.
 
-use std::collections::BTreeSet;
+mod buckets;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow};
-use shardwright_client::{Error, LogLine, LogOp, LogScope, Position};
+use shardwright_client::{LogLine, LogOp, LogScope, Position};
 use shardwright_follower::LogPage;
 use tokio::time::sleep;
-use tracing::{info, warn};
+use tracing::info;
 
 use crate::copier::Copier;
 use crate::history::lacks_write;
@@ -19,7 +21,7 @@ use crate::listing::{self, Page, Pair};
 use crate::schedule::{Approach, Key, MAX_FAILING_KEYS};
 use crate::state::{Bucket, Cursor, Progress, now_ms};
 use crate::stores::Stores;
-use crate::{Mirror, RETRY_DELAY, names, witness};
+use crate::{Mirror, RETRY_DELAY};
 
 /// The log is polled and not followed as a stream, because a page that is short proves that it has
 /// every write acknowledged before it was asked for. That is what makes the lag exact.
@@ -53,6 +55,8 @@ pub struct Feed<'a> {
     prepared: BTreeSet<String>,
     /// The buckets whose copies the destination has refused, and when it was last asked for them.
     refused: (BTreeSet<String>, Instant),
+    /// Where the buckets were created that have had to wait for an earlier one's copy to go.
+    held_names: BTreeMap<String, Position>,
 }
 
 impl<'a> Feed<'a> {
@@ -81,6 +85,7 @@ impl<'a> Feed<'a> {
             has_unsaved_buckets: false,
             prepared: BTreeSet::new(),
             refused: (BTreeSet::new(), Instant::now()),
+            held_names: BTreeMap::new(),
         })
     }
 
@@ -197,6 +202,9 @@ impl<'a> Feed<'a> {
     async fn keys_in(&mut self, lines: &[LogLine]) -> Result<Vec<(Key, Approach)>> {
         let mut keys = Vec::new();
         for line in lines {
+            if let Some(bucket) = line.bucket.as_ref().filter(|_| line.op == LogOp::CreateBucket) {
+                self.check_owner(bucket, Some(line.position)).await?;
+            }
             if let Some(bucket) = &line.bucket
                 && self.adopt(bucket).await?
                 && let Some(key) = line.key.clone()
@@ -253,6 +261,9 @@ impl<'a> Feed<'a> {
             for bucket in
                 self.copier.source.buckets().await.context("listing the source's buckets")?
             {
+                if self.prepared.contains(&bucket) {
+                    self.check_owner(&bucket, None).await?;
+                }
                 self.adopt(&bucket).await?;
             }
             self.save_buckets().await?;
@@ -317,80 +328,6 @@ impl<'a> Feed<'a> {
         let task = |key| (Key { bucket: cursor.bucket.clone(), key }, Approach::Replace);
         let rest = listed.next.map(|page| Cursor { sweep: Some(Some(page)), ..cursor.clone() });
         Ok((extra.into_iter().map(task).collect(), rest))
-    }
-
-    /// Whether a bucket's keys are to be copied now. Its copy is prepared on first use.
-    async fn adopt(&mut self, bucket: &str) -> Result<bool> {
-        if !self.prepared.contains(bucket) && !self.refused.0.contains(bucket) {
-            self.prepare(bucket).await?;
-        }
-        Ok(self.prepared.contains(bucket))
-    }
-
-    /// Prepares a bucket's copy, and notes whether it is empty if it is new. If the destination
-    /// refuses, the other buckets go on.
-    async fn prepare(&mut self, bucket: &str) -> Result<()> {
-        let Mirror { options, state, schedule, .. } = self.mirror;
-        let destination = &self.copier.destination;
-        let Some(name) = options.copy_of(bucket) else { return Ok(()) };
-        let found = async {
-            destination.prepare(name).await?;
-            destination.ask(|| Page::read(&destination.client, name, "")).await
-        };
-        let preparing = format!("preparing the bucket {name} in the destination");
-        let was_empty = match found.await {
-            Err(error @ Error::Refused(_)) => {
-                warn!("{preparing}: {error}");
-                self.refused.0.insert(bucket.into());
-                schedule.lock().hold();
-                return Ok(());
-            }
-            found => found.context(preparing)?.is_empty(),
-        };
-        self.stores.check_apart(options, name).await?;
-        state.known.lock().buckets.entry(bucket.into()).or_insert_with(|| {
-            let keeps_extra = !was_empty && !options.delete_extra;
-            if keeps_extra {
-                warn!(
-                    "{name} is not empty in the destination; without --delete-extra, listings will delete nothing from it"
-                );
-            }
-            Bucket { keeps_extra, was_empty }
-        });
-        self.copier.confirm(name, None).await?;
-        if !destination.is_cluster && witness::shows_in_source(&self.copier, name).await? {
-            options.check_within_one_store()?;
-        }
-        if !destination.is_cluster {
-            names::tidy_up(destination, name).await;
-        }
-        self.refused.0.remove(bucket);
-        self.prepared.insert(bucket.into());
-        self.has_unsaved_buckets = true;
-        Ok(())
-    }
-
-    /// Saves any new buckets, which must happen before their keys are copied. Otherwise the run
-    /// after a crash would find the mirror's own objects there, and take them for somebody else's.
-    async fn save_buckets(&mut self) -> Result<()> {
-        if self.has_unsaved_buckets {
-            self.mirror.save(false).await?;
-            self.has_unsaved_buckets = false;
-        }
-        Ok(())
-    }
-
-    /// Fails if a named bucket does not exist. Otherwise a mistyped name would give a complete copy
-    /// of nothing.
-    async fn check_buckets_exist(&self) -> Result<()> {
-        let existing =
-            self.copier.source.buckets().await.context("listing the source's buckets")?;
-        match self.mirror.options.buckets.keys().find(|bucket| !existing.contains(bucket)) {
-            Some(bucket) => {
-                Err(anyhow!(Error::Invalid(format!("the source has no bucket {bucket}"))))
-            }
-            None => Ok(()),
-        }
     }
 
     /// Comes between reading from the source, and making progress on the strength of that.

@@ -1,0 +1,119 @@
+//! A bucket's name passes to another owner.
+
+use anyhow::ensure;
+use shardwright_client::{Config, CredentialKind, Grant, NewCredential, Right, Versioning};
+
+use super::proxy::{disguised, withholding};
+use super::{assert_holds, command, command_through, put};
+use crate::harness::mirror::{caught_up, start, tags};
+use crate::harness::{BUCKET, Cluster, Request, eventually, fails, succeeds};
+
+/// The bucket must have only the keys `old` and `same`. The new one has `same` and `secret`.
+async fn pass_on(source: &Cluster) {
+    let client = source.client();
+    for key in ["old", "same"] {
+        client.delete(BUCKET, key).await.unwrap();
+    }
+    client.delete_bucket(BUCKET).await.unwrap();
+    client.create_bucket(BUCKET).await.unwrap();
+    put(source, "same secret", "private").await;
+}
+
+/// Opens the copy, and returns a key for it.
+async fn give_access(copy: &Cluster) -> Config {
+    copy.client().open_bucket(BUCKET, &["".into()]).await.unwrap();
+    let grant = Grant { right: Right::Read, buckets: Some([BUCKET.into()].into()), prefix: None };
+    let key =
+        copy.client().create_credential(&NewCredential::new(CredentialKind::Key, grant)).await;
+    key.map(|it| Config::new(it.id, it.secret.0)).unwrap()
+}
+
+async fn assert_private(copy: &Cluster, former: &Config) {
+    assert_holds(copy, "old same=private secret=private").await;
+    let get = || Request::get(&format!("http://{}/{BUCKET}/secret", copy.endpoint(0)));
+    assert_eq!([get().send().await.0, get().signed(former).send().await.0], [403; 2]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_bucket_gets_a_new_copy_which_the_former_ones_readers_cannot_read() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "old same", "public").await;
+    let _mirror = start(&source, &mut command(&source, &copy, ""));
+    caught_up(&source).await;
+    let former = give_access(&copy).await;
+    pass_on(&source).await;
+    caught_up(&source).await;
+    assert_private(&copy, &former).await;
+}
+
+#[tokio::test]
+async fn a_new_bucket_gets_a_new_copy_after_a_gap_in_the_log_or_a_change_of_buckets() {
+    for options in ["--once".into(), format!("--once {BUCKET}")] {
+        let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        put(&source, "old same", "public").await;
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        let former = give_access(&copy).await;
+        pass_on(&source).await;
+        source.client().trim(u64::MAX).await.unwrap();
+        if options != "--once" {
+            // A mirror with other buckets no longer knows whose objects those are.
+            fails(&mut command(&source, &copy, &options)).await;
+            assert_holds(&copy, "old=public same=public secret").await;
+            for key in ["old", "same"] {
+                copy.client().delete(BUCKET, key).await.unwrap();
+            }
+        }
+        succeeds(&mut command(&source, &copy, &options)).await;
+        assert_private(&copy, &former).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_key_that_is_read_after_its_bucket_has_passed_on_never_reaches_the_old_copy() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let (proxy, mut withheld) = withholding(&source, format!("GET /{BUCKET}/same"), |it| it).await;
+    let _mirror = start(&source, &mut command(&source, &copy, &format!("--endpoints {proxy}")));
+    caught_up(&source).await;
+    // Its versions keep it from being deleted, and show all that was ever written.
+    copy.client().set_versioning(BUCKET, Versioning::Enabled).await.unwrap();
+    put(&copy, "kept", "value").await;
+    put(&source, "same", "public").await;
+    let read = withheld.recv().await.unwrap();
+    pass_on(&source).await;
+    _ = read.answer.send(read.request.send(source.endpoint(0)).await);
+    let has_had = async |value: &str| {
+        let versions = copy.client().list_all_versions(BUCKET, "s").await.unwrap();
+        versions.iter().any(|it| it.size == value.len() as u64)
+    };
+    eventually("the mirror to refuse the value", async || {
+        let log = std::fs::read_to_string(source.site.path("mirror.log"))?;
+        // On a slow machine it has given that read up, and made it again in time.
+        let is_refused = log.contains("earlier bucket of this name") || has_had("public").await;
+        ensure!(is_refused && log.contains("is not copied") || has_had("private").await);
+        Ok(())
+    })
+    .await;
+    assert!(!has_had("private").await);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_bucket_waits_for_its_copy_in_another_kind_of_store_and_holds_up_no_other() {
+    for starts_over in [false, true] {
+        let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+        let (foreign, _) = withholding(&copy, "nothing".into(), disguised).await;
+        let mirror = |options| command_through(&source, (&foreign, &copy), options);
+        put(&source, "old same", "public").await;
+        succeeds(&mut mirror("--once")).await;
+        pass_on(&source).await;
+        source.client().create_bucket("other").await.unwrap();
+        source.client().put("other", "key", "value").await.unwrap();
+        assert!(fails(&mut mirror("--once")).await.contains("is a new bucket"));
+        assert!(tags(&copy.client(), BUCKET).await.is_empty());
+        assert_eq!(tags(&copy.client(), "other").await.len(), 1);
+        if !starts_over {
+            copy.client().delete_bucket(BUCKET).await.unwrap();
+        }
+        succeeds(&mut mirror(if starts_over { "--once --start-over" } else { "--once" })).await;
+        assert_holds(&copy, "old same=private secret=private").await;
+    }
+}
