@@ -66,6 +66,7 @@ impl Site {
             (0..).map_while(|id| bookmark_in(&dir, id)).for_each(|file| _ = fs::remove_file(file));
             let first = bookmark_in(&dir, 0);
             if let Some((cluster, _)) = first.as_ref().and_then(|it| it.rsplit_once("-0-")) {
+                let cluster = cluster.split("-clone-").next().unwrap();
                 _ = fs::remove_file(format!("{cluster}-revocations"));
             }
         }
@@ -96,7 +97,8 @@ fn bookmark_in(dir: &Path, id: usize) -> Option<String> {
     let config = fs::read_to_string(dir.join(format!("node-{id}.toml"))).ok()?;
     let config: toml::Table = config.parse().ok()?;
     let text = |key| config.get(key)?.as_str();
-    Some(format!("/dev/shm/shardwright-{}-{id}-{}", text("cluster")?, text("peer_listen")?))
+    let clone = config.get("clone").map(|it| format!("-clone-{}", it["id"])).unwrap_or_default();
+    Some(format!("/dev/shm/shardwright-{}{clone}-{id}-{}", text("cluster")?, text("peer_listen")?))
 }
 
 fn claim(block: u16) -> Option<TcpListener> {

@@ -1,6 +1,7 @@
 //! `cluster clone`.
 
 use std::fs;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use anyhow::ensure;
@@ -135,4 +136,83 @@ async fn a_clone_gets_no_address_that_a_replaced_machine_had() {
     let said = fails(&mut run("clone --to drill --hosts x,y,b")).await;
     assert!(said.contains("server 2 would have the address of a machine that was"), "{said}");
     succeeds(&mut run("clone --to drill --hosts x,y,b --port 9100")).await;
+}
+
+#[tokio::test]
+async fn no_other_path_gives_a_clone_the_directories_of_the_original() {
+    let site = Site::new(0).await;
+    let run = |line: &str| {
+        let mut command = shardwright(&format!("cluster {line} --dir prod --hosts a --data-dir"));
+        command.current_dir(site.dir());
+        command
+    };
+    succeeds(run("init").arg(site.path("data"))).await;
+    fs::create_dir_all(site.path("data/node-0")).unwrap();
+    std::os::unix::fs::symlink(site.path("data"), site.path("link")).unwrap();
+    for base in [site.path("link"), "../data".into(), site.path("data/node-0/inside")] {
+        let said = fails(run("clone --to drill --port 9100").arg(base)).await;
+        assert!(said.contains("a directory of the") && !site.path("drill").exists(), "{said}");
+    }
+    succeeds(run("clone --to drill --port 9100").arg(site.path("other"))).await;
+}
+
+/// So many sets of one server, with values, and with room for a clone.
+async fn with_sets(sets: usize) -> (Cluster, Values) {
+    let mut cluster = Cluster::with_room_for(1, 2 * sets).await;
+    for _ in 1..sets {
+        let added = cluster.add_set().await;
+        cluster.start(&added);
+        cluster.settled().await;
+    }
+    let values = Values::write(&cluster.client(), [100 * KIB; 6]).await;
+    (cluster, values)
+}
+
+/// Stops the cluster, and starts a clone that has the site's directory for its machine's.
+async fn start_clone(cluster: &mut Cluster) -> (PathBuf, Vec<Process>) {
+    cluster.kill(&cluster.all());
+    let (dir, count) = (cluster.site.path("clone"), cluster.all().len());
+    let (hosts, port) =
+        (vec!["127.0.0.1"; count].join(","), cluster.site.more_ports(2 * count, 2 * count));
+    let mut clone = command(cluster, &format!("cluster clone --hosts {hosts} --port {port}"));
+    succeeds(clone.arg("--to").arg(&dir)).await;
+    let start = |id| {
+        let (config, mut node) =
+            (dir.join(format!("node-{id}.toml")), shardwright("node --config"));
+        node.arg(&config).env("SHARDWRIGHT_MACHINE_DIR", cluster.site.dir());
+        Process::logged(&mut node, &config.with_extension("log"))
+    };
+    let servers = (0..count).map(start).collect();
+    succeeds(shardwright("status --wait-up --timeout 60 --dir").arg(&dir)).await;
+    (dir, servers)
+}
+
+#[tokio::test]
+async fn a_move_of_a_clones_voters_does_not_retire_the_originals() {
+    let (mut cluster, values) = with_sets(2).await;
+    // The original's stubs lie in the site's directory too.
+    let (dir, servers) = start_clone(&mut cluster).await;
+    succeeds(shardwright("cluster move-voters --to-set 1 --dir").arg(&dir)).await;
+    eventually("the clone's voter to resign", async || {
+        ensure!(cluster.stubs().iter().any(|it| fs::read(it).is_ok_and(|it| !it.is_empty())));
+        Ok(())
+    })
+    .await;
+    drop(servers);
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
+async fn a_clone_finds_voters_that_have_moved_since_its_files_were_written() {
+    let (mut cluster, values) = with_sets(3).await;
+    succeeds(&mut command(&cluster, "cluster move-voters --to-set 1 --no-wait")).await;
+    for id in cluster.all() {
+        let note = cluster.data_dir(id).join("voters");
+        cluster.until(id, "the move", |status| status.voting_set == 1 && note.exists()).await;
+    }
+    let (dir, _servers) = start_clone(&mut cluster).await;
+    let file = ClusterFile::load(&dir.join(ClusterFile::NAME)).unwrap();
+    values.check(&Client::new(&file.endpoints(), &Config::from(&file)).unwrap()).await;
 }

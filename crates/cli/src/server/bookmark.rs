@@ -23,10 +23,10 @@ pub(super) struct SharedMemory {
 }
 
 impl SharedMemory {
-    /// The address tells a clone's server from the original's.
-    pub fn of(Config { cluster, id, peer_listen, .. }: &Config) -> SharedMemory {
-        let address = peer_listen.replace('/', "_");
-        SharedMemory { file: format!("/dev/shm/shardwright-{cluster}-{id}-{address}").into() }
+    /// The address tells the original's server from that of a copy which has no id of its own.
+    pub fn of(config: &Config) -> SharedMemory {
+        let (name, address) = (config.name_on_machine(), config.peer_listen.replace('/', "_"));
+        SharedMemory { file: format!("/dev/shm/shardwright-{name}-{address}").into() }
     }
 
     fn open(&self, flags: OFlags) -> io::Result<File> {
@@ -77,11 +77,6 @@ pub(super) fn vouch(config: &Config, disk: &Arc<dyn Disk>) -> Result<()> {
     }
     shardwright_node::vouch_for_log(config.identity()?.owner(), disk, &SharedMemory::of(config))
         .map_err(|stop| anyhow!("cannot read the new Raft log: {stop}"))
-}
-
-/// Removes what an earlier server with this one's id and address has left on this machine.
-pub(super) fn remove(config: &Config) {
-    SharedMemory::of(config).set(None);
 }
 
 #[cfg(test)]

@@ -84,9 +84,22 @@ pub struct Config {
     pub tls: TlsFiles,
     /// If given, clients must use HTTPS. The files are read again whenever they change.
     pub https: Option<HttpsFiles>,
+    /// `cluster clone` writes this.
+    pub clone: Option<Cloned>,
     /// Only the [`Settings`] that differ from their defaults, so that the rest follow upgrades.
     #[serde(default)]
     pub tuning: toml::Table,
+}
+
+/// What a clone cannot take from the original's data.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Cloned {
+    /// It is random.
+    pub id: u32,
+    /// Where the servers of the sets after `voting_set` were put, since the voters may have moved there.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_servers: Vec<(ServerId, String)>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -230,6 +243,23 @@ impl Config {
     /// The servers that vote, as far as this file knows.
     pub fn voters_span(&self) -> Span {
         self.all_sizes().span(self.voting_set.unwrap_or_default())
+    }
+
+    /// The servers of other sets that this file locates: the voters, and those that may be by now.
+    pub fn introductions(&self) -> impl Iterator<Item = (ServerId, &String)> {
+        let voters = self.voters_span();
+        let later = self.clone.iter().flat_map(|it| &it.later_servers).map(|(id, at)| (*id, at));
+        let is_later =
+            move |id| id > voters.first && !voters.contains(id) && !self.span().contains(id);
+        voters.servers().zip(&self.voters).chain(later.filter(move |it| is_later(it.0)))
+    }
+
+    /// This server's name in the files that it leaves on its machine, which a clone's may share.
+    pub fn name_on_machine(&self) -> String {
+        match &self.clone {
+            Some(Cloned { id, .. }) => format!("{}-clone-{id}-{}", self.cluster, self.id),
+            None => format!("{}-{}", self.cluster, self.id),
+        }
     }
 
     /// Makes the set of this other server the one that votes.

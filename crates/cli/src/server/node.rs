@@ -139,7 +139,7 @@ async fn serve(
     fit_open_file_limit(config, &mut limits, &mut mesh_options.limits);
     let mesh = with_retries(async || Mesh::bind(mesh_options.clone()).await).await?;
     let voters = config.voters_span();
-    voters.servers().zip(&config.voters).for_each(|(id, address)| mesh.introduce(id, address));
+    config.introductions().for_each(|(id, address)| mesh.introduce(id, address));
     let DataDir { disk, index } = with_retries(async || DataDir::lock(config)).await?;
     disks.add(&disk);
     revocations::check_kept_history(config, &*disk)?;

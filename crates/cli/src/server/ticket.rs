@@ -125,7 +125,7 @@ fn resignation_in(stub: &Path) -> Option<Generation> {
 }
 
 fn stubs<'a>(file: &'a Path, config: &'a Config) -> impl Iterator<Item = PathBuf> {
-    let name = format!(".formatted-{}-{}", config.cluster, config.id);
+    let name = format!(".formatted-{}", config.name_on_machine());
     // The parent of a directory with any other name is probably not the cluster's to write to.
     let data_dir = Some(&*config.data_dir).filter(|it| it.ends_with(format!("node-{}", config.id)));
     let neighbours = [file].into_iter().chain(data_dir).flat_map(std::path::absolute);

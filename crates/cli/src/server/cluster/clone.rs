@@ -6,7 +6,8 @@
 
 use std::fs;
 use std::num::NonZero;
-use std::path::{Path, PathBuf};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Component, Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use shardwright_api::Location;
@@ -22,8 +23,7 @@ use super::loopback::Loopback;
 use super::terminal::{program, say, server_bar};
 use super::{configs, https, init, roster};
 use crate::files;
-use crate::server::bookmark;
-use crate::server::config::Config;
+use crate::server::config::{Cloned, Config};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -56,11 +56,16 @@ pub fn run(args: Args) -> Result<()> {
     let votes = |(config, _): &(&Config, _)| config.voters.is_empty();
     let voters = originals.iter().zip(&placements).filter(votes);
     let voters = Vec::from_iter(voters.map(|(_, placement)| placement.peer_address()));
+    let is_later = |(config, _): &(&Config, _)| config.set() > config.voters_span().set;
+    let later = originals.iter().zip(&placements).filter(is_later);
+    let later_servers = later.map(|(config, it)| (config.id, it.peer_address())).collect();
+    let cloned = Some(Cloned { id: rand::random(), later_servers });
     let mut clones = originals.clone();
     let mut unused = &placements[..];
     for set in clones.chunk_by_mut(|a, b| a.set() == b.set()) {
         let placements = unused.split_off(..set.len()).expect("each server has been placed");
         for config in set {
+            config.clone.clone_from(&cloned);
             configs::locate(config, placements, &voters);
             if !source.created_marker_path().exists() {
                 config.label(placements.iter().map(|placement| &placement.location));
@@ -70,7 +75,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     }
     // Balancers and clients may still have a removed set's addresses, and cannot tell a clone from it.
-    ensure_apart(&source, &source.read_configs()?, &clones)?;
+    ensure_apart((&source, &source.read_configs()?), (&args.to, &clones))?;
 
     let target = Directory::lock(&args.to)?;
     target.ensure_unused()?;
@@ -84,8 +89,6 @@ pub fn run(args: Args) -> Result<()> {
         target.cluster_entries()?.iter().try_for_each(|path| files::remove(path))?;
     }
     let left = written?;
-    // An earlier clone may have got further at these addresses, and these disks would count as old.
-    clones.iter().for_each(bookmark::remove);
     print_instructions(&target, clones.len(), &left);
     Ok(())
 }
@@ -139,8 +142,33 @@ fn disks(config: &Config) -> impl Iterator<Item = &PathBuf> {
     [&config.data_dir].into_iter().chain(&config.drives)
 }
 
+/// Where a path leads on this machine, as far as it exists here.
+fn resolve(path: &Path) -> PathBuf {
+    let follow = |mut resolved: PathBuf, part| {
+        match part {
+            Component::ParentDir => _ = resolved.pop(),
+            part => resolved.push(part),
+        }
+        resolved.canonicalize().unwrap_or(resolved)
+    };
+    std::path::absolute(path).as_deref().unwrap_or(path).components().fold(PathBuf::new(), follow)
+}
+
+/// Whether one directory is the other or lies within it, through whatever links and mounts.
+fn overlap(one: &Path, other: &Path) -> bool {
+    let file = |path: &Path| path.metadata().ok().map(|it| (it.dev(), it.ino()));
+    let is_within = |inner: &Path, outer: &Path| {
+        inner.ancestors().any(|it| it == outer || file(it).is_some() && file(it) == file(outer))
+    };
+    let (one, other) = (resolve(one), resolve(other));
+    is_within(&one, &other) || is_within(&other, &one)
+}
+
 /// Fails if a server of the clone would have a port or a directory of the original's.
-fn ensure_apart(source: &Directory, originals: &[Config], clones: &[Config]) -> Result<()> {
+fn ensure_apart(
+    (source, originals): (&Directory, &[Config]),
+    (target, clones): (&Path, &[Config]),
+) -> Result<()> {
     let locate = |config: &Config| -> Result<(Location, [NonZero<u16>; 2])> {
         let ports = [hosts::port_of(&config.s3_listen)?, hosts::port_of(config.address()?)?];
         Ok((config.location()?, ports))
@@ -162,8 +190,9 @@ fn ensure_apart(source: &Directory, originals: &[Config], clones: &[Config]) -> 
                 "server {id} would have a port of the original's server {other}; choose other hosts, \
                  or another --port"
             );
-            let is_shared =
-                |dir: &PathBuf| disks(original).any(|it| source.path().join(it) == *dir);
+            let is_shared = |dir: &PathBuf| {
+                disks(original).any(|it| overlap(&source.path().join(it), &target.join(dir)))
+            };
             let is_same_machine = is_same_host || is_loopback(&here) && is_loopback(there);
             ensure!(
                 !is_same_machine || !disks(clone).any(is_shared),
@@ -244,6 +273,7 @@ fn write_files(
 fn models(source: &Directory, clone: &Config, port: NonZero<u16>) -> Result<Vec<Config>> {
     let span = clone.numbering().span(SetId::FIRST);
     let mut models = source.read_set(span)?;
+    models.iter_mut().for_each(|it| it.clone.clone_from(&clone.clone));
     if source.created_marker_path().exists() {
         let layout = Loopback { port, ..Loopback::of(&models[0])? };
         let (own, voters) = (layout.place(span)?, layout.place(clone.voters_span())?);

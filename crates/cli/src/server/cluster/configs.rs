@@ -62,6 +62,7 @@ pub fn for_cluster(placements: &[Placement], shape: Shape, data_base: &Path) -> 
         access_log: None,
         tls: tls_files(ServerId(0)),
         https: None,
+        clone: None,
         tuning: toml::Table::new(),
     };
     let sets = (0..)
