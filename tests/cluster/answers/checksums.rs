@@ -3,7 +3,7 @@
 use super::ask;
 use crate::harness::backup::{self, empty_cluster};
 use crate::harness::mirror::assert_same;
-use crate::harness::{BUCKET, Cluster, succeeds};
+use crate::harness::{BUCKET, Cluster, fails, succeeds};
 
 /// Each algorithm's published digest of `abc`.
 const OF_ABC: [(&str, &str); 5] = [
@@ -87,4 +87,26 @@ async fn the_newer_checksums_wait_until_every_server_can_read_them() {
     cluster.client().raise_level(13, false).await.unwrap();
     cluster.until(0, "level 13", |status| status.nodes[0].level == 13).await;
     ask(&cluster, "POST /new?uploads", &["x-amz-checksum-algorithm: SHA512"], "").await.expect(200);
+}
+
+#[tokio::test]
+async fn a_head_with_a_newer_checksum_is_refused_below_level_13_before_anything_is_changed() {
+    let (source, store, mut new) =
+        (&Cluster::new(1).await, Cluster::new(1).await, Cluster::formatted(1).await);
+    let mut previous = new.command("node", 0);
+    new.start_with(0, previous.env("SHARDWRIGHT_TEST_AS_PREVIOUS_RELEASE", "1"));
+    new.serving().await;
+    let place = (store.endpoint(0), &store.credentials());
+    ask(source, "PUT /old", &["x-amz-checksum-crc32: NSRBwg=="], "abc").await.expect(200);
+    for (name, digest) in OF_ABC {
+        let header = format!("x-amz-checksum-{name}: {digest}");
+        ask(source, "PUT /new", &[&header], "abc").await.expect(200);
+        succeeds(&mut backup::command(source, place, "run")).await;
+        let said = fails(&mut backup::command(&new, place, "restore")).await;
+        assert!(said.contains(name) && said.contains("cluster upgrade"), "{said}");
+        assert_eq!(new.client().log_end().await.unwrap(), 0);
+    }
+    source.client().delete(BUCKET, "new").await.unwrap();
+    succeeds(&mut backup::command(source, place, "run")).await;
+    succeeds(&mut backup::command(&new, place, "restore")).await;
 }

@@ -162,7 +162,6 @@ pub async fn restore(
             let cannot = || format!("cannot restore head {}", name.number);
             let whole = catalog.manifest(name).await.with_context(cannot)?;
             let head = scope.of_head(whole.clone())?;
-            level::check(client, &head).await?;
             let index = Index::read((store, catalog), name, |slot| scope.has(slot)).await;
             let index = index.with_context(cannot)?;
             if let Some(damage) = index.damage.clone().filter(|_| !options.allows_missing) {
@@ -170,6 +169,7 @@ pub async fn restore(
                     "with --allow-missing, what the index lists after its damaged part is restored";
                 return Err(damage).context(hint).with_context(cannot);
             }
+            level::check(client, &head, &index).await?;
             let credentials = Credentials::read(store, catalog, (name, &head), options).await?;
             Ok((name, (whole, head), index, credentials))
         };
