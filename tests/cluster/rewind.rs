@@ -10,9 +10,11 @@ use md5::{Digest, Md5};
 use shardwright_api::TAGS_HEADER;
 use shardwright_client::{Condition, LogLine, LogQuery, Position, Versioning};
 
-use crate::harness::{BUCKET, Cluster, MIB, Process, Value, fails, run, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, MIB, Process, Value, eventually, fails, run, shardwright, succeeds,
+};
 use crate::mirror::proxy::{serve, withholding};
-use crate::mirror::{assert_holds, put};
+use crate::mirror::{assert_holds, put, value};
 
 /// In the arguments, `B` stands for the bucket.
 fn command(cluster: &Cluster, arguments: &str) -> Command {
@@ -358,4 +360,31 @@ async fn a_rewind_outlasts_a_copy_that_fails_after_its_status() {
         tokio::join!(succeeds(&mut rewind), fail);
         assert_holds(cluster, "a/film=1").await;
     }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_resumed_rewind_names_the_position_that_undoes_all_of_it() {
+    let cluster = &versioned().await;
+    let client = cluster.client();
+    put(cluster, "a/changed", "1").await;
+    let position = client.log_end().await.unwrap();
+    put(cluster, "a/changed a/new", "2").await;
+    let undo = format!("rewind to position {}\n", client.log_end().await.unwrap());
+    let deletes = format!("DELETE /{BUCKET}/a/new");
+    let (proxy, mut withheld) = withholding(cluster, deletes, identity).await;
+    let mut first = rewind(cluster, position, &format!("--yes --endpoints {proxy}"));
+    let first = Process::logged(&mut first, &cluster.site.path("rewind.log"));
+    let _delete = withheld.recv().await.unwrap();
+    eventually("the other key to be rewound", async || {
+        anyhow::ensure!(value(cluster, "a/changed").await.unwrap() == "1");
+        Ok(())
+    })
+    .await;
+    drop(first);
+
+    let said = succeeds(&mut rewind(cluster, position, "--yes")).await;
+    assert!(said.contains(&undo), "{said}");
+    assert_holds(cluster, "a/changed=1 a/new").await;
+    assert!(client.unfinished(BUCKET, "").await.unwrap().is_empty());
+    assert!(!succeeds(&mut rewind(cluster, position, "--yes")).await.contains(&undo));
 }

@@ -5,6 +5,7 @@
 
 mod moment;
 mod plan;
+mod start;
 
 use std::io::{self, Write};
 use std::sync::OnceLock;
@@ -18,6 +19,7 @@ use time::OffsetDateTime;
 use tokio::sync::Semaphore;
 
 use self::plan::{Change, Plan};
+use self::start::Start;
 use super::connect::write_failed;
 use super::objects::Name;
 use crate::progress::bar;
@@ -123,7 +125,9 @@ impl Rewind {
             is_allowed,
             "nothing was changed, since versions may be missing; to go ahead, add --allow-missing"
         );
-        writeln!(out, "to undo this, rewind to position {end}")?;
+        let start = Start::note(client, (bucket, prefix, is_prefix), (position, end)).await;
+        let start = start.context("cannot note where the rewind begins")?;
+        writeln!(out, "to undo this, rewind to position {}", start.position)?;
         let bar = bar("{pos} of {len} objects, {eta} left", changes.len() as u64)
             .with_prefix("Rewinding");
         let make = async |change @ Change { key, .. }: &Change| {
@@ -157,6 +161,7 @@ impl Rewind {
             })
             .await;
         failure.into_inner().map_or(Ok(()), Err)?;
+        start.forget(client).await.context("all is rewound, but its mark cannot be removed")?;
         Ok(format!(
             "rewound {name} to position {position}: restored {restored} objects ({bytes}) and deleted {deleted}"
         ))
