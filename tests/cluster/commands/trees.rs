@@ -122,3 +122,14 @@ async fn rm_brings_back_no_deleted_object_whose_old_version_is_locked() {
         assert_eq!(client.list_all_versions("kept", "").await.unwrap().len(), 2);
     }
 }
+
+#[tokio::test]
+async fn get_fetches_a_directory_that_has_a_folder_marker() {
+    let up = Up::new(1, "").await;
+    for (key, value) in [("dir/", ""), ("dir/a", "value")] {
+        up.client().put(crate::harness::BUCKET, key, value).await.unwrap();
+    }
+    let out = up.site.path("out");
+    succeeds(up.command(&format!("get {}/dir/", crate::harness::BUCKET)).arg(&out)).await;
+    assert_eq!(fs::read(out.join("a")).unwrap(), b"value");
+}

@@ -49,8 +49,8 @@ pub struct Get {
     name: Name,
     /// Where to write it [default: standard output].
     file: Option<PathBuf>,
-    /// Fetch every object under KEY/ into the directory FILE. A name that ends with a slash, and is no
-    /// object's, does so too.
+    /// Fetch every object under KEY/ into the directory FILE. A name that ends with a slash does so
+    /// too, unless it has bytes of its own.
     #[arg(long, short, requires = "file", conflicts_with_all = ["range", "version_id"])]
     recursive: bool,
     /// Only these bytes, as in HTTP: 0-99, 100- or -100.
@@ -157,7 +157,8 @@ impl Get {
         }
         let is_whole = self.range.is_none() && self.version_id.is_none();
         let Some(file) = file.filter(|_| is_whole && key.ends_with('/')) else { return Ok(None) };
-        let is_tree = file.is_dir() || self.connect.client()?.head(bucket, key).await?.is_none();
+        let is_tree = file.is_dir()
+            || self.connect.client()?.head(bucket, key).await?.is_none_or(|it| it.size == 0);
         Ok(is_tree.then_some(file))
     }
 }
