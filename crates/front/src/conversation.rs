@@ -14,7 +14,7 @@ use http::request::Parts;
 use http::{Method, StatusCode, Version};
 use shardwright_s3::proxying::{
     self, Arrivals, Challenge, CloseSignal, Crossed, Framing, HOP_HEADER_COPIES, Head, Heading,
-    Host, Input, LATE_CHALLENGE, Latest, Link, MustBeLast, RefusedEncoder, send,
+    Host, Input, LATE_CHALLENGE, Latest, Link, MustBeLast, RefusedEncoder, Steward, send,
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::{mpsc, oneshot};
@@ -52,12 +52,8 @@ impl Host for Conversations {
         true
     }
 
-    fn has_line(&self) -> bool {
-        true
-    }
-
-    fn note_dropped_write(&self, path: &str) {
-        self.0.count(path, &Reply::unavailable("it has waited too long for a busy front"));
+    fn steward(&self) -> Option<&dyn Steward> {
+        Some(&*self.0)
     }
 
     fn begin_closing(&self) {

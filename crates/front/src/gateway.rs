@@ -15,7 +15,7 @@ use http::{HeaderMap, HeaderValue, StatusCode};
 use parking_lot::Mutex;
 use serde_json::json;
 use shardwright_loops::hosted;
-use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Scope, Turn, is_playlist};
+use shardwright_s3::proxying::{self, Challenges, ObjectWrite, Scope, Steward, Turn, is_playlist};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -55,6 +55,8 @@ pub struct Gateway {
     pub spool: Arc<Spool>,
     writer: Writer,
     metrics: Metrics,
+    /// When an encoder's write last began.
+    encoder_heard_at: Mutex<Option<Instant>>,
     /// When the present second began, and its warnings.
     warnings: Mutex<(Instant, u32)>,
 }
@@ -75,6 +77,18 @@ pub fn invalid(why: &str) -> Reply {
     Reply::error(StatusCode::BAD_REQUEST, "InvalidRequest", why)
 }
 
+impl Steward for Gateway {
+    fn has_encoders(&self) -> bool {
+        self.encoder_heard_at
+            .lock()
+            .is_some_and(|at| at.elapsed() < SILENT_PERIODS * SILENCE_PERIOD)
+    }
+
+    fn note_dropped_write(&self, path: &str) {
+        self.count(path, &Reply::unavailable("it has waited too long for a busy front"));
+    }
+}
+
 impl Gateway {
     pub fn new(
         name: String,
@@ -92,6 +106,7 @@ impl Gateway {
             servers,
             spool: Spool::new(spool_bytes),
             metrics: Metrics::new(),
+            encoder_heard_at: Mutex::default(),
             warnings: Mutex::new((Instant::now(), 0)),
         }
     }
@@ -177,6 +192,9 @@ impl Gateway {
         let tape = recorder.tape().clone();
         let is_checkable = credentials::is_checkable(&head);
         let signer = head.extensions.get().cloned();
+        if signer.is_none() {
+            *self.encoder_heard_at.lock() = Some(Instant::now());
+        }
         let place = self.order.enter(write, is_checkable, signer, &tape, turn, predecessors);
         self.writer.recognise(&tape, &place);
         let (gateway, began) = (self.clone(), Instant::now());
@@ -226,7 +244,7 @@ impl Gateway {
     }
 
     /// An encoder reads no answer, so this is the only trace of a write that has failed.
-    pub fn count(&self, path: &str, reply: &Reply) {
+    fn count(&self, path: &str, reply: &Reply) {
         if reply.status.is_success() {
             self.metrics.stored_writes.inc();
         } else if !matches!(

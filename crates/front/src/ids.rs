@@ -10,7 +10,6 @@ use std::time::SystemTime;
 use http::HeaderValue;
 use http::request::Parts;
 use parking_lot::Mutex;
-use shardwright_s3::proxying::has_session_token;
 
 use crate::credentials;
 
@@ -26,8 +25,6 @@ pub struct Ids {
 pub enum Sender {
     Token([u8; 32]),
     Key([u8; 32]),
-    /// The servers count a temporary key as its parent, which only they know.
-    TemporaryKeys,
 }
 
 #[derive(Default)]
@@ -60,7 +57,6 @@ impl Sender {
     pub fn of(head: &Parts, credential: &[u8; 32]) -> Sender {
         match credentials::has_token(head) {
             true => Sender::Token(*credential),
-            false if has_session_token(head) => Sender::TemporaryKeys,
             false => Sender::Key(*credential),
         }
     }
@@ -95,8 +91,7 @@ impl Slot<'_> {
         *dated_ms = now_ms.max(*state.accepted_ms(*sender));
         state.count += 1;
         let unique: u64 = rand::random();
-        let group = if *sender == Sender::TemporaryKeys { "t" } else { "" };
-        let id = format!("{dated_ms} {name} {unique:x} {run:x}.{group}{number} {}", state.count);
+        let id = format!("{dated_ms} {name} {unique:x} {run:x}.{number} {}", state.count);
         id.try_into().expect("the name is one word")
     }
 

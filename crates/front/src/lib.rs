@@ -54,7 +54,7 @@ const STOP_NOTICE: Duration = Duration::from_millis(500);
 
 /// The settings of a front.
 pub struct Options {
-    /// What tells this front from those on other machines. It is one word, and outlasts a restart.
+    /// What tells this front from others. It is one word, and outlasts a restart.
     pub name: String,
     /// The servers' addresses, as the operator lists them. It is asked again every second.
     pub listing: Addresses,

@@ -13,6 +13,7 @@ use sha2::{Digest, Sha256};
 pub use crate::auth::challenges::{Challenge, Challenges, LATE_CHALLENGE};
 pub use crate::auth::hops::COPIES as HOP_HEADER_COPIES;
 use crate::auth::sigv4::Signature;
+use crate::auth::temporary::{self, Terms};
 pub use crate::auth::token::{CHALLENGE, awaits_challenge, presented as presented_token};
 use crate::budget::porch::APPEND_PATH;
 pub use crate::encoder::ORDERED_HEADER;
@@ -23,12 +24,12 @@ pub use crate::encoder::placing::{Crossed, MustBeLast, Placed};
 pub use crate::http1::{Framing, Head, Heading, Input, send};
 pub use crate::monitor::BUCKETS_S as REQUEST_BUCKETS_S;
 pub use crate::object::waiting::is_asked_for as asks_to_wait;
-use crate::request::head::{RESERVED, SESSION_TOKEN};
+use crate::request::head::RESERVED;
 pub use crate::request::redact::without_secrets;
 use crate::request::{COPY_SOURCE, Request, copy_source, hoisted, query, virtual_hosts};
 pub use crate::transport::connections::CloseSignal;
 pub use crate::transport::host::{Host, Link};
-pub use crate::transport::line::GRACE;
+pub use crate::transport::line::{GRACE, Steward};
 pub use crate::transport::server::accept;
 pub use crate::transport::socket::Latest;
 pub use crate::write::id::{HEADER as WRITE_ID_HEADER, is_playlist};
@@ -36,7 +37,7 @@ pub use crate::write::id::{HEADER as WRITE_ID_HEADER, is_playlist};
 /// A request that takes effect only once, however often it is sent with one write id.
 #[derive(Clone)]
 pub struct ObjectWrite {
-    /// A hash of its token, or of its key's id. Neither has been verified.
+    /// A hash of its token, or of its key's id. Neither has been verified. A temporary key counts as its parent, as in the log.
     pub sender: [u8; 32],
     /// Its decoded path, which starts with the bucket. Each part of an upload has one of its own.
     pub path: String,
@@ -80,7 +81,12 @@ fn read<T>(
 
 fn sender_of(Request { head, query, .. }: &Request) -> Option<[u8; 32]> {
     Some(match Signature::find(head, query) {
-        Ok(signature) => Sha256::digest(signature?.access_key).into(),
+        Ok(signature) => {
+            let id = signature?.access_key;
+            let token = temporary::presented(&head.headers).ok().flatten();
+            let terms = token.and_then(|token| Terms::decode(token, id).ok());
+            Sha256::digest(terms.as_ref().map_or(id, |it| it.parent.id())).into()
+        }
         Err(_) => Sha256::digest(head.headers.get(AUTHORIZATION)?).into(),
     })
 }
@@ -160,12 +166,6 @@ pub fn changes_objects(head: &Parts, domains: &[String]) -> bool {
 pub fn follows_log(head: &Parts) -> bool {
     let follows = |query: &str| query.split('&').any(|it| it == "follow=true");
     head.uri.path() == APPEND_PATH && head.uri.query().is_some_and(follows)
-}
-
-/// Whether a request is signed with a temporary key, or claims to be.
-pub fn has_session_token(head: &Parts) -> bool {
-    let is_named = |query: &str| query.to_ascii_lowercase().contains(SESSION_TOKEN);
-    head.headers.contains_key(SESSION_TOKEN) || head.uri.query().is_some_and(is_named)
 }
 
 /// What the kernel knows of a connection's client, whatever lies unread. It means nothing once the connection has ended.

@@ -6,8 +6,8 @@
 
 **Cause.** The front numbered its slots for each access key, and the servers file a temporary key under its parent. So two open writes had one sender.
 
-**Fix.** All temporary keys share one series of slots, which no other key uses. One series for all signed writes would do too, but the voters keep a row for each key and slot.
+**Fix.** A front takes the parent from the session token, for the slots and for the order. A first fix gave all temporary keys one series of slots. But a tester then found the same mismatch in playlists: two siblings' versions were sent at once, and 2% got 409. Two fronts on one machine did likewise, so a front's name now has its address.
 
-**Cost.** A parent may get as many of those rows as the front has ever had open writes of temporary keys.
+**Cost.** Siblings' writes of one key wait for each other, as one key's do.
 
-**Test.** `open_writes_of_a_key_and_its_temporary_keys_have_different_senders`.
+**Test.** `open_writes_of_a_key_and_its_temporary_keys_have_different_senders` and `temporary_keys_of_one_parent_may_race_for_a_playlist`.

@@ -2,12 +2,14 @@
 
 use std::process::Command;
 
+use shardwright_client::Config;
 use tokio::io::AsyncReadExt;
 use tokio::net::TcpListener;
 
 use super::Origin;
 use crate::harness::front::{Front, send_to};
 use crate::harness::{BUCKET, Clocks, Request, Site, shardwright};
+use crate::security::temporary_keys::{Temporary, parent};
 
 #[tokio::test]
 async fn signed_writes_are_stored_as_soon_as_a_fronts_clock_has_been_put_right() {
@@ -30,6 +32,21 @@ async fn signed_writes_are_stored_as_soon_as_a_fronts_clock_has_been_put_right()
     }
 }
 
+#[tokio::test]
+async fn temporary_keys_of_one_parent_may_race_for_a_playlist() {
+    let origin = Origin::new("").await;
+    let (parent, url) = (parent(&origin.cluster).await, format!("/{BUCKET}/live/index.m3u8"));
+    let job = async |_| {
+        let key = Temporary::new(&origin.cluster, &parent, "s3:PutObject", "live/").await;
+        for _ in 0..25 {
+            let put = Request::new("PUT", &origin.front.url(&url)).chunked("#EXTM3U");
+            let (status, why) = key.send(put).await;
+            assert_eq!(status, 200, "{why}");
+        }
+    };
+    futures::future::join_all((0..8).map(job)).await;
+}
+
 /// The servers count them as one credential, and would find a long upload's id older than a sibling's.
 #[tokio::test]
 async fn open_writes_of_a_key_and_its_temporary_keys_have_different_senders() {
@@ -38,13 +55,11 @@ async fn open_writes_of_a_key_and_its_temporary_keys_have_different_senders() {
     let mut command = shardwright(&format!("front --endpoints {}", server.local_addr().unwrap()));
     let front = Front::run(&site, &mut command).await;
     let (mut senders, mut open) = (std::collections::BTreeSet::new(), Vec::new());
-    let session = "x-amz-security-token: t\r\n";
-    for (key, session) in [("parent", ""), ("first", session), ("second", session)] {
-        let put = format!(
-            "PUT /b/{key} HTTP/1.1\r\nHost: h\r\nContent-Length: 1\r\n{session}\
-             Authorization: AWS4-HMAC-SHA256 Credential={key}/20270101/r/s3/aws4_request, \
-             SignedHeaders=host, Signature=0\r\n\r\n"
-        );
+    // It is that of `id`, whose parent is `key`.
+    let session = "x-amz-security-token: sws_AmlkAANrZXkJAQRwYWlsAAEBcAILAQEBAA";
+    for (key, header) in [("key", "x-other: none"), ("id", session)] {
+        let put = Request::new("PUT", &front.url(&format!("/b/{key}"))).header(header);
+        let put = put.signed(&Config::new(key, "secret")).head(1);
         open.push(send_to(&front.address, put.as_bytes()).await);
         let id = loop {
             let (mut stream, _) = server.accept().await.unwrap();

@@ -4,14 +4,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use anyhow::Context;
 use rustix::process::Signal;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::Origin;
-use crate::harness::{BUCKET, KIB, Request};
+use crate::harness::front::Front;
+use crate::harness::{BUCKET, KIB, Request, Site, expect_failure, shardwright};
 
 /// Passes a connection's requests on after a second, and counts their bytes.
 async fn queue(mut near: TcpStream, mut far: TcpStream, sent_bytes: Arc<AtomicUsize>) {
@@ -80,4 +82,20 @@ async fn requests_that_were_abandoned_in_a_pause_are_not_begun_and_those_of_enco
     origin.front.until("stored_writes", EACH).await;
     origin.front.until("failed_writes", EACH).await;
     assert!(origin.logged().await.iter().all(|(name, _)| name.ends_with(".ts")));
+}
+
+/// A pause stands in for a front that is too busy to accept.
+#[tokio::test]
+async fn an_encoder_can_connect_though_a_crowd_has_filled_the_ports_queue() {
+    let site = Site::new(1).await;
+    let front = Front::run(&site, &mut shardwright("front --endpoints 127.0.0.1:1")).await;
+    front.process.pause();
+    let connect =
+        async || timeout(Duration::from_secs(3), TcpStream::connect(&front.address)).await;
+    for _ in 0..5000 {
+        let Ok(client) = connect().await else { break };
+        client.unwrap().write_all(b"GET /b/k HTTP/1.1\r\nHost: h\r\n\r\n").await.unwrap();
+    }
+    let verdict = connect().await.map(drop).context("it cannot connect");
+    expect_failure("crowd-turns-encoders-away", "it cannot connect", verdict);
 }

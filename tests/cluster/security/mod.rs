@@ -12,7 +12,7 @@ mod rights;
 mod rotation;
 mod secrets;
 mod strangers;
-mod temporary_keys;
+pub mod temporary_keys;
 mod tokens;
 
 use crate::harness::Up;

@@ -68,7 +68,7 @@ pub fn run(args: Args) -> Result<()> {
     let listing: Addresses =
         Arc::new(move || Ok(connect.resolve_keyless().map_err(io::Error::other)?.0));
     let options = Options {
-        name: machine_name(),
+        name: front_name(&listen),
         listing,
         config,
         domains,
@@ -118,7 +118,7 @@ async fn serve(
     Ok(())
 }
 
-fn machine_name() -> String {
-    let name = rustix::system::uname().nodename().to_string_lossy().into_owned();
+fn front_name(listen: &str) -> String {
+    let name = format!("{}/{listen}", rustix::system::uname().nodename().to_string_lossy());
     format!("front@{}", name.replace(|letter: char| !letter.is_ascii_graphic(), "_"))
 }

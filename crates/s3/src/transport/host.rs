@@ -9,6 +9,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 
 use super::connections::{CloseSignal, Connection};
+use super::line::Steward;
 use super::socket::Latest;
 use crate::encoder::arrivals::{Arrival, Arrivals};
 
@@ -32,13 +33,10 @@ pub trait Host: Send + Sync + 'static {
         false
     }
 
-    /// Whether new connections wait in a [line](super::line) while it is short of time.
-    fn has_line(&self) -> bool {
-        false
+    /// If it has one, new connections wait in a [line](super::line) while it is short of time.
+    fn steward(&self) -> Option<&dyn Steward> {
+        None
     }
-
-    /// Notes that a signed write to this path has been closed there, unread.
-    fn note_dropped_write(&self, _path: &str) {}
 
     /// Keeps a new plain connection waiting, if need be. Some of its bytes may have been `read` already.
     fn receive(&self, _read: &[u8], _stream: &TcpStream) -> impl Future<Output = Reception> + Send {

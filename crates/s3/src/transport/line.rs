@@ -5,7 +5,9 @@
 //! the runtime's queue, which is no time if that is short. The others wait here, unknown to the runtime, where one
 //! whose client gives up has cost a few system calls.
 //!
-//! They must not wait in the kernel's queue, since that would fill and turn encoders away too. An encoder does not wait here.
+//! Even that adds up, since each comes several times. Only a full queue in the kernel turns clients away for nothing, so
+//! only a few are accepted for each turn. But that would turn encoders away too. So while there are any, all
+//! connections are accepted at once, and theirs do not wait here.
 
 use std::collections::VecDeque;
 use std::net::{IpAddr, TcpStream};
@@ -22,6 +24,8 @@ use crate::encoder::door::Round;
 
 /// So many connections may begin after a turn that was prompt, and only one after any other.
 const BATCH: u32 = 16;
+/// So many may join the line after a slow turn, and after a prompt one.
+const INTAKE: [u32; 2] = [16, 64];
 const PROMPT_TURN: Duration = Duration::from_millis(25);
 /// Once the oldest has waited this long, the newest goes first. In their own order, all would begin just as their
 /// clients give up.
@@ -55,40 +59,53 @@ struct Waiting {
     since: Instant,
 }
 
-pub struct Line<F> {
+/// Whoever has a line.
+pub trait Steward: Sync {
+    /// Whether encoders are using the port.
+    fn has_encoders(&self) -> bool;
+
+    /// Notes that a signed write to this path has been closed unread.
+    fn note_dropped_write(&self, path: &str);
+}
+
+pub struct Line<'a> {
+    steward: Option<&'a dyn Steward>,
     waiting: VecDeque<Waiting>,
     capacity: usize,
     /// How many more may begin before the next turn has ended.
     credit: u32,
+    /// How many more may join the line until then.
+    intake: u32,
     turn: Option<JoinHandle<Duration>>,
     is_strained: bool,
     begun: u32,
     swept_at: Instant,
-    /// It is told the path of each write that is closed unread.
-    note_dropped: F,
 }
 
-impl<F: Fn(&str)> Line<F> {
-    pub fn new(capacity: usize, note_dropped: F) -> Self {
+impl<'a> Line<'a> {
+    /// With no steward, nobody waits.
+    pub fn new(capacity: usize, steward: Option<&'a dyn Steward>) -> Self {
         Line {
+            steward,
             waiting: VecDeque::new(),
             capacity,
             credit: BATCH,
+            intake: INTAKE[1],
             turn: None,
             is_strained: false,
             begun: 0,
             swept_at: Instant::now(),
-            note_dropped,
         }
     }
 
     /// Whether no connection can be accepted.
     pub fn is_full(&self) -> bool {
-        self.waiting.len() >= self.capacity
+        self.intake == 0 || self.waiting.len() >= self.capacity
     }
 
     /// Keeps a connection, unless it may begin now.
     pub async fn enter(&mut self, visitor: Visitor) -> Option<Visitor> {
+        let Some(steward) = self.steward else { return Some(visitor) };
         if self.waiting.is_empty() && self.credit > 0 {
             self.credit -= 1;
             return Some(visitor);
@@ -103,32 +120,35 @@ impl<F: Fn(&str)> Line<F> {
         }
         let Some(start) = Start::of(&bytes[..peeked.unwrap_or(0)]) else { return Some(visitor) };
         self.waiting.push_back(Waiting { visitor, start, since: Instant::now() - age });
-        if self.is_full()
+        self.intake -= u32::from(!steward.has_encoders());
+        if self.waiting.len() >= self.capacity
             && self.is_strained
             && let Some(oldest) = self.waiting.pop_front_if(|it| it.start != Start::Handshake)
         {
-            oldest.close(&self.note_dropped);
+            oldest.close(self.steward);
         }
         None
     }
 
-    /// Waits until one may begin. It loses none if it is cancelled.
-    pub async fn next(&mut self) -> Visitor {
-        loop {
-            if self.credit == 0 {
-                self.await_turn().await;
-            }
-            if self.swept_at.elapsed() >= BEHIND {
-                self.sweep();
-            }
-            let Some(waiting) = self.choose() else { return std::future::pending().await };
+    /// Waits until one may begin, or a turn has ended. It loses none if it is cancelled.
+    pub async fn next(&mut self) -> Option<Visitor> {
+        while self.credit > 0 {
+            let Some(waiting) = self.choose() else { break };
             if waiting.is_abandoned() {
-                waiting.close(&self.note_dropped);
+                waiting.close(self.steward);
             } else {
                 self.credit -= 1;
-                return waiting.visitor;
+                return Some(waiting.visitor);
             }
         }
+        if self.credit > 0 && self.intake > 0 {
+            return std::future::pending().await;
+        }
+        self.await_turn().await;
+        if self.swept_at.elapsed() >= GRACE {
+            self.sweep();
+        }
+        None
     }
 
     /// All that wait, oldest first.
@@ -146,6 +166,7 @@ impl<F: Fn(&str)> Line<F> {
         });
         self.is_strained = turn.await.is_ok_and(|took| took > PROMPT_TURN);
         (self.turn, self.credit) = (None, if self.is_strained { 1 } else { BATCH });
+        self.intake = INTAKE[usize::from(!self.is_strained)];
     }
 
     fn choose(&mut self) -> Option<Waiting> {
@@ -166,7 +187,7 @@ impl<F: Fn(&str)> Line<F> {
     fn sweep(&mut self) {
         for waiting in std::mem::take(&mut self.waiting) {
             match waiting.is_abandoned() {
-                true => waiting.close(&self.note_dropped),
+                true => waiting.close(self.steward),
                 false => self.waiting.push_back(waiting),
             }
         }
@@ -179,9 +200,9 @@ impl Waiting {
         self.since.elapsed() > GRACE && has_hung_up(self.visitor.stream.as_fd())
     }
 
-    fn close(self, note_dropped: impl Fn(&str)) {
-        if let Start::SignedWrite(path) = &self.start {
-            note_dropped(path);
+    fn close(self, steward: Option<&dyn Steward>) {
+        if let (Start::SignedWrite(path), Some(steward)) = (&self.start, steward) {
+            steward.note_dropped_write(path);
         }
     }
 }
@@ -206,11 +227,22 @@ impl Start {
 
 #[cfg(test)]
 mod tests {
-    use std::cell::RefCell;
     use std::io::Write;
     use std::net::TcpListener;
 
+    use parking_lot::Mutex;
+
     use super::*;
+
+    impl Steward for Mutex<Vec<String>> {
+        fn has_encoders(&self) -> bool {
+            true
+        }
+
+        fn note_dropped_write(&self, path: &str) {
+            self.lock().push(path.into());
+        }
+    }
 
     fn signed(path: &str) -> String {
         format!("PUT {path} HTTP/1.1\r\nAuthorization: AWS4-HMAC-SHA256 x\r\n\r\n")
@@ -218,8 +250,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_line_that_is_behind_passes_encoders_serves_the_newest_and_drops_the_abandoned() {
-        let (listener, dropped) = (TcpListener::bind("127.0.0.1:0").unwrap(), RefCell::new(vec![]));
-        let mut line = Line::new(100, |path: &str| dropped.borrow_mut().push(path.to_owned()));
+        let (listener, dropped) = (TcpListener::bind("127.0.0.1:0").unwrap(), Mutex::new(vec![]));
+        let mut line = Line::new(100, Some(&dropped));
         line.credit = 0;
         let mut clients = Vec::new();
         for (head, waits) in [
@@ -244,10 +276,11 @@ mod tests {
         clients[0].shutdown(std::net::Shutdown::Write).unwrap();
         while !has_hung_up(line.waiting[0].visitor.stream.as_fd()) {}
         tokio::time::advance(2 * GRACE).await;
+        assert!(line.next().await.is_none());
         for number in [2, 4, 3, 1] {
-            let next = line.next().await.stream.peer_addr().unwrap();
+            let next = line.next().await.unwrap().stream.peer_addr().unwrap();
             assert_eq!(next, clients[number].local_addr().unwrap());
         }
-        assert_eq!(*dropped.borrow(), ["/b/abandoned"]);
+        assert_eq!(*dropped.lock(), ["/b/abandoned"]);
     }
 }

@@ -52,7 +52,7 @@ pub async fn accept(
     let mut newcomers = Newcomers::default();
     let listener = Listener::new(listener)?;
     let mut door = Door::new(&listener, host.arrivals().clone())?;
-    let mut line = Line::new(limits.connections, |path| host.note_dropped_write(path));
+    let mut line = Line::new(limits.connections, host.steward());
     let mut open = |connections: &mut Connections, Visitor { stream, peer, round }| {
         let stream = match TcpStream::from_std(stream) {
             Ok(stream) => stream,
@@ -81,7 +81,7 @@ pub async fn accept(
                 let has_room = !line.is_full();
                 tokio::select! {
                     biased;
-                    visitor = line.next() => open(&mut connections, visitor),
+                    visitor = line.next() => visitor.into_iter().for_each(|it| open(&mut connections, it)),
                     accepted = &mut accept, if has_room => return Some(accepted),
                 }
                 if connections.are_too_many() {
@@ -98,9 +98,9 @@ pub async fn accept(
             None => {}
             Some(Ok((stream, peer))) => {
                 let visitor = Visitor { stream, peer, round: door.round() };
-                let visitor =
-                    if host.has_line() { line.enter(visitor).await } else { Some(visitor) };
-                visitor.into_iter().for_each(|visitor| open(&mut connections, visitor));
+                if let Some(visitor) = line.enter(visitor).await {
+                    open(&mut connections, visitor);
+                }
             }
             Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionAborted => {}
             Some(Err(error)) => {
