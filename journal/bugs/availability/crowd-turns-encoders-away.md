@@ -5,6 +5,7 @@
 **How it shows.** ffmpeg fails with "Connection timed out", or falls behind. It takes a front that encoders share with other clients, and one of these:
 
 - The front is overloaded, and has had no encoder's write for a minute. It then lets the kernel's queue fill, and a new encoder is turned away with the rest.
+- Others offer about twice its peak, and repeat what times out. It then cannot even accept and close their connections as fast as they come. In one run, 5 of 8 ffmpegs failed.
 - It is paused until others have filled that queue, which holds 4,096.
 - It is overloaded and serves HTTPS. An encoder's handshake then waits in the line like any other.
 
@@ -12,4 +13,4 @@
 
 **What would end it.** A port for encoders alone, which is never paced. That has not been built. A second front gives the same today.
 
-**Test.** `an_encoder_can_connect_though_a_crowd_has_filled_the_ports_queue` is an expected failure, and shows the second case.
+**Test.** `an_encoder_can_connect_though_a_crowd_has_filled_the_ports_queue` is an expected failure, and shows the pause.
