@@ -20,6 +20,13 @@ use tokio::time::Instant;
 /// A sibling whose discontinuity number leads by more is not caught up with, since each step takes a line.
 const MOST_LEAD: u64 = 10_000;
 
+/// When a line came, and how much earlier its write may have been.
+#[derive(Clone, Copy)]
+pub struct Heard {
+    pub at: Instant,
+    pub lag: Duration,
+}
+
 /// What the log has said of one name since its task last looked.
 #[derive(Default)]
 pub struct News {
@@ -27,7 +34,7 @@ pub struct News {
     /// The last write to the output.
     pub output: Option<Position>,
     pub deleted_copies: Vec<String>,
-    pub heard_at: Option<Instant>,
+    pub heard_at: Option<Heard>,
     /// A rendition has renewed its init segments, as it does this often.
     pub renewal: Option<Duration>,
 }
@@ -36,7 +43,7 @@ pub struct News {
 pub struct Inbox {
     pub news: Mutex<News>,
     /// When the news that the task is working on was heard.
-    pub busy_since: Mutex<Option<Instant>>,
+    pub busy_since: Mutex<Option<Heard>>,
     /// When it took that news, by the follower's watch, unless it is idle.
     pub looked_at: Mutex<Option<Duration>>,
     pub bell: Notify,
@@ -151,13 +158,13 @@ pub struct Board(Mutex<HashMap<String, Entry>>);
 
 impl Board {
     /// Adds to a name's news. If the name has no task, it returns the inbox for a new one.
-    pub fn tell(&self, name: &str, add: impl FnOnce(&Inbox)) -> Option<Arc<Inbox>> {
+    pub fn tell(&self, name: &str, lag: Duration, add: impl FnOnce(&Inbox)) -> Option<Arc<Inbox>> {
         let mut entries = self.0.lock();
         let entry = entries.entry(name.into()).or_default();
         let is_new = entry.inbox.is_none();
         let inbox = entry.inbox.get_or_insert_default();
         add(inbox);
-        inbox.news.lock().heard_at.get_or_insert_with(Instant::now);
+        inbox.news.lock().heard_at.get_or_insert(Heard { at: Instant::now(), lag });
         inbox.bell.notify_one();
         is_new.then(|| inbox.clone())
     }
@@ -255,7 +262,7 @@ impl Board {
         Choice { incumbent, best: best.unwrap_or_default(), period, is_agreed, run }
     }
 
-    /// How long the oldest news has waited.
+    /// How old the oldest write that has not been acted on may be.
     pub fn longest_wait(&self) -> Duration {
         let entries = self.0.lock();
         let inboxes = entries.values().filter_map(|it| it.inbox.as_ref());
@@ -263,7 +270,7 @@ impl Board {
             let heard_at = it.news.lock().heard_at;
             [heard_at, *it.busy_since.lock()]
         });
-        times.flatten().min().map_or(Duration::ZERO, |it| it.elapsed())
+        times.flatten().map(|it| it.at.elapsed() + it.lag).max().unwrap_or_default()
     }
 
     /// For each input, how many running playlists it keeps up, and how many it does not.

@@ -129,11 +129,12 @@ impl Playlist {
     }
 
     fn take_news(&mut self) {
-        let News { inputs, output, deleted_copies, heard_at, renewal } =
-            take(&mut *self.inbox.news.lock());
+        let mut news = self.inbox.news.lock();
+        let News { inputs, output, deleted_copies, heard_at, renewal } = take(&mut *news);
         if let Some(heard_at) = heard_at {
             self.inbox.busy_since.lock().get_or_insert(heard_at);
         }
+        drop(news);
         self.inputs.unread.extend(inputs);
         self.renewal = renewal.or(self.renewal);
         for copy in deleted_copies {
@@ -329,7 +330,7 @@ impl Playlist {
         let version =
             Document::replace(quick, key, last.map(|it| &it.version), text.into(), &note).await?;
         if let Some(heard_at) = *self.inbox.busy_since.lock() {
-            metrics.delay.observe(heard_at.elapsed().as_secs_f64());
+            metrics.delay.observe(heard_at.at.elapsed().as_secs_f64());
         }
         if last.is_some_and(|it| it.note.input != note.input) {
             info!("{output}{name} goes on from {}", note.input);

@@ -43,11 +43,14 @@ impl Session {
         Ok(Arc::new(Session { shared: Arc::new(shared) }))
     }
 
+    fn lag(&self) -> Duration {
+        self.shared.followers.iter().map(Follower::lag).fold(Duration::ZERO, Duration::max)
+    }
+
     pub fn report(&self) -> Report {
-        let Shared { context, followers, board, .. } = &*self.shared;
-        let lag = followers.iter().map(Follower::lag).fold(Duration::ZERO, Duration::max);
+        let Shared { context, board, .. } = &*self.shared;
         Report {
-            lag: lag.max(board.longest_wait()),
+            lag: self.lag().max(board.longest_wait()),
             playlists: board.census(context.options.inputs.len(), self.shared.now()),
         }
     }
@@ -113,7 +116,7 @@ impl Session {
     fn tell(&self, name: &str, starter: &Starter, add: impl FnOnce(&Inbox)) {
         if is_playlist(name)
             && playlist_of_copy(name).is_none()
-            && let Some(inbox) = self.shared.board.tell(name, add)
+            && let Some(inbox) = self.shared.board.tell(name, self.lag(), add)
         {
             starter.send((name.into(), inbox)).expect("the receiver lasts as long");
         }

@@ -161,7 +161,10 @@ impl Clip {
                 Notify::new(),
             );
             let hear = |_: &_| {
-                watch.heard_at.lock()[0].get_or_insert_with(Instant::now);
+                // Its write may be as old as the follower lags.
+                let now = Instant::now();
+                let written_at = now.checked_sub(watch.follower.lag()).unwrap_or(now);
+                watch.heard_at.lock()[0].get_or_insert(written_at);
                 bell.notify_one();
             };
             let extend = async {

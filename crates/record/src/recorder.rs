@@ -58,8 +58,8 @@ struct Inbox {
     versions: u32,
     /// The position of the last.
     position: Position,
-    /// When the first of those was heard of.
-    heard_at: Option<Instant>,
+    /// The first of those was written after this.
+    written_after: Option<Instant>,
     /// Its task has not yet read what was there before the session.
     is_from_listing: bool,
 }
@@ -135,6 +135,12 @@ impl Recorder {
 }
 
 impl Session {
+    /// Any line that is still to come is of a later write.
+    fn complete_as_of(&self) -> Instant {
+        let now = Instant::now();
+        now.checked_sub(self.follower.lag()).unwrap_or(now)
+    }
+
     /// It is unknown until each playlist of the listing has been read.
     fn lag(&self) -> Option<Duration> {
         let (mut lag, is_listing) = (self.follower.lag(), self.is_listing.load(SeqCst));
@@ -142,7 +148,7 @@ impl Session {
             if inbox.is_from_listing {
                 return None;
             }
-            lag = lag.max(inbox.heard_at.map_or(Duration::ZERO, |it| it.elapsed()));
+            lag = lag.max(inbox.written_after.map_or(Duration::ZERO, |it| it.elapsed()));
         }
         (!is_listing).then_some(lag)
     }
@@ -209,7 +215,7 @@ impl Session {
                 inbox
             });
             inbox.versions = inbox.versions.saturating_add(versions);
-            inbox.heard_at.get_or_insert_with(Instant::now);
+            inbox.written_after.get_or_insert_with(|| self.complete_as_of());
             inbox.position = inbox.position.max(position);
             inbox.bell.notify_one();
         }
@@ -237,7 +243,7 @@ impl Session {
                 }
             }
             let (began_at, Inbox { versions, position, .. }) =
-                (Instant::now(), self.inboxes.lock()[&key].clone());
+                (self.complete_as_of(), self.inboxes.lock()[&key].clone());
             let outcome = track.step(versions, position).await;
             drop(place);
             let pause = match outcome {
@@ -249,10 +255,10 @@ impl Session {
                     if outcome != Outcome::Waiting {
                         inbox.versions -= versions;
                     }
-                    inbox.heard_at = inbox
-                        .heard_at
+                    inbox.written_after = inbox
+                        .written_after
                         .filter(|_| outcome == Outcome::Waiting)
-                        .or((inbox.versions > 0).then_some(began_at));
+                        .or((inbox.versions > 0 || inbox.position > position).then_some(began_at));
                     match outcome {
                         Outcome::Empty if inbox.versions == 0 => return drop(inboxes.remove(&key)),
                         Outcome::Waiting => delay,
