@@ -70,6 +70,7 @@ fn a_marker_and_the_version_after_it_show_no_later_time_either() {
 #[test]
 fn what_expiry_has_written_has_one_date_whatever_its_reader_knows_of_the_time() {
     let (story, expired_ms) = (&mut expiring(0), NOW_MS + HOUR_MS);
+    story.apply(Record::Found(Format::V13));
     let position = story.write_dated(Time::exactly(NOW_MS), put("k")).unwrap();
     search(story, expired_ms).into_iter().for_each(|record| story.apply(record));
     let dates_at = |now: Present| {
