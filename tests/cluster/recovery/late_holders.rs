@@ -207,6 +207,28 @@ async fn after_a_power_cut_a_bare_majority_says_whom_it_waits_for_and_goes_on_at
 }
 
 #[tokio::test]
+async fn a_voter_with_a_full_disk_answers_the_command_to_go_on() {
+    let mut cluster = Cluster::uncached(3).await;
+    let values = Values::write(&cluster.client(), SIZES).await;
+    cluster.settled().await;
+    cluster.cut_power();
+    let shim = Shim::new(&cluster).await;
+    shim.fill(0, "go-on");
+    shim.start_server(&mut cluster, 0);
+    cluster.start(&[1]);
+    let waits = |status: &Status| status.problem.as_ref().is_some_and(|it| it.contains("go-on"));
+    for id in [0, 1] {
+        cluster.until(id, "the voter to wait", waits).await;
+    }
+    for (id, answer) in [(0, "goes on"), (1, "goes on"), (0, "does not doubt")] {
+        let said = succeeds(&mut cluster.command("cluster go-on --yes", id)).await;
+        assert!(said.contains(answer), "{said}");
+    }
+    cluster.serving().await;
+    values.check(&cluster.client()).await;
+}
+
+#[tokio::test]
 async fn the_command_to_go_on_reaches_voters_that_are_still_starting() {
     let (mut cluster, values) = crashed().await;
     cluster.cut_power();

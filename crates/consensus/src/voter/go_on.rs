@@ -5,6 +5,7 @@
 //! is removed and gets no answer. The command then gives it again.
 //!
 //! Only the voter removes an answer, since its disk gives a file that it has written its name back.
+//! On a disk that has no room for the answer's text, it gives the word the answer's name instead.
 
 use std::io::ErrorKind;
 use std::sync::Arc;
@@ -25,6 +26,9 @@ pub enum GoOnAnswer {
 }
 
 impl GoOnAnswer {
+    /// Every answer.
+    pub const ALL: [GoOnAnswer; 2] = [GoOnAnswer::Obeyed, GoOnAnswer::Needless];
+
     fn text(self) -> &'static [u8] {
         match self {
             GoOnAnswer::Obeyed => b"This voter goes on with the disk that it has.\n",
@@ -32,9 +36,17 @@ impl GoOnAnswer {
         }
     }
 
+    /// The name that the word gets if the text cannot be written. The command removes that file.
+    pub fn name(self) -> &'static str {
+        match self {
+            GoOnAnswer::Obeyed => "go-on.obeyed",
+            GoOnAnswer::Needless => "go-on.needless",
+        }
+    }
+
     /// The answer that a file with these contents gives, if any.
     pub fn read(contents: &[u8]) -> Option<GoOnAnswer> {
-        [GoOnAnswer::Obeyed, GoOnAnswer::Needless].into_iter().find(|it| it.text() == contents)
+        GoOnAnswer::ALL.into_iter().find(|it| it.text() == contents)
     }
 }
 
@@ -74,7 +86,10 @@ impl Listener {
 pub(super) async fn answer(context: &Arc<Context>, answer: GoOnAnswer) {
     let replace = move |Context { disk, .. }: &Context| {
         let written = disk.create(DRAFT).and_then(|draft| draft.write_at(0, &[answer.text()]));
-        written.and_then(|()| disk.rename(DRAFT, GO_ON)).inspect_err(|_| _ = disk.remove(DRAFT))
+        written.and_then(|()| disk.rename(DRAFT, GO_ON)).or_else(|_| {
+            _ = disk.remove(DRAFT);
+            disk.rename(GO_ON, answer.name())
+        })
     };
     if let Err(error) = on_disk(context, replace).await {
         tracing::warn!(%error, "cannot answer `cluster go-on`");

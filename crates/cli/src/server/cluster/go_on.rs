@@ -117,12 +117,21 @@ fn ask(voter: &Config, told: &mut BTreeSet<ServerId>) -> Result<Option<GoOnAnswe
         // The voter has yet to remove its answer to an earlier command.
         Ok(_) => Ok(None),
         Err(error) if error.kind() == ErrorKind::NotFound => {
-            told.insert(voter.id);
-            File::create_new(&path).map(|_| None)
+            let renamed = take_renamed(voter);
+            let is_told = !told.insert(voter.id);
+            match renamed.filter(|_| is_told) {
+                None => File::create_new(&path).map(|_| None),
+                answer => Ok(answer),
+            }
         }
         Err(error) => Err(error),
     };
     answer.with_context(|| format!("cannot use {}", path.display()))
+}
+
+/// Removes the word that a voter with a full disk has renamed, and returns what that name says.
+fn take_renamed(voter: &Config) -> Option<GoOnAnswer> {
+    GoOnAnswer::ALL.into_iter().find(|it| fs::remove_file(voter.data_dir.join(it.name())).is_ok())
 }
 
 /// A server locks its data directory. One that is starting outwaits the moment for which this does.
