@@ -198,3 +198,19 @@ async fn a_segment_that_is_put_back_slowly_over_an_older_copy_of_itself_is_kept(
     cluster.kill(&[0]);
     check_after_start(cluster, values).await;
 }
+
+/// One more byte makes the server check a file again, as does the new ctime that an overlay gives it.
+#[tokio::test]
+async fn sound_shares_in_a_file_that_has_changed_do_not_count_as_damaged() {
+    let (mut cluster, values) = with_values().await;
+    cluster.kill(&[0]);
+    let segments = files::segments(cluster.data_dir(0));
+    cluster.start(&[0]);
+    cluster.recovered().await;
+    for path in &segments {
+        fs::File::options().append(true).open(path).unwrap().write_all(&[0]).unwrap();
+    }
+    cluster.printed(&[0], "is not as it was").await;
+    assert_eq!(cluster.settled().await.nodes[0].damaged_shares, 0);
+    values.check(&cluster.client()).await;
+}

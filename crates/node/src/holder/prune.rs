@@ -59,9 +59,9 @@ const PAUSED: Duration = Duration::from_secs(3);
 impl Holder {
     /// Tells the planner of the damage that the store has found since the last call.
     pub(super) fn note_damage(&self, planner: &mut PrunePlanner<Stores>) {
+        self.damaged_shares.fetch_add(self.shares.take_failed_count(), Ordering::Relaxed);
         for pack in self.shares.take_damaged() {
             tracing::debug!(%pack, "a share is damaged, and will be repaired");
-            self.damaged_shares.fetch_add(1, Ordering::Relaxed);
             planner.damaged(pack);
             self.shares.note_copies(pack);
         }

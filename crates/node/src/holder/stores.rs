@@ -182,6 +182,10 @@ impl Stores {
         self.all.read().iter().flat_map(|store| store.shares().take_damaged()).collect()
     }
 
+    pub(super) fn take_failed_count(&self) -> u64 {
+        self.all.read().iter().map(|store| store.shares().take_failed_count()).sum()
+    }
+
     pub(super) fn release_damaged(&self) {
         if self.hold.is_lifted(&self.flash) {
             for store in self.all.read().iter().filter(|store| !store.is_in_doubt()) {
@@ -191,11 +195,7 @@ impl Stores {
     }
 
     pub(super) fn usage(&self) -> Usage {
-        let usage = |store: &Store| match store.is_old_copy() {
-            true => Usage { reclaim_bytes: 0, ..store.shares().usage() },
-            false => store.shares().usage(),
-        };
-        self.all.read().iter().map(usage).sum()
+        self.all.read().iter().map(|store| store.shares().usage()).sum()
     }
 }
 

@@ -349,6 +349,12 @@ impl ShareStore {
         self.index.lock().quarantine.take_damaged()
     }
 
+    /// How many shares have failed a read since the last call. One that is quarantined only because
+    /// its file has changed does not count. No I/O.
+    pub fn take_failed_count(&self) -> u64 {
+        self.index.lock().quarantine.take_failed_count()
+    }
+
     /// A count that rises with every append that stores something. A crash does not lower it, so a
     /// lower value shows that the disk has been rolled back. No I/O.
     pub fn progress(&self) -> u64 {

@@ -55,6 +55,10 @@ pub struct Quarantine {
     unmarked: BTreeSet<SegmentId>,
     /// The packs that have lost layers since the holder last asked.
     damaged: BTreeSet<PackId>,
+    /// The packs of which a layer has failed a read since the holder last asked.
+    failed: BTreeSet<PackId>,
+    /// The entries that are here only because their file has changed, and have failed no read.
+    unchecked: BTreeSet<Key>,
     /// Each twin, with the number and the tag that it shares with the others.
     twins: BTreeMap<SegmentId, (u64, u64)>,
     strangers: BTreeSet<SegmentId>,
@@ -137,11 +141,33 @@ impl Quarantine {
 
     fn release(&mut self, space: &mut SpaceAccounting, entry: &LayerEntry) {
         self.entries.remove(&key(entry));
+        self.unchecked.remove(&key(entry));
         space.unpin(entry.segment);
     }
 
     pub fn note_damaged(&mut self, pack: PackId) {
         self.damaged.insert(pack);
+    }
+
+    pub fn note_failed(&mut self, pack: PackId) {
+        self.failed.insert(pack);
+    }
+
+    pub fn note_unchecked(&mut self, entry: &LayerEntry) {
+        if self.current(entry).is_some() {
+            self.unchecked.insert(key(entry));
+        }
+    }
+
+    /// Notes that a quarantined entry has failed its check, which is news if it is the first.
+    pub fn note_failed_check(&mut self, entry: &LayerEntry) {
+        if self.unchecked.remove(&key(entry)) {
+            self.note_failed(entry.pack);
+        }
+    }
+
+    pub fn take_failed_count(&mut self) -> u64 {
+        std::mem::take(&mut self.failed).len() as u64
     }
 
     pub fn take_damaged(&mut self) -> Vec<PackId> {

@@ -76,8 +76,12 @@ impl ShareStore {
     }
 
     pub(super) fn set_aside(&self, entry: &LayerEntry, error: &io::Error) {
-        if !self.index.lock().set_aside(entry, ReadFailure::from(error)) {
-            return;
+        {
+            let mut index = self.index.lock();
+            if !index.set_aside(entry, ReadFailure::from(error)) {
+                return;
+            }
+            index.quarantine.note_failed(entry.pack);
         }
         // A failing disk may have millions, so after the first 15 only every power of two is
         // logged.

@@ -232,8 +232,13 @@ impl ShareStore {
             quarantine.begin_listing(space, id);
             hints.forget(id);
         }
-        let changed = io::Error::new(ErrorKind::UnexpectedEof, "its file is not as it was");
-        self.evacuate_and_list(id).iter().for_each(|entry| self.set_aside(entry, &changed));
+        let path = self.files.path(id, Kind::Segment);
+        tracing::info!(path, "a file of shares is not as it was, and is checked again");
+        for entry in self.evacuate_and_list(id) {
+            let mut index = self.index.lock();
+            index.set_aside(&entry, ReadFailure::Damaged);
+            index.quarantine.note_unchecked(&entry);
+        }
         self.files.evict(id);
     }
 
@@ -329,6 +334,7 @@ impl ShareStore {
         };
         let ShareIndex { quarantine, space, .. } = &mut *self.index.lock();
         quarantine.suspect(space, entry.segment, failure);
+        quarantine.note_failed_check(entry);
         Ok(false)
     }
 }

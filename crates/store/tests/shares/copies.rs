@@ -254,6 +254,7 @@ fn an_older_copy_over_a_closed_segment_is_noticed_without_a_read() {
     (0..2).for_each(|_| recheck_all(&store));
     assert_eq!(store.packs(), [pack(1)]);
     assert!(store.take_damaged().contains(&pack(2)));
+    assert_eq!(store.take_failed_count(), 1, "the first share has passed its check");
 }
 
 #[test]
