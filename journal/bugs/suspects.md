@@ -110,7 +110,7 @@ Things that were once seen, or found by reading, and what became of each.
 | A bad sector in the index, or in 16 files of shares, stops a server for good. | Bugs in [the index and the log](availability/unreadable-index-stops-server.md) and in [the shares](availability/bad-sectors-stop-server.md), fixed. |
 | Merging, draining, repair or a cache stores a miscoded share's bytes under a new checksum. | Each gets its bytes through the check against the extent's or the pack's checksum, and a moved extent keeps its own. Only a table of contents is read unchecked, as a hint. In 416 simulated runs on 3 to 25 servers, up to four servers had every share garbled, in any layers, while up to F in all had failed. Values were merged, drained and repaired meanwhile, and every read was right. |
 | The scrub does not find a miscoded share. | True, and left so. No wrong byte reaches a client, and the holder counts as faulty whether or not that is noticed, as with rot. The promise to find damage is about stored bytes that change or cannot be read, and these never have: a server computed them wrongly. Unlike rot, though, such a share can stay for as long as nothing uses it. We thought that finding it would take sending every share over the network. That was wrong: [fingerprints do](../decisions/verified-bytes.md), and the scrub now finds it. |
-| The notes on drives and in `shares/` doubt a sound cluster, or keep it from freeing space. | Not after 30 kills at random moments of starts, on drives with no free byte, after `chown`, `chmod` and `cp -al` under load, after drives were swapped, moved, replaced and added again, or after upgrades with a disk late. A drive whose `number` has a bad sector takes no shares until `drive add`, and `status` says so; that is by reading. |
+| The notes on drives and in `shares/` doubt a sound cluster, or keep it from freeing space. | Not after 30 kills at random moments of starts, on drives with no free byte, after `chown`, `chmod` and `cp -al` under load, after drives were swapped, moved, replaced and added again, or after upgrades with a disk late. A drive whose `number` had rotted [was frozen](availability/rotten-number-freezes-a-drive.md). |
 | Copies that are mounted over all running servers, and then unmounted, lose writes. | They hide what was written to them, which is more than F old disks. Only copies from the same run of the servers took any. One old copy did [harm the real directory](data-loss/empty-manifest-overwritten.md), which is fixed. |
 | Two clones of a set of three both yield to their originals. | Nobody can dial either, and the set acknowledged no write while they ran. |
 

@@ -8,7 +8,7 @@ use shardwright_core::flaws::Flaw;
 use shardwright_core::model::ids::Owner;
 use shardwright_env::Disk;
 
-use crate::{Result, note};
+use crate::{Result, StoreError, note};
 
 /// The note on a drive that holds its number.
 const NUMBER: &str = "number";
@@ -29,9 +29,15 @@ pub struct DriveNumber<'a> {
 }
 
 impl DriveNumber<'_> {
-    /// Whether a later state of this drive has been used.
+    /// Whether a later state of this drive has been used. A number that has rotted, on either side,
+    /// is no evidence of that.
     pub fn is_outdated(self, drive: &dyn Disk) -> bool {
-        !Flaw::TrustOldDrive.is_planted() && self.recorded() > Some(self.on(drive))
+        !Flaw::TrustOldDrive.is_planted() && self.on(drive).is_some_and(|it| self.is_passed(it))
+    }
+
+    /// Whether the drive's number can be read, and shows that no later state has been used.
+    pub fn is_proved_current(self, drive: &dyn Disk) -> bool {
+        self.on(drive).is_some_and(|it| !self.is_passed(it))
     }
 
     /// Outdates every other copy of a drive, unless it is outdated itself. Returns whether it is the
@@ -47,14 +53,13 @@ impl DriveNumber<'_> {
 
     /// Outdates a drive that has been replaced or removed.
     pub fn outdate(self) -> Result<()> {
-        // A crash may have left its own number one ahead of the record.
-        self.record(self.recorded().unwrap_or(0).saturating_add(2))
+        self.record(self.beyond_all())
     }
 
     /// Makes an outdated copy the current one, with a number beyond all that the drive has had. Returns
     /// whether it was outdated.
     pub fn accept(self, drive: &dyn Disk) -> Result<bool> {
-        match self.recorded().filter(|&recorded| recorded > self.on(drive)) {
+        match self.recorded().filter(|_| !self.is_proved_current(drive)) {
             Some(recorded) => {
                 note::save(drive, self.owner, NUMBER, &recorded.saturating_add(1)).map(|()| true)
             }
@@ -63,7 +68,8 @@ impl DriveNumber<'_> {
     }
 
     fn raise(self, drive: &dyn Disk) -> Result<()> {
-        let number = self.on(drive).saturating_add(1);
+        let known = self.on(drive).filter(|&it| !self.is_passed(it));
+        let number = known.map_or_else(|| self.beyond_all(), |it| it.saturating_add(1));
         if Flaw::RecordDriveNumberFirst.is_planted() {
             self.record(number)?;
         }
@@ -71,8 +77,22 @@ impl DriveNumber<'_> {
         self.record(number)
     }
 
-    fn on(self, drive: &dyn Disk) -> u64 {
-        note::load(drive, self.owner, NUMBER).ok().flatten().unwrap_or(0)
+    fn is_passed(self, number: u64) -> bool {
+        self.recorded() > Some(number)
+    }
+
+    /// A crash may have left the drive's own number one ahead of the record.
+    fn beyond_all(self) -> u64 {
+        self.recorded().unwrap_or(0).saturating_add(2)
+    }
+
+    /// The drive's number, unless that has rotted. A copy from before its first use has none, which
+    /// counts as 0. So does one that cannot be opened, until it can.
+    fn on(self, drive: &dyn Disk) -> Option<u64> {
+        match note::read(drive, self.owner, NUMBER) {
+            Err(StoreError::Damaged(_) | StoreError::Unreadable(_)) => None,
+            read => Some(read.ok().flatten().unwrap_or(0)),
+        }
     }
 
     fn file(self) -> String {
@@ -115,6 +135,20 @@ mod tests {
         assert_eq!(number.accept(&drive), Ok(true));
         assert!(number.renew(&drive));
         assert_eq!(data_dir.contents(name), Some(b"00000000000000000000000000000011".to_vec()));
+    }
+
+    #[test]
+    fn a_drive_whose_number_has_rotted_gets_a_new_one_that_outdates_its_copies() {
+        let (data_dir, drive) = (MemoryDisk::new(0), MemoryDisk::new(1));
+        let number = DriveNumber { data_dir: &data_dir, owner: TEST_OWNER, id: 1 };
+        assert!(number.renew(&drive));
+        for bit in 0..drive.contents(NUMBER).unwrap().len() as u64 * 8 {
+            let copy = drive.copy();
+            drive.flip_bit(NUMBER, bit / 8, bit as u8 % 8);
+            assert!(!number.is_proved_current(&drive), "bit {bit}");
+            assert!(number.renew(&drive), "bit {bit}");
+            assert!(number.is_proved_current(&drive) && number.is_outdated(&copy), "bit {bit}");
+        }
     }
 
     #[test]

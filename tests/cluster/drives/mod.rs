@@ -7,6 +7,7 @@ mod beneath;
 mod copies;
 mod failures;
 mod mounts;
+mod numbers;
 mod operations;
 mod room;
 mod still;

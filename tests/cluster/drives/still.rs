@@ -48,6 +48,10 @@ impl Still {
         self.cluster.settled().await;
     }
 
+    pub async fn delete_all(&mut self) {
+        self.values.delete_all(&self.cluster.client()).await;
+    }
+
     /// Restarts server 0, and copies its drive meanwhile. Returns the drive and the copy.
     pub async fn copy_drive(&mut self) -> (PathBuf, PathBuf) {
         self.up_with(0, &[DriveState::Up]).await;

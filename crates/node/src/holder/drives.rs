@@ -317,7 +317,8 @@ async fn watch_label(bay: &Bay<'_>, drive: &Arc<Drive>) -> String {
                 return Err("another drive has taken its place".into());
             }
             drive.is_retiring.store(label.is_retiring, Ordering::Relaxed);
-            if drive.is_outdated() && number(&context, drive.id).renew(drive.disk()) {
+            let (number, disk) = (number(&context, drive.id), drive.disk());
+            if drive.is_outdated() && number.is_proved_current(disk) && number.renew(disk) {
                 drive.thaw().map_err(|error| error.to_string())?;
             }
             measure_drive(&context, drive).map_err(explain)
