@@ -154,3 +154,42 @@ async fn drives_that_the_flash_cannot_hold_are_not_retired_onto_it() {
     cluster.until(0, "the drives to be retired", |status| states_of(status, 0) == states).await;
     values.check(&cluster.client()).await;
 }
+
+#[tokio::test]
+async fn a_drive_is_retired_onto_the_flash_if_the_others_are_full_and_says_why_until_that_has_room()
+{
+    let cluster = formatted(1).await;
+    Shim::size_drive(&cluster.drive(0, 0), 1024 * MIB);
+    for number in 1..DRIVES {
+        Shim::size_drive(&cluster.drive(0, number), 16 * MIB);
+        std::fs::write(cluster.drive(0, number).join("other"), vec![1; 15 * MIB]).unwrap();
+    }
+    let tuning = [SMALL_VOLUMES, ("merge_after_ms", 1000)];
+    let (mut cluster, shim) = Shim::open(cluster, &tuning, Some(96 * MIB)).await;
+    let values = Values::write(&cluster.client(), [MIB; 12]).await;
+    let is_merged = |status: &Status| status.nodes[0].drives[0].disk_bytes > 8 * MIB as u64;
+    cluster.until(0, "merging", is_merged).await;
+    let status = cluster.settled().await;
+    assert_eq!(states_of(&status, 0), [DriveState::Up, DriveState::Full, DriveState::Full]);
+
+    // The reserve is 12 MiB.
+    shim.hold_free_space(0, 16 * MIB);
+    let free_bytes = status.nodes[0].free_bytes;
+    cluster
+        .until(0, "the flash to fill", |it| it.nodes[0].free_bytes + 32 * (MIB as u64) < free_bytes)
+        .await;
+    succeeds(cluster.command("drive retire", 0).arg(cluster.drive(0, 0))).await;
+    let says_why = |status: &Status| {
+        status.nodes[0].drives[0].problem.as_ref().is_some_and(|it| it.contains("no room"))
+    };
+    cluster.until(0, "a reason", says_why).await;
+
+    shim.release_free_space(0);
+    let is_retired = |status: &Status| states_of(status, 0)[0] == DriveState::Retired;
+    cluster.until(0, "the drive to be retired", is_retired).await;
+    cluster.kill(&[0]);
+    std::fs::remove_dir_all(cluster.drive(0, 0)).unwrap();
+    shim.start_server(&mut cluster, 0);
+    cluster.recovered().await;
+    values.check(&cluster.client()).await;
+}

@@ -18,14 +18,15 @@ use tokio::sync::oneshot;
 use super::Holder;
 use super::drive::{Call, Drive};
 use super::intake::Placement;
+use super::queue::bytes_of;
 use super::stores::Store;
 
 const INTERVAL: Duration = Duration::from_millis(250);
 /// This many shares overflow at once, so that they share a drive's syncs.
 const OVERFLOWING_SHARES: usize = 4;
-const NO_ROOM: &str = "no other drive takes shares, and the data directory has no room for these; \
-                       add a drive";
-const NO_LABEL: &str = "no other drive takes shares, and the disk of shares/ may not be mounted; \
+const NO_ROOM: &str = "no other drive takes its shares, and the data directory or `capacity_bytes` \
+                       has no room for them; add a drive, or make room";
+const NO_LABEL: &str = "no other drive takes its shares, and the disk of shares/ may not be mounted; \
                         mount it, or add a drive";
 
 /// Waits until an operator retires a drive, and returns once nothing on it can be needed.
@@ -53,32 +54,34 @@ pub(super) async fn retire(holder: &Holder, drive: &Arc<Drive>) -> Result<(), St
                 return drive.call(Call::Upkeep, |drive| label::mark_retired(drive.disk())).await;
             }
             *drive.obstacle.lock() = obstacle;
-        } else {
-            let obstacle = why_nowhere_to_go(holder);
-            *drive.obstacle.lock() = obstacle.map(Into::into);
-            if obstacle.is_some() {
-                continue;
-            }
+        } else if let Err(obstacle) = place_to_go(holder, 0) {
+            *drive.obstacle.lock() = Some(obstacle.into());
+            continue;
         }
-        // The drive that takes them may be retired too meanwhile.
-        let packs = next_page(holder, shares, &mut from);
-        for pack in packs.into_iter().take_while(|_| why_nowhere_to_go(holder).is_none()) {
-            move_share(holder, &store, pack).await;
+        for pack in next_page(holder, shares, &mut from) {
+            let moved = move_share(holder, &store, pack, |bytes| place_to_go(holder, bytes)).await;
+            *drive.obstacle.lock() = moved.err().map(Into::into);
+            if moved.is_err() {
+                break;
+            }
         }
     }
 }
 
-/// Why the retiring drives have nowhere to go, if that is so. If they cannot all be emptied onto flash,
-/// trying would only fill that, and stop the clients' writes.
-fn why_nowhere_to_go(holder: &Holder) -> Option<&'static str> {
-    let drives = holder.shares.drives();
-    let held_bytes = drives.iter().map(|drive| drive.shares().usage().held_bytes).sum();
-    if drives.iter().any(|drive| drive.takes_shares()) {
-        None
+/// Where a share of a retiring drive can go, or why it has nowhere. If the retiring drives cannot all be
+/// emptied onto flash, trying would only fill that, and stop the clients' writes.
+fn place_to_go(holder: &Holder, bytes: u64) -> Result<Placement, &'static str> {
+    let (taking, leaving): (Vec<_>, Vec<_>) =
+        holder.shares.drives().into_iter().partition(|drive| drive.takes_shares());
+    let held_bytes = leaving.iter().map(|drive| drive.shares().usage().held_bytes).sum();
+    if taking.iter().any(|it| holder.fits(&Store::Drive(it.clone()), Purpose::Upkeep, bytes)) {
+        Ok(Placement::Moved)
     } else if !holder.label.is_trusted() {
-        Some(NO_LABEL)
+        Err(NO_LABEL)
+    } else if !holder.fits(&holder.shares.on_flash(), Purpose::Write, held_bytes) {
+        Err(NO_ROOM)
     } else {
-        (!holder.fits(&holder.shares.on_flash(), Purpose::Write, held_bytes)).then_some(NO_ROOM)
+        Ok(if taking.is_empty() { Placement::Moved } else { Placement::Sheltered })
     }
 }
 
@@ -109,7 +112,7 @@ pub(super) async fn volumes_to_drives(holder: Arc<Holder>) {
         });
         let move_one = async |pack| {
             if has_room() && should_move(pack, holder.headroom().should_empty_flash()) {
-                move_share(&holder, &flash, pack).await;
+                _ = move_share(&holder, &flash, pack, |_| Ok(Placement::Moved)).await;
             }
         };
         let at_once = if is_overflowing { OVERFLOWING_SHARES } else { 1 };
@@ -125,21 +128,30 @@ fn next_page(holder: &Holder, shares: &ShareStore, from: &mut PackId) -> Vec<Pac
     packs
 }
 
-/// Tries to move a share. If that fails, the next pass over the store meets it again.
-async fn move_share(holder: &Holder, source: &Store, pack: PackId) {
+/// Tries to move a share to the place for its size, and says why if there is none. If it stays, the next
+/// pass over the store meets it again.
+async fn move_share(
+    holder: &Holder,
+    source: &Store,
+    pack: PackId,
+    place: impl FnOnce(u64) -> Result<Placement, &'static str>,
+) -> Result<(), &'static str> {
     let env = holder.env();
     let read = move |shares: &ShareStore| {
         (0..=shares.level(pack)?).map(|layer| shares.read(pack, layer, 0..usize::MAX)).collect()
     };
-    let Some(layers) = source.run(env, read).await else { return };
+    let Some(layers) = source.run(env, read).await else { return Ok(()) };
     let (done, stored) = oneshot::channel();
     let delivery = Delivery { pack, first_layer: 0, layers };
-    holder.enqueue(delivery, Purpose::Upkeep, Placement::Moved, |reply| drop(done.send(reply)));
-    if let Ok(Reply::Store(_)) = stored.await {
+    let placement = place(bytes_of(&delivery))?;
+    holder.enqueue(delivery, Purpose::Upkeep, placement, |reply| drop(done.send(reply)));
+    let reply = stored.await;
+    if let Ok(Reply::Store(_)) = reply {
         holder.drop_copies(pack, Some(source)).await;
     }
     match source.shares().level(pack) {
         None => tracing::debug!("moved a share to another of this server's disks"),
         Some(_) => env.sleep(INTERVAL).await,
     }
+    if let Ok(Reply::Full) = reply { Err(NO_ROOM) } else { Ok(()) }
 }
