@@ -44,6 +44,20 @@ Clients count as writing only if their shares arrive. The older test, that the l
 
 **Not covered.** A volume is one step of the pace, so its helper's link is full for as long as it takes to read one. Hard drives have no part in the strain. A set that only serves reads is repaired at full speed.
 
+## A floor from the backlog
+
+We took it that a strain over 1 means busy clients, whose writes then set the floor. That was [wrong](../bugs/availability/one-write-holds-repair.md): a disk can be slow, and a machine busy, with no load of ours.
+
+| option | verdict |
+|---|---|
+| Leaving out all delays, and going by the links alone | Readers can fill a link too, and the floor would be as low. Not built. |
+| Not counting a delay that does not fall with the pace | It is one more judge of slowness, and bounds nothing. Not built. |
+| The backlog of the moment, divided by the absence | It falls as repair goes on, so the end never comes. Not built. |
+| **The fastest rate at which the backlog arose, kept until those packs are repaired** | Chosen. The packs' dates give it, so a restarted server needs no memory of its absence. |
+
+The floor is a fifth of that rate, where the manual allows ten times the absence. Dates are in whole seconds, and the first look comes some seconds after the return, so a tenth would miss.
+The pressure on the processors is the whole machine's, so it has gone from the strain and from the window.
+
 ## The link's rate
 
 | option | verdict |

@@ -171,6 +171,16 @@ impl Shortfall {
         })
     }
 
+    /// The oldest and the newest pack of the backlog, but for those that were found to be lost.
+    pub(crate) fn ends(&self, absent: Level) -> Option<(Serial, Serial)> {
+        let groups = self.groups.iter();
+        let wanted = groups.filter(|(key, _)| key.wanted(absent).is_some() && key.loss.is_none());
+        let ends = wanted.filter_map(|(_, Group { serials, .. })| {
+            Some((serials.range(..).next()?.0, serials.last_up_to(Serial(u64::MAX))?.0))
+        });
+        ends.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+    }
+
     /// The oldest pack that is held at `level` already, and is short only until its floor falls.
     pub(crate) fn oldest_waiting(&self, level: Level) -> Option<Serial> {
         let waiting = self.groups.iter().filter(|(group_key, _)| group_key.wanted(level).is_none());

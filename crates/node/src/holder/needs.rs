@@ -1,6 +1,7 @@
 //! What this server lacks, for [repair](crate::repair) to fetch, and how long that will take.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial};
 use shardwright_core::policy::health::Work;
 use shardwright_core::policy::room::Purpose;
-use shardwright_core::prune::planner::RepairTask;
+use shardwright_core::prune::planner::{Backlog, RepairTask};
 use shardwright_env::Moment;
 use shardwright_erasure::{Code, Level};
 use shardwright_runtime::rpc::message::{MAX_LISTED_PACKS, Reply};
@@ -85,12 +86,23 @@ impl Holder {
     }
 
     /// A slow server puts off its repairs, to leave its disk to clients. It may stay slow for ever,
-    /// so it does repair while clients are quiet, or while it is recovering and so counts as one of
-    /// the F failures.
+    /// so it does repair while clients are quiet, and whatever it has lost or missed in an absence.
     pub(crate) fn is_deferring_repairs(&self) -> bool {
         !self.context.peers.can_do(self.context.identity.me, Work::Optional)
             && !self.is_quiet()
-            && !self.planner.lock().is_recovering()
+            && !self.is_catching_up()
+    }
+
+    /// The oldest and the newest pack to repair, and the [weight](weight_of) of the backlog for each
+    /// second between their writes.
+    pub(crate) fn backlog_rate(&self) -> Option<(RangeInclusive<Serial>, f64)> {
+        let level = self.repair_level();
+        let planner = self.planner.lock();
+        let (oldest, newest) = planner.ends_of_backlog(level)?;
+        let weigh = |it: Backlog| it.pack_bytes + it.packs * PACK_OVERHEAD_BYTES;
+        let weight: u64 = planner.backlog(level).map(weigh).sum();
+        let seconds = f64::from(newest.born_s.saturating_sub(oldest.born_s)) + 1.0;
+        Some((oldest.serial..=newest.serial, weight as f64 / seconds))
     }
 
     pub(crate) fn most_urgent(&self, known: Serial) -> Vec<RepairTask> {
@@ -105,7 +117,7 @@ impl Holder {
         let level = self.repair_level();
         let mut planner = self.planner.lock();
         let known = planner.missed_through().map_or(known, |missed| missed.max(known));
-        planner.most_urgent(level, &serving, known, ROUND_PACKS)
+        planner.round(identity.place(), level, &serving, known, ROUND_PACKS)
     }
 
     /// Postpones the packs that have failed before and still cannot be rebuilt, and returns them.

@@ -20,7 +20,6 @@ mod yielding;
 
 use std::collections::VecDeque;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -29,7 +28,6 @@ use parking_lot::Mutex;
 use shardwright_api::{NodeState, NodeStatus};
 use shardwright_consensus::order::Order;
 use shardwright_core::model::ids::{PackId, Serial, ServerId};
-use shardwright_core::model::rows::MAX_PACK_BYTES;
 use shardwright_core::policy::health::Work;
 use shardwright_core::prune::planner::RepairTask;
 use shardwright_env::Moment;
@@ -56,9 +54,6 @@ const BUSY_DIVISOR: u64 = 4;
 /// A pack counts for no more than this, so that the usual window has one for every helper. Each takes in
 /// K times what it yields, so fewer could not fill this server's link.
 const MAX_WEIGHT: u64 = 1 << 20;
-/// But it counts in full while clients write and the pressure on the processors reaches the end of this
-/// range. Otherwise repair would take their time, where servers share a machine.
-const PRESSURES: Range<f64> = 0.4..0.7;
 /// Invitations are taken until the window is this many times full.
 const INVITED_FACTOR: u64 = 3;
 /// Servers that repair together divide their packs in runs of this many, the most urgent run first.
@@ -261,13 +256,8 @@ impl Repairer {
         let bytes = bytes_wanted(&self.context.code, want.pack.len, want.held, want.level);
         let rate = self.context.peers.inbound.bytes_per_s().unwrap_or(u64::MAX);
         let spacing = || Duration::from_secs_f64(bytes as f64 / rate as f64 / VOLUME_PACE);
-        let pressure =
-            self.context.cpu_pressure.get().filter(|_| !self.holder.is_quiet()).unwrap_or(0.0);
-        let scarcity =
-            ((pressure - PRESSURES.start) / (PRESSURES.end - PRESSURES.start)).clamp(0.0, 1.0);
-        let most = MAX_WEIGHT.max((f64::from(MAX_PACK_BYTES) * scarcity) as u64);
         Flight {
-            weight: weight_of(most.min(want.pack.len.into())),
+            weight: weight_of(MAX_WEIGHT.min(want.pack.len.into())),
             bytes,
             spacing: self.reader.is_large(want.pack.len).then(spacing),
         }

@@ -2,15 +2,17 @@
 //!
 //! Such repair only frees space, so it should take what clients leave. The evidence is the set's
 //! [strain](super::strain). The rate rises while that is under 1, the faster the lower it is, and falls
-//! while it is over. It never falls below a part of what clients write, so repair always ends.
+//! while it is over. A strain may have other causes, which no slowing down removes. So the rate never falls
+//! below a part of what clients write, nor of what they wrote when the backlog arose.
 //!
 //! The rate counts whole packs, since a helper reads all of one to make any share of it. Packs to which
 //! the server is invited count too, so servers that return together have one rate between them.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
-use shardwright_core::model::ids::ServerId;
+use shardwright_core::model::ids::{Serial, ServerId};
 use shardwright_env::Moment;
 
 /// The rate is set this often.
@@ -23,6 +25,9 @@ const MOST_FALL: f64 = 16.0;
 const PART_OF_WRITES: f64 = 0.4;
 /// A strain over 1 divides that part, but by no more than this.
 const MOST_YIELDED: f64 = 4.0;
+/// A backlog is repaired within this many times the time in which it arose, whatever the strain. That is
+/// half of what the manual allows, since the time is an estimate.
+const MOST_ABSENCES: f64 = 5.0;
 const LEAST_BYTES_PER_S: f64 = 1e6;
 /// Clients' writes are averaged over about this long, and a helper's strain counts for as long.
 const MEMORY: Duration = Duration::from_secs(2);
@@ -45,12 +50,23 @@ pub(super) struct Pace {
     /// When the rate was last set, and what clients had written by then.
     last_step: Option<(Moment, u64)>,
     written_per_s: f64,
+    /// The fastest that any of the backlog arose, and the newest pack at that time.
+    missed: Option<(f64, Serial)>,
     helpers: BTreeMap<ServerId, (Moment, f64)>,
 }
 
 impl Pace {
     pub(super) fn hear(&mut self, now: Moment, helper: ServerId, strain: f64) {
         self.helpers.insert(helper, (now, strain));
+    }
+
+    /// Notes which packs are left to repair, and how fast they were written. That rate stands until all
+    /// of them are repaired, since one that fell with the backlog would never end it.
+    pub(super) fn note_backlog(&mut self, backlog: Option<(RangeInclusive<Serial>, f64)>) {
+        self.missed = backlog.map(|(serials, per_s)| {
+            let stands = |&(most, last): &(f64, Serial)| most >= per_s && last >= *serials.start();
+            self.missed.filter(stands).unwrap_or((per_s, *serials.end()))
+        });
     }
 
     /// Sets the rate, from this server's own strain and the running total of what clients have written.
@@ -73,6 +89,7 @@ impl Pace {
             _ => 1.0,
         };
         let least = self.written_per_s * PART_OF_WRITES / strain.clamp(1.0, MOST_YIELDED);
+        let least = least.max(self.missed.map_or(0.0, |(per_s, _)| per_s / MOST_ABSENCES));
         let adjusted = self.bytes_per_s * factor_per_s.powf(elapsed.min(2 * STEP).as_secs_f64());
         self.bytes_per_s = adjusted.max(least).max(LEAST_BYTES_PER_S);
     }

@@ -9,8 +9,6 @@ use shardwright_runtime::context::Context;
 
 /// Queues grow quickly on a link that is fuller than this.
 const LINK_USE: f64 = 0.7;
-/// Requests begin to miss their limits a little above this pressure on the processors.
-const CPU_PRESSURE: f64 = 0.4;
 /// The wait of a share for the disk.
 const DISK_LAG: Duration = Duration::from_millis(50);
 /// What queues add to a round trip. It shows a full link that is not paced.
@@ -36,7 +34,6 @@ impl Strain {
         let queueing = peers.round_trip().saturating_sub(peers.least_round_trip());
         let strains = [
             self.links[0].1.max(self.links[1].1) / LINK_USE,
-            context.cpu_pressure.get().unwrap_or(0.0) / CPU_PRESSURE,
             disk_lag.div_duration_f64(DISK_LAG),
             queueing.div_duration_f64(QUEUEING),
         ];

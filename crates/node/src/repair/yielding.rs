@@ -53,10 +53,12 @@ pub(super) async fn run(repairer: Arc<Repairer>) {
         let is_busy =
             written_at.is_some_and(|at| now < at + WRITING) || is_slow && !holder.is_quiet();
         owes_since = owes_since.or(Some(now)).filter(|_| holder.owes_shares());
+        let backlog = holder.backlog_rate();
         let askers = {
             let mut yielding = yielding.lock();
             yielding.is_busy = is_busy;
             yielding.is_overdue = owes_since.is_some_and(|at| now >= at + VOUCHING);
+            yielding.pace.note_backlog(backlog);
             yielding.pace.step(now, strain, written_bytes);
             std::mem::take(&mut yielding.askers)
         };

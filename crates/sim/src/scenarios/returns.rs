@@ -8,7 +8,7 @@ use shardwright_api::NodeState;
 use shardwright_node::Settings;
 
 use super::admission::put;
-use super::lasting::{end_disk_stalls, run_on_sizes};
+use super::lasting::{end_disk_stalls, follower, run_on_sizes};
 use super::links::read_back;
 use super::slow_failovers::write_a_megabyte;
 use super::until;
@@ -184,6 +184,43 @@ fn a_leader_passes_its_packs_to_its_peers_only_while_its_link_is_busy() {
         assert_eq!(passed((leader + 1) % 9, 34..64, 25).await, 0);
         for seed in 0..64 {
             read_back(&cluster, (leader + 2) % 9, value(seed)).await;
+        }
+    });
+}
+
+/// The disk of the server that returns is slow whatever it does. In a set of nine, it is avoided too.
+#[test]
+fn repair_ends_within_ten_absences_beside_a_slow_disk_and_one_small_write_a_second() {
+    run_on_sizes(&[(5, 1), (9, 1)], Settings::default(), |cluster| async move {
+        end_disk_stalls(&cluster);
+        check::recovers(&cluster).await;
+        let (gateway, away) = (cluster.leader().expect("a leader"), follower(&cluster));
+        let write = async |seed, size| {
+            put(&cluster, gateway, Value { seed, size }, false).await.expect("it is stored");
+        };
+        let left_at = cluster.world.now();
+        cluster.stop(away, End::Kill);
+        for seed in 0..100 {
+            join(write(seed, 1 << 20), cluster.sleep(Duration::from_millis(50))).await;
+        }
+        cluster.start(away);
+        let limit = cluster.world.now() + (cluster.world.now() - left_at) * 10;
+        let status = || cluster.own_status(away).unwrap_or_default();
+        let mut has_returned = false;
+        for seed in 100.. {
+            write(seed, 1000).await;
+            for _ in 0..20 {
+                cluster.sleep(Duration::from_millis(50)).await;
+                if !has_returned && status().repair_packs > 50 {
+                    cluster.server(away).timing.lock().disk_slowdowns = 1;
+                    has_returned = true;
+                }
+            }
+            let left_bytes = status().repair_bytes;
+            if has_returned && left_bytes < 100_000 {
+                break;
+            }
+            assert!(cluster.world.now() < limit, "{left_bytes} bytes are left to repair");
         }
     });
 }

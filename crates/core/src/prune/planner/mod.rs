@@ -39,7 +39,7 @@
 mod compaction;
 mod following;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
@@ -335,13 +335,19 @@ impl<S: LocalShares> PrunePlanner<S> {
     /// Those of the newest owed packs that cannot be forgiven, and that repair to level `absent` would
     /// leave short. Their tasks go up to the floor, which depends on no other server's repair.
     pub fn unforgiven(&self, place: Place, absent: Level) -> Vec<RepairTask> {
+        // One that has failed is retried with the backlog, unless it has left that.
+        let is_due =
+            |it: &RepairTask| !it.has_failed() || it.held >= Some(absent) && it.loss().is_none();
+        self.newest_owed(place, Level::MAX).filter(|it| it.level > absent && is_due(it)).collect()
+    }
+
+    /// The tasks, up to `level`, for those of the newest owed packs that cannot be forgiven.
+    fn newest_owed(&self, place: Place, level: Level) -> impl Iterator<Item = RepairTask> {
         let before = |&(serial, _): &(Serial, _)| self.short.last_up_to(Serial(serial.0 - 1));
         let owed = std::iter::successors(self.short.last_up_to(self.owed_through), before);
-        let task = |(serial, _)| self.task_at(self.short.rank_of(serial)?, Level::MAX);
+        let task = move |(serial, _)| self.task_at(self.short.rank_of(serial)?, level);
         let tasks = owed.take(self.step_packs).filter_map(task);
-        tasks
-            .filter(|it| it.level > absent && !it.has_failed() && self.is_counted_on_for(place, it))
-            .collect()
+        tasks.filter(move |it| self.is_counted_on_for(place, it))
     }
 
     /// The newest pack that it has been forgiven, if it still lacks that or an older one.
@@ -463,6 +469,30 @@ impl<S: LocalShares> PrunePlanner<S> {
     ) -> Vec<RepairTask> {
         let ranks = self.short.most_urgent(&self.set_view, absent, serving, through, limit);
         ranks.into_iter().filter_map(|rank| self.task_at(rank, absent)).collect()
+    }
+
+    /// The [most urgent](PrunePlanner::most_urgent) packs, and then the newest owed ones that `limit`
+    /// has left out. Until those are repaired, the server at `place` is forgiven none of the others.
+    pub fn round(
+        &mut self,
+        place: Place,
+        absent: Level,
+        serving: &[bool],
+        through: Serial,
+        limit: usize,
+    ) -> Vec<RepairTask> {
+        let mut tasks = self.most_urgent(absent, serving, through, limit);
+        if tasks.len() == limit && self.is_recovering() {
+            let taken = BTreeSet::from_iter(tasks.iter().map(|it| it.id));
+            let owed = self.newest_owed(place, absent);
+            tasks.extend(owed.filter(|it| !it.has_failed() && !taken.contains(&it.id)));
+        }
+        tasks
+    }
+
+    /// The oldest and the newest pack of the [`PrunePlanner::backlog`], but for those that are lost.
+    pub fn ends_of_backlog(&self, absent: Level) -> Option<(Pack, Pack)> {
+        self.short.ends(absent).map(|(oldest, newest)| (self.row(oldest).1, self.row(newest).1))
     }
 
     /// The task for one pack, if it is in the [`PrunePlanner::backlog`].

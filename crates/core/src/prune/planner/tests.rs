@@ -444,3 +444,40 @@ fn a_forgiven_share_is_owed_again_if_another_server_withdraws_its_claim() {
         assert!(!world.planner.is_recovering());
     }
 }
+
+/// Server 0 was away for 300 packs, and server 4 died before it had vouched for the last three.
+fn returned_beside_a_death() -> (World, Place) {
+    let mut world = World::new(100);
+    let ids = Vec::from_iter((0..300).map(|_| world.commit(1, 1, None)));
+    (1..4).for_each(|place| world.vouch(place, Watermarks::summarize(Serial(300), &[])));
+    world.vouch(4, Watermarks::summarize(Serial(297), &[]));
+    world.follow(&ids);
+    world.planner.caught_up();
+    (world, Place::all(Shape::new(SERVERS).unwrap()).next().unwrap())
+}
+
+#[test]
+fn one_round_lets_a_returned_server_count_again_although_it_has_missed_many_rounds_of_packs() {
+    let (mut world, me) = returned_beside_a_death();
+    while world.planner.forgive(me) {}
+    assert!(world.planner.is_recovering());
+    for want in world.planner.round(me, 1, &[true, true, true, true, false], Serial(300), 10) {
+        world.shares.set(want.id, Some(want.level));
+        world.planner.review(want.id);
+    }
+    while world.planner.forgive(me) {}
+    assert!(!world.planner.is_recovering());
+    assert_eq!(world.short().count(), 300 - 13);
+}
+
+#[test]
+fn an_owed_pack_that_has_left_the_backlog_is_tried_again_after_a_failure() {
+    let (mut world, me) = returned_beside_a_death();
+    let id = world.planner.unforgiven(me, 0)[0].id;
+    world.shares.set(id, Some(0));
+    world.planner.review(id);
+    let want = world.planner.unforgiven(me, 0)[0];
+    world.planner.postpone(&want, None);
+    assert_eq!(world.planner.task(id, 0), None);
+    assert_eq!(world.planner.unforgiven(me, 0)[0].id, id);
+}
