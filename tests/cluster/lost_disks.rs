@@ -1,11 +1,12 @@
 //! Servers that come back with an empty disk, or with an old copy of their own.
 
+use std::cell::Cell;
 use std::fs;
 
 use futures::future::join_all;
 use shardwright_client::{LogQuery, NodeState, NodeStatus, Status};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, expect_failure};
 
 const SIZES: [usize; 6] = [0, 1, 4 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
@@ -241,4 +242,30 @@ async fn a_value_with_too_few_fragments_left_is_unavailable_and_not_absent() {
     cluster.client().delete(BUCKET, key).await.unwrap();
     cluster.reopen(0).await;
     cluster.settled().await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn one_lost_disk_beside_a_server_that_was_away_counts_as_two_failures_at_most() {
+    let mut cluster = Cluster::new(5).await;
+    let [leader, away, wiped] = cluster.leader_and_others(3).await[..] else { unreachable!() };
+    let mut load = Load::start(&cluster).await;
+    cluster.kill(&[away]);
+    load.advance(500).await;
+    cluster.start(&[away]);
+    cluster.recovered().await;
+    cluster.kill(&[wiped]);
+    cluster.wipe(&[wiped]);
+    cluster.start(&[wiped]);
+    let least = Cell::new(i16::MAX);
+    let has_rejoined = |status: &Status| {
+        least.set(least.get().min(status.spare_failures));
+        rejoined(status) == [wiped] && status.spare_failures == 2
+    };
+    cluster.until(leader, "the server to count again", has_rejoined).await;
+    load.finish().await.check(&cluster.client()).await;
+    let verdict = match least.get() {
+        0.. => Ok(()),
+        least => Err(anyhow::anyhow!("too many count as failures: {least} are spare")),
+    };
+    expect_failure("one-lost-disk-counts-as-several", "too many count as failures", verdict);
 }

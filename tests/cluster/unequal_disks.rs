@@ -8,7 +8,10 @@ use futures::future::join_all;
 use shardwright_client::{Client, NodeState, NodeStatus, Status};
 
 use crate::harness::monitoring::total;
-use crate::harness::{BUCKET, Cluster, KIB, MIB, PATIENCE, Value, Values, eventually, random};
+use crate::harness::{
+    BUCKET, Cluster, KIB, MIB, PATIENCE, Shim, Value, Values, eventually, expect_failure, long_key,
+    random, within,
+};
 
 const VALUE_BYTES: usize = 64 * KIB;
 /// The values that reach one server together share a pack, and sparse packs are rewritten at once.
@@ -178,4 +181,49 @@ async fn a_lasting_absence_beside_a_full_minority_is() {
         Ok(())
     })
     .await;
+}
+
+/// The keys are long, so the deletes' entries in the Raft log are most of the small disk's reserve. That
+/// disk has shrunk, so its segments are large, which makes the bug likelier.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn scattered_deletes_make_room_on_the_one_voter_that_is_full() {
+    const SMALL: usize = 2;
+    let mut cluster = Cluster::formatted(3).await;
+    let shim = Shim::new(&cluster).await;
+    cluster.start(&[0, 1]);
+    shim.start_on_disk_of(&mut cluster, SMALL, Some(160 * MIB));
+    cluster.open().await;
+    let (client, mut keys) = (cluster.client_of(&[0, 1]), Vec::new());
+    let used_bytes =
+        |status: Status| status.nodes[SMALL].capacity_bytes - status.nodes[SMALL].free_bytes;
+    while used_bytes(cluster.until(SMALL, "a status", |_| true).await) < 36 * MIB as u64 {
+        let put = async |_| {
+            let key = long_key(900);
+            client.put(BUCKET, &key, Value::fresh(5000).bytes()).await.unwrap();
+            key
+        };
+        keys.extend(join_all((0..24).map(put)).await);
+    }
+    let disk_bytes = used_bytes(cluster.settled().await) as usize * 9 / 8;
+    cluster.kill(&[SMALL]);
+    shim.start_on_disk_of(&mut cluster, SMALL, Some(disk_bytes));
+    cluster.recovered().await;
+    // The keys are random, so in their order every pack loses a few values at a time.
+    keys.sort();
+    for doomed in keys[keys.len() / 3..].chunks(1000) {
+        let names = Vec::from_iter(doomed.iter().map(|key| (key.as_str(), None)));
+        client.delete_many(BUCKET, &names).await.unwrap();
+    }
+    let has_room = within(Duration::from_secs(15), async || {
+        let node = client.status().await?.nodes.swap_remove(SMALL);
+        ensure!(
+            node.state == NodeState::Up && !node.full,
+            "it is {:?}, and {} bytes are free",
+            node.state,
+            node.free_bytes
+        );
+        Ok(())
+    });
+    let verdict = has_room.await.map_err(|error| error.context("the voter has no room"));
+    expect_failure("deletes-strand-a-full-voter", "the voter has no room", verdict);
 }
