@@ -21,7 +21,10 @@ The figures are single runs of the testers' scripts, with a lightly optimized bu
 | old reads beside new segments | The class of bulk work | Not built. Viewers would wait behind the shares of volumes, and take repair's part. |
 | | A third class | new segments read in 0.16 s, from 3.5 |
 | 1.5 times the links, from old volumes | The class, and 500 ms of the link in flight | all puts stored; 2,456 reads served for 2,397 MB of shares, so most were still hedged |
+| | and no hedge while most holders are slow | 2,546 reads for 707 MB |
 | boto3 at twice the peak | Invite bodies at the inbound link's pace | It was well again 10 s after the overload, but stored nothing during it. |
+| | and answer every client that asks within 750 ms | 12 to 19 of 23 MB/s, with the links a third idle; the encoder lost nothing |
+| | and a large body keeps no turn while it arrives | 20 to 23 MB/s, and well again within 10 s |
 
 **Wrong guesses.**
 
@@ -33,4 +36,5 @@ The figures are single runs of the testers' scripts, with a lightly optimized bu
 - The leader should admit records itself. Gateways can only guess its link, and their first records all come together.
 - `Limiter::force` and the 200 ms after which a body loses its permit remain. A read's permit still ends before its bytes have left.
 - The limiter's minimum of 4 MiB, and its rule for the unloaded time, suit only fast links. A limit from the link's rate did better wherever it was tried.
-- In the simulator, whose links have one queue without a bound, 60 extents without trees that are all wanted at once still cost a leader, and hold segments up for 4 s. Hedges do not wait for the inbound link. That did not show on real servers.
+- In the simulator, whose links have one queue without a bound, 60 extents without trees that are all wanted at once still cost a leader, and hold segments up for 4 s. With fragments of 300 KB at 40 Mbit/s, even 15 extents cost one on some seeds, so the scenario's have 120 KB.
+  The likely causes are that a large frame is handed over before the last has been charged in full, and that hedges do not wait for the inbound link. The tester's script does not look at leaders.

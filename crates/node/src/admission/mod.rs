@@ -21,6 +21,7 @@ mod departures;
 mod limiter;
 mod pace;
 mod records;
+mod stretch;
 mod turnstile;
 
 use std::pin::{Pin, pin};
@@ -42,6 +43,7 @@ pub(crate) use self::departures::Awaited;
 use self::departures::Departures;
 pub(crate) use self::limiter::{Limiter, Permit};
 pub(crate) use self::records::{RecordAdmission, RecordPermit};
+use self::stretch::Stretch;
 use self::turnstile::Turnstile;
 
 /// While more than this much of the memory for writes is in use, slow uploads give theirs back.
@@ -80,6 +82,7 @@ pub(crate) struct WriteAdmission {
     bulk_queue_memory: Arc<Semaphore>,
     turnstile: Arc<Turnstile>,
     small_turnstile: Arc<Turnstile>,
+    stretch: Mutex<Stretch>,
     departures: Arc<Departures>,
 }
 
@@ -119,6 +122,7 @@ impl WriteAdmission {
                 &context.settings,
                 FIRST_SMALL_WINDOW_BYTES,
             ),
+            stretch: Mutex::new(Stretch::new(Moment::ZERO, Default::default())),
             departures: Departures::new(&context.env),
         })
     }
@@ -151,13 +155,26 @@ impl WriteAdmission {
         let window_bytes = |rate| {
             let gateways = || peers.write_classes().iter().filter(|it| it.live).count().max(1);
             let own_links = if cost > USUAL_COST { links as f64 / gateways() as f64 } else { 1.0 };
-            let time = settings.queue_delay() / 2 + network_time;
+            let time = (settings.queue_delay() / 2).mul_f64(self.stretch()) + network_time;
             (rate as f64 * time.as_secs_f64() * own_links / cost) as u64
         };
         let window_bytes = peers.outbound.bytes_per_s().map(window_bytes);
         self.turnstile.fit_network(window_bytes, network_time);
         // A small value weighs at least twice its bytes.
         self.small_turnstile.fit_network(window_bytes.map(|bytes| 2 * bytes), network_time);
+    }
+
+    /// A gateway that has been idle begins afresh, since a flood would meet its window before any could narrow it.
+    fn stretch(&self) -> f64 {
+        let Context { env, peers, settings, .. } = &*self.context;
+        let (now, busy_times) =
+            (env.now(), [&peers.outbound, &peers.inbound].map(|it| it.busy_time()));
+        let mut stretch = self.stretch.lock();
+        if self.memory_bytes() == 0 {
+            *stretch = Stretch::new(now, busy_times);
+        }
+        let has_line = || self.turnstile.has_line() || self.small_turnstile.has_line();
+        stretch.factor((now, 4 * settings.queue_delay()), busy_times, has_line)
     }
 
     /// The classes of write that this gateway has had lately.

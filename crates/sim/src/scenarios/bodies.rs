@@ -77,7 +77,7 @@ fn sdks_that_offer_twice_the_peak_have_most_of_it_stored() {
         };
         let stored = [1, 2, 3, 4].map(stored_in);
         assert!(
-            stored.iter().all(|&it| it >= 5 * PEAK * 2 / 3),
+            stored.iter().all(|&it| it >= 5 * PEAK * 3 / 4),
             "{stored:?} are stored in each 5 s"
         );
     });

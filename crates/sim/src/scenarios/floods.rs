@@ -11,6 +11,7 @@ use shardwright_core::model::stored::Format;
 use shardwright_node::Settings;
 
 use super::admission::put;
+use super::hashes::READ_WHOLE;
 use super::lasting::{end_disk_stalls, play_from_level, run_on_sizes};
 use super::seeds::each_seed;
 use super::upgrades::upgrade_all;
@@ -19,6 +20,7 @@ use crate::client::PERMANENT_BUCKET;
 use crate::cluster::Cluster;
 use crate::history::Value;
 use crate::rng::SimRng;
+use crate::trace::counted;
 
 const SEGMENT_BYTES: u64 = 100_000;
 
@@ -127,17 +129,20 @@ fn read_range<'a>(
 }
 
 /// The ranges take 6% of the links. If each server read each extent whole, that would fill them for seconds.
+/// A fragment is no larger than the link queue's quantum: a simulated link lets no heartbeat pass a frame.
 #[test]
 fn ranges_of_values_without_trees_are_served_and_harm_no_write() {
     let settings = Settings { cache_bytes: 0, ..behind(40) };
     each_seed(2, |seed| {
         play_from_level(Format::BASE, seed, &[9], settings.clone(), |cluster| async move {
-            let values = store(&cluster, 15, 1_500_000).await;
+            let values = store(&cluster, 40, 600_000).await;
             upgrade_all(&cluster).await;
             hold_links(&cluster).await;
             let ranges = offer(&cluster, (40, 10), |it| read_range(&cluster, &values, it));
             let ranges = beside_an_encoder(&cluster, (15, Duration::from_secs(2)), ranges).await;
             assert!(count_done(&ranges) >= 360, "{} of 400 are served", count_done(&ranges));
+            let read_whole = counted(READ_WHOLE);
+            assert!((35..80).contains(&read_whole), "40 extents are read {read_whole} times");
         });
     });
 }
@@ -223,5 +228,24 @@ fn a_flood_of_empty_values_is_shed_and_fails_no_health_check() {
         assert!(checks.iter().all(Result::is_ok), "{checks:?}");
         assert!(puts.iter().all(|it| matches!(it, Ok(_) | Err(Error::Overloaded))));
         assert!(count_done(&puts) >= 8 * 200, "only {} are stored", count_done(&puts));
+    });
+}
+
+/// The writes take a third of what the links carry, and the disks take any amount in that time.
+#[test]
+fn slow_disks_do_not_leave_the_links_idle() {
+    run_on_sizes(&[(5, 2)], behind(50), |cluster| async move {
+        prepare(&cluster, 0, 0).await;
+        let (cluster, delay) = (&*cluster, Duration::from_millis(300));
+        cluster.ids().for_each(|id| cluster.server(id).timing.lock().disk_delay = delay);
+        let write = |seed| async move {
+            let began = cluster.world.now();
+            put(cluster, gateway(cluster, seed), Value { seed, size: 128 << 10 }, false).await?;
+            Ok(cluster.world.now() - began)
+        };
+        let times = offer(cluster, (40, 20), write).await;
+        let times: Vec<_> = times.into_iter().collect::<Result<_>>().expect("a write is refused");
+        let longest = times[400..].iter().max().unwrap();
+        assert!(longest.as_secs() < 3, "after 10 s, a write still takes {longest:?}");
     });
 }

@@ -26,7 +26,8 @@ use crate::history::{Request, Value};
 use crate::trace::counted;
 
 const VALUE: Value = Value { seed: 1, size: 300_000 };
-const READ_WHOLE: &str = "server: an extent has no tree, so it is read whole for a range";
+pub(super) const READ_WHOLE: &str =
+    "server: an extent has no tree, so it is read whole for a range";
 
 /// No cross-check finds a wrong share before a read does.
 fn settings() -> Settings {

@@ -214,8 +214,12 @@ impl SetHealth {
 
     /// Starts dispersing a pack. With `may_spare`, slow, stopping or returning servers are left out and use up
     /// some of the slack, unless that would leave out more than F/2 servers in all.
+    /// Those that know themselves to be faulty are then absent, as long as enough others are left.
     pub fn dispersal(&self, purpose: Purpose, slack: Level, may_spare: bool) -> Dispersal {
-        let absent = self.servers.iter().map(|server| !server.takes(purpose, 0)).collect();
+        let sound = self.count(|server| server.takes(purpose, 0) && !server.is_faulty);
+        let needs_faulty = !may_spare || sound <= self.shape.faults();
+        let is_absent = |it: &PeerHealth| !it.takes(purpose, 0) || it.is_faulty && !needs_faulty;
+        let absent = self.servers.iter().map(is_absent).collect();
         self.dispersal_without(absent, slack, if may_spare { self.shape.faults() / 2 } else { 0 })
     }
 

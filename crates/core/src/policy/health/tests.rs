@@ -128,3 +128,16 @@ fn a_cover_is_doubtful_if_it_counts_more_servers_without_labels_than_may_fail() 
     let without = |place| Cover { level: 1, absent: vec![Place(place)], as_of: 0 };
     assert!(set_health.is_doubtful(&without(4)) && !set_health.is_doubtful(&without(0)));
 }
+
+#[test]
+fn servers_whose_disks_hang_are_sent_no_shares_unless_they_may_be_needed() {
+    let present = |hung: usize, is_first| {
+        let mut set_health = with_free([50_000; 5]);
+        set_health.servers[..hung].iter_mut().for_each(|server| server.is_faulty = true);
+        set_health.dispersal(Purpose::Write, 1, is_first).present().count()
+    };
+    assert_eq!(
+        [present(1, true), present(2, true), present(3, true), present(2, false)],
+        [4, 3, 5, 5]
+    );
+}
