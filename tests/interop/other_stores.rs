@@ -11,9 +11,7 @@ use shardwright_client::{Client, Condition, Config, Payload};
 use crate::aws::installed;
 use crate::harness::backup::{self, assert_same_objects, empty_cluster};
 use crate::harness::mirror::{self, tags};
-use crate::harness::{
-    BUCKET, Cluster, PATIENCE, Process, Site, eventually, expect_failure, fails, succeeds,
-};
+use crate::harness::{BUCKET, Cluster, PATIENCE, Process, Site, eventually, fails, succeeds};
 
 pub struct Other {
     pub client: Client,
@@ -295,17 +293,16 @@ async fn a_header_that_seaweedfs_drops_is_named() {
 }
 
 #[tokio::test]
-async fn a_fill_gets_the_keys_that_another_writer_has_hidden_in_minio() {
+async fn a_fill_does_not_succeed_if_another_writer_may_have_hidden_keys_in_minio() {
     let cluster = Cluster::new(1).await;
     let other = Other::minio(&cluster.site).await;
     for key in ["show/1", "show"] {
         other.client.put(BUCKET, key, "value").await.unwrap();
     }
-    succeeds(&mut other.mirror(&cluster, "--fill")).await;
+    assert!(fails(&mut other.mirror(&cluster, "--fill")).await.contains("this store hides"));
+    assert_eq!(text(&cluster.client(), BUCKET, "show").await, "value");
     assert_eq!(text(&other.client, BUCKET, "show/1").await, "value");
-    let found = cluster.client().head(BUCKET, "show/1").await.unwrap();
-    let verdict = found.map(drop).ok_or_else(|| anyhow::anyhow!("the hidden key is left out"));
-    expect_failure("fill-misses-keys-that-minio-hides", "is left out", verdict);
+    assert_eq!(other.client.list_all(BUCKET, "").await.unwrap().len(), 1);
 }
 
 #[tokio::test]

@@ -157,6 +157,27 @@ async fn probe(store: &Destination, bucket: &str, form: Form) -> Result<bool, Er
     }
 }
 
+/// Whether the store takes a key under an object's name, and then leaves it out of its listings.
+pub async fn hides_nested(store: &Destination, bucket: &str) -> Result<bool, Error> {
+    let (above, below) = (format!("{PREFIX}hidden"), format!("{PREFIX}hidden/a"));
+    let trial = async {
+        store.put_empty(bucket, &above).await?;
+        match store.put_empty(bucket, &below).await {
+            Err(Error::Refused(_)) => Ok(false),
+            put => {
+                put?;
+                Ok(leftovers(store, bucket).await?.iter().all(|it| it.key != below))
+            }
+        }
+    };
+    let hides = trial.await;
+    for key in [&below, &above] {
+        let _ = store.client.delete(bucket, key).await;
+    }
+    tidy_up(store, bucket).await;
+    hides
+}
+
 /// Removes what probes have left. Whatever stays is no part of the copy, and the next run finds it.
 pub async fn tidy_up(store: &Destination, bucket: &str) {
     for Listed { key, .. } in leftovers(store, bucket).await.unwrap_or_default() {

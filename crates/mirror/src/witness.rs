@@ -25,6 +25,7 @@ use crate::stores::Doubt;
 use crate::{Mirror, listing, sample};
 
 pub const PREFIX: &str = ".shardwright-mark-";
+const ANY_ORIGIN: &str = ".shardwright-copy-of-any";
 const LEAVING: &str = "leaving a mark in the copy";
 const LISTING: &str = "listing the copy's marks";
 const DATE_PRECISION: Duration = Duration::from_secs(1);
@@ -239,11 +240,21 @@ pub fn is_mark(object: &Listed) -> bool {
 /// Says whose copy this is, once its mark is gone. Some stores list an upload only by its whole key, so
 /// this one's has no position in it.
 async fn leave_origin(copier: &Copier, name: &str, cluster: ClusterIdentity) -> Result<(), Error> {
-    let (store, key) = (&copier.destination, origin_key(cluster));
-    for earlier in store.ask(|| store.client.unfinished(name, &key)).await? {
-        store.ask(|| store.client.abort_upload(&earlier.upload)).await?;
+    let store = &copier.destination;
+    for key in [&origin_key(cluster), ANY_ORIGIN] {
+        for earlier in store.ask(|| store.client.unfinished(name, key)).await? {
+            store.ask(|| store.client.abort_upload(&earlier.upload)).await?;
+        }
+        store.ask(|| store.client.begin_upload(name, key, None)).await?;
     }
-    store.ask(|| store.client.begin_upload(name, &key, None)).await.map(drop)
+    Ok(())
+}
+
+/// Whether some mirror has left this bucket, whatever its source was.
+pub async fn has_origin(copier: &Copier, name: &str) -> Result<bool> {
+    let store = &copier.destination;
+    let found = unless_refused(store.ask(|| store.client.unfinished(name, ANY_ORIGIN)).await);
+    Ok(found.context(LISTING)?.is_some_and(|it| !it.is_empty()))
 }
 
 fn origin_key(cluster: ClusterIdentity) -> String {

@@ -15,8 +15,8 @@ use tracing::warn;
 
 use self::deleted::Deleted;
 use crate::copier::{Copied, Copier};
-use crate::destination::PATIENCE;
-use crate::names::Form;
+use crate::destination::{Destination, PATIENCE};
+use crate::names::{self, Form};
 use crate::schedule::Key;
 use crate::stores::Stores;
 use crate::{Mirror, STOP_TIMEOUT, history, is_other_cluster, listing, witness};
@@ -66,7 +66,7 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
         buckets = names.into_iter().map(|name| (name.clone(), name)).collect();
     }
     let forward = mirror.copier(&stores)?;
-    let mut are_all_marked = true;
+    let (mut are_all_marked, mut foreign) = (true, Vec::new());
     for name in buckets.values() {
         let is_own = witness::is_copy_of(&forward, name, cluster).await?;
         ensure!(
@@ -74,6 +74,10 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
             "a copy can only fill a new cluster, and {name} is a copy of this one"
         );
         are_all_marked &= is_own.is_some();
+        let is_mirrors = is_own.is_some() || known.copies().any(|it| it == name);
+        if !is_mirrors && !copy.is_cluster && !witness::has_origin(&forward, name).await? {
+            foreign.push(name.clone());
+        }
     }
     let may_be_source = known.source_cluster.is_none() && !are_all_marked;
     let deleted = Deleted::read(&forward.source.giving_up_after(PATIENCE), &buckets, may_be_source)
@@ -83,7 +87,26 @@ pub async fn run(mirror: &Mirror) -> Result<()> {
     let outcome = fill.all().await;
     let _ = timeout(STOP_TIMEOUT, fill.copiers[0].destination.tidy_up()).await;
     outcome?;
-    confirm_copy(mark).await.map(drop)
+    confirm_copy(mark).await?;
+    check_none_hidden(&copy, &foreign).await
+}
+
+/// A mirror sends no key that the store would hide, but any other writer of these buckets may have.
+async fn check_none_hidden(copy: &Destination, names: &[String]) -> Result<()> {
+    for name in names {
+        match names::hides_nested(copy, name).await {
+            Err(error @ Error::Refused(_)) => {
+                warn!("cannot try whether the store lists every key of {name}: {error}")
+            }
+            hides => ensure!(
+                !hides.context("trying whether the store lists every key")?,
+                "the cluster has all that the store lists, but this store hides a key such as a/b behind an \
+                 object a, and nothing shows that only a mirror has written {name}. Copy any such keys by \
+                 name; or, if a mirror has written it, give its --state"
+            ),
+        }
+    }
+    Ok(())
 }
 
 impl Fill<'_> {
