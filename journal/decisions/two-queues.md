@@ -24,7 +24,7 @@ We took the fourth. `encoder/placing.rs` serves both a server and a front.
 - If the later time may be that of a close, or the clock has been set since the queue was last empty, the write that seems earlier gets 409. The key then most probably ends as its client meant, and never wrongly after two 200s.
 - A write waits at most a second for the queue, and not at all while a front accepts nothing. Safety does not rest on that: the key remembers that it has jumped the queue, and an earlier write from there gets 409.
 - A pipelined write also waits for the queue, so its 409 knows of connections that had not been accepted.
-- ffmpeg opens a connection for each write, and may end them in any order. It keeps the order of accepting, and waits for nothing new.
+- ffmpeg opens a connection for each write, and may end them in any order. It keeps [the order of opening](order-of-opening.md), and waits for nothing new.
 - A TLS request always follows a handshake, so it is in the queue of open connections. The time behind a PROXY header is taken before that is read.
 
 ## What went wrong on the way

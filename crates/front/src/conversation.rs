@@ -292,7 +292,8 @@ impl Conversation<'_> {
             } else if credentials::is_encoders(&parts) && !is_strangers.load(Ordering::Relaxed) {
                 link.note_encoders_write(true);
             }
-            let placed = link.place(&write, &parts.headers, turn, follows_unanswered).await;
+            let placed =
+                link.place(&write, (&parts.headers, is_last), turn, follows_unanswered).await;
             let (turn, must_be_last) = (placed.turn, placed.must_be_last.is_some());
             let was_in_time = gateway.challenges.was_in_time(&parts, link.client_address());
             let refusal = async move {

@@ -213,12 +213,12 @@ impl Link<'_> {
     pub async fn place(
         &self,
         write: &ObjectWrite,
-        headers: &HeaderMap,
+        (headers, is_last): (&HeaderMap, bool),
         turn: Turn,
         follows_unanswered: bool,
     ) -> Placed {
         let sent_after = self.connection.backlog.note_write(turn.number, follows_unanswered);
-        self.arrival.place((&write.sender, &write.path), headers, turn, sent_after).await
+        self.arrival.place((&write.sender, &write.path), (headers, is_last), turn, sent_after).await
     }
 
     /// Tells the socket what kind of answer it is about to be given.

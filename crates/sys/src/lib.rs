@@ -7,5 +7,6 @@ mod receipt;
 
 pub use self::alloc::Allocator;
 pub use self::receipt::{
-    has_hung_up, has_unread_bytes, next_receipt, note_receipts, time_since_data,
+    HandshakeTimes, handshake_times, has_hung_up, has_unread_bytes, next_receipt, note_receipts,
+    time_since_data,
 };

@@ -1,8 +1,14 @@
-//! When the kernel received the bytes that wait in a TCP socket.
+//! When the kernel received a TCP socket's handshake, and the bytes that wait in it.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::time::{Duration, SystemTime};
+
+type TcpInfo = [u32; TOTAL_RTO_TIME_MS + 1];
+const LAST_DATA_SENT_MS: usize = 11;
+const LAST_DATA_RECV_MS: usize = 13;
+const RTT_US: usize = 17;
+const TOTAL_RTO_TIME_MS: usize = 61;
 
 /// Has the kernel note when it receives bytes for this socket, and for those that it accepts.
 pub fn note_receipts(socket: BorrowedFd) -> io::Result<()> {
@@ -63,20 +69,43 @@ pub fn has_unread_bytes(socket: RawFd) -> bool {
 }
 
 /// How long ago the last bytes came, whether or not a close has followed them. It goes by the kernel's ticks.
-#[cfg(target_os = "linux")]
 pub fn time_since_data(socket: impl AsRawFd) -> Option<Duration> {
-    // SAFETY: zeros are a valid `tcp_info`, of which the call writes at most `bytes` bytes.
-    unsafe {
-        let mut info: libc::tcp_info = std::mem::zeroed();
-        let (value, mut bytes) = ((&raw mut info).cast(), size_of_val(&info) as libc::socklen_t);
-        let result =
-            libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, value, &mut bytes);
-        (result == 0).then(|| Duration::from_millis(info.tcpi_last_data_recv.into()))
-    }
+    Some(Duration::from_millis(tcp_info(socket)?[LAST_DATA_RECV_MS].into()))
 }
 
-/// Only Linux tells it.
+/// What the kernel knows of an accepted socket's handshake.
+pub struct HandshakeTimes {
+    /// From the answer to the SYN that the client took. If there were several, only TCP timestamps tell it.
+    pub round_trip: Option<Duration>,
+    /// From the first of several such answers. It is zero before Linux 6.7.
+    pub since_first_answer: Duration,
+    /// How long ago it ended, by the kernel's ticks.
+    pub age: Duration,
+}
+
+/// The socket must have sent nothing.
+pub fn handshake_times(socket: impl AsRawFd) -> Option<HandshakeTimes> {
+    let info = tcp_info(socket)?.map(u64::from);
+    Some(HandshakeTimes {
+        round_trip: Some(Duration::from_micros(info[RTT_US])).filter(|it| !it.is_zero()),
+        since_first_answer: Duration::from_millis(info[TOTAL_RTO_TIME_MS]),
+        age: Duration::from_millis(info[LAST_DATA_SENT_MS]),
+    })
+}
+
+/// The words of Linux's `struct tcp_info`, of which `libc` lacks the newer. Those that the kernel lacks are zero.
+#[cfg(target_os = "linux")]
+fn tcp_info(socket: impl AsRawFd) -> Option<TcpInfo> {
+    let mut info: TcpInfo = [0; _];
+    let (value, mut bytes) = (info.as_mut_ptr().cast(), size_of_val(&info) as libc::socklen_t);
+    // SAFETY: the call writes at most `bytes` bytes to `value`.
+    let result = unsafe {
+        libc::getsockopt(socket.as_raw_fd(), libc::SOL_TCP, libc::TCP_INFO, value, &mut bytes)
+    };
+    (result == 0).then_some(info)
+}
+
 #[cfg(not(target_os = "linux"))]
-pub fn time_since_data(_: impl AsRawFd) -> Option<Duration> {
+fn tcp_info(_: impl AsRawFd) -> Option<TcpInfo> {
     None
 }

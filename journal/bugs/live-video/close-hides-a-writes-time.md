@@ -20,3 +20,10 @@ So `d4964879` gave a write 409 if its connection outlasted one that was opened a
 
 **The kernel can be made to keep the order.** With `TCP_DEFER_ACCEPT`, a connection joins the listener's queue at its first bytes. Over loopback, on Linux 7.3, the case above came out in the order of writing in 100 of 100 trials with it, and in none without.
 We did not take it. It gives up the order of opening, on which all of ffmpeg's writes rest. By reading, one lost packet with a request's head would then let ffmpeg's next write pass it. Now that takes the loss of the handshake's last packet too. That would harm the common client for one that we have never seen.
+
+## Two more tries with a 409
+
+[Dropping the kernel's times for a 409](../../decisions/order-of-opening.md#a-409-in-place-of-the-times) refuses clients that wait for each answer, and leaves more cases of this kind.
+
+We also brought the rule of `d4964879` back, sparing ffmpeg, and only where the earlier-opened connection was seen open after the other's close ([the patch](../../patches/refuse-an-outlasting-write.patch)). The case above then got its 409.
+But so did a put that was still arriving, from a client that keeps the rules, with nothing frozen (`a_tokens_copy_follows_the_earlier_writes_of_its_source_and_key_and_precedes_the_later`). And a client that closes both connections still left its first value. So we took it back again.

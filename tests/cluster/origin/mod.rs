@@ -1,5 +1,6 @@
 //! What a live origin does beyond S3: blocking reloads, gzip, the order of encoders' writes, and their settings.
 
+mod lost_packets;
 mod own_bytes;
 mod pipelines;
 mod playlists;

@@ -10,6 +10,7 @@
 
 use std::collections::BTreeSet;
 use std::future::poll_fn;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::task::{Context, Wake, Waker};
 
@@ -20,6 +21,7 @@ use tokio::sync::Notify;
 use super::backlog::Crossings;
 use super::door::{Round, Rounds};
 use super::merge::{Claim, Claims, Receipt};
+use super::opening::{Handshake, Opening, Openings};
 
 /// The numbers of all connections.
 #[derive(Default)]
@@ -27,6 +29,7 @@ pub struct Arrivals {
     numbers: Mutex<Numbers>,
     first_read: Notify,
     pub(super) crossings: Crossings,
+    pub(super) openings: Arc<Openings>,
     pub(super) rounds: Rounds,
 }
 
@@ -52,6 +55,8 @@ struct State {
     /// The number with which it was accepted.
     first_number: u64,
     round: Round,
+    peer: Option<IpAddr>,
+    handshake: Option<Handshake>,
     /// Of the request that is being read.
     receipt: Receipt,
     /// Whether its latest write that was not pipelined came with the connection.
@@ -206,6 +211,18 @@ impl Arrival {
 
     pub fn first_number(&self) -> u64 {
         self.state.lock().first_number
+    }
+
+    /// Notes where the connection comes from, and its handshake unless it has TLS.
+    pub fn note_opening(&self, peer: IpAddr, handshake: Option<Handshake>) {
+        let mut state = self.state.lock();
+        (state.peer, state.handshake) = (Some(peer), handshake);
+    }
+
+    pub(super) fn opening(&self) -> (Option<IpAddr>, Opening) {
+        let state = self.state.lock();
+        let syn = state.handshake.and_then(|it| it.syn(state.receipt.at));
+        (state.peer, Opening { number: state.first_number, syn })
     }
 
     /// The turn of a request whose head has just been read.

@@ -7,8 +7,7 @@
 //! credential has meanwhile written its key on another connection, either may be the last. So it is
 //! [refused](Crossings), and is not given a place by a guess.
 
-use std::collections::HashMap;
-use std::hash::{BuildHasher, RandomState};
+use std::hash::{BuildHasher, Hash, RandomState};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::SystemTime;
@@ -18,12 +17,11 @@ use hyper::header::{CONNECTION, CONTENT_LENGTH, EXPECT};
 use parking_lot::Mutex;
 
 use super::merge::Claim;
+use super::recent::Recent;
 use crate::request::head;
 
 /// The bytes behind the start of a longer body are taken for its rest, unless its client is known to pipeline.
 const SHORT_BODY_BYTES: u64 = 32 << 10;
-/// At least so many of the latest keys are remembered.
-const REMEMBERED_KEYS: usize = 1 << 16;
 /// Why a write is refused by [`Crossings`].
 pub const CROSSED: &str = "this write was pipelined, and its key may meanwhile have been written on another \
      connection: wait for each answer, or keep a key's writes to one connection";
@@ -130,9 +128,7 @@ pub struct Crossings {
 
 #[derive(Default)]
 struct Generations {
-    /// By the hash of a credential and a key.
-    newer: HashMap<u64, Written>,
-    older: HashMap<u64, Written>,
+    keys: Recent<Written>,
     /// The highest number that has been forgotten.
     forgotten: u64,
 }
@@ -151,24 +147,16 @@ pub struct Written {
 }
 
 impl Generations {
-    fn get(&self, name: u64) -> Option<&Written> {
-        self.newer.get(&name).or_else(|| self.older.get(&name))
-    }
-
     fn insert(&mut self, name: u64, mut written: Written) {
-        written.jumped_at = written.jumped_at.max(self.get(name).and_then(|it| it.jumped_at));
-        if self.newer.len() >= REMEMBERED_KEYS {
-            let dropped = std::mem::replace(&mut self.older, std::mem::take(&mut self.newer));
-            self.forgotten =
-                dropped.into_values().map(|it| it.settled).fold(self.forgotten, u64::max);
-        }
-        self.newer.insert(name, written);
+        written.jumped_at = written.jumped_at.max(self.keys.get(name).and_then(|it| it.jumped_at));
+        let dropped = self.keys.insert(name, written).into_iter().flatten();
+        self.forgotten = dropped.map(|(_, it)| it.settled).fold(self.forgotten, u64::max);
     }
 }
 
 impl Crossings {
     /// What stands for a credential's hash and a key.
-    pub fn name(&self, sender: &[u8; 32], path: &str) -> u64 {
+    pub fn name(&self, sender: impl Hash, path: &str) -> u64 {
         self.hasher.hash_one((sender, path))
     }
 
@@ -181,7 +169,7 @@ impl Crossings {
     /// Whether a write that may be later has gone ahead while this one's connection waited to be accepted.
     pub fn has_jumped(&self, name: u64, claim: &Claim) -> bool {
         let Some(round) = claim.round else { return false };
-        let latest = self.generations.lock().get(name).copied();
+        let latest = self.generations.lock().keys.get(name).copied();
         let jumped_at = latest.filter(|it| it.settled > round.after).and_then(|it| it.jumped_at);
         jumped_at.is_some() && (claim.receipt.at <= jumped_at || !round.clock.still_holds())
     }
@@ -190,7 +178,7 @@ impl Crossings {
     /// which it was sent.
     pub fn admit(&self, name: u64, written: Written, sent_after: u64) -> bool {
         let mut generations = self.generations.lock();
-        let latest = match generations.get(name) {
+        let latest = match generations.keys.get(name) {
             Some(other) if other.connection == written.connection => 0,
             Some(other) if other.is_new == written.is_new => other.before,
             Some(other) => other.settled,
@@ -206,12 +194,13 @@ impl Crossings {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::encoder::recent::REMEMBERED_KEYS;
 
     #[test]
     fn a_pipelined_write_is_refused_if_a_write_that_may_have_crossed_it_is_forgotten() {
         let crossings = Crossings::default();
         let admit = |key: &str, connection, after, before| {
-            let name = crossings.name(&[0; 32], key);
+            let name = crossings.name(0, key);
             let written =
                 Written { connection, is_new: true, before, settled: before, jumped_at: None };
             crossings.admit(name, written, Option::unwrap_or(after, u64::MAX))

@@ -7,7 +7,8 @@
 //! - gets [the defaults](with_defaults) for its name, even if it says `application/octet-stream`;
 //! - waits for the writes to the same key that the same token sent earlier to this server, so that an
 //!   older playlist which was held up does not replace a newer one. If it was pipelined,
-//!   its place is not known, and it is [refused](crate::encoder::backlog) if another connection has written its key;
+//!   its place is not known, and it is [refused](crate::encoder::backlog) if another connection has written its key.
+//!   So is one of ffmpeg's that [a later one has passed](crate::encoder::opening);
 //! - if it is an HLS playlist, also waits for those in or below its directory, so that it names no
 //!   segment that is still missing. Behind a load balancer the segments go to other servers, so
 //!   there only waiting reads help. It does not wait for a segment that can be read while it grows.
@@ -22,8 +23,10 @@ pub(crate) mod door;
 pub(crate) mod merge;
 pub(crate) mod named;
 pub(crate) mod newcomers;
+pub(crate) mod opening;
 pub(crate) mod overtaking;
 pub(crate) mod placing;
+mod recent;
 
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashMap};
@@ -33,7 +36,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
-use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONTENT_TYPE, HOST, HeaderValue};
+use hyper::header::{AUTHORIZATION, CACHE_CONTROL, CONNECTION, CONTENT_TYPE, HOST, HeaderValue};
 use hyper::{HeaderMap, Method, Request, Uri};
 use parking_lot::Mutex;
 use sha2::{Digest, Sha256};
@@ -41,7 +44,6 @@ use shardwright_api::is_playlist;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 
-use self::agent::is_ffmpeg;
 use self::arrivals::{Arrival, Arrivals, Turn};
 use self::named::Arriving;
 use self::overtaking::Races;
@@ -141,8 +143,6 @@ struct Write {
     turn: Turn,
     path: String,
     is_delete: bool,
-    /// If it is ffmpeg's, the number with which its connection was accepted.
-    ffmpegs_since: Option<u64>,
     /// It is `None` if that is a front's, which does not pipeline.
     connection: Option<Arc<Connection>>,
     /// Another write has lost [`Patience`] with it.
@@ -182,21 +182,9 @@ impl Write {
     /// Whether it must wait for a write of its token that may have arrived before it. A playlist also waits
     /// for a connection whose further segments may lie unread.
     fn follows(&self, other: &Write, is_growing: IsGrowing<'_>) -> bool {
-        other.path == self.path && self.follows_version(other)
+        other.path == self.path && other.turn.number < self.turn.number
             || self.may_name(other) && !is_growing(&other.path)
             || !self.is_delete && other.is_segment_of(self) && other.has_backlog()
-    }
-
-    fn follows_version(&self, other: &Write) -> bool {
-        self.clears_away(other) || other.turn.number < self.turn.number && !other.clears_away(self)
-    }
-
-    /// Whether this is a delete that ffmpeg may have sent after a put, on the connection that it opens last.
-    fn clears_away(&self, put: &Write) -> bool {
-        self.is_delete
-            && !put.is_delete
-            && !self.turn.precedes(put.turn)
-            && put.ffmpegs_since.zip(self.ffmpegs_since).is_some_and(|(put, own)| put < own)
     }
 
     fn may_name(&self, other: &Write) -> bool {
@@ -282,10 +270,11 @@ impl Encoders {
         let is_part = request.uri().query().is_some_and(|query| query.contains("uploadId"));
         let mut placed = None;
         if !is_ordered && !is_part {
-            let placing = arrival.place((&token, &path), request.headers(), turn, sent_after);
+            let is_last = head::says(request.headers(), CONNECTION, "close");
+            let placing =
+                arrival.place((&token, &path), (request.headers(), is_last), turn, sent_after);
             turn = placed.insert(placing.await).turn;
         }
-        let ffmpegs_since = is_ffmpeg(request.headers()).then(|| arrival.first_number());
         let is_delete = request.method() == Method::DELETE;
         let runner = (!is_ordered).then(|| {
             let host = request.headers().get(HOST).map(|it| it.as_bytes().into());
@@ -295,16 +284,8 @@ impl Encoders {
         });
         let connection = (!is_ordered).then(|| connection.clone());
         let (was_passed, awaited) = Default::default();
-        let write = Arc::new(Write {
-            token,
-            turn,
-            path,
-            is_delete,
-            ffmpegs_since,
-            connection,
-            was_passed,
-            awaited,
-        });
+        let write =
+            Arc::new(Write { token, turn, path, is_delete, connection, was_passed, awaited });
         self.writes.lock().insert((token, turn.number), (write.clone(), watch::Sender::new(())));
         let _entry = QueueEntry(self, arrival, &write);
         arrival.note_entered();

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::sync::{Arc, Weak};
+use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::io::ReadBuf;
@@ -25,6 +26,7 @@ pub struct Newcomers(VecDeque<Weak<Newcomer>>);
 pub struct Newcomer {
     stream: Mutex<Option<TcpStream>>,
     pub arrival: Arc<Arrival>,
+    pub accepted_at: Instant,
 }
 
 impl Newcomers {
@@ -39,8 +41,8 @@ impl Newcomers {
         if self.0.len() == MAX_WATCHED {
             self.0.pop_front();
         }
-        let newcomer =
-            Arc::new(Newcomer { stream: Some(stream).into(), arrival: arrivals.accept(round) });
+        let (arrival, accepted_at) = (arrivals.accept(round), Instant::now());
+        let newcomer = Arc::new(Newcomer { stream: Some(stream).into(), arrival, accepted_at });
         self.0.push_back(Arc::downgrade(&newcomer));
         newcomer
     }

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use hyper::HeaderMap;
-use hyper::header::CONNECTION;
 
 use super::agent::is_ffmpeg;
 use super::arrivals::{Arrival, Arrivals, Turn};
 use super::backlog::{CROSSED, Written};
 use super::merge::{Claim, UNORDERED, Verdict};
-use crate::request::head::says;
+use super::opening::{Entry, SUPERSEDED};
+use crate::auth::token;
 
 /// Why a write cannot be given a place.
 #[derive(Clone)]
@@ -35,6 +35,7 @@ pub struct Placed {
     name: u64,
     written: Written,
     sent_after: Option<u64>,
+    opened: Option<Entry>,
     refusal: Option<Crossed>,
 }
 
@@ -53,11 +54,12 @@ impl Drop for OpenClaim<'_> {
 }
 
 impl Arrival {
-    /// Places a write whose head has just been read. If it is pipelined, it was sent after a number.
+    /// Places a write whose head has just been read. If it is pipelined, it was sent after a number. It may say
+    /// that it is its connection's last.
     pub async fn place(
         &self,
         (sender, path): (&[u8; 32], &str),
-        headers: &HeaderMap,
+        (headers, is_last): (&HeaderMap, bool),
         mut turn: Turn,
         sent_after: Option<u64>,
     ) -> Placed {
@@ -70,10 +72,15 @@ impl Arrival {
             settled: turn.before,
             jumped_at: None,
         };
-        let (mut refusal, mut must_be_last) = (None, None);
-        // ffmpeg opens a connection for each write, so their numbers say all.
-        if sent_after.is_none() && is_ffmpeg(headers) && says(headers, CONNECTION, "close") {
+        let (mut refusal, mut must_be_last, mut opened) = (None, None, None);
+        // ffmpeg opens a connection for each write.
+        if sent_after.is_none() && is_ffmpeg(headers) && is_last {
             all.crossings.note(name, written);
+            // Anybody can name a key's id, so a signed write supersedes only those from its own address.
+            let (peer, opening) = self.opening();
+            let peer = peer.filter(|_| token::presented(headers).is_none());
+            let name = all.crossings.name((sender, peer), path);
+            opened = claim.receipt.is_first.then(|| all.openings.enter(name, turn.number, opening));
         } else if sent_after.is_none() {
             all.with_claims(|claims| claims.open(name, claim));
             let mut open = OpenClaim { all: &all, name, claim, number: None };
@@ -100,14 +107,18 @@ impl Arrival {
                 _ => refusal = Some(Crossed(UNORDERED)),
             }
         }
-        Placed { turn, must_be_last, all, name, written, sent_after, refusal }
+        Placed { turn, must_be_last, all, name, written, sent_after, opened, refusal }
     }
 }
 
 impl Placed {
     /// Says why the write is refused, if it is.
     pub async fn refusal(self) -> Option<Crossed> {
-        let Placed { all, name, mut written, sent_after, refusal, .. } = self;
+        let Placed { turn, all, name, mut written, sent_after, opened, refusal, .. } = self;
+        if let Some(opened) = opened {
+            all.read_before(turn.number).await;
+            return (!opened.judge()).then_some(Crossed(SUPERSEDED));
+        }
         let Some(sent_after) = sent_after else { return refusal };
         all.rounds.ended().await;
         written.settled = all.last() + 1;

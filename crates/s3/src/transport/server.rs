@@ -27,6 +27,7 @@ use super::socket::{Latest, Lent, Socket, hang_up};
 use crate::encoder::door::{Door, Listener};
 use crate::encoder::merge::Receipt;
 use crate::encoder::newcomers::{Newcomer, Newcomers};
+use crate::encoder::opening::Handshake;
 use crate::limits::Limits;
 
 /// How long a closing server allows for a round trip to a client.
@@ -167,6 +168,9 @@ async fn serve_connection(
         () = close_signal.wait_until_due(connection) => return,
     };
     let arrival = &newcomer.arrival;
+    let handshake =
+        https.is_none().then(|| Handshake::of(&stream, connection.peer, newcomer.accepted_at));
+    arrival.note_opening(connection.peer, handshake.flatten());
     let mut opening = Opening::default();
     if host.trusts(connection.peer) {
         let Ok(receipt) = Receipt::of_next(&stream, true) else { return };
