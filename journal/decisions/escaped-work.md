@@ -36,5 +36,4 @@ The figures are single runs of the testers' scripts, with a lightly optimized bu
 - The leader should admit records itself. Gateways can only guess its link, and their first records all come together.
 - `Limiter::force` and the 200 ms after which a body loses its permit remain. A read's permit still ends before its bytes have left.
 - The limiter's minimum of 4 MiB, and its rule for the unloaded time, suit only fast links. A limit from the link's rate did better wherever it was tried.
-- In the simulator, whose links have one queue without a bound, 60 extents without trees that are all wanted at once still cost a leader, and hold segments up for 4 s. With fragments of 300 KB at 40 Mbit/s, even 15 extents cost one on some seeds, so the scenario's have 120 KB.
-  The likely causes are that a large frame is handed over before the last has been charged in full, and that hedges do not wait for the inbound link. The tester's script does not look at leaders.
+- In the simulator, [a rush on extents without trees still changes the leader](../bugs/availability/whole-extents-move-the-lead.md).

@@ -82,15 +82,31 @@ pub(super) async fn offer<F: Future>(
     join_all((0..per_second * seconds).map(in_turn)).await
 }
 
-/// Runs `flood` beside an encoder, each of whose segments is read at once through another server. None
-/// may fail, nine in ten must be stored and read within `limit`, and the leader must stay.
+/// Runs `flood`, through which the leader must stay.
+async fn keeping_the_leader<T>(cluster: &Cluster, flood: impl Future<Output = T>) -> T {
+    let leader = cluster.leader().expect("there is one");
+    let term = cluster.term(leader);
+    let outcome = flood.await;
+    assert_eq!(cluster.term(leader), term, "the leader has fallen");
+    outcome
+}
+
+/// Runs `flood`, which must harm neither the leader nor an [encoder](harming_no_segment).
 pub(super) async fn beside_an_encoder<T>(
+    cluster: &Cluster,
+    times: (u64, Duration),
+    flood: impl Future<Output = T>,
+) -> T {
+    keeping_the_leader(cluster, harming_no_segment(cluster, times, flood)).await
+}
+
+/// Runs `flood` beside an encoder, each of whose segments is read at once through another server. None
+/// may fail, and nine in ten must be stored and read within `limit`.
+async fn harming_no_segment<T>(
     cluster: &Cluster,
     (seconds, limit): (u64, Duration),
     flood: impl Future<Output = T>,
 ) -> T {
-    let leader = cluster.leader().expect("there is one");
-    let term = cluster.term(leader);
     let publish = |number| async move {
         let (value, began) =
             (Value { seed: 1 << 40 | number, size: SEGMENT_BYTES }, cluster.world.now());
@@ -107,7 +123,6 @@ pub(super) async fn beside_an_encoder<T>(
     let mut times: Vec<_> = times.into_iter().collect::<Result<_>>().expect("a segment fails");
     times.sort();
     assert!(times[times.len() * 9 / 10] < limit, "the segments take {times:.1?}");
-    assert_eq!(cluster.term(leader), term, "the leader has fallen");
     outcome
 }
 
@@ -128,22 +143,41 @@ fn read_range<'a>(
     get(cluster, through, value, start..start + (64 << 10))
 }
 
-/// The ranges take 6% of the links. If each server read each extent whole, that would fill them for seconds.
-/// A fragment is no larger than the link queue's quantum: a simulated link lets no heartbeat pass a frame.
-#[test]
-fn ranges_of_values_without_trees_are_served_and_harm_no_write() {
+/// Plays a scenario on values from before the upgrade, which have no trees.
+fn on_old_values<F: Future<Output = ()> + Send + 'static>(
+    (count, size): (u64, u64),
+    scenario: fn(Arc<Cluster>, Vec<Value>) -> F,
+) {
     let settings = Settings { cache_bytes: 0, ..behind(40) };
     each_seed(2, |seed| {
-        play_from_level(Format::BASE, seed, &[9], settings.clone(), |cluster| async move {
-            let values = store(&cluster, 40, 600_000).await;
+        play_from_level(Format::BASE, seed, &[9], settings.clone(), move |cluster| async move {
+            let values = store(&cluster, count, size).await;
             upgrade_all(&cluster).await;
             hold_links(&cluster).await;
-            let ranges = offer(&cluster, (40, 10), |it| read_range(&cluster, &values, it));
-            let ranges = beside_an_encoder(&cluster, (15, Duration::from_secs(2)), ranges).await;
-            assert!(count_done(&ranges) >= 360, "{} of 400 are served", count_done(&ranges));
-            let read_whole = counted(READ_WHOLE);
-            assert!((35..80).contains(&read_whole), "40 extents are read {read_whole} times");
+            scenario(cluster, values).await
         });
+    });
+}
+
+/// The ranges take 6% of the links. If each server read each extent whole, that would fill them for seconds.
+#[test]
+fn ranges_of_values_without_trees_are_served_and_harm_no_write() {
+    on_old_values((40, 600_000), |cluster, values| async move {
+        let ranges = offer(&cluster, (40, 10), |it| read_range(&cluster, &values, it));
+        let ranges = harming_no_segment(&cluster, (15, Duration::from_secs(2)), ranges).await;
+        assert!(count_done(&ranges) >= 360, "{} of 400 are served", count_done(&ranges));
+        let read_whole = counted(READ_WHOLE);
+        assert!((35..80).contains(&read_whole), "40 extents are read {read_whole} times");
+    });
+}
+
+#[test]
+fn a_rush_on_values_without_trees_changes_no_leader() {
+    super::expect_failure("whole-extents-move-the-lead", "the leader has fallen", || {
+        on_old_values((30, 1_500_000), |cluster, values| async move {
+            let ranges = offer(&cluster, (40, 4), |it| read_range(&cluster, &values, it));
+            keeping_the_leader(&cluster, ranges).await;
+        })
     });
 }
 
