@@ -25,7 +25,7 @@ Over 100% means that the peak was measured in a busier moment, or that more conn
 The first guess was that accepting a connection, looking at it and closing it would cost next to nothing. It costs about 24 µs, a seventh of a served request, and each request that fails comes four times.
 So a tenth of a core can turn away about 4,000 a second if it does nothing else. Twice its peak brings about 5,000. Only a full queue in the kernel is free, and that cannot tell an encoder from the rest.
 
-The last option spends all the time on that, for the encoders' sake. It served nobody else, and still lost a stream, so it was left out.
+The last option spends all the time on that, for the encoders' sake. It served nobody else, and still lost a stream, so it was left out. It is [a patch](../patches/others-give-way-to-encoders.patch).
 
 ## The choice
 
