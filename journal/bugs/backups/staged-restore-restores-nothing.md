@@ -8,6 +8,8 @@
 
 **Fix.** A cluster is a stranger to each bucket, and to the appends, until a finished restore has covered it. A restore that leaves out what the cluster may never have had exits with 1, and finishes under a mark that no later head continues. [The decision](../../decisions/staged-restores.md) has the options.
 
+A tester then broke the fix. Since `--only` now skips positions too, a trim while it was unfinished made all appends count as trimmed. No trim counts against an unfinished restore's appends any more, since nobody can have read them.
+
 **Cost.** `restore --keep` now exits with 1 in such doubt, where it exited with 0. A bucket that was restored together with others by `--only`, and then deleted, comes back with the rest if the log no longer has its deletion.
 
 **Tests.** `the_rest_comes_back_after_a_part_and_a_trim_and_the_parts_deletes_stay`, `a_cluster_that_the_last_release_has_restored_in_part_is_finished`, and the others in `tests/cluster/backup/staged.rs`.

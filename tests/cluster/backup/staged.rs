@@ -187,6 +187,19 @@ async fn a_restore_that_was_killed_goes_on_after_a_trim_unless_it_has_lost_a_val
 }
 
 #[tokio::test]
+async fn the_appends_come_back_although_the_log_was_trimmed_while_a_restore_was_unfinished() {
+    let (source, store) = backed_up().await;
+    for first in ["restore --only live", "restore"] {
+        let new = empty_cluster().await;
+        Stalled::by_source((&new, &store), first, "PUT /live/").await.kill_and_deliver().await;
+        new.client().trim(u64::MAX).await.unwrap();
+        let end = new.client().log_end().await.unwrap();
+        ok(&new, &store, "restore --keep").await;
+        assert_eq!(appended(&new, end + 1).await, appended(&source, 1).await, "{first}");
+    }
+}
+
+#[tokio::test]
 async fn a_part_that_is_refused_leaves_the_running_restore_alone() {
     let ((source, store), new) = (backed_up().await, empty_cluster().await);
     let whole = Stalled::by_source((&new, &store), "restore", "PUT /live/").await;

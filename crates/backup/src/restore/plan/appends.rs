@@ -107,9 +107,7 @@ impl Planner<'_> {
                 }
             } else if is_shared || self.was_trimmed(position) {
                 trimmed += 1;
-                if !snapshot.skipped.contains(&position) {
-                    self.leave_out(&entry.version);
-                }
+                self.leave_out(&entry.version);
                 report.name_as_kept(Slot::Append(position)).await?;
             } else {
                 missing.push(position, &entry).await?;
@@ -126,7 +124,8 @@ impl Planner<'_> {
                 .push(&format!("{trimmed} appends were trimmed in the cluster: {remedy}"))?;
         }
         let fit = |range: &Range<_>| {
-            ends.is_none_or(|ends| !is_any_taken && ends.iter().all(|it| range.contains(it)))
+            let is_open = |it: &Position| range.contains(it) && *it >= snapshot.trimmed_before;
+            ends.is_none_or(|ends| !is_any_taken && ends.iter().all(is_open))
         };
         self.plan_skip(fit);
         self.plan_trim(first_own);
@@ -157,7 +156,8 @@ impl Planner<'_> {
         self.plan.skip_from = (may_skip && fit(&unused)).then_some(unused.start);
     }
 
-    /// Whether the cluster may have had the head's append at this position, and has trimmed it.
+    /// Whether the cluster may have had the head's append at this position, and has trimmed it. Nobody can
+    /// have read those of an unfinished restore, so no trim was meant for them.
     fn was_trimmed(&self, position: Position) -> bool {
         let Cluster { relation, snapshot, .. } = self.cluster;
         let has_trimmed_renumbered = relation.restored == Some(self.head.point)
@@ -167,8 +167,7 @@ impl Planner<'_> {
             relation.fork.is_none() && relation.restored.is_none() && !relation.is_stranger;
         has_trimmed_renumbered
             || position < snapshot.trimmed_before
-                && (snapshot.skipped.contains(&position)
-                    || is_fork_unknown
+                && (is_fork_unknown
                     || relation.restored.is_some_and(|head| position <= head.position))
     }
 
