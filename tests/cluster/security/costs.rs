@@ -123,6 +123,32 @@ async fn large_requests_that_name_an_unknown_key_wait_in_bounded_memory() {
 }
 
 #[tokio::test]
+async fn forms_of_many_fields_that_stop_before_their_file_take_no_more_memory_than_those_of_one() {
+    allow_many_sockets();
+    let names = Vec::from_iter((0..330).map(|number| number.to_string()));
+    let (many, long) = (Vec::from_iter(names.iter().map(|it| (&**it, "v"))), "v".repeat(18_000));
+    let mut grown_bytes = Vec::new();
+    for fields in [&[("key", &*long)][..], &many] {
+        let cluster = &Cluster::new(1).await;
+        let (body, before_bytes) =
+            (forms::body(fields, "filename=a", ""), peak_memory_bytes(cluster));
+        let post = Request::new("POST", &format!("http://{}/{BUCKET}", cluster.endpoint(0)));
+        let start = post.header(forms::CONTENT_TYPE).head(body.len()) + &body[..18_000];
+        let mut sockets = Vec::new();
+        for count in 1..=2000 {
+            let mut socket = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+            socket.write_all(start.as_bytes()).await.unwrap();
+            sockets.push(socket);
+            if count % 100 == 0 {
+                cluster.client().put(BUCKET, "key", "").await.unwrap();
+            }
+        }
+        grown_bytes.push(peak_memory_bytes(cluster) - before_bytes);
+    }
+    assert!(grown_bytes[1] < grown_bytes[0] + 25 * MIB, "{grown_bytes:?}");
+}
+
+#[tokio::test]
 async fn a_query_and_a_signatures_scope_have_limits() {
     let cluster = &Cluster::new(1).await;
     for (parameters, region_bytes, status) in [(256, 200, 404), (257, 200, 400), (256, 300, 400)] {

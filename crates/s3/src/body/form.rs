@@ -3,7 +3,7 @@
 //! Anyone can send one, in pieces of any size. So the work for a piece does not depend on how many came before it.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use hyper::HeaderMap;
@@ -17,6 +17,7 @@ use crate::request::head::header;
 
 /// As in S3. It also bounds what may follow the file.
 pub const MAX_FIELDS_BYTES: usize = 20 << 10;
+const _: () = assert!(MAX_FIELDS_BYTES <= u16::MAX as usize);
 /// As in RFC 2046.
 const MAX_BOUNDARY_BYTES: usize = 70;
 const END_OF_HEAD: &[u8] = b"\r\n\r\n";
@@ -63,34 +64,58 @@ pub async fn read(headers: &HeaderMap, body: &mut impl Pieces) -> S3Result<(Fiel
     let boundary = boundary.ok_or_else(|| malformed("its Content-Type has no boundary"))?;
     let delimiter = Finder::new(&format!("\r\n--{boundary}")).into_owned();
     let mut form = Preamble { bytes: b"\r\n".into(), taken_bytes: 0, latest: Default::default() };
-    let (end_of_head, mut fields) = (Finder::new(END_OF_HEAD), Fields::new());
+    // A form that waits for its client keeps only where its fields are, since a stranger can send hundreds.
+    let (end_of_head, mut places) = (Finder::new(END_OF_HEAD), Vec::new());
     form.take_until(&delimiter, body).await?;
     loop {
         let head = form.take_until(&end_of_head, body).await?;
-        let (name, file_name) = names_in(head).ok_or_else(|| malformed("a field has no name"))?;
+        let (name, file_name) = form.names_at(&head)?;
         if name == "file" {
+            let fields = form.fields(places)?;
             let (piece, start) = form.latest;
             let (unread, allowed_bytes) = (piece.slice(form.taken_bytes - start..), 0..=u64::MAX);
             let file =
                 FilePart { name: file_name, allowed_bytes, delimiter, unread, passed_bytes: 0 };
             return Ok((fields, file));
         }
-        let value = String::from_utf8(form.take_until(&delimiter, body).await?.into());
-        let value = value.map_err(|_| malformed("a field before `file` is not UTF-8"))?;
-        if fields.insert(name.clone(), value).is_some() {
-            return Err(s3_error!(InvalidArgument, "the field {name:?} is given twice"));
-        }
+        drop((name, file_name));
+        places.push((head, form.take_until(&delimiter, body).await?));
     }
 }
 
+/// A run of a preamble's bytes.
+type Place = Range<u16>;
+
 impl Preamble {
+    fn at(&self, place: &Place) -> &[u8] {
+        &self.bytes[place.start.into()..place.end.into()]
+    }
+
+    fn names_at(&self, head: &Place) -> S3Result<(String, FileName)> {
+        names_in(self.at(head)).ok_or_else(|| malformed("a field has no name"))
+    }
+
+    /// Each has the places of its head and of its value.
+    fn fields(&self, places: Vec<(Place, Place)>) -> S3Result<Fields> {
+        let mut fields = Fields::new();
+        for (head, value) in places {
+            let (name, _) = self.names_at(&head)?;
+            let value = String::from_utf8(self.at(&value).into());
+            let value = value.map_err(|_| malformed("a field before `file` is not UTF-8"))?;
+            if fields.insert(name.clone(), value).is_some() {
+                return Err(s3_error!(InvalidArgument, "the field {name:?} is given twice"));
+            }
+        }
+        Ok(fields)
+    }
+
     /// What it takes ends in the latest piece, since it asks for another only if it must.
-    async fn take_until(&mut self, end: &Finder<'_>, body: &mut impl Pieces) -> S3Result<&[u8]> {
+    async fn take_until(&mut self, end: &Finder<'_>, body: &mut impl Pieces) -> S3Result<Place> {
         let (start, mut from) = (self.taken_bytes, self.taken_bytes);
         loop {
             if let Some(at) = search(end, &self.bytes[from..]) {
                 self.taken_bytes = from + at + end.needle().len();
-                return Ok(&self.bytes[start..from + at]);
+                return Ok(start as u16..(from + at) as u16);
             }
             let room = MAX_FIELDS_BYTES - self.bytes.len();
             if room == 0 {
