@@ -10,6 +10,8 @@
 
 A tester then broke the fix. Since `--only` now skips positions too, a trim while it was unfinished made all appends count as trimmed. No trim counts against an unfinished restore's appends any more, since nobody can have read them.
 
+The same tester found that a part which had left values out passed for a whole one at the next stage. Such a part now finishes under a mark that later parts hand on.
+
 **Cost.** `restore --keep` now exits with 1 in such doubt, where it exited with 0. A bucket that was restored together with others by `--only`, and then deleted, comes back with the rest if the log no longer has its deletion.
 
 **Tests.** `the_rest_comes_back_after_a_part_and_a_trim_and_the_parts_deletes_stay`, `a_cluster_that_the_last_release_has_restored_in_part_is_finished`, and the others in `tests/cluster/backup/staged.rs`.

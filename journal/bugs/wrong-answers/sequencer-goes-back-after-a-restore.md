@@ -6,7 +6,7 @@
 
 **Cause.** A sequencer is a position, and a restored cluster went on from its head's, although the lost one had gone further.
 
-**Fix.** From level 14, a restore into a cluster with no writes of its own skips to the time in microseconds, which no history can have reached. So does `--only` in a new cluster. [The decision](../../decisions/staged-restores.md#positions) has the other ways.
+**Fix.** From level 14, a restore into a cluster with no writes of its own skips to the time in microseconds, which no history can have reached. So does `--only` in a new cluster. [The decision](../../decisions/staged-restores.md#positions) has the other ways. At first a cluster whose empty buckets had taken an append's position did not skip, as a tester found. [One case is left](restore-after-a-restore-and-a-recovery.md).
 
 **Cost.** One new record, and positions of 16 digits. A cluster that takes writes before it is restored has given out low positions by then, and keeps them.
 

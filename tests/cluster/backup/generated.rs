@@ -106,7 +106,12 @@ async fn change_once(client: &Client, (bucket, key): &Name, draw: u64) {
 }
 
 /// Kills a restore at one of its first writes, if it makes so many. Returns the requests that were on their way.
-pub async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec<Request> {
+pub async fn interrupt(
+    cluster: &Cluster,
+    store: &Cluster,
+    options: &str,
+    may_leave_out: bool,
+) -> Vec<Request> {
     let (late, (sender, mut stalled)) =
         (Arc::new(Mutex::new(Vec::new())), tokio::sync::watch::channel(()));
     let (server, held) = (cluster.endpoint(0).to_owned(), late.clone());
@@ -132,7 +137,7 @@ pub async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec
         status = restore.exit() => {
             let log = std::fs::read_to_string(cluster.site.path("backup.log")).unwrap();
             let has_left_out = log.lines().last().is_some_and(|it| it.contains(LEFT_OUT));
-            assert!(status.success() || has_left_out && options.contains("--keep"), "{log}");
+            assert!(status.success() || has_left_out && may_leave_out, "{log}");
         }
     }
     drop(restore);
@@ -142,14 +147,14 @@ pub async fn interrupt(cluster: &Cluster, store: &Cluster, options: &str) -> Vec
 /// Restores in up to three runs, and returns the result, which no late write may change.
 /// The log is trimmed between them if it `trims`.
 async fn restore(cluster: &Cluster, store: &Cluster, options: &str, trims: bool) -> State {
-    let mut late = Vec::new();
+    let (mut late, may_leave_out) = (Vec::new(), trims && options == "--keep");
     for _ in 0..random::within(0..3) {
-        late.extend(interrupt(cluster, store, options).await);
+        late.extend(interrupt(cluster, store, options, may_leave_out).await);
         if trims && random::within(0..2) == 0 {
             cluster.client().trim(u64::MAX).await.unwrap();
         }
     }
-    finishes(cluster, store, &format!("restore {options}"), trims && options == "--keep").await;
+    finishes(cluster, store, &format!("restore {options}"), may_leave_out).await;
     let end = cluster.client().log_end().await.unwrap();
     join_all(late.iter().map(|request| request.send(cluster.endpoint(0)))).await;
     assert_eq!(cluster.client().log_end().await.unwrap(), end, "a late write has taken effect");

@@ -149,7 +149,7 @@ async fn check(is_trimmed: bool, configures: bool) {
         assert!(first.is_none(), "{}", first.unwrap());
     };
     if random::within(0..2) == 0 {
-        interrupt(&cluster, &store, "--keep").await;
+        interrupt(&cluster, &store, "--keep", true).await;
         assert_no_leaks().await;
     }
     let watched = shared.clone();

@@ -6,7 +6,7 @@ use std::fs;
 use bytes::Bytes;
 use shardwright_api::BackupChange;
 
-use super::{finishes, heads, ok, refused};
+use super::{heads, leaves_out, ok, refused};
 use crate::harness::backup::{appends, assert_same_objects, empty_cluster};
 use crate::harness::drill::drill;
 use crate::harness::{BUCKET, Clocks, Cluster, colliding, files};
@@ -161,7 +161,10 @@ async fn a_restore_keeps_the_writes_of_voters_that_went_back_and_were_then_recov
         }
         recover(&mut source).await;
         assert_conflicts(&source, &store, "", if is_trimmed { "key other" } else { "key" }).await;
-        finishes(&source, &store, "restore --keep", is_trimmed).await;
+        match is_trimmed {
+            true => leaves_out(&source, &store, "restore --keep").await,
+            false => ok(&source, &store, "restore --keep").await,
+        };
         assert_holds(&source, "key=newer more=newer").await;
         assert_holds(&source, if is_trimmed { "other" } else { "other=value" }).await;
     }

@@ -8,7 +8,7 @@ use super::faults::READ;
 use super::histories::assert_conflicts;
 use super::stalled::Stalled;
 use super::whole::{source_and_store, tags, values};
-use super::{command, finishes, leaves_out, ok, refused};
+use super::{command, leaves_out, ok, refused};
 use crate::harness::backup::appends;
 use crate::harness::{BUCKET, Cluster, KIB, Request, Value, fails};
 use crate::mirror::proxy::refusing;
@@ -39,7 +39,10 @@ async fn new_tags_on_a_value_that_the_head_has_replaced_are_a_conflict() {
             source.client().trim(u64::MAX).await.unwrap();
         }
         assert_conflicts(&source, &store, "", "key").await;
-        finishes(&source, &store, "restore --keep", is_trimmed).await;
+        match is_trimmed {
+            true => leaves_out(&source, &store, "restore --keep").await,
+            false => ok(&source, &store, "restore --keep").await,
+        };
         assert_holds(&source, "key=first other=second").await;
         assert_eq!(tags(&source, "key").await.unwrap(), "keep=yes");
     }

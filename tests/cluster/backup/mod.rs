@@ -84,6 +84,10 @@ async fn finishes(
 ) -> String {
     let (status, stdout, stderr) = run(&mut command(cluster, store, arguments)).await;
     let has_left_out = status.code() == Some(1) && stderr.contains(LEFT_OUT);
+    // A key whose tags are in doubt keeps its value.
+    let has_cause =
+        [" may have been ", " is left out", " another value"].iter().any(|it| stdout.contains(it));
+    assert!(has_cause || !has_left_out, "{arguments}:\n{stdout}{stderr}");
     assert!(status.success() || may_leave_out && has_left_out, "{arguments}:\n{stdout}{stderr}");
     stdout
 }

@@ -3,13 +3,16 @@
 use std::collections::BTreeMap;
 use std::process::Command;
 
+use anyhow::Context;
 use shardwright_api::Versioning;
 
+use super::credentials::{confirm, issue, statuses};
 use super::generated::interrupt;
 use super::stalled::Stalled;
 use super::{command, heads, leaves_out, ok, refused};
 use crate::harness::backup::{appends, empty_cluster};
-use crate::harness::{Cluster, last_release, random, succeeds};
+use crate::harness::{BUCKET, Cluster, expect_failure, last_release, random, succeeds};
+use crate::mirror::recover;
 
 /// The last has versions.
 const BUCKETS: [&str; 4] = ["archive", "live", "news", "tapes"];
@@ -109,7 +112,7 @@ async fn buckets_that_are_restored_in_any_order_among_writes_trims_kills_and_pru
         let only: String = stage.iter().map(|it| format!(" --only {it}")).collect();
         let options = format!("--head 1 --keep{only}");
         for _ in 0..random::within(0..3) {
-            interrupt(&new, &store, &options).await;
+            interrupt(&new, &store, &options, false).await;
             if let Some((bucket, wanted)) =
                 expected.iter_mut().next().filter(|_| random::chance(0.5))
             {
@@ -197,6 +200,59 @@ async fn the_appends_come_back_although_the_log_was_trimmed_while_a_restore_was_
         ok(&new, &store, "restore --keep").await;
         assert_eq!(appended(&new, end + 1).await, appended(&source, 1).await, "{first}");
     }
+}
+
+#[tokio::test]
+async fn what_a_part_has_left_out_is_not_forgotten_by_later_stages() {
+    let ((_source, store), new) = (backed_up().await, empty_cluster().await);
+    let first =
+        Stalled::by_source((&new, &store), "restore --only live --parallel 1", "PUT /live/1");
+    first.await.kill_and_deliver().await;
+    new.client().put("live", "1", "new").await.unwrap();
+    new.client().trim(u64::MAX).await.unwrap();
+    for _ in 0..2 {
+        leaves_out(&new, &store, "restore --only live --keep").await;
+    }
+    ok(&new, &store, "restore --only news").await;
+    leaves_out(&new, &store, "restore --keep").await;
+    ok(&new, &store, "run").await;
+    assert!(matches!(heads(&store).await[..], [(1, 1, _), (2, 2, _)]));
+}
+
+#[tokio::test]
+async fn the_heads_tokens_come_back_although_the_cluster_has_issued_others_between_the_stages() {
+    let (source, store, new) =
+        (Cluster::new(1).await, Cluster::new(1).await, empty_cluster().await);
+    source.client().put(BUCKET, "key", "value").await.unwrap();
+    let earlier = issue(&source).await;
+    ok(&source, &store, "run").await;
+    ok(&new, &store, &format!("restore --only {BUCKET}")).await;
+    let later = issue(&new).await;
+    ok(&new, &store, "restore --keep").await;
+    confirm(&new).await;
+    assert_eq!(statuses(&new, &later).await, [200; 2]);
+    let [key, token] = statuses(&new, &earlier).await;
+    assert_eq!(key, 200);
+    let verdict = (token == 200).then_some(()).with_context(|| format!("its token gets {token}"));
+    expect_failure("staged-restore-loses-tokens", "its token gets 403", verdict);
+}
+
+#[tokio::test]
+async fn a_cluster_with_prepared_buckets_skips_too_and_so_does_one_that_follows_a_recovered_one() {
+    let (source, store) = (empty_cluster().await, Cluster::new(1).await);
+    source.client().append("event").await.unwrap();
+    ok(&source, &store, "run").await;
+    let lost_at = source.client().append("later").await.unwrap();
+    let mut new = Cluster::new(1).await;
+    ok(&new, &store, "restore --keep").await;
+    assert!(new.client().append("own").await.unwrap() > lost_at + 1_000_000);
+
+    recover(&mut new).await;
+    let (lost_at, third) = (new.client().append("own").await.unwrap(), empty_cluster().await);
+    ok(&third, &store, "restore").await;
+    let position = third.client().append("own").await.unwrap();
+    let verdict = (position > lost_at).then_some(()).context("the position has gone back");
+    expect_failure("restore-after-a-restore-and-a-recovery", "has gone back", verdict);
 }
 
 #[tokio::test]

@@ -4,13 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result};
-use shardwright_api::{BackupChange, Key, Position};
+use shardwright_api::{BackupChange, Key, Point, Position};
 use shardwright_client::LogLine;
 
 use super::buckets::Withheld;
 use super::check::{self, Check};
 use super::credentials::Limits;
-use super::earlier::incomplete;
 use super::history::History;
 use super::notes::{Report, Subject};
 use super::parts::{Fact, Parts};
@@ -81,15 +80,15 @@ impl Restore<'_> {
         self.open_all((&withheld, others.unfit), was_suspended, is_finished, &mut restored.kept)
             .await?;
         if is_finished {
-            self.finish(left_out == 0).await.context("cannot finish the restore")?;
+            self.finish(before.relation.last_mark(left_out > 0))
+                .await
+                .context("cannot finish the restore")?;
         }
         Ok(restored)
     }
 
-    async fn finish(&self, is_complete: bool) -> Result<()> {
-        let mut head = self.head.point;
-        if !is_complete {
-            head = incomplete(head);
+    async fn finish(&self, head: Point) -> Result<()> {
+        if head != self.head.point {
             self.change(BackupChange::Begin { head, skip_from: None }).await?;
         }
         self.change(BackupChange::Finish(head)).await

@@ -22,12 +22,19 @@ pub struct Finished {
     pub buckets: BTreeSet<String>,
     /// Whether they were all of the head that is restored now.
     pub are_of_head: bool,
+    /// Whether one of them has left something out.
+    pub has_left_out: bool,
 }
 
 /// The mark under which a restore is finished that has left out what the cluster may never have had. No later
 /// head continues the restored one's branch then, so no prune takes that one.
 pub fn incomplete(mark: Point) -> Point {
     Point { digest: Digest::of(&json(&(mark, "incomplete"))), ..mark }
+}
+
+/// The same for a part, of whichever buckets. The cluster keeps only the last mark, so each later part gets it too.
+pub fn incomplete_part(head: Point) -> Point {
+    incomplete(incomplete(head))
 }
 
 impl Finished {
@@ -62,7 +69,8 @@ impl Finished {
         let mut buckets = BTreeSet::from_iter(head.buckets.keys().filter(is_filled).cloned());
         buckets.extend(scope.0.iter().filter(|_| was_named(scope)).cloned());
         let are_of_head = parts.values().all(|marks| marks[0] == head.point);
-        Ok(Finished { whole: None, buckets, are_of_head })
+        let has_left_out = parts.values().any(|marks| last == incomplete_part(marks[0]));
+        Ok(Finished { whole: None, buckets, are_of_head, has_left_out })
     }
 }
 

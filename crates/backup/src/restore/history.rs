@@ -10,7 +10,7 @@ use shardwright_api::{Ancestry, BucketOrigin, Key, Point, Position, RestoredRun}
 use shardwright_client::{Client, LogLine, LogOp};
 
 use super::attempt;
-use super::earlier::{Finished, incomplete};
+use super::earlier::{Finished, incomplete, incomplete_part};
 use super::parts::{Fact, Facts};
 use super::scope::Scope;
 use super::traces::{Act, Trace};
@@ -45,6 +45,8 @@ impl Changed {
 pub struct History {
     /// The point under which the cluster knows this restore.
     pub head: Point,
+    /// The head's own, which is another if only a part is restored.
+    whole_head: Point,
     /// The last point that both histories are known to share.
     pub fork: Option<Point>,
     /// The head lacks the points from there up to this position, so they may share more.
@@ -108,6 +110,7 @@ impl History {
         let restores = last.iter().chain(&snapshot.restoring);
         let mut history = History {
             head: mark,
+            whole_head: head.point,
             is_stranger: held.cluster.id != head.cluster.id && finished.whole.is_none(),
             runs,
             restored: last.filter(|&it| it == mark).or(finished.whole),
@@ -239,10 +242,20 @@ impl History {
 
     /// Whether the cluster is known to have had the head's write at this position, or a copy of it.
     pub fn has_held(&self, bucket: Option<&str>, position: Position) -> bool {
-        let Finished { are_of_head, buckets, .. } = &self.finished;
+        let Finished { are_of_head, buckets, has_left_out, .. } = &self.finished;
         self.has_had(position)
             || self.is_repeated
-            || *are_of_head && bucket.is_some_and(|it| buckets.contains(it))
+            || *are_of_head && !has_left_out && bucket.is_some_and(|it| buckets.contains(it))
+    }
+
+    /// The mark under which this restore is to be finished.
+    pub fn last_mark(&self, has_left_out: bool) -> Point {
+        let is_part = self.head != self.whole_head;
+        match is_part {
+            true if has_left_out || self.finished.has_left_out => incomplete_part(self.whole_head),
+            false if has_left_out => incomplete(self.head),
+            _ => self.head,
+        }
     }
 
     /// Takes in a line, and returns what it says of a key.

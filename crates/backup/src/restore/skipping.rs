@@ -20,6 +20,7 @@ impl Restore<'_> {
         if !self
             .change_from_level_14(BackupChange::Skip(from..unused(head.position, now_us)))
             .await?
+            && from <= head.position
         {
             self.change(BackupChange::Begin { head, skip_from: Some(from) }).await?;
         }

@@ -127,9 +127,9 @@ impl Planner<'_> {
             let is_open = |it: &Position| range.contains(it) && *it >= snapshot.trimmed_before;
             ends.is_none_or(|ends| !is_any_taken && ends.iter().all(is_open))
         };
-        self.plan_skip(fit);
+        let fit_skip = self.plan_skip(fit);
         self.plan_trim(first_own);
-        if self.plan.skip_from.is_some() || fit(&snapshot.skipped) {
+        if fit_skip || fit(&snapshot.skipped) {
             let mut missing = missing.read().await?;
             while let Some((_, entry)) = missing.next().await? {
                 work.add((entry, Guard::default())).await?;
@@ -148,12 +148,15 @@ impl Planner<'_> {
         Ok(())
     }
 
-    /// A cluster with no writes of its own skips the head's positions, if they `fit`.
-    pub(super) fn plan_skip(&mut self, fit: impl Fn(&Range<Position>) -> bool) {
+    /// A cluster with no writes of its own skips the head's positions, and returns whether the appends `fit` there.
+    /// Another cluster skips in any case.
+    pub(super) fn plan_skip(&mut self, fit: impl Fn(&Range<Position>) -> bool) -> bool {
         let Cluster { relation, snapshot, .. } = self.cluster;
         let unused = snapshot.point.position + 1..self.head.point.position + 1;
-        let may_skip = !relation.has_written && snapshot.skipped.is_empty() && !unused.is_empty();
-        self.plan.skip_from = (may_skip && fit(&unused)).then_some(unused.start);
+        let may_skip = !relation.has_written && snapshot.skipped.is_empty();
+        let fits = may_skip && !unused.is_empty() && fit(&unused);
+        self.plan.skip_from = (fits || may_skip && relation.is_stranger).then_some(unused.start);
+        fits
     }
 
     /// Whether the cluster may have had the head's append at this position, and has trimmed it. Nobody can
