@@ -39,6 +39,7 @@ In this order, they explain why the system is as it is.
 - Beyond the fault bound: [histories that diverge](decisions/divergence.md), [finding the lost values](decisions/lost-values.md), and [going on after the first set is lost](decisions/losing-the-first-set.md)
 - [A bookmark that is ahead of its log](decisions/outdated-logs.md)
 - [Which known issues really lie beyond the fault bound](decisions/beyond-the-fault-bound.md)
+- [Catching up in time for a majority](decisions/catching-up-in-time.md)
 
 ### Latency and throughput
 
@@ -68,6 +69,7 @@ In this order, they explain why the system is as it is.
 - [Slow clients](decisions/slow-clients.md), and [clients that try to exhaust a server](decisions/exhaustion.md)
 - [What bounds each kind of request](decisions/bounded-requests.md)
 - [Refusing requests when cut off](decisions/isolation.md)
+- [Work that escaped admission](decisions/escaped-work.md)
 
 ### Disk space and repair
 
@@ -119,6 +121,8 @@ In this order, they explain why the system is as it is.
 - [Merging the kernel's two queues](decisions/two-queues.md)
 - [The checksums that S3 added after CRC64NVME](decisions/newer-checksums.md)
 - [Dates have two bounds, and clients see the earlier](decisions/dates-with-bounds.md)
+- [A line at a front](decisions/line-at-a-front.md)
+- [Ordering ffmpeg's writes by the opening of their connections](decisions/order-of-opening.md)
 
 ### Operations
 
@@ -140,6 +144,7 @@ In this order, they explain why the system is as it is.
 - [What no recovery can know](decisions/limits-of-recovery.md)
 - [The stalls and unexplained runs that this journal had left open](decisions/open-stalls.md)
 - [Running only at levels 12 and 13](decisions/two-levels.md)
+- [Restores in stages](decisions/staged-restores.md)
 
 ### Code and tests
 
@@ -337,6 +342,14 @@ the [known issues](../docs/known-issues.md).
 - [At a front, a DASH manifest waited for a recording beside it](bugs/data-loss/manifest-waits-for-recording.md)
 - [Through a front, a persistent ffmpeg's delete passes its put](bugs/data-loss/front-lets-delete-pass-unread-put.md)
 - [Two old disks can lose a write after a boot](bugs/data-loss/two-old-disks.md)
+- [A front sends a signed write after its client has gone](bugs/data-loss/abandoned-write-is-sent-again.md)
+- [A clone can be given the original's directories](bugs/data-loss/clone-on-the-originals-directories.md)
+- [A front says nothing of a refused write that has no token](bugs/data-loss/front-hides-a-write-with-no-token.md)
+- [A front holds a refusal back until its stream has ended](bugs/data-loss/front-holds-a-refusal-back.md)
+- [A full spool that holds rewrites of a key jams](bugs/data-loss/full-spool-jams-on-rewrites.md)
+- [An upload that the spool cannot keep undoes a later write](bugs/data-loss/large-upload-undoes-a-later-write.md)
+- [A server that had heard no peer trusted its own clock](bugs/data-loss/lone-server-trusts-its-clock.md)
+- [A stop drops the writes that wait at the limit on connections](bugs/data-loss/stop-drops-waiting-writes.md)
 
 ### Backups and disaster recovery
 
@@ -530,6 +543,15 @@ the [known issues](../docs/known-issues.md).
 - [`backup run` reports a bad bucket name as "HTTP 400"](bugs/backups/refused-head-names-no-cause.md)
 - [Every request of a backup waited 50 ms](bugs/backups/every-request-waits-50-ms.md)
 - [A restore onto the last release blamed the writers for rules that it could not keep](bugs/backups/rules-on-the-last-release.md)
+- [A restore below level 13 stops halfway at a newer checksum](bugs/backups/checksums-below-level-13.md)
+- [A restore's memory grew with the square of a key's equal versions](bugs/backups/equal-versions-take-quadratic-memory.md)
+- [A key with 110,000 versions could not be restored](bugs/backups/many-versions-stop-a-restore.md)
+- [`verify`, `restore` and `prune` needed memory for heads times buckets](bugs/backups/memory-for-heads-times-buckets.md)
+- [Keys with many versions were restored one after another](bugs/backups/playlists-are-restored-in-turn.md)
+- [A refused `restore --only` ended the restore that was running](bugs/backups/refused-part-ends-a-restore.md)
+- [A resumed fill undoes a client's delete](bugs/backups/resumed-fill-undoes-a-delete.md)
+- [A restore in stages leaves out the head's first tokens](bugs/backups/staged-restore-loses-tokens.md)
+- [After `restore --only`, restoring the rest brought back nothing](bugs/backups/staged-restore-restores-nothing.md)
 
 ### Wrong answers
 
@@ -660,6 +682,18 @@ the [known issues](../docs/known-issues.md).
 - [A retry appended twice after a million other keys](bugs/wrong-answers/idempotency-keys-forgotten-by-count.md)
 - [A slow clock holds dates back](bugs/wrong-answers/slow-clock-holds-dates-back.md), and [still does after an outage](bugs/wrong-answers/slow-clock-after-an-outage.md)
 - [A new leader dated writes from before its own pause](bugs/wrong-answers/stale-ping-dates-writes-early.md)
+- [A date depended on the clocks that its reader had heard](bugs/wrong-answers/date-depends-on-its-reader.md)
+- [A put that another server stores is logged as failed](bugs/wrong-answers/declined-put-is-logged-as-failed.md)
+- [`get BUCKET/dir/ out` writes an empty file](bugs/wrong-answers/get-saves-a-folder-marker.md)
+- [A key is taken for the front's report](bugs/wrong-answers/key-is-taken-for-fronts-report.md)
+- [The manual's quota was refused](bugs/wrong-answers/manuals-quota-is-refused.md)
+- [One lost disk makes sound servers `recovering`, and `spare_failures` negative](bugs/wrong-answers/one-lost-disk-counts-as-several.md)
+- [A start on an overlay counted sound shares as damaged](bugs/wrong-answers/overlay-calls-shares-damaged.md)
+- [Positions go back at a restore that soon follows a restore and a recovery](bugs/wrong-answers/restore-after-a-restore-and-a-recovery.md)
+- [A resumed rewind names a position that undoes only part of it](bugs/wrong-answers/resumed-rewind-names-a-later-position.md)
+- [After a restore, `sequencer` went back](bugs/wrong-answers/sequencer-goes-back-after-a-restore.md)
+- [A slow clock that was heard first dated writes early](bugs/wrong-answers/slow-clock-heard-first.md)
+- [A starting server took the lowest level for the cluster's](bugs/wrong-answers/starting-server-guesses-the-level.md)
 
 ### Security, and clients that harm others
 
@@ -709,6 +743,27 @@ the [known issues](../docs/known-issues.md).
 - [A token that old disks have forgotten outlives its bucket](bugs/security/forgotten-token-outlives-its-bucket.md)
 - [A key that could only write could test guesses at a value](bugs/security/write-only-key-tests-guesses.md)
 - [A cut-off server names the buckets to a revoked key](bugs/security/cut-off-server-names-buckets.md)
+- [`bucket close` said "private", and the bucket stayed open](bugs/security/closed-bucket-stays-open.md)
+- [An expired temporary key did not get `ExpiredToken`](bugs/security/expired-key-is-not-named-so.md)
+- [A bucket's admin whose tokens had all expired could not create one](bugs/security/expired-tokens-keep-an-admin-out.md)
+- [`${filename}` stayed in a form's redirect, and two escapes were refused in its policy](bugs/security/form-differs-from-s3.md)
+- [A stranger's forms in chunks of one byte stalled the cluster](bugs/security/form-in-tiny-chunks-stalls-servers.md)
+- [A form's user could store metadata that its policy did not allow](bugs/security/form-stores-unsigned-metadata.md)
+- [Forms of many small fields took memory before their signatures](bugs/security/forms-of-many-fields-take-memory.md)
+- [`get` of a directory changed owners and modes, and could leave a file set-user-id root](bugs/security/get-of-a-directory-changes-owners.md)
+- [`join` gave an encoder's token to every viewer](bugs/security/join-publishes-a-token.md)
+- [The mirror puts a new owner's objects into the former owner's copy](bugs/security/mirror-joins-two-owners.md)
+- [`notify` printed its receiver's password](bugs/security/notify-prints-its-password.md)
+- [One bucket's tokens could take away the alert for another's encoder](bugs/security/one-buckets-tokens-silence-an-alert.md)
+- [One channel could stop another, or have its files published](bugs/security/one-channel-changes-another.md)
+- [A temporary key's id filled a server's memory, or got another key's uploads refused](bugs/security/porch-trusts-temporary-ids.md)
+- [Files with a quote in their names overwrote each other](bugs/security/quoted-file-names-overwrite-each-other.md)
+- [Unsigned forms took three times a server's memory](bugs/security/requests-wait-for-the-keyring-uncounted.md)
+- [Keys that were revoked before the first backup work again after a restore](bugs/security/revocations-before-the-first-backup.md)
+- [AssumeRole with a restore's header panicked](bugs/security/sts-panics-for-a-restorer.md)
+- [After a restore, a temporary key reached the next bucket of its name](bugs/security/temporary-key-reaches-the-next-owner.md)
+- [A temporary key reached what a restore is putting into its bucket from another](bugs/security/temporary-key-reads-during-a-restore.md)
+- [A key that could only put tested guesses at a value, and measured it](bugs/security/write-only-key-learns-of-values.md)
 
 ### Hangs, and repair that does not end
 
@@ -842,6 +897,40 @@ the [known issues](../docs/known-issues.md).
 - [A comparison counted a silent voter, and one copy made a tie](bugs/availability/comparison-counts-the-silent.md)
 - [Orphans of a history that was given up keep a set from settling](bugs/availability/orphans-of-a-given-up-history.md)
 - [Second copies of shares stayed on flash](bugs/availability/second-copies-stay-on-flash.md)
+- [One customer's batch deletes failed others' writes, and deposed leaders](bugs/availability/batch-deletes-crowd-out-everything.md)
+- [After a short overload by boto3, a cluster stored next to nothing](bugs/availability/bodies-crowd-out-shares.md)
+- [A cluster that was serving failed every readiness probe](bugs/availability/busy-cluster-fails-its-probes.md)
+- [A clone's other sets never find voters that have moved](bugs/availability/clone-after-an-unnoted-move.md)
+- [A move of the voters in a clone stops the original at its next restart](bugs/availability/clone-retires-the-originals-voters.md)
+- [A crowd can keep an encoder out of a front](bugs/availability/crowd-turns-encoders-away.md)
+- [Dead servers use up the tries of nginx and of a front](bugs/availability/dead-servers-use-up-the-tries.md)
+- [Deletes fill the one full voter to its last byte, and it stays out](bugs/availability/deletes-strand-a-full-voter.md)
+- [A front whose clock was once ahead refuses signed writes](bugs/availability/front-clock-once-ahead.md)
+- [A front that is a little over its capacity serves nothing](bugs/availability/front-collapses.md)
+- [A front never exits while the log is followed through it](bugs/availability/front-never-exits-while-followed.md)
+- [Behind a deep queue, a front sends each write three times](bugs/availability/front-swamps-its-uplink.md)
+- [On a full disk, `cluster go-on` hung and failed, although the voter had obeyed](bugs/availability/go-on-hangs-on-a-full-disk.md)
+- [A server was killed for memory if its limit was set above its container](bugs/availability/hidden-limit-gets-server-killed.md)
+- [Servers whose disks hung were still sent every pack](bugs/availability/hung-disks-get-every-pack.md)
+- [An import on a quiet set got errors, and made an encoder fail](bugs/availability/import-gets-errors.md)
+- [A leader never measured its link again](bugs/availability/leader-keeps-a-slow-pace.md)
+- [A long upload with a temporary key fails after its last byte](bugs/availability/long-upload-with-temporary-key-fails.md)
+- [A majority waits while a voter that it needs copies what it has missed](bugs/availability/needed-voter-copies-too-much.md)
+- [After a recovery, no new queue of `notify` got going](bugs/availability/notify-never-passes-a-recovery.md)
+- [New segments were read more slowly than old values](bugs/availability/old-reads-do-not-give-way.md)
+- [One small write a second held repair at 1 MB/s](bugs/availability/one-write-holds-repair.md)
+- [An overload of ranges failed writes, and outlasted its readers](bugs/availability/overload-of-ranges-stops-writes.md)
+- [A returned server counted only after its backlog, if another had died meanwhile](bugs/availability/owed-packs-wait-behind-the-backlog.md)
+- [After the upgrade, a few ranges of existing values made most writes fail](bugs/availability/ranges-of-old-values-stop-writes.md)
+- [A drive never retired if the server's other drives were full](bugs/availability/retiring-beside-full-drives.md)
+- [A majority waited until a returned voter had applied all that it had missed](bugs/availability/returned-voter-stalls-the-majority.md)
+- [`rm --recursive` could not free a full voter](bugs/availability/rm-cannot-free-a-full-voter.md)
+- [One flipped bit froze a sound drive, while `status` said `settled`](bugs/availability/rotten-number-freezes-a-drive.md)
+- [With slow syncs a paced link stood idle, and writes took 9 s](bugs/availability/slow-disks-idle-a-paced-link.md)
+- [A follower on a slow link kept a sound one from catching up](bugs/availability/slow-follower-holds-others-back.md)
+- [A copy of the index over a slow link never ended](bugs/availability/snapshot-over-a-slow-link-never-ends.md)
+- [Slow links elsewhere took a sound gateway to three times its memory](bugs/availability/waiting-shares-keep-their-packs.md)
+- [A rush on values without hash trees can change the leader](bugs/availability/whole-extents-move-the-lead.md)
 
 ### Live video
 
@@ -884,6 +973,30 @@ the [known issues](../docs/known-issues.md).
 - [Joined renditions gave one run different discontinuity numbers](bugs/live-video/joined-renditions-number-a-run-differently.md)
 - [A player stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
 - [`clip` guessed at holes and at files](bugs/live-video/clip-guesses.md)
+- [A clip had no discontinuity at a quick restart](bugs/live-video/clip-hides-a-quick-restart.md)
+- [A clip gave its audio and video different discontinuity numbers](bugs/live-video/clip-numbers-renditions-differently.md)
+- [ffmpeg's stream with subtitles could not be clipped](bugs/live-video/clip-refuses-ffmpegs-subtitles.md)
+- [Clips of a joined fMP4 stream were refused, some for good](bugs/live-video/clips-of-a-joined-stream-are-refused.md)
+- [Copied I-frames of MPEG-TS lacked their tables](bugs/live-video/copied-i-frames-lack-tables.md)
+- [Date ranges were dropped, and many of them stalled every channel](bugs/live-video/date-ranges-are-dropped.md)
+- [A deleted or expired show was published again](bugs/live-video/deleted-show-comes-back.md)
+- [Some valid dates stopped a channel](bugs/live-video/iso-dates-are-refused.md)
+- [`join` dropped stored segments after an outage, without a word](bugs/live-video/join-drops-a-backlog.md)
+- [`join` changed between healthy encoders whose parts were byte ranges](bugs/live-video/join-flaps-on-ranged-parts.md)
+- [A joined manifest's clock and events were frozen](bugs/live-video/join-freezes-events.md)
+- [One change of encoder shifted all later dates](bugs/live-video/join-shifts-dates.md)
+- [`lag_seconds` could pass a write that had not been acted on](bugs/live-video/lag-hides-a-write.md)
+- [With `--epoch-locked`, two dead encoders' last segments were replayed without end](bugs/live-video/locked-join-replays.md)
+- [With `--epoch-locked`, `join` stood still beside a healthy encoder](bugs/live-video/locked-join-stands-still.md)
+- [A long name in another script stopped a joined stream](bugs/live-video/long-names-stop-join.md)
+- [Lost packets hide a write's place, so that it undoes a later one](bugs/live-video/lost-packets-hide-a-writes-place.md)
+- [After lost packets, ffmpeg's earlier write undid its later one](bugs/live-video/lost-packets-undo-a-playlist.md)
+- [A second show could not be clipped from its start](bugs/live-video/next-show-cannot-be-clipped.md)
+- [One small file aborted `join` or `record`](bugs/live-video/one-file-kills-every-channel.md)
+- [A playlist passes a segment whose packets were lost](bugs/live-video/playlist-passes-a-lost-segment.md)
+- [`record` swamped itself at each start](bugs/live-video/record-swamps-itself.md)
+- [An allowed rule deleted a running channel's multivariant playlist](bugs/live-video/rule-deletes-a-running-master.md)
+- [A slow track held up joined DASH, and its takeover](bugs/live-video/slow-track-holds-up-join.md)
 
 ### Tests that failed by chance
 

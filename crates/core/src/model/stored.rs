@@ -21,7 +21,7 @@ pub struct Format(pub u8);
 impl Format {
     /// The first in which no prefix is redundant, and values have hash trees.
     pub const V13: Format = Format(13);
-    /// Its changes are listed in docs/upgrading.md.
+    /// The first in which a follower may acknowledge what it has only archived. CHANGELOG.md has the rest.
     pub const V14: Format = Format(14);
     /// The lowest level at which this program runs. It writes this format until the level is raised.
     pub const BASE: Format = Format(12);
