@@ -350,6 +350,7 @@ the [known issues](../docs/known-issues.md).
 - [An upload that the spool cannot keep undoes a later write](bugs/data-loss/large-upload-undoes-a-later-write.md)
 - [A server that had heard no peer trusted its own clock](bugs/data-loss/lone-server-trusts-its-clock.md)
 - [A stop drops the writes that wait at the limit on connections](bugs/data-loss/stop-drops-waiting-writes.md)
+- [A copy that a front has given up undoes a later write](bugs/data-loss/copy-in-doubt-undoes-a-later-write.md)
 
 ### Backups and disaster recovery
 
@@ -931,6 +932,7 @@ the [known issues](../docs/known-issues.md).
 - [A copy of the index over a slow link never ended](bugs/availability/snapshot-over-a-slow-link-never-ends.md)
 - [Slow links elsewhere took a sound gateway to three times its memory](bugs/availability/waiting-shares-keep-their-packs.md)
 - [A rush on values without hash trees can change the leader](bugs/availability/whole-extents-move-the-lead.md)
+- [At a front, an upload that was still arriving held up copies from its key](bugs/availability/open-upload-holds-copies-up.md)
 
 ### Live video
 

@@ -117,8 +117,8 @@ impl Order {
         }
     }
 
-    /// The writes that one which is not spooled must follow. Where it may touch any key of a bucket, those are the whole
-    /// ones that no client waits for.
+    /// The writes that one which is not spooled must follow. A signed one whose client still waits is concurrent
+    /// with it. Where it may touch any key of a bucket, it follows only whole ones.
     pub fn earlier_in(&self, scope: &Scope, turn: Turn, own: Option<&Place>) -> Vec<Tape> {
         let before = own.map_or(turn.before << COUNT_SHIFT, |it| it.name.2);
         let writes = self.writes.lock();
@@ -133,6 +133,7 @@ impl Order {
                 .flatten()
                 .flat_map(|path| of(write.sender, path).take_while(move |(it, _)| it.1 == *path))
                 .filter(|(_, it)| it.is_checkable || it.tape.is_whole())
+                .filter(|(_, it)| it.signer.as_ref().is_none_or(Signer::has_left))
                 .collect(),
             Scope::Bucket { sender: Some(sender), prefix } => of(*sender, prefix)
                 .take_while(|(name, _)| name.1.starts_with(prefix))

@@ -1,15 +1,18 @@
 //! Writes that may take effect after their keys have been written again.
 
+use std::convert::identity;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use anyhow::Context;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, copy};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::Origin;
-use crate::harness::{BUCKET, KIB, MIB, PATIENCE, Request, eventually};
+use crate::harness::{BUCKET, KIB, MIB, PATIENCE, Request, eventually, expect_failure};
+use crate::mirror::proxy::withholding;
 
 /// A link holds up the bytes that end with this, which no head has.
 const LAST: u8 = 1;
@@ -150,6 +153,47 @@ async fn a_copy_waits_until_an_abandoned_write_of_its_key_has_been_called_off() 
     .await;
     end.arrive().await;
     assert_eq!(origin.stored("key").await.unwrap(), "later");
+}
+
+#[tokio::test]
+async fn a_signed_upload_that_is_still_arriving_holds_up_no_copy_from_its_key() {
+    let origin = Origin::new("").await;
+    origin.cluster.client().put(BUCKET, "live/source", "old").await.unwrap();
+    let put = origin.signed_put("source", &[7; 10_000]);
+    let mut upload = origin.send(&put[..put.len() - 5000]).await;
+    origin.front.until("spooled_writes", 1).await;
+    let trickle = async {
+        for byte in &put[put.len() - 5000..] {
+            upload.write_all(&[*byte]).await.unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    let copy = origin.signed("PUT", "key", &[&format!("x-amz-copy-source: {BUCKET}/live/source")]);
+    tokio::select! {
+        (status, _) = copy.send() => assert_eq!(status, 200),
+        () = trickle => panic!("the copy has waited for the upload"),
+    }
+    assert_eq!(origin.stored("key").await.unwrap(), "old");
+}
+
+#[tokio::test]
+async fn a_copy_that_has_got_503_does_not_undo_a_later_put() {
+    let mut origin = Origin::new("").await;
+    origin.cluster.client().put(BUCKET, "source", "copied").await.unwrap();
+    let start = format!("PUT /{BUCKET}/live/key");
+    let (link, mut withheld) = withholding(&origin.cluster, start, identity).await;
+    origin.run_front_for(&[link], "").await;
+    let copy = origin.signed("PUT", "key", &[&format!("x-amz-copy-source: {BUCKET}/source")]);
+    let hold = async { withheld.recv().await.unwrap().request };
+    let ((status, _), late) = tokio::join!(copy.send(), hold);
+    assert_eq!(status, 503);
+    let mut start = [0; 12];
+    origin.send(&origin.signed_put("key", b"later")).await.read_exact(&mut start).await.unwrap();
+    assert_eq!(&start, b"HTTP/1.1 200");
+    late.send(origin.cluster.endpoint(0)).await;
+    let is_kept = origin.stored("key").await.unwrap() == "later";
+    let verdict = is_kept.then_some(()).context("the copy has undone the put");
+    expect_failure("copy-in-doubt-undoes-a-later-write", "has undone", verdict);
 }
 
 #[tokio::test]

@@ -104,14 +104,16 @@ pub fn with_defaults<'a>(key: &str, headers: &'a HeaderMap) -> Cow<'a, HeaderMap
     headers
 }
 
-/// Whether a request is a write with a token, which has not been verified yet.
+/// Whether a request is a write with a token, which has not been verified yet. No encoder copies, and a copy that
+/// outlasted its sender could undo a later write.
 pub fn is_writing<B>(request: &Request<B>) -> bool {
     let is_write = match *request.method() {
         Method::PUT | Method::DELETE => true,
         Method::POST => posts_value(request.uri()),
         _ => false,
     };
-    is_write && token::presented(request.headers()).is_some()
+    let is_copy = request.headers().contains_key(crate::request::COPY_SOURCE);
+    is_write && !is_copy && token::presented(request.headers()).is_some()
 }
 
 /// Whether a POST to this target stands for a PUT.
