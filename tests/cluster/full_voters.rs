@@ -143,6 +143,8 @@ async fn rm_frees_a_full_voter_whose_reserve_cannot_record_a_thousand_long_keys(
     Values::default().overwrite(&cluster.client(), keys).await;
     cluster.settled().await;
     shim.leave_free(0, 2 * MIB + MIB / 2);
+    shim.hold_free_space(0, 2 * MIB + MIB / 2);
+    cluster.room_measured(0, 2 * MIB + MIB / 2).await;
     cluster.until(0, "word of the shortage", |status| status.nodes[0].index_full).await;
     let mut rm = shardwright(&format!("rm --recursive {BUCKET}/old/ --cluster"));
     assert!(succeeds(rm.arg(cluster.site.dir())).await.contains("deleted 1500 objects"));

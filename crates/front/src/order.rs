@@ -243,7 +243,7 @@ impl Place {
     }
 
     /// Whether the oldest write that it follows on its key is waiting for its client.
-    pub fn follows_silent_client(&self) -> bool {
+    pub fn follows_slow_client(&self) -> bool {
         let oldest = self.earlier_versions(&self.order.writes.lock()).next().cloned();
         oldest.is_some_and(|tape| tape.awaits_client())
     }

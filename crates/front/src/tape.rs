@@ -51,6 +51,8 @@ struct State {
     /// Without a room, pieces are dropped once this has played them.
     player: Weak<AtomicUsize>,
     moved_at: Instant,
+    /// When it began, or was last held back.
+    free_since: Instant,
     has_begun: bool,
     /// The recorder waits for room.
     is_held_back: bool,
@@ -134,6 +136,7 @@ impl Recorder {
             dropped: 0,
             player: Weak::new(),
             moved_at: Instant::now(),
+            free_since: Instant::now(),
             has_begun: false,
             is_held_back: false,
             is_proven: false,
@@ -217,6 +220,7 @@ impl Tape {
         self.0.send_if_modified(|state| {
             if state.is_held_back {
                 state.moved_at = Instant::now();
+                state.free_since = state.moved_at;
             }
             std::mem::replace(&mut state.is_held_back, is_held_back) != is_held_back
         });
@@ -305,10 +309,10 @@ impl Tape {
         self.until(|state| state.is_proven || state.can_end()).await
     }
 
-    /// Whether it is unfinished, and its client has fallen silent.
+    /// Whether it is unfinished, and only its client has kept it so. That may go on for hours.
     pub fn awaits_client(&self) -> bool {
         let state = self.0.borrow();
-        state.end.is_none() && !state.is_held_back && state.moved_at.elapsed() >= JAM
+        state.end.is_none() && !state.is_held_back && state.free_since.elapsed() >= JAM
     }
 
     /// Notes whether an earlier write that it waits for [awaits its client](Tape::awaits_client).

@@ -97,7 +97,7 @@ impl Writer {
         let may_be_long = http1::has_body(&head.headers) && !is_playlist(place.path());
         let is_of_use = || {
             let is_arriving = may_be_long && !tape.is_whole();
-            let is_blocking = is_arriving && place.follows_silent_client();
+            let is_blocking = is_arriving && place.follows_slow_client();
             tape.set_blocking(is_blocking);
             needs_proof() || is_blocking || is_arriving && !tape.is_held_back()
         };

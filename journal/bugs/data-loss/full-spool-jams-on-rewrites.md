@@ -8,7 +8,8 @@
 
 **Fix.** Only a write that has its turn takes the reserve. One that has not, and is held back, keeps no attempt at a server.
 
-The tester proposed that only a write with its turn be left to one attempt too. That would stop ffmpeg's `single_file`, whose recording waits for an empty put that ends with the stream. So that is still done, but only while the earlier write waits for a silent client.
+The tester proposed that only a write with its turn be left to one attempt too. That would stop ffmpeg's `single_file`, whose recording waits for an empty put that ends with the stream. So that is still done, but only while the earlier write waits for its client.
+At first that client had to be silent. A tester then showed that a large upload behind a slow one of its key kept the spool full, so that other tokens' segments could not be sent again: `a_large_upload_behind_a_slow_one_of_its_key_does_not_keep_the_spool_full`.
 
 **Cost.** Such a recording can be sent again only while it fits the common part of the spool, which is three eighths. The tester's backlog of 2,457 writes is stored in under 10 s.
 

@@ -139,6 +139,31 @@ async fn a_later_write_leaves_the_reserve_to_its_keys_oldest_which_can_then_be_s
 }
 
 #[tokio::test]
+async fn a_large_upload_behind_a_slow_one_of_its_key_does_not_keep_the_spool_full() {
+    let origin = Origin::new("--spool 4M").await;
+    let (slow, large) = (origin.put("key", &[7; 5000]), origin.put("key", &vec![8; 24 * MIB]));
+    let (start, rest) = slow.split_at(slow.len() - 4000);
+    let (mut first, mut rest) = (origin.send(start).await, rest.iter());
+    origin.front.until("spooled_writes", 1).await;
+    let mut second = origin.send(&[]).await;
+    let trickle = async {
+        while rest.len() > 10 {
+            first.write_all(&[*rest.next().unwrap()]).await.unwrap();
+            sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        sent = second.write_all(&large[..large.len() - 10]) => sent.unwrap(),
+        () = trickle => panic!("the large upload is held back"),
+    }
+    first.write_all(rest.as_slice()).await.unwrap();
+    second.write_all(&large[large.len() - 10..]).await.unwrap();
+    origin.front.until("spooled_writes", 0).await;
+    let sizes = origin.logged().await.into_iter().map(|(_, size)| size);
+    assert_eq!(Vec::from_iter(sizes), [5000, 24 * MIB]);
+}
+
+#[tokio::test]
 async fn a_copy_waits_until_an_abandoned_write_of_its_key_has_been_called_off() {
     let (origin, delayed) = Origin::with_delays("", false).await;
     origin.cluster.client().put(BUCKET, "source", "later").await.unwrap();
