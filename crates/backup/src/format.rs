@@ -129,6 +129,9 @@ pub struct Manifest {
     pub(crate) access: Piece,
     /// The secrets, encrypted.
     pub(crate) secrets: Option<Piece>,
+    /// When it was made, in milliseconds since 1970. Earlier releases did not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) made_ms: Option<u64>,
     /// The values that were copied for it.
     pub copied: Amount,
     /// The values that the cluster had at this point, but could not read.

@@ -208,11 +208,7 @@ impl StateFile {
         let path = dir.join(NAME);
         let saved = read(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let is_in_doubt = saved.as_ref().is_some_and(|it| !it.is_stopped && !it.has_leases);
-        let (progress, mut known) = saved.map(|it| (it.progress, it.known)).unwrap_or_default();
-        // Earlier releases did not note this.
-        for (bucket, followed) in known.buckets.keys().zip(progress.followed.iter().cycle()) {
-            known.begun_at.entry(bucket.clone()).or_insert(*followed);
-        }
+        let (progress, known) = saved.map(|it| (it.progress, it.known)).unwrap_or_default();
         let state = StateFile {
             dir: dir.to_owned(),
             known: Mutex::new(known),

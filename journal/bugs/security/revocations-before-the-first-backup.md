@@ -11,6 +11,7 @@ Suspending it would be gentler, but voters below level 14 have no record that su
 
 **Cost.** One row for each revoked key, for good, also in a cluster without backups. After a fork from before the first backup, a key that the kept side issued before the head is a conflict too.
 
-**What remains.** For revocations below level 14, the dates are the issuing server's and the store's, in whole seconds. A key that is dated after the head passes for a later one.
+**What remains.** For revocations below level 14, the dates are the issuing server's and the backup's. A key that is dated after the head passes for a later one.
+At first the head's date was always the store's. A tester copied a backup, which renewed that, and `--overwrite` revoked newer keys. A head now has its own date. For one of an earlier release in a copied backup, read the conflicts first.
 
 **Test.** `a_revocation_from_before_the_first_head_is_made_again` and `a_key_that_was_revoked_before_the_first_head_below_level_14_is_a_conflict`.

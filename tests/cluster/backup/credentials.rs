@@ -366,6 +366,12 @@ async fn a_key_that_was_revoked_before_the_first_head_below_level_14_is_a_confli
     source.open().await;
     let leaked = lose_early_revocation(&mut source, &store).await;
     let (own, id) = (issue(&source).await, &leaked[0].id);
+    // A copy of the backup has later dates than the cluster's own key.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    for name in objects(&store, "").await {
+        let bytes = store.client().get(PLACE, &name).await.unwrap().unwrap().bytes;
+        store.client().put(PLACE, &name, bytes).await.unwrap();
+    }
     assert!(refused(&source, &store, "restore").await.contains(id));
     assert!(ok(&source, &store, "restore --keep").await.contains(id));
     assert!(ok(&source, &store, "restore --overwrite").await.contains(id));

@@ -46,6 +46,27 @@ async fn a_new_bucket_gets_a_new_copy_which_the_former_ones_readers_cannot_read(
     assert_private(&copy, &former).await;
 }
 
+/// Its progress may be behind the creation of a bucket that it has copied.
+#[tokio::test]
+async fn an_earlier_releases_state_costs_no_copy_its_settings() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    let path = source.site.path("mirror/progress.json");
+    let mut states = Vec::<serde_json::Value>::new();
+    for bucket in ["first", "later"] {
+        source.client().create_bucket(bucket).await.unwrap();
+        source.client().put(bucket, "key", "value").await.unwrap();
+        succeeds(&mut command(&source, &copy, "--once")).await;
+        states.push(serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap());
+    }
+    copy.client().open_bucket("later", &["".into()]).await.unwrap();
+    let mut state = states.remove(0);
+    state["buckets"] = states[0]["buckets"].clone();
+    assert!(state.as_object_mut().unwrap().remove("begun_at").is_some());
+    std::fs::write(&path, state.to_string()).unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    assert_eq!(Request::get(&format!("http://{}/later/key", copy.endpoint(0))).send().await.0, 200);
+}
+
 #[tokio::test]
 async fn a_new_bucket_gets_a_new_copy_after_a_gap_in_the_log_or_a_change_of_buckets() {
     for options in ["--once".into(), format!("--once {BUCKET}")] {

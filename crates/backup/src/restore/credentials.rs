@@ -30,7 +30,7 @@ pub struct Credentials {
     secrets: Access,
     /// What the head and the tips have revoked.
     revocations: Vec<Access>,
-    /// When the store says that the head was written, if its credentials could be read.
+    /// When the head was made, or else when the store says that it was written, if its credentials could be read.
     written_ms: Option<i128>,
     /// The objects with credentials that could not be read.
     pub damage: Vec<String>,
@@ -82,8 +82,8 @@ impl Credentials {
                 if object == head.access.object {
                     found.listed = access.clone();
                     let date = OffsetDateTime::parse(&catalog.names[&name], &Rfc3339);
-                    found.written_ms =
-                        Some(date.map_or(i128::MAX, |it| it.unix_timestamp_nanos() / 1_000_000));
+                    let stored_ms = date.ok().map(|it| it.unix_timestamp_nanos() / 1_000_000);
+                    found.written_ms = head.made_ms.map(i128::from).or(stored_ms);
                 }
                 let (keys, tokens) = <_>::default();
                 found.revocations.push(Access { keys, tokens, last_token: 0, ..access });

@@ -16,6 +16,7 @@ mod values;
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
@@ -257,6 +258,7 @@ impl Runner {
                 suspended: snapshot.suspended.clone(),
                 access,
                 secrets,
+                made_ms: Some(UNIX_EPOCH.elapsed()?.as_millis() as u64),
                 copied,
                 lacking,
             };

@@ -373,7 +373,10 @@ impl<'a> Pass<'a> {
                     None => tracing::debug!("a garbled chunk of a snapshot is fetched again"),
                 },
                 // It may wait behind this pass's other chunks, which is no fault of the source.
-                None if *self.heard_at.lock() > heard_at => continue,
+                None if *self.heard_at.lock() > heard_at => {
+                    attempt = 1;
+                    continue;
+                }
                 None if context.identity.is_foreign(self.source) => {}
                 None if context.peers.can_do(self.source, Work::Necessary) => {}
                 None => break,
