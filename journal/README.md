@@ -974,6 +974,7 @@ the [known issues](../docs/known-issues.md).
 - [`join` missed an init segment that came late](bugs/live-video/late-init-segment-is-missed.md)
 - [Joined renditions gave one run different discontinuity numbers](bugs/live-video/joined-renditions-number-a-run-differently.md)
 - [A player stalls on a stream that is joined from Shaka Packager](bugs/live-video/dash-js-stalls-on-joined-shaka.md)
+- [`join` logs a false error for a rendition that comes before its multivariant playlist](bugs/live-video/join-blames-an-early-rendition.md)
 - [`clip` guessed at holes and at files](bugs/live-video/clip-guesses.md)
 - [A clip had no discontinuity at a quick restart](bugs/live-video/clip-hides-a-quick-restart.md)
 - [A clip gave its audio and video different discontinuity numbers](bugs/live-video/clip-numbers-renditions-differently.md)

@@ -13,6 +13,8 @@ use shardwright_client::{Client, Condition, Error, Metadata, Position};
 
 const NOTE_HEADER: &str = "x-amz-meta-shardwright-note";
 const IN_NOTE: &AsciiSet = &CONTROLS.add(b' ').add(b'%');
+/// S3 allows 2 KB of metadata.
+const MAX_NOTE_BYTES: usize = 2048 - "shardwright-note".len();
 const MAX_BYTES: u64 = 8 << 20;
 
 /// Which write a document is from. Its ETag covers only its bytes, so those must change with its note.
@@ -68,6 +70,11 @@ impl Document {
             .ok()
     }
 
+    /// Whether a note is small enough to be stored.
+    pub fn has_room_for(note: &impl Serialize) -> bool {
+        encoded(note).is_ok_and(|it| it.len() <= MAX_NOTE_BYTES)
+    }
+
     /// Writes a key if it still holds `base`, or without one if it holds nothing. Otherwise the error
     /// [is a conflict](is_conflict).
     pub async fn replace(
@@ -78,8 +85,7 @@ impl Document {
         note: &impl Serialize,
     ) -> Result<Version> {
         ensure!(bytes.len() as u64 <= MAX_BYTES, "{key} would be over 8 MiB");
-        let note = utf8_percent_encode(&serde_json::to_string(note)?, IN_NOTE).to_string();
-        let metadata = Metadata::default().with(NOTE_HEADER, &note);
+        let metadata = Metadata::default().with(NOTE_HEADER, &encoded(note)?);
         let condition = base.map_or(Condition::Absent, |it| Condition::Matches(it.etag.clone()));
         let md5 = Md5::digest(&bytes).into();
         let value = (bytes.into(), md5);
@@ -93,6 +99,10 @@ pub fn is_conflict(error: &anyhow::Error) -> bool {
     error
         .downcast_ref()
         .is_some_and(|error: &Error| error.status() == Some(412) || error.has_code("NoSuchKey"))
+}
+
+fn encoded(note: &impl Serialize) -> Result<String> {
+    Ok(utf8_percent_encode(&serde_json::to_string(note)?, IN_NOTE).to_string())
 }
 
 fn version(position: Option<Position>, etag: String) -> Result<Version> {

@@ -12,10 +12,11 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shardwright_client::Position;
-use shardwright_follower::Document;
 use shardwright_playlist::place::directory_of;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+
+use crate::inputs::Fetched;
 
 /// A sibling whose discontinuity number leads by more is not caught up with, since each step takes a line.
 const MOST_LEAD: u64 = 10_000;
@@ -52,7 +53,7 @@ pub struct Inbox {
     /// Those that are newer than what has been read, by their inputs.
     pub writes: Mutex<Vec<(usize, Position)>>,
     /// The versions that were read while the task was busy.
-    pub backlog: Mutex<Vec<(usize, Document)>>,
+    pub backlog: Mutex<Vec<(usize, Fetched)>>,
 }
 
 impl Inbox {

@@ -17,9 +17,6 @@ use crate::hls::Cursor;
 use crate::step::digest;
 use crate::{dash, hls};
 
-/// A note must fit in an object's 2 KB of metadata, where each byte of a name may take three.
-const LONGEST_NOTED_NAME: usize = 64;
-
 pub enum Content {
     Media(Media),
     Multivariant(Multivariant),
@@ -46,14 +43,25 @@ pub struct Note {
     pub window_ms: Option<i64>,
 }
 
-/// A name as a note has it.
-pub fn noted(name: &str) -> String {
-    if name.len() <= LONGEST_NOTED_NAME { name.into() } else { digest(name.as_bytes()) }
+impl Note {
+    /// Shortens its names if it would not fit otherwise. The last release can go on only from whole ones.
+    pub fn fitted(mut self) -> Note {
+        if !Document::has_room_for(&self) {
+            self.name = shortened(&self.name);
+            self.cursor.iter_mut().for_each(Cursor::shorten);
+        }
+        self
+    }
 }
 
-/// Stored notes also have long names in full.
+/// A name, or its digest if that takes less room. A digest stays as it is.
+pub fn shortened(name: &str) -> String {
+    let digest = digest(name.as_bytes());
+    if name.len() <= digest.len() { name.into() } else { digest }
+}
+
 pub fn is_noted_as(name: &str, in_note: &str) -> bool {
-    in_note == name || in_note == noted(name)
+    in_note == name || in_note == shortened(name)
 }
 
 /// A version that is ready to be checked and written.

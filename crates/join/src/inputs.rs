@@ -3,7 +3,7 @@
 //! After an outage, versions come faster than their segments can be copied. So they are also read while a step is
 //! under way, and an input keeps what has left its playlist before the output could take it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 use std::mem::take;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use futures::future::{join_all, try_join_all};
 use shardwright_client::Position;
 use shardwright_follower::Document;
 use shardwright_playlist::media::{Media, Segment};
+use shardwright_playlist::place::{Directory, variant_of};
 use tracing::error;
 
 use crate::board::Inbox;
@@ -49,10 +50,45 @@ pub struct Reading<'a> {
     pub taken: Option<Taken<'a>>,
 }
 
-async fn fetch(context: &Context, name: &str, index: usize) -> Result<(usize, Option<Document>)> {
+/// A version of an input's playlist.
+pub struct Fetched {
+    document: Document,
+    /// What dates it, if it is ffmpeg's subtitles. In the output, the two need not have the same numbers.
+    variant: Option<Document>,
+}
+
+impl Fetched {
+    fn position(&self) -> Position {
+        self.document.version.position
+    }
+
+    fn bytes(&self) -> usize {
+        bytes_of(&self.document) + self.variant.as_ref().map_or(0, bytes_of)
+    }
+
+    fn content(&self, input: &Directory, name: &str, bounds: &str) -> Result<Content> {
+        let mut content = Content::of_input(&self.document, input, name, bounds)?;
+        if let Content::Media(media) = &mut content
+            && let Some(Ok(variant)) = self.variant.as_ref().map(Document::text)
+        {
+            media.date_like(variant);
+        }
+        Ok(content)
+    }
+}
+
+async fn fetch(context: &Context, name: &str, index: usize) -> Result<(usize, Option<Fetched>)> {
     let input = &context.options.inputs[index];
-    let found = Document::read(&context.quick, &input.bucket, &input.key(name)).await;
-    Ok((index, found.with_context(|| format!("reading {input}{name}"))?))
+    let read = |name: String| async move {
+        let found = Document::read(&context.quick, &input.bucket, &input.key(&name)).await;
+        found.with_context(|| format!("reading {input}{name}"))
+    };
+    let Some(document) = read(name.into()).await? else { return Ok((index, None)) };
+    let variant = match variant_of(name) {
+        Some(variant) => read(variant).await?,
+        None => None,
+    };
+    Ok((index, Some(Fetched { document, variant })))
 }
 
 fn bytes_of(document: &Document) -> usize {
@@ -66,12 +102,12 @@ pub async fn keep_up(context: &Context, name: &str, inbox: &Inbox) -> ! {
         let written = inbox.news.lock().inputs.clone();
         let found = join_all(written.into_iter().map(|it| fetch(context, name, it))).await;
         let mut backlog = inbox.backlog.lock();
-        for (index, document) in found.into_iter().flatten() {
-            let last = backlog.iter().rfind(|it| it.0 == index).map(|it| it.1.version.position);
-            if let Some(document) = document.filter(|it| Some(it.version.position) > last)
-                && backlog.iter().map(|it| bytes_of(&it.1)).sum::<usize>() < MOST_BACKLOG_BYTES
+        for (index, fetched) in found.into_iter().flatten() {
+            let last = backlog.iter().rfind(|it| it.0 == index).map(|it| it.1.position());
+            if let Some(fetched) = fetched.filter(|it| Some(it.position()) > last)
+                && backlog.iter().map(|it| it.1.bytes()).sum::<usize>() < MOST_BACKLOG_BYTES
             {
-                backlog.push((index, document));
+                backlog.push((index, fetched));
             }
         }
     }
@@ -105,24 +141,23 @@ impl Inputs {
         self.unread.clear();
         let was_read = self.bounds.replace(bounds.clone()).is_some();
         let backlog = take(&mut *inbox.backlog.lock());
-        let newest_s = found.iter().filter_map(|it| Some(it.1.as_ref()?.modified_s)).max();
+        let newest_s = found.iter().filter_map(|it| Some(it.1.as_ref()?.document.modified_s)).max();
         let mut moved = Vec::new();
-        for (index, document) in found {
+        for (index, newest) in found {
             let directory = &options.inputs[index];
-            let Some(document) = document else {
+            let Some(newest) = newest else {
                 (self.all[index], self.complaints[index]) = (None, None);
                 memory.in_step.remove(&index);
                 inbox.writes.lock().retain(|it| it.0 != index);
                 continue;
             };
             let before = self.all[index].as_ref().map(|it| (it.version.position, it.live_until));
-            let unseen = before.map_or(0, |it| it.0 + 1)..document.version.position;
+            let unseen = before.map_or(0, |it| it.0 + 1)..newest.position();
             let earlier = backlog.iter().filter(|it| it.0 == index).map(|it| &it.1);
-            for version in
-                earlier.filter(|it| unseen.contains(&it.version.position)).chain([&document])
-            {
+            for fetched in earlier.filter(|it| unseen.contains(&it.position())).chain([&newest]) {
+                let version = &fetched.document;
                 let is_next = inbox.pass(index, version.version.position) && was_read;
-                match Content::of_input(version, directory, name, &bounds) {
+                match fetched.content(directory, name, &bounds) {
                     Ok(content) => {
                         self.complaints[index] = None;
                         // At a start, one that was written long before another has been silent since.
@@ -228,10 +263,11 @@ impl Inputs {
             Some(own) => old.first + at as u64 >= own.sequence,
             None => taken.is_some() && listed_at > memory.floor,
         };
+        let overwritten = count_overwritten(&old.segments[..gone], &media.segments);
         let mut total = 0;
         let kept = unlisted.iter().enumerate().rev().take_while(|(at, it)| {
             total += it.bytes;
-            total <= MOST_BACKLOG_BYTES && is_needed(*at, it.listed_at)
+            total <= MOST_BACKLOG_BYTES && *at >= overwritten && is_needed(*at, it.listed_at)
         });
         let dropped = gone - kept.count();
         media.segments[0].breaks = media.segments[0].breaks.max(old.segments[gone].breaks);
@@ -240,6 +276,19 @@ impl Inputs {
         next.unlisted = unlisted.split_off(dropped);
         next.begins_its_run = begins_its_run && dropped == 0;
     }
+}
+
+/// How many segments there are up to the last of `unlisted` whose bytes a later one has taken, as in a ring of names.
+fn count_overwritten(unlisted: &[Segment], listed: &[Segment]) -> usize {
+    let mut next_offsets = HashMap::new();
+    let mut is_overwritten = |segment: &Segment| {
+        let Some(whole) = segment.whole.as_ref().filter(|it| !it.is_gap) else { return false };
+        let (offset, length) = whole.file.range.unwrap_or((0, u64::MAX));
+        let next = next_offsets.insert(whole.file.name.clone(), offset);
+        next.is_some_and(|it| it < offset.saturating_add(length))
+    };
+    listed.iter().rev().for_each(|it| _ = is_overwritten(it));
+    unlisted.iter().rposition(is_overwritten).map_or(0, |it| it + 1)
 }
 
 /// Whether a version begins with a segment that the last one had.

@@ -8,12 +8,12 @@ use std::time::Duration;
 use anyhow::{Context as _, Result};
 use shardwright_client::{Condition, Error, Position};
 use shardwright_follower::{Document, Version, is_conflict};
-use shardwright_playlist::place::copies_of;
+use shardwright_playlist::place::{copies_of, has_credential};
 use tokio::time::{Instant, timeout};
 use tracing::{error, info, warn};
 
 use crate::board::{Head, Inbox, News, Status};
-use crate::content::{Content, Copies, Draft, Note, is_noted_as, noted};
+use crate::content::{Content, Copies, Draft, Note, is_noted_as};
 use crate::context::Context;
 use crate::inputs::{Inputs, Reading, Taken, keep_up};
 use crate::step::{Input, Memory, Shared, Step};
@@ -56,6 +56,7 @@ pub struct Playlist {
     renewal: Option<Duration>,
     has_said_ignored: bool,
     has_said_foreign: bool,
+    has_said_exposed: bool,
 }
 
 impl Playlist {
@@ -70,6 +71,7 @@ impl Playlist {
             renewed_at: None,
             has_said_ignored: false,
             has_said_foreign: false,
+            has_said_exposed: false,
             shared,
             name,
             inbox,
@@ -243,6 +245,13 @@ impl Playlist {
             self.output = Output::Foreign;
             return Ok(());
         };
+        if document.text().is_ok_and(has_credential)
+            && !std::mem::replace(&mut self.has_said_exposed, true)
+        {
+            error!(
+                "{output}{name} shows a password or a token; revoke that, and delete the playlist to begin anew"
+            );
+        }
         self.memory.floor = document.version.position;
         let copies = content.copies(output, name);
         let published = Published { version: document.version, content, note, copies };
@@ -322,7 +331,7 @@ impl Playlist {
         let shared = self.shared.clone();
         let Context { options, quick, metrics, .. } = &*shared.context;
         let (output, name) = (&options.output, &self.name);
-        let note = Note { name: noted(name), ..note };
+        let note = Note { name: name.clone(), ..note }.fitted();
         let last = self.published();
         let content = Content::successor(last.map(|it| &it.content), &text, output, name);
         let content = content.context("its next version would be wrong")?;

@@ -120,6 +120,35 @@ impl Media {
         self.segments.iter().flat_map(|it| &it.date_ranges).chain(&self.last_ranges)
     }
 
+    pub fn is_dated(&self) -> bool {
+        self.segments.last().is_none_or(|it| it.date_ms.is_some())
+    }
+
+    /// If it has no dates, takes those of the same numbers in another playlist's text.
+    pub fn date_like(&mut self, variant: &str) {
+        if !self.is_dated()
+            && let Ok(variant) = Media::parse(variant, &|uri| Ok(uri.into()))
+        {
+            let mut end_ms = None;
+            for (sequence, segment) in (self.first..).zip(&mut self.segments) {
+                let same = variant.segment(sequence).filter(|it| it.period == segment.period);
+                segment.date_ms = same.and_then(|it| it.date_ms).or(end_ms);
+                end_ms = segment.end_ms();
+            }
+            self.date_backwards();
+        }
+    }
+
+    /// RFC 8216, 6.3.3: dates are extrapolated backwards from the first.
+    pub fn date_backwards(&mut self) {
+        let mut next_ms = None;
+        for segment in self.segments.iter_mut().rev() {
+            let length_ms = milliseconds(segment.seconds());
+            segment.date_ms = segment.date_ms.or(next_ms.map(|it| it - length_ms));
+            next_ms = segment.date_ms;
+        }
+    }
+
     pub fn tag(&self, name: &str) -> Option<&Tag> {
         self.header.iter().find(|it| it.name == name)
     }

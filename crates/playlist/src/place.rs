@@ -95,6 +95,11 @@ pub fn is_playlist(name: &str) -> bool {
     name.ends_with(".m3u8") || name.ends_with(".mpd")
 }
 
+/// ffmpeg does not date its subtitles, but cuts and numbers them with their variant, which has this name.
+pub fn variant_of(subtitles: &str) -> Option<String> {
+    subtitles.strip_suffix("_vtt.m3u8").map(|stem| format!("{stem}.m3u8"))
+}
+
 /// All of a name up to its last slash, with that.
 pub fn directory_of(name: &str) -> &str {
     &name[..name.rfind('/').map_or(0, |at| at + 1)]

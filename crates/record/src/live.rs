@@ -3,8 +3,8 @@
 use anyhow::{Context, Result, ensure};
 use shardwright_client::{Client, Position};
 use shardwright_follower::Document;
-use shardwright_playlist::media::{FOLLOWS_UNSEEN, File, Media, Segment, milliseconds, with_iv};
-use shardwright_playlist::place::Directory;
+use shardwright_playlist::media::{FOLLOWS_UNSEEN, File, Media, Segment, with_iv};
+use shardwright_playlist::place::{Directory, variant_of};
 use shardwright_playlist::tag::Tag;
 use shardwright_playlist::{Playlist, dates};
 
@@ -19,16 +19,14 @@ const DATE_SLACK_MS: i64 = 1000;
 const ROUNDING_MS: i64 = 2;
 /// So many segments may overtake one, and it is still known to be of their run.
 const MOST_ANCHORS: usize = 32;
-const SUBTITLES_SUFFIX: &str = "_vtt.m3u8";
 /// What says how to read segments, and so holds for any part of a playlist.
 const KEPT_TAGS: [&str; 3] = ["-X-VERSION", "-X-INDEPENDENT-SEGMENTS", "-X-I-FRAMES-ONLY"];
 
-/// ffmpeg does not date its subtitles, but cuts and numbers them with their variant, which this reads.
-pub async fn read_variant(client: &Client, source: &Source) -> Result<Option<Media>> {
-    let Some(stem) = source.key.strip_suffix(SUBTITLES_SUFFIX) else { return Ok(None) };
-    let found = Document::read(client, &source.bucket, &format!("{stem}.m3u8")).await;
-    let found = found.with_context(|| format!("reading the variant of {source}"))?;
-    Ok(found.and_then(|it| Media::parse(it.text().ok()?, &|uri| Ok(uri.into())).ok()))
+/// Reads the playlist that dates these subtitles, if they are ffmpeg's.
+pub async fn read_variant(client: &Client, source: &Source) -> Result<Option<Document>> {
+    let Some(key) = variant_of(&source.key) else { return Ok(None) };
+    let found = Document::read(client, &source.bucket, &key).await;
+    found.with_context(|| format!("reading the variant of {source}"))
 }
 
 /// Reads a playlist whose URIs must lead to keys in a directory.
@@ -36,7 +34,7 @@ pub fn parse(
     document: &Document,
     source: &Source,
     within: &Directory,
-    variant: Option<&Media>,
+    variant: Option<&Document>,
 ) -> Result<Playlist> {
     ensure!(source.key.split('/').all(|it| it != "." && it != ".."), "no URL can lead to its key");
     let name = &source.key[within.prefix.len()..];
@@ -44,26 +42,21 @@ pub fn parse(
         Playlist::parse(document.text()?, &|uri| Ok(within.key(&within.resolve(name, uri)?)))?;
     playlist.check_for_credentials()?;
     if let Playlist::Media(media) = &mut playlist {
-        let is_dated = |media: &Media| media.segments.last().is_none_or(|it| it.date_ms.is_some());
-        if let Some(variant) = variant.filter(|_| !is_dated(media)) {
-            date_like(media, variant);
+        // At a change of input, `join` may give two renditions different numbers.
+        let is_renumbered = media.segments.iter().any(|it| {
+            it.period > 0 && it.whole.as_ref().is_some_and(|it| source.is_copy(&it.file))
+        });
+        if let Some(variant) = variant.and_then(|it| it.text().ok()).filter(|_| !is_renumbered) {
+            media.date_like(variant);
         }
-        let advice = match source.key.ends_with(SUBTITLES_SUFFIX) {
-            true => "and its variant dates no segment of the same number",
-            false => "which ffmpeg writes with -hls_flags program_date_time",
+        let advice = match variant_of(&source.key) {
+            Some(_) if is_renumbered => "and `join` has not kept its variant's numbers",
+            Some(_) => "and its variant dates no segment of the same number",
+            None => "which ffmpeg writes with -hls_flags program_date_time",
         };
-        ensure!(is_dated(media), "it has no #EXT-X-PROGRAM-DATE-TIME, {advice}");
+        ensure!(media.is_dated(), "it has no #EXT-X-PROGRAM-DATE-TIME, {advice}");
     }
     Ok(playlist)
-}
-
-fn date_like(media: &mut Media, variant: &Media) {
-    let mut end_ms = None;
-    for (sequence, segment) in (media.first..).zip(&mut media.segments) {
-        let same = variant.segment(sequence).filter(|it| it.period == segment.period);
-        segment.date_ms = same.and_then(|it| it.date_ms).or(end_ms);
-        end_ms = segment.end_ms();
-    }
 }
 
 pub struct Live {
@@ -83,13 +76,7 @@ pub struct Added {
 impl Live {
     pub fn new(mut media: Media, document: &Document) -> Live {
         media.header.retain(|it| KEPT_TAGS.contains(&&*it.name));
-        // RFC 8216, 6.3.3: dates are extrapolated backwards from the first.
-        let mut next_ms = None;
-        for segment in media.segments.iter_mut().rev() {
-            let length_ms = milliseconds(segment.seconds());
-            segment.date_ms = segment.date_ms.or(next_ms.map(|it| it - length_ms));
-            next_ms = segment.date_ms;
-        }
+        media.date_backwards();
         Live { media, position: document.version.position, modified_ms: 1000 * document.modified_s }
     }
 

@@ -1,6 +1,6 @@
 //! Finding a playlist's segments for a span of time.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -192,7 +192,7 @@ async fn look(
         is_broken = !is_wanted;
         is_wanted
     });
-    place_ranges(&mut entries, ranges);
+    place_ranges(&mut entries, ranges, wanted);
     Ok(Some(Selection {
         head,
         entries,
@@ -201,18 +201,40 @@ async fn look(
     }))
 }
 
-/// Gives each date range that reaches into the entries to the one in which it begins, or to the first.
-fn place_ranges(entries: &mut [Entry], tags: Vec<Tag>) {
+/// Gives each date range that reaches into the clip to the entry in which it begins, or to the first.
+fn place_ranges(entries: &mut [Entry], tags: Vec<Tag>, wanted: Wanted) {
     let Some((first, last)) = entries.first().zip(entries.last()) else { return };
-    let (from_ms, to_ms, ranges) =
-        (first.moment.start_ms, last.moment.end_ms, Ranges::from_iter(&tags));
+    // A growing clip may hear of a range, or of its end, when it already has all of its segments.
+    let from_ms = first.moment.start_ms.min(wanted.after.map_or(i64::MAX, |_| wanted.from_ms));
+    let to_ms = last.moment.end_ms;
+
+    // An ID may be used again once it has left the playlist, so here a range is known by its start too.
+    let id = |tag: &Tag| tag.get("ID").unwrap_or_default();
+    let start = |tag: &Tag| dates::parse(&tag.get("START-DATE")?).ok();
+    let mut starts = HashMap::<_, BTreeSet<i64>>::new();
+    for (tag, start_ms) in tags.iter().filter_map(|it| Some((it, start(it)?))) {
+        starts.entry(id(tag)).or_default().insert(start_ms);
+    }
+    let mut last_starts = HashMap::new();
+    let dated = Vec::from_iter(tags.iter().filter_map(|tag| {
+        let all = starts.get(&id(tag))?;
+        let start_ms = last_starts.entry(id(tag)).or_insert(*all.first()?);
+        *start_ms = start(tag).unwrap_or(*start_ms);
+        let is_replaced = all.range(*start_ms + 1..).next().is_some_and(|&it| it < to_ms);
+        Some((tag, tag.with("ID", format!("\"{start_ms} {}\"", id(tag))), is_replaced))
+    }));
+    let ranges = Ranges::from_iter(dated.iter().map(|it| &it.1));
+
     // One without a date has only its place.
-    let is_dated = |tag: &Tag| ranges.span(tag).is_some_and(|it| it.start_ms.is_some());
-    entries.iter_mut().for_each(|it| it.segment.date_ranges.retain(|it| !is_dated(it)));
-    for tag in tags {
-        if let Some(span) = ranges.span(&tag).filter(|it| it.is_in(from_ms, to_ms)) {
+    for entry in entries.iter_mut() {
+        entry.segment.date_ranges.retain(|it| !starts.contains_key(&id(it)));
+    }
+    for (tag, unique, is_replaced) in dated {
+        if let Some(span) = ranges.span(&unique)
+            && (span.is_stated_in(from_ms, to_ms) || !is_replaced && span.is_in(from_ms, to_ms))
+        {
             let at = entries.partition_point(|it| Some(it.moment.end_ms) <= span.start_ms);
-            entries[at.min(entries.len() - 1)].segment.date_ranges.push(tag);
+            entries[at.min(entries.len() - 1)].segment.date_ranges.push(tag.clone());
         }
     }
 }

@@ -8,7 +8,6 @@ use prometheus::IntCounter;
 use shardwright_client::{Client, Position};
 use shardwright_follower::{Document, Warnings};
 use shardwright_playlist::Playlist;
-use shardwright_playlist::media::Media;
 use shardwright_playlist::place::Directory;
 use shardwright_playlist::ranges::{Ranges, Span};
 use shardwright_playlist::tag::Tag;
@@ -133,7 +132,7 @@ impl Track {
         })
     }
 
-    fn usable(&mut self, document: &Document, variant: Option<&Media>) -> Option<Live> {
+    fn usable(&mut self, document: &Document, variant: Option<&Document>) -> Option<Live> {
         if document.note::<Note>().is_some() {
             return None;
         }

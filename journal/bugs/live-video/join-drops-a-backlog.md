@@ -9,3 +9,5 @@ It now also reads each version that it hears of while it is busy, and an input k
 That costs more reads while it is behind. A change to an encoder whose clock is over two target durations ahead looks like a hole too.
 
 The tests are `what_is_listed_while_nothing_can_be_copied_is_published_afterwards` and `what_was_listed_while_no_join_ran_is_reported_and_no_clip_crosses_it`.
+
+That fix published wrong bytes. A model, as a tester, used a ring of five names, as `-segment_wrap` does, and held copying up for nine segments. Four segments had the bytes of later ones, since unlisted segments were found by name and compared only with the newest version. An unlisted segment is now dropped once a later one has its file, or if its file is newer than the last version that listed it, and the hole is reported. The cost is that a segment which is first stored after it has left the playlist is left out too. The test is `a_segment_whose_name_is_used_again_before_it_can_be_copied_is_left_out`.

@@ -2,7 +2,7 @@
 
 use std::process::Command;
 
-use anyhow::ensure;
+use anyhow::{anyhow, ensure};
 use rustix::process::Signal;
 
 use super::viewer::Viewer;
@@ -10,7 +10,9 @@ use super::{
     END, Encoder, TIMELESS, between, command, listing, log, master, put, put_segments, says, start,
     text, until_acted_on, until_has,
 };
-use crate::harness::{BUCKET, Cluster, Process, backup, eventually, last_release, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, Process, backup, eventually, expect_failure, last_release, succeeds,
+};
 
 fn key_at(url: &str) -> String {
     format!("#EXT-X-KEY:METHOD=AES-128,URI=\"{url}\"\n")
@@ -186,6 +188,47 @@ async fn a_stream_of_the_last_release_goes_on_with_its_names_and_numbers() {
     let after = add(2).await;
     let added = after.strip_prefix(&before).expect(&after);
     assert!(["secret", "MAP", "DISCONTINUITY"].iter().all(|it| !added.contains(it)), "{after}");
+    says(&cluster, "index.m3u8 shows a password or a token").await;
+}
+
+#[tokio::test]
+async fn the_last_release_goes_on_from_any_stream_that_it_could_have_joined() {
+    let cluster = Cluster::new(1).await;
+    let name = "a-long-name-".repeat(40);
+    put(&cluster, &format!("a/{name}/init.mp4"), "init").await;
+    let add = async |count| {
+        let playlist = listing(TIMELESS, 0..count, "#EXT-X-MAP:URI=\"init.mp4\"\n");
+        put_segments(&cluster, &format!("a/{name}"), [count - 1]).await;
+        put(&cluster, &format!("a/{name}/index.m3u8"), playlist).await;
+        until_has(&cluster, &format!("out/{name}/index.m3u8"), &format!("copies/{}-", count - 1))
+            .await
+    };
+    let mut command = command(&cluster, &format!("{BUCKET}/out/ --input {BUCKET}/a/"));
+    let mut join = Process::logged(&mut command, &cluster.site.path("join.log"));
+    let before = add(1).await;
+    assert!(join.stop(Signal::TERM).await.success());
+    let mut earlier = Command::new(last_release());
+    earlier.args(command.get_args()).env_clear();
+    let _earlier = Process::logged(&mut earlier, &cluster.site.path("join.log"));
+    let after = add(2).await;
+    let added = after.strip_prefix(&before).expect(&after);
+    assert!(["MAP", "DISCONTINUITY"].iter().all(|it| !added.contains(it)), "{after}");
+}
+
+#[tokio::test]
+async fn a_rendition_whose_key_is_beside_a_later_multivariant_playlist_causes_no_error() {
+    let cluster = Cluster::new(1).await;
+    put(&cluster, "a/key", "key").await;
+    put_segments(&cluster, "a/low", [0]).await;
+    let _join = start(&cluster, "--metrics 127.0.0.1:0");
+    until_acted_on(&cluster).await;
+    put(&cluster, "a/low/index.m3u8", listing(TIMELESS, 0..1, &key_at("../key"))).await;
+    until_acted_on(&cluster).await;
+    put(&cluster, "a/master.m3u8", master(&["low/index"])).await;
+    until_has(&cluster, "out/low/index.m3u8", "copies/0-").await;
+    let said = log(&cluster);
+    let verdict = if said.contains("cannot be used") { Err(anyhow!(said)) } else { Ok(()) };
+    expect_failure("join-blames-an-early-rendition", "is outside its directory", verdict);
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Program dates and date ranges.
 
+use super::viewer::Viewer;
 use super::{END, TIMELESS, between, dated, listing, put, put_segments, start, time, until_has};
 use crate::harness::Cluster;
 
@@ -59,4 +60,24 @@ async fn thousands_of_date_ranges_are_joined() {
     let _join = start(&cluster, "");
     let joined = until_has(&cluster, "out/index.m3u8", "copies/19-").await;
     assert_eq!(joined.matches("DATERANGE").count(), 10_000);
+}
+
+#[tokio::test]
+async fn ffmpegs_subtitles_keep_their_variants_dates_through_a_change_of_encoder() {
+    let cluster = Cluster::new(1).await;
+    let _join = start(&cluster, "--window 1d");
+    // The first segment of `b` has been shown.
+    for (name, from_s, wanted) in [("a", 0, "copies/2-"), ("b", 1300, END)] {
+        put_segments(&cluster, name, 0..3).await;
+        put(&cluster, &format!("{name}/index.m3u8"), listing(TIMELESS, 0..3, &dated(from_s)) + END)
+            .await;
+        put(&cluster, &format!("{name}/index_vtt.m3u8"), listing(TIMELESS, 0..3, "") + END).await;
+        for playlist in ["out/index.m3u8", "out/index_vtt.m3u8"] {
+            until_has(&cluster, playlist, wanted).await;
+        }
+    }
+    let mut viewer = Viewer::new(&cluster, "index_vtt");
+    viewer.until_shown(&cluster, "b:2;").await;
+    assert!(!viewer.shown().contains("b:0;"), "{}", viewer.shown());
+    assert_eq!(between(&viewer.text, "DATE-TIME:", "\n"), [0, 600, 1200, 1900, 2500].map(time));
 }

@@ -4,9 +4,12 @@ use anyhow::ensure;
 use rustix::process::Signal;
 
 use super::{
-    JOIN, TIMELESS, dated, listing, log, metric, put, put_segments, says, start, time, until_has,
+    JOIN, TIMELESS, between, dated, listing, log, metric, put, put_segments, says, start, time,
+    until_has,
 };
-use crate::harness::{BUCKET, Cluster, Following, eventually, fails, shardwright, succeeds};
+use crate::harness::{
+    BUCKET, Cluster, Following, Process, eventually, fails, shardwright, succeeds,
+};
 
 /// Adds segments up to an end, and lists the last three.
 async fn add(cluster: &Cluster, from: u64, end: u64) {
@@ -15,47 +18,95 @@ async fn add(cluster: &Cluster, from: u64, end: u64) {
         .await;
 }
 
+/// Joins `a/` into a bucket of its own, whose quota can hold up all copies.
+async fn start_apart(cluster: &Cluster) -> Process {
+    cluster.client().create_bucket("out").await.unwrap();
+    JOIN.start(cluster, &format!("out/ --input {BUCKET}/a/ --window 1d --metrics 127.0.0.1:0"))
+}
+
+async fn quota(cluster: &Cluster, objects: &str) {
+    let arguments = format!("bucket quota out --objects {objects} --cluster");
+    succeeds(shardwright(&arguments).arg(cluster.site.dir())).await;
+}
+
+async fn until_listed(cluster: &Cluster, number: u64) -> String {
+    eventually("the segment", async || {
+        let found = cluster.client().get("out", "index.m3u8").await?;
+        let text = String::from_utf8(found.map(|it| it.bytes).unwrap_or_default().into())?;
+        ensure!(text.contains(&time(TIMELESS * number)), "{text}\n{}", log(cluster));
+        Ok(text)
+    })
+    .await
+}
+
+/// It has read a version once an attempt that began after it has failed.
+async fn until_read(cluster: &Cluster) {
+    let failures = metric(cluster, "failures_total").await.unwrap();
+    eventually("two failures", async || {
+        ensure!(metric(cluster, "failures_total").await? >= failures + 2.0);
+        Ok(())
+    })
+    .await;
+}
+
 #[tokio::test]
 async fn what_is_listed_while_nothing_can_be_copied_is_published_afterwards() {
     let cluster = Cluster::new(1).await;
-    let client = cluster.client();
-    client.create_bucket("out").await.unwrap();
-    let quota = async |objects: &str| {
-        let arguments = format!("bucket quota out --objects {objects} --cluster");
-        succeeds(shardwright(&arguments).arg(cluster.site.dir())).await;
-    };
-    let until_listed = async |number: u64| {
-        eventually("the segment", async || {
-            let text =
-                client.get("out", "index.m3u8").await?.map(|it| it.bytes).unwrap_or_default();
-            let text = String::from_utf8(text.into())?;
-            ensure!(text.contains(&time(TIMELESS * number)), "{text}\n{}", log(&cluster));
-            Ok(text)
-        })
-        .await
-    };
     add(&cluster, 0, 3).await;
-    let _join = JOIN
-        .start(&cluster, &format!("out/ --input {BUCKET}/a/ --window 1d --metrics 127.0.0.1:0"));
-    until_listed(2).await;
-    quota("1").await;
+    let _join = start_apart(&cluster).await;
+    until_listed(&cluster, 2).await;
+    quota(&cluster, "1").await;
     for end in [5, 7] {
         add(&cluster, end - 2, end).await;
-        // It has read that version once an attempt that began after it has failed.
-        let failures = metric(&cluster, "failures_total").await.unwrap();
-        eventually("two failures", async || {
-            ensure!(metric(&cluster, "failures_total").await? >= failures + 2.0);
-            Ok(())
-        })
-        .await;
+        until_read(&cluster).await;
     }
     add(&cluster, 7, 9).await;
-    quota("none").await;
-    let joined = until_listed(8).await;
+    quota(&cluster, "none").await;
+    let joined = until_listed(&cluster, 8).await;
     assert!(
         joined.matches("#EXTINF").count() == 9 && !joined.contains("DISCONTINUITY\n"),
         "{joined}"
     );
+}
+
+#[tokio::test]
+async fn a_segment_whose_name_is_used_again_before_it_can_be_copied_is_left_out() {
+    const RING: u64 = 5;
+    let cluster = Cluster::new(1).await;
+    let store = async |number: u64| {
+        put(&cluster, &format!("a/{}.ts", number % RING), number.to_string()).await;
+    };
+    let add = async |from: u64, end: u64| {
+        let mut playlist = listing(TIMELESS, end - 3..end - 3, &dated(TIMELESS * (end - 3)));
+        playlist
+            .extend((end - 3..end).map(|it| format!("#EXTINF:{TIMELESS},\n{}.ts\n", it % RING)));
+        for number in from..end {
+            store(number).await;
+        }
+        put(&cluster, "a/index.m3u8", playlist).await;
+    };
+    add(0, 3).await;
+    let _join = start_apart(&cluster).await;
+    until_listed(&cluster, 2).await;
+    quota(&cluster, "1").await;
+    for end in [5, 7, 9] {
+        add(end - 2, end).await;
+        until_read(&cluster).await;
+    }
+    // No playlist says that this has replaced segment 4.
+    store(9).await;
+    until_read(&cluster).await;
+    quota(&cluster, "none").await;
+    let joined = until_listed(&cluster, 8).await;
+    let mut held = Vec::new();
+    for uri in joined.lines().filter(|it| !it.starts_with('#')) {
+        let bytes = cluster.client().get("out", uri).await.unwrap().unwrap().bytes;
+        held.push(str::from_utf8(&bytes).unwrap().parse::<u64>().unwrap());
+    }
+    let expected = [0, 1, 2, 5, 6, 7, 8];
+    assert_eq!(held, expected, "{joined}");
+    assert_eq!(between(&joined, "DATE-TIME:", "\n"), expected.map(|it| time(TIMELESS * it)));
+    says(&cluster, "lacks segments before its segment 3").await;
 }
 
 #[tokio::test]

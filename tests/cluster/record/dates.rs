@@ -2,7 +2,9 @@
 
 use std::ops::Range;
 
-use super::{Encoder, assert_empty, clip, shown, start, text, time, until_recorded};
+use super::{
+    CLIP, Encoder, assert_empty, clip, shown, span, start, text, time, until_recorded, until_shown,
+};
 use crate::harness::{BUCKET, Cluster, fails, succeeds};
 
 /// Writes segments of 2 s, and a playlist of just those, between `top` and `bottom`. Each holds its number.
@@ -20,6 +22,10 @@ async fn list(cluster: &Cluster, numbers: Range<u64>, date: &str, (top, bottom):
     }
     encoder.put("index.m3u8", text + bottom).await;
     until_recorded(cluster).await;
+}
+
+fn range(id: &str, s: u64, more: &str) -> String {
+    format!("#EXT-X-DATERANGE:ID=\"{id}\",START-DATE=\"{}\",{more}\n", time(s))
 }
 
 async fn cut(cluster: &Cluster, from_s: u64, to_s: u64) -> (String, String) {
@@ -61,9 +67,6 @@ async fn a_clip_has_the_date_ranges_of_its_time_wherever_they_stood() {
     let cluster = Cluster::new(1).await;
     let _record = start(&cluster);
     until_recorded(&cluster).await;
-    let range = |id: &str, s, more: &str| {
-        format!("#EXT-X-DATERANGE:ID=\"{id}\",START-DATE=\"{}\",{more}\n", time(s))
-    };
     let running = range("show", 0, "CLASS=\"show\",END-ON-NEXT=YES");
     list(&cluster, 0..2, &time(0), (&range("over", 0, "DURATION=2"), "")).await;
     list(&cluster, 1..300, &time(2), (&running, &range("below", 580, "DURATION=9"))).await;
@@ -74,6 +77,39 @@ async fn a_clip_has_the_date_ranges_of_its_time_wherever_they_stood() {
             Vec::from_iter(text.split("ID=\"").skip(1).filter_map(|it| it.split('"').next()));
         ids.sort();
         assert_eq!(ids.join(" "), expected, "{text}");
+    }
+}
+
+#[tokio::test]
+async fn a_growing_clip_gets_the_tag_that_ends_a_break_which_it_already_has() {
+    let cluster = Cluster::new(1).await;
+    let _record = start(&cluster);
+    until_recorded(&cluster).await;
+    let (out, back) =
+        (range("ad", 2, "SCTE35-OUT=0x1"), range("ad", 2, "DURATION=2,SCTE35-IN=0x2"));
+    list(&cluster, 0..2, &time(0), (&out, "")).await;
+    let _clip = CLIP.start(&cluster, &span("out", 0, None));
+    until_shown(&cluster, "@/out/index.m3u8", "1;").await;
+    list(&cluster, 0..3, &time(0), (&out, &back)).await;
+    until_shown(&cluster, "@/out/index.m3u8", "2;").await;
+    let text = text(&cluster.client(), &format!("{BUCKET}/out/index.m3u8")).await.unwrap();
+    assert_eq!([out, back].map(|it| text.matches(&it).count()), [1, 1], "{text}");
+}
+
+#[tokio::test]
+async fn a_clip_has_its_own_break_although_an_earlier_one_had_the_same_id() {
+    let cluster = Cluster::new(1).await;
+    let _record = start(&cluster);
+    until_recorded(&cluster).await;
+    let unended = range("ad", 0, "SCTE35-OUT=0x1");
+    let ended = range("ad", 10, "SCTE35-OUT=0x2") + "#EXT-X-DATERANGE:ID=\"ad\",DURATION=4\n";
+    list(&cluster, 0..3, &time(0), (&unended, "")).await;
+    list(&cluster, 2..6, &time(4), ("", "")).await;
+    list(&cluster, 5..9, &time(10), (&ended, "")).await;
+    for (from_s, expected) in [(0, &*unended), (10, &ended), (12, &ended), (16, "")] {
+        let text = cut(&cluster, from_s, from_s + 2).await.1;
+        let ranges = text.split_inclusive('\n').filter(|it| it.contains("DATERANGE"));
+        assert_eq!(String::from_iter(ranges), expected, "{text}");
     }
 }
 

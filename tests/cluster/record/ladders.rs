@@ -68,6 +68,21 @@ async fn ffmpegs_subtitles_are_dated_by_their_variant() {
 }
 
 #[tokio::test]
+async fn subtitles_that_join_left_undated_at_a_change_of_input_are_refused() {
+    let cluster = Cluster::new(1).await;
+    let mut encoder = Encoder::new(&cluster, 2);
+    let lines = segments(&encoder, &["index_vtt.m3u8.copies/0.vtt"]).await;
+    let head = format!("{HEAD}#EXT-X-DISCONTINUITY-SEQUENCE:1\n");
+    encoder.add(1).await;
+    let video = text(&encoder.client, &format!("{BUCKET}/live/index.m3u8")).await.unwrap();
+    encoder.put("index.m3u8", video.replace(HEAD, &head)).await;
+    encoder.put("index_vtt.m3u8", format!("{head}{lines}{END}")).await;
+    let arguments = span("out", 0, Some(2)).replace("index", "index_vtt");
+    let said = fails(&mut CLIP.command(&cluster, &arguments)).await;
+    assert!(said.contains("has not kept its variant's numbers"), "{said}");
+}
+
+#[tokio::test]
 async fn an_init_segment_that_join_has_just_renewed_is_not_in_doubt() {
     let cluster = Cluster::new(1).await;
     let encoder = Encoder::new(&cluster, 0);

@@ -2,6 +2,7 @@
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
+use shardwright_client::Position;
 use shardwright_playlist::media::{File, Map, Media, Piece, Segment, milliseconds, with_iv};
 use shardwright_playlist::place::{copies_of, directory_of, extension, relative_uri};
 use shardwright_playlist::tables;
@@ -10,7 +11,7 @@ use tracing::warn;
 
 use super::splice::media_of;
 use crate::board::Run;
-use crate::content::{is_noted_as, noted};
+use crate::content::{is_noted_as, shortened};
 use crate::files::Source;
 use crate::step::Step;
 
@@ -37,11 +38,11 @@ pub struct Cursor {
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Lasting {
-    /// It is [`noted`].
+    /// It may be [`shortened`].
     name: String,
     range: Option<(u64, u64)>,
     etag: String,
-    /// Of a long name, only the last word.
+    /// It may be only the last word.
     copy: String,
 }
 
@@ -82,6 +83,12 @@ pub struct Splice<'s, 'a> {
 }
 
 impl Cursor {
+    pub fn shorten(&mut self) {
+        for it in &mut self.lasting {
+            (it.name, it.copy) = (shortened(&it.name), last_word(&it.copy).into());
+        }
+    }
+
     /// The ETag that a map or a key in force had when it was copied.
     pub fn etag_of(&self, file: &File) -> Option<&str> {
         self.lasting.iter().find(|it| it.is_of(file)).map(|it| &*it.etag)
@@ -192,6 +199,21 @@ impl Splice<'_, '_> {
         Ok(true)
     }
 
+    /// Finds a piece's file. One that was written after the piece had left its playlist is another's.
+    pub async fn stored(&self, input: usize, from: &Media, at: At) -> Result<Option<Source>> {
+        let Some(File { name, range }) = at.piece(from).map(|it| &it.file) else { return Ok(None) };
+        // A file of ranges grows.
+        let last_listed_at = self.listed_until(input, from, at).filter(|_| range.is_none());
+        let found = self.step.locate(input, name, *range).await?;
+        Ok(found.filter(|it| last_listed_at.is_none_or(|last| it.position < last)))
+    }
+
+    /// The last version that had a piece, unless that is the present one.
+    pub fn listed_until(&self, input: usize, from: &Media, at: At) -> Option<Position> {
+        let index = at.sequence.checked_sub(from.first)? as usize;
+        Some(self.step.input(input)?.unlisted.get(index)?.listed_at)
+    }
+
     async fn locate(
         &self,
         input: usize,
@@ -200,8 +222,7 @@ impl Splice<'_, '_> {
         joint: Joint,
     ) -> Result<Option<Source>> {
         let Some(piece) = at.piece(from) else { return Ok(None) };
-        let Some(source) = self.step.locate(input, &piece.file.name, piece.file.range).await?
-        else {
+        let Some(source) = self.stored(input, from, at).await? else {
             return Ok(None);
         };
         // A playlist can overtake its last segment, whose name may still hold that of an earlier run.
@@ -264,11 +285,11 @@ impl Splice<'_, '_> {
                 _ => {
                     let copy = new_name(name, label, &file.name.replace(".m4s", ".mp4"));
                     self.step.copy(&source, &copy).await?;
-                    if noted(&copy) == copy { copy } else { last_word(&copy).into() }
+                    copy
                 }
             };
             lasting.push(Lasting {
-                name: noted(&file.name),
+                name: file.name.clone(),
                 range: file.range,
                 etag: source.info.etag,
                 copy,

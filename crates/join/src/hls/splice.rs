@@ -196,8 +196,7 @@ impl Splice<'_, '_> {
                     && !self.cursor.is_spliced
                     && self.append((input, from), whole, Joint::Same).await?;
             if !is_taken {
-                let unlisted = self.step.input(input).map_or(0, |it| it.unlisted.len() as u64);
-                if at.sequence < from.first + unlisted {
+                if self.listed_until(input, from, at).is_some() {
                     return Ok(Pause::Broken);
                 }
                 // A file of ranges is stored once its segment is whole.
@@ -284,13 +283,12 @@ impl Splice<'_, '_> {
     /// Whether an input had segments between the output's end and this piece, or may have had.
     async fn leaves_out(&self, input: usize, from: &Media, at: At) -> Result<bool> {
         let Some(segment) = from.segment(at.sequence) else { return Ok(false) };
-        let before = at.sequence.checked_sub(1).and_then(|it| from.segment(it)?.whole.as_ref());
-        let slack_ms = match before {
+        let before = at.sequence.checked_sub(1).map(|sequence| At { sequence, part: None });
+        let slack_ms = match before.and_then(|it| Some((it, it.piece(from)?))) {
             None if self.step.input(input).is_some_and(|it| it.begins_its_run) => return Ok(false),
             // It has had its time in the output, so a small hole is just between two clocks.
-            Some(it)
-                if it.is_gap
-                    || self.step.locate(input, &it.file.name, it.file.range).await?.is_some() =>
+            Some((before, it))
+                if it.is_gap || self.stored(input, from, before).await?.is_some() =>
             {
                 2000 * self.media.target_s as i64
             }
@@ -372,12 +370,17 @@ impl Splice<'_, '_> {
             let middle_s = segment.seconds_before(at.part.unwrap_or(0)) + piece.seconds / 2.0;
             segment.date_ms.is_some_and(|it| Some(it + milliseconds(middle_s)) < shown_ms)
         };
-        let new = pieces[first..]
-            .iter()
-            .skip_while(is_shown)
-            .skip_while(|it| !is_independent(it.0, it.2));
-        let new = Vec::from_iter(new);
-        Ok((new.len() >= least_pieces).then(|| new[0].0))
+        let new = Vec::from_iter(pieces[first..].iter().skip_while(is_shown));
+        for rest in new.windows(least_pieces) {
+            let &(at, _, piece) = rest[0];
+            let is_listed = self.listed_until(input, from, at).is_none();
+            if is_independent(at, piece)
+                && (is_listed || self.stored(input, from, at).await?.is_some())
+            {
+                return Ok(Some(at));
+            }
+        }
+        Ok(None)
     }
 }
 
