@@ -1050,3 +1050,4 @@ the [known issues](../docs/known-issues.md).
 - [Checking a record of requests against the promises, with level 13](runs/checking-level-13.md)
 - [A search of fresh seeds, with level 13](runs/seeds-of-level-13.md)
 - [Trying to break the last changes of level 13](runs/breaking-the-last-changes.md)
+- [Searching for bugs, before and after the first fixes of level 14](runs/searching-level-14.md)

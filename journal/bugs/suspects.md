@@ -216,3 +216,24 @@ None of these has a test. They were found by reading, unless a row says that it 
 | recovery | A list in `revocations/` that is put back from an older copy is trusted. A fork that halted an earlier release, and is settled by hand after the upgrade, suspends nothing. |
 | voting | A naming [can still wait 5 s](data-loss/namings-wait-for-known-faults.md), and two of those after an inquiry of 10 s would pass 20 s. |
 | applying | DeleteBucket scans up to 200,000 rows of tokens, and the first record of format 11 up to two million lines of history, on the thread that applies. |
+
+## Left open with level 14
+
+None of these has a test that is expected to fail. [The searches](../runs/searching-level-14.md) saw them on real servers, unless a row says otherwise.
+
+| area | suspect |
+|---|---|
+| clocks | A lone server with a slow clock accepts the replay of a signed request that is as old. |
+| catching up | `cluster recover` holds a backlog in memory, at about 100 bytes a write. A snapshot should still never end below about 0.9 Mbit/s. By reading, a subscriber's feed throws a late reply away, as snapshots did. |
+| slow links | At 50 Mbit/s, 4 of 10 old values that were read at once got 503, and none with `f2a1a64e`. At 25 to 100 Mbit/s, small puts with 1.5 kB of metadata take two or three times as long as they did. At 100 Mbit/s, boto3 runs out of retries on an old value of 96 MiB, with either build. Below 25 Mbit/s no probe of the link ends. |
+| fronts | An idle PUT holds up a later upload of its key for 59.5 s. A run with 1,500 writers over HTTPS hung with either build, perhaps in the tester's own program. By reading, a download is resumed only once, and two fronts with one host name share a playlist's series. |
+| forms | An unsigned form may still hold a head of 28 kB. The holder of a presigned PUT can test a guess of the value with `If-Match`. |
+| followers | The memory of `record` grows with a playlist's bytes. With Shaka's subtitles from a file, joined periods started far ahead of the clock, which was not traced. |
+| mirrors | A fill misses deletes that the log has trimmed. A mirror whose state is lost, or older than this level, takes each copy for its bucket's own. |
+| backups | An unfinished `restore --only` stops all backups. A revocation after the newest head is undone by a restore and `key confirm --all`. |
+| notifications | After a trim, `--from-listing` announces no delete. One refused event held up 1,623 of 25,000 others. By reading, any bucket's admin can send events to any queue. |
+| bills | A bucket's next owner goes on from its series, and a stop loses the counts since the last scrape. |
+| drives | With a flipped bit in each of three servers' records, and late mounts over old copies, no value could be read once the real drives were mounted. The shares were still on the hidden copies. |
+| operators | Any two who ask `may-stop` before the first of them stops a server both get a yes. |
+| applying | Deleting the bucket of 170,000 tokens stopped all writes for 1.3 to 1.6 s. |
+| building | A server from a plain `cargo build`, without `--release`, can abort on a debug assertion in `rustix`. |
