@@ -236,4 +236,3 @@ None of these has a test that is expected to fail. [The searches](../runs/search
 | drives | With a flipped bit in each of three servers' records, and late mounts over old copies, no value could be read once the real drives were mounted. The shares were still on the hidden copies. |
 | operators | Any two who ask `may-stop` before the first of them stops a server both get a yes. |
 | applying | Deleting the bucket of 170,000 tokens stopped all writes for 1.3 to 1.6 s. |
-| building | A server from a plain `cargo build`, without `--release`, can abort on a debug assertion in `rustix`. |

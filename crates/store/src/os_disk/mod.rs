@@ -296,7 +296,8 @@ impl File for OsFile {
             return direct.read(offset, len);
         }
         // Reading into spare capacity saves zeroing it first. One call nearly always does it all.
-        let mut bytes = Vec::with_capacity(len);
+        // rustix asserts that there is some.
+        let mut bytes = Vec::with_capacity(len.max(1));
         let got = retry_on_intr(|| pread(&**file, spare_capacity(&mut bytes), offset))?.min(len);
         bytes.resize(len, 0);
         file.read_exact_at(&mut bytes[got..], offset + got as u64)?;

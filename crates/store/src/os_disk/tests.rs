@@ -48,6 +48,7 @@ fn many_parts_are_written_end_to_end_and_reads_are_exact() {
     let bytes: Vec<u8> = (0..9000u32).map(|i| (i % 251) as u8).collect();
     file.write_at(5, &bytes.chunks(3).collect::<Vec<_>>()).unwrap();
     assert_eq!(file.read_at(5, 9000).unwrap(), bytes);
+    assert!(file.read_at(5, 0).unwrap().is_empty());
     assert_eq!(file.read_at(6, 9000).unwrap_err().kind(), ErrorKind::UnexpectedEof);
     assert_eq!(file.read_cached(6, 9000).unwrap_err().kind(), ErrorKind::WouldBlock);
 }
