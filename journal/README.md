@@ -933,6 +933,7 @@ the [known issues](../docs/known-issues.md).
 - [Slow links elsewhere took a sound gateway to three times its memory](bugs/availability/waiting-shares-keep-their-packs.md)
 - [A rush on values without hash trees can change the leader](bugs/availability/whole-extents-move-the-lead.md)
 - [At a front, an upload that was still arriving held up copies from its key](bugs/availability/open-upload-holds-copies-up.md)
+- [A server from a plain `cargo build` aborted](bugs/availability/debug-build-aborts-on-an-empty-read.md)
 
 ### Live video
 
