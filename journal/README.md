@@ -351,6 +351,7 @@ the [known issues](../docs/known-issues.md).
 - [A server that had heard no peer trusted its own clock](bugs/data-loss/lone-server-trusts-its-clock.md)
 - [A stop drops the writes that wait at the limit on connections](bugs/data-loss/stop-drops-waiting-writes.md)
 - [A copy that a front has given up undoes a later write](bugs/data-loss/copy-in-doubt-undoes-a-later-write.md)
+- [A large upload behind a slow one of its key is given up](bugs/data-loss/large-upload-tires-behind-a-slow-one.md)
 
 ### Backups and disaster recovery
 

@@ -17,7 +17,7 @@ Two runs that met a full disk, and one whose mount failed, are left out.
 
 ## Trying to break the fixes
 
-Five more testers each read a group of fixes, and had half an hour.
+Six more testers each read a group of fixes, and had up to half an hour.
 
 | fixes | finds | caused by a fix |
 |---|---|---|
@@ -26,6 +26,7 @@ Five more testers each read a group of fixes, and had half an hour.
 | Catching up, clocks and snapshots | 2 | `cluster recover` holds a backlog in memory. |
 | Fronts and overload | 4 | An open upload held up copies of its key. A large upload behind a slow one kept the spool full, and other tokens' segments were then lost. |
 | The fixes of the first testers' finds | 2 | An upgraded mirror deleted a sound copy. A restore from a copied backup revoked newer keys. |
+| The fixes of those finds in fronts, mirrors, restores and forms | 4 | The upgraded mirror put a new owner's objects into an idle bucket's open copy. |
 
 These regressions had passed their authors' tests. Several came from a rule that waits for more, or forgets more, than the old one did: the new case was tested, and the cases that the old rule had let through were not.
 

@@ -12,9 +12,10 @@ The old copy is emptied. In a cluster it is then deleted and made again, which e
 We first meant to tell buckets apart by their dates, which are in whole seconds, and then by the log alone, which a trim defeats.
 
 An earlier release's state was at first taken to say that each copy began at its saved progress. A tester showed that this deleted the sound copy of a bucket that was created beyond it: `an_earlier_releases_state_costs_no_copy_its_settings`.
+Our next try noted a copy's bucket at its first line in the log. The next tester showed that an idle bucket's first line may be its successor's creation: `a_new_bucket_gets_a_new_copy_if_the_former_one_was_idle_since_an_earlier_release`. All are now noted at the start.
 
 **Cost.** One HEAD for each bucket in a run, and for each value that is newer than the feed. A bucket that its own owner deletes and creates again loses its copy's settings, or waits.
 
-**What remains.** A source of an earlier release gives no position, so only its log's lines count. A mirror that has lost its state, starts over, or has the state of an earlier release, takes the copies as they are.
+**What remains.** A source of an earlier release gives no position, so only its log's lines count. A mirror that has lost its state, starts over, or first runs on the state of an earlier release, takes the copies as they are.
 
 **Test.** Those of `tests/cluster/mirror/owners.rs`, such as `a_new_bucket_gets_a_new_copy_which_the_former_ones_readers_cannot_read`.

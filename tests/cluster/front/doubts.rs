@@ -164,6 +164,28 @@ async fn a_large_upload_behind_a_slow_one_of_its_key_does_not_keep_the_spool_ful
 }
 
 #[tokio::test]
+async fn a_large_upload_outlasts_a_slow_one_of_its_key() {
+    let origin = Origin::new("--spool 4M").await;
+    let (slow, large) = (origin.put("key", &[7; 5000]), origin.put("key", &vec![8; 24 * MIB]));
+    let (start, rest) = slow.split_at(slow.len() - 500);
+    let mut first = origin.send(start).await;
+    origin.front.until("spooled_writes", 1).await;
+    // The earlier upload goes on for longer than a server waits for a body.
+    let trickle = async {
+        for byte in rest {
+            first.write_all(&[*byte]).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+    };
+    let (_second, ()) = tokio::join!(origin.send(&large), trickle);
+    origin.front.until("spooled_writes", 0).await;
+    let sizes = Vec::from_iter(origin.logged().await.into_iter().map(|(_, size)| size));
+    assert_eq!(sizes[0], 5000);
+    let verdict = (sizes[1..] == [24 * MIB]).then_some(()).context("the later upload is lost");
+    expect_failure("large-upload-tires-behind-a-slow-one", "is lost", verdict);
+}
+
+#[tokio::test]
 async fn a_copy_waits_until_an_abandoned_write_of_its_key_has_been_called_off() {
     let (origin, delayed) = Origin::with_delays("", false).await;
     origin.cluster.client().put(BUCKET, "source", "later").await.unwrap();

@@ -68,6 +68,23 @@ async fn an_earlier_releases_state_costs_no_copy_its_settings() {
 }
 
 #[tokio::test]
+async fn a_new_bucket_gets_a_new_copy_if_the_former_one_was_idle_since_an_earlier_release() {
+    let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);
+    put(&source, "old same", "public").await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    let former = give_access(&copy).await;
+    let path = source.site.path("mirror/progress.json");
+    let mut state: serde_json::Value =
+        serde_json::from_slice(&std::fs::read(&path).unwrap()).unwrap();
+    assert!(state.as_object_mut().unwrap().remove("begun_at").is_some());
+    std::fs::write(&path, state.to_string()).unwrap();
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    pass_on(&source).await;
+    succeeds(&mut command(&source, &copy, "--once")).await;
+    assert_private(&copy, &former).await;
+}
+
+#[tokio::test]
 async fn a_new_bucket_gets_a_new_copy_after_a_gap_in_the_log_or_a_change_of_buckets() {
     for options in ["--once".into(), format!("--once {BUCKET}")] {
         let (source, copy) = (Cluster::new(1).await, Cluster::new(1).await);

@@ -149,6 +149,27 @@ async fn forms_of_many_fields_that_stop_before_their_file_take_no_more_memory_th
 }
 
 #[tokio::test]
+async fn forms_with_large_heads_wait_for_their_fields_only_while_there_is_room() {
+    allow_many_sockets();
+    let cluster = &Cluster::new(1).await;
+    let post = Request::new("POST", &format!("http://{}/{BUCKET}", cluster.endpoint(0)));
+    let post = post.header(forms::CONTENT_TYPE).header(&format!("cookie: {}", "v".repeat(28_000)));
+    let (start, mut sockets) = (post.head(1000) + "--", Vec::new());
+    for _ in 0..1500 {
+        let mut socket = TcpStream::connect(cluster.endpoint(0)).await.unwrap();
+        socket.write_all(start.as_bytes()).await.unwrap();
+        sockets.push(socket);
+    }
+    let is_refused = async |socket: &mut TcpStream| {
+        let mut status = [0; 12];
+        socket.read_exact(&mut status).await.is_ok() && &status == b"HTTP/1.1 503"
+    };
+    let answers = FuturesUnordered::from_iter(sockets.iter_mut().map(is_refused));
+    assert!(answers.take(500).all(async |it| it).await);
+    cluster.client().put(BUCKET, "key", "").await.unwrap();
+}
+
+#[tokio::test]
 async fn a_query_and_a_signatures_scope_have_limits() {
     let cluster = &Cluster::new(1).await;
     for (parameters, region_bytes, status) in [(256, 200, 404), (257, 200, 400), (256, 300, 400)] {

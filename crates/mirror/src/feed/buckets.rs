@@ -18,6 +18,20 @@ impl Feed<'_> {
         Ok(self.prepared.contains(bucket))
     }
 
+    /// Gives a reach to each copy that an earlier release has made, before its bucket can pass to another owner.
+    pub(super) async fn note_owners(&mut self) -> Result<()> {
+        let unnoted = {
+            let known = self.mirror.state.known.lock();
+            Vec::from_iter(
+                known.buckets.keys().filter(|it| !known.begun_at.contains_key(*it)).cloned(),
+            )
+        };
+        for bucket in unnoted {
+            self.has_unsaved_buckets |= self.check_owner(&bucket, None).await?;
+        }
+        Ok(())
+    }
+
     /// Retires a copy that is of an earlier bucket of this name, and returns whether the bucket may be copied.
     /// A line of the log may have shown that one was `created_at` a position.
     pub(super) async fn check_owner(

@@ -2,6 +2,7 @@
 //!
 //! Anyone can make a request wait, by naming a key that this server has not heard of. Such a request is not
 //! waiting for its client, so it is no [stall](super::stalls). Most are authorised without a wait, and take nothing here.
+//! A form's head also counts while its fields arrive, since a stall's place does not cover both.
 
 use std::pin::Pin;
 use std::sync::Arc;

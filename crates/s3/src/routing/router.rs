@@ -427,9 +427,13 @@ impl Router {
         entry: &mut Entry<'_>,
     ) -> S3Result<Reply> {
         entry.routed(Kind::Put, &head.uri);
-        let read = timeout(self.limits.header_timeout, body::form::read(&head.headers, raw_body));
-        let late = |_| s3_error!(RequestTimeout, "the form's fields took too long to arrive");
-        let (mut fields, file) = read.await.map_err(late)??;
+        let (mut fields, file) = {
+            let connection = raw_body.connection.clone();
+            let read = pin!(body::form::read(&head.headers, raw_body));
+            let read = self.budgets.unauthorised.check(&connection, (head, 0), read);
+            let late = |_| s3_error!(RequestTimeout, "the form's fields took too long to arrive");
+            timeout(self.limits.header_timeout, read).await.map_err(late)??
+        };
         form::complete(&mut fields, bucket, &file.name)?;
         let (put, path) = form::as_put(head, &fields)?;
         entry.routed(Kind::Put, &put.uri);

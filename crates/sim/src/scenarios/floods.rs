@@ -145,11 +145,12 @@ fn read_range<'a>(
 
 /// Plays a scenario on values from before the upgrade, which have no trees.
 fn on_old_values<F: Future<Output = ()> + Send + 'static>(
+    seeds: u64,
     (count, size): (u64, u64),
     scenario: fn(Arc<Cluster>, Vec<Value>) -> F,
 ) {
     let settings = Settings { cache_bytes: 0, ..behind(40) };
-    each_seed(2, |seed| {
+    each_seed(seeds, |seed| {
         play_from_level(Format::BASE, seed, &[9], settings.clone(), move |cluster| async move {
             let values = store(&cluster, count, size).await;
             upgrade_all(&cluster).await;
@@ -162,7 +163,7 @@ fn on_old_values<F: Future<Output = ()> + Send + 'static>(
 /// The ranges take 6% of the links. If each server read each extent whole, that would fill them for seconds.
 #[test]
 fn ranges_of_values_without_trees_are_served_and_harm_no_write() {
-    on_old_values((40, 600_000), |cluster, values| async move {
+    on_old_values(2, (40, 600_000), |cluster, values| async move {
         let ranges = offer(&cluster, (40, 10), |it| read_range(&cluster, &values, it));
         let ranges = harming_no_segment(&cluster, (15, Duration::from_secs(2)), ranges).await;
         assert!(count_done(&ranges) >= 360, "{} of 400 are served", count_done(&ranges));
@@ -172,9 +173,20 @@ fn ranges_of_values_without_trees_are_served_and_harm_no_write() {
 }
 
 #[test]
+fn ranges_of_large_values_without_trees_are_served_and_harm_no_write() {
+    super::expect_failure("whole-extents-move-the-lead", "the segments take", || {
+        on_old_values(8, (15, 1_500_000), |cluster, values| async move {
+            let ranges = offer(&cluster, (40, 10), |it| read_range(&cluster, &values, it));
+            let ranges = harming_no_segment(&cluster, (15, Duration::from_secs(2)), ranges).await;
+            assert!(count_done(&ranges) >= 360, "{} of 400 are served", count_done(&ranges));
+        })
+    });
+}
+
+#[test]
 fn a_rush_on_values_without_trees_changes_no_leader() {
     super::expect_failure("whole-extents-move-the-lead", "the leader has fallen", || {
-        on_old_values((30, 1_500_000), |cluster, values| async move {
+        on_old_values(2, (30, 1_500_000), |cluster, values| async move {
             let ranges = offer(&cluster, (40, 4), |it| read_range(&cluster, &values, it));
             keeping_the_leader(&cluster, ranges).await;
         })
