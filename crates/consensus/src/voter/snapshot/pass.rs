@@ -347,8 +347,8 @@ impl<'a> Pass<'a> {
             && self.staged.held().is_none_or(|(source, _)| source != self.source);
         let attempts = if is_opening { OPENING_ATTEMPTS } else { ATTEMPTS };
         let mut calls = FuturesUnordered::from_iter([self.call(request)]);
-        let (mut attempt, mut is_due) = (1, false);
-        while attempt <= attempts {
+        let (mut wait, mut attempts_left, mut is_due) = (FIRST_WAIT, attempts, false);
+        while attempts_left > 0 {
             if self.abandons_slow_source && is_slow(context, self.source) {
                 return Err(Failure::Slow(context.env.now()));
             }
@@ -366,22 +366,24 @@ impl<'a> Pass<'a> {
                 }
                 calls.next().await
             };
-            match context.env.timeout(FIRST_WAIT * attempt, reply).await.flatten() {
+            match context.env.timeout(wait, reply).await.flatten() {
                 Some(Reply::Refused) => break,
                 Some(reply) => match accept(reply) {
                     Some(found) => return Ok(found),
                     None => tracing::debug!("a garbled chunk of a snapshot is fetched again"),
                 },
-                // It may wait behind this pass's other chunks, which is no fault of the source.
+                // It may wait behind this pass's other chunks, which is no fault of the source. The
+                // wait stays as long as it has grown, or echoes would fill the link.
                 None if *self.heard_at.lock() > heard_at => {
-                    attempt = 1;
+                    attempts_left = attempts;
                     continue;
                 }
                 None if context.identity.is_foreign(self.source) => {}
                 None if context.peers.can_do(self.source, Work::Necessary) => {}
                 None => break,
             }
-            (attempt, is_due) = (attempt + 1, true);
+            wait = (wait + FIRST_WAIT).min(FIRST_WAIT * attempts);
+            (attempts_left, is_due) = (attempts_left - 1, true);
         }
         Err(Failure::Source)
     }
