@@ -1018,6 +1018,7 @@ the [known issues](../docs/known-issues.md).
 - [A test stopped a voter that had applied writes, but not logged them](bugs/tests/test-survivor-had-not-logged.md)
 - [A test took a value for lost that one fragment held](bugs/tests/test-value-in-one-fragment.md)
 - [Tests that outlived what they assumed](bugs/tests/test-outdated-assumptions.md)
+- [The tests of crowds shared a disk with all the others](bugs/tests/crowds-shared-a-disk.md)
 
 ## Runs
 

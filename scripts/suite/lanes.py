@@ -16,20 +16,17 @@ NEEDS_PREVIOUS = "last_release"
 
 class Lane(enum.Enum):
     QUEUE = "queue"
-    # They measure a core first, so no other test may take it from them afterwards.
-    IN_TURN = "in-turn"
     # They judge how soon the servers answer.
     PROMPT = "prompt"
     # They wait for the build of the last release.
     PREVIOUS = "upgrades"
-    # They time real syncs, which any other test on the same disk would hold up.
+    # They time real syncs or writes, which any other test on the same disk would hold up. They run
+    # one at a time.
     LAST = "last"
 
 
-ONE_AT_A_TIME = {Lane.IN_TURN, Lane.LAST}
 PREFIXES = {
-    Lane.LAST: ("exhaustion::fairness::on_a_real_disk_", "faults::failover::"),
-    Lane.IN_TURN: ("overload::",),
+    Lane.LAST: ("exhaustion::fairness::on_a_real_disk_", "faults::failover::", "overload::"),
     Lane.PROMPT: (
         "examples::",
         "recovery::faulty_minorities::",

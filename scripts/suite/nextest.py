@@ -124,7 +124,7 @@ def profile(report: Path, tests: Collection[Test], servers: Mapping[Test, int], 
     for test in (test for test in tests if test in servers or test in costs):
         known = servers.get(test, weights.SLOTS_PER_CORE), costs.get(test)
         slots = weights.slots(*known, cores) if test in servers else weights.SLOTS_PER_CORE
-        if test in servers and lanes.lane_of(test) in lanes.ONE_AT_A_TIME:
+        if test in servers and lanes.lane_of(test) == lanes.Lane.LAST:
             slots = weights.SLOTS_PER_CORE * cores
         lines += [
             "[[profile.weighed.overrides]]",

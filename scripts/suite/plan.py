@@ -152,7 +152,6 @@ class Plan:
         queue = Job("test-queue", in_lane(Lane.QUEUE), ready, cores=busy_cores)
         crates_in_real_time = self._testing(crates, lambda test: not is_timeless(test))
         quiet = [
-            (has_servers, "test-in-turn", in_lane(Lane.IN_TURN), ready),
             ("promises" in steps, "test-promises", self._check_promises, [release]),
             (has_servers, "test-prompt", in_lane(Lane.PROMPT), ready),
             (has_servers, "test-upgrades", in_lane(Lane.PREVIOUS), [*ready, *earlier]),

@@ -73,7 +73,7 @@ class Lanes(unittest.TestCase):
     def test_each_test_has_one_lane(self) -> None:
         expected = {
             "faults::failover::tail": lanes.Lane.LAST,
-            "overload::crowd": lanes.Lane.IN_TURN,
+            "overload::crowd": lanes.Lane.LAST,
             "examples::browser": lanes.Lane.PROMPT,
             "operations::last_release_rolling::upgrade": lanes.Lane.PREVIOUS,
             "objects::put": lanes.Lane.QUEUE,
