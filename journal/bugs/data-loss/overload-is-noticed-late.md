@@ -17,6 +17,7 @@
 - Attempts alone can fill the cores. [The porch](../backups/attempts-fill-the-cores.md) prevents that for signed uploads over plain HTTP. It cannot see whose a connection is before its TLS handshake, which is the costly part. It also leaves alone tokens, since an encoder repeats nothing,
   and presigned URLs, since one's holder must not get the others refused. `servers_on_one_core_serve_a_crowd_steadily_over_https` is expected to fail.
   In one run each over plain HTTP, such a crowd with tokens, and one with presigned URLs, had no write acknowledged from the fifth second on. They have no test yet.
+- Signed uploads over plain HTTP [have also collapsed on a busy machine](../tests/crowds-shared-a-disk.md), in spite of the porch. That has no test.
 - One value in flight at each gateway may already take longer than clients wait, as with 25 servers on one core. That has no test.
 - [Repeated bodies may fill the links](../../decisions/swamped-links.md#the-problem), since the kernel takes 128 KB of each unasked. That has no test either.
   It is [mended for clients that ask first](../../decisions/repeat-budget.md), which are ours and boto3. It remains for those that send their bodies unasked and repeat them.

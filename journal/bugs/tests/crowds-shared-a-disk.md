@@ -14,7 +14,9 @@ Beside other load it had also failed in 3 runs of 5 with `f2a1a64e`.
 
 **Wrong guesses.** We first thought that the porch lets its whole line in when a crowd's debt runs out. The counters showed no such release at the stalls. One pass for each upload, in place of two, gave no clear gain in six runs.
 
-**Fix.** These tests run one at a time after the other tests with servers, as those that time real syncs do. Their loads and limits are the same, and the suite has one lane fewer.
+**Change to the suite.** It fixes nothing in the servers. These tests run one at a time after the other tests with servers, as those that time real syncs do. Their loads and limits are the same, and the suite has one lane fewer. Builds and the simulator may still run beside them, at idle priority.
+A model that had not written this checked it. It accepted the change, but found the cause unproven: clusters that stall together also fit a host that takes their processors.
 
 **What remains.** The suite no longer shows a crowd on a disk that stalls, and the servers may be slow to recover from that. One earlier run stored 126, 251, 80 and 0 while they had nearly all of their core, which a wait for the disk does not explain.
+In one that stored 0, 0, 0 and 4, they hashed as much as in a run that passed. So they may go on with writes whose clients have left. A test should stall the disk amid a crowd, and demand a recovery; there is none yet.
 Another, of six at once, failed a check other than the rate, and we did not keep its output. [Overload can still end in collapse](../data-loss/overload-is-noticed-late.md).
