@@ -138,6 +138,7 @@ fn the_known_issues_are_the_expected_failures() {
     let tests = files("rs").into_iter().filter(|path| !path.ends_with(file!()));
     let mut sources: String = tests.map(|path| fs::read_to_string(path).unwrap()).collect();
     sources.retain(|c| !c.is_whitespace());
+    let sources = sources.replace("expect_failure_at_times(", "expect_failure(");
     let entries = names_after(&page, "journal/bugs/", ".md");
     let listed = entries.iter().filter_map(|it| Some(it.split_once('/')?.1.to_string()));
     assert_eq!(BTreeSet::from_iter(listed), names_after(&sources, "expect_failure(\"", "\""));

@@ -14,7 +14,7 @@ PANIC = re.compile(
     r"panicked at (.*?)(?=^(?:stack backtrace:|note: run with |--- |thread '|failures:)|\Z)",
     re.DOTALL | re.MULTILINE,
 )
-KNOWN_ISSUE = re.compile(r"(?:expected failure|UNEXPECTED PASS), known issue [\w-]+")
+KNOWN_ISSUE = re.compile(r"(?:expected failure|not shown in this run), known issue [\w-]+")
 
 
 def times(jobs: Sequence[Job], results: Sequence[Result]) -> None:

@@ -6,7 +6,7 @@ use std::fs;
 use futures::future::join_all;
 use shardwright_client::{LogQuery, NodeState, NodeStatus, Status};
 
-use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, expect_failure};
+use crate::harness::{BUCKET, Cluster, KIB, Load, MIB, UNCACHED, Values, expect_failure_at_times};
 
 const SIZES: [usize; 6] = [0, 1, 4 * KIB, 100_003, 500_000, 4 * MIB + 1];
 
@@ -267,5 +267,9 @@ async fn one_lost_disk_beside_a_server_that_was_away_counts_as_two_failures_at_m
         0.. => Ok(()),
         least => Err(anyhow::anyhow!("too many count as failures: {least} are spare")),
     };
-    expect_failure("one-lost-disk-counts-as-several", "too many count as failures", verdict);
+    expect_failure_at_times(
+        "one-lost-disk-counts-as-several",
+        "too many count as failures",
+        verdict,
+    );
 }

@@ -21,8 +21,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::faults::allow_open_files;
 use crate::harness::{
-    BUCKET, Cluster, KIB, PATIENCE, Request, Shim, Site, Up, Value, eventually, expect_failure,
-    within,
+    BUCKET, Cluster, KIB, PATIENCE, Request, Shim, Site, Up, Value, eventually,
+    expect_failure_at_times, within,
 };
 
 const CALM_CLIENTS: u32 = 64;
@@ -170,7 +170,7 @@ async fn servers_on_one_core_serve_a_crowd_with_small_values_steadily() {
 /// The calm clients fill no packs with values this small, so this crowd must be larger.
 #[tokio::test]
 async fn servers_on_one_core_serve_a_crowd_steadily_over_https() {
-    expect_failure(
+    expect_failure_at_times(
         "overload-is-noticed-late",
         "were stored, of",
         overload(0, 16 * KIB, 3.0 * EXCESS, "--https").await,

@@ -9,8 +9,8 @@ use shardwright_client::{Client, NodeState, NodeStatus, Status};
 
 use crate::harness::monitoring::total;
 use crate::harness::{
-    BUCKET, Cluster, KIB, MIB, PATIENCE, Shim, Value, Values, eventually, expect_failure, long_key,
-    random, within,
+    BUCKET, Cluster, KIB, MIB, PATIENCE, Shim, Value, Values, eventually, expect_failure_at_times,
+    long_key, random, within,
 };
 
 const VALUE_BYTES: usize = 64 * KIB;
@@ -225,5 +225,5 @@ async fn scattered_deletes_make_room_on_the_one_voter_that_is_full() {
         Ok(())
     });
     let verdict = has_room.await.map_err(|error| error.context("the voter has no room"));
-    expect_failure("deletes-strand-a-full-voter", "the voter has no room", verdict);
+    expect_failure_at_times("deletes-strand-a-full-voter", "the voter has no room", verdict);
 }

@@ -41,7 +41,7 @@ pub use cluster::Cluster;
 pub use following::Following;
 pub use http::Request;
 #[allow(unused_imports, reason = "there may be no known issue")]
-pub use known_issue::expect_failure;
+pub use known_issue::{expect_failure, expect_failure_at_times};
 pub use load::Load;
 pub use process::{Process, fails, run, shardwright, succeeds};
 #[cfg(target_os = "linux")]

@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use tokio::time::{sleep, timeout};
 
 use crate::aws::{installed, require};
-use crate::harness::{Cluster, PATIENCE, Process, binary, expect_failure};
+use crate::harness::{Cluster, PATIENCE, Process, binary, expect_failure_at_times};
 
 async fn play_through_every_failure(packager: &str) -> Result<()> {
     require("ffmpeg", "ffmpeg", &["-version"]);
@@ -49,5 +49,9 @@ async fn browsers_play_a_joined_stream_through_every_failure_of_ffmpeg() {
 async fn browsers_play_a_joined_stream_through_every_failure_of_shaka_packager() {
     require("Shaka Packager", "packager", &["--version"]);
     let verdict = play_through_every_failure("shaka").await;
-    expect_failure("dash-js-stalls-on-joined-shaka", "gave up waiting for the player", verdict);
+    expect_failure_at_times(
+        "dash-js-stalls-on-joined-shaka",
+        "gave up waiting for the player",
+        verdict,
+    );
 }

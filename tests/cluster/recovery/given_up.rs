@@ -8,7 +8,7 @@ use shardwright_client::Status;
 
 use super::forks::has_diverged;
 use super::{SIZES, two_sets_with_values_in_the_second, write_in_turn};
-use crate::harness::{Cluster, PATIENCE, Values, eventually, expect_failure, within};
+use crate::harness::{Cluster, PATIENCE, Values, eventually, expect_failure_at_times, within};
 
 /// Takes all the voters back to an earlier state, after the second set has followed them further and
 /// its last server has rejoined. Returns once they have halted, with the values of the earlier state.
@@ -68,7 +68,7 @@ async fn settle(cluster: &mut Cluster) {
     })
     .await;
     let has_orphans = verdict.is_err();
-    expect_failure("orphans-of-a-given-up-history", "but not settled", verdict);
+    expect_failure_at_times("orphans-of-a-given-up-history", "but not settled", verdict);
     if has_orphans {
         let gateways = cluster.set(1);
         cluster.kill(&gateways);

@@ -114,12 +114,9 @@ fn no_candidate_wins_by_an_acknowledgement_that_was_forgotten_unnoticed() {
     reason = "unlike `eprintln!`, it is shown although the test passes"
 )]
 fn expect_failure(name: &str, symptom: &str, verdict: Result<(), String>) {
-    let outcome = match verdict {
-        Ok(()) => "UNEXPECTED PASS",
-        Err(story) if story.contains(symptom) => "expected failure",
-        Err(story) => panic!("\n{story}"),
-    };
-    writeln!(std::io::stderr(), "{outcome}, known issue {name}").unwrap();
+    let story = verdict.expect_err("the known issue does not show: is it fixed?");
+    assert!(story.contains(symptom), "\n{story}");
+    writeln!(std::io::stderr(), "expected failure, known issue {name}").unwrap();
 }
 
 /// They are two of five. The other holders of their write are sound, but late for the canvass.

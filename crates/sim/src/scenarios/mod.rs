@@ -132,15 +132,21 @@ fn fails_with(flaw: crate::Flaw, complaint: &str, scenario: fn()) {
 /// Reports on a scenario that shows an open bug, by failing with this `symptom` in each run that fails.
 #[allow(dead_code, reason = "there may be no known issue")]
 fn expect_failure(name: &str, symptom: &str, scenario: fn()) {
-    let outcome = match panic::catch_unwind(scenario) {
-        Ok(()) => "UNEXPECTED PASS",
-        Err(why) if why.downcast_ref::<String>().is_some_and(|why| all_show(why, symptom)) => {
-            "expected failure"
-        }
-        Err(other) => panic::resume_unwind(other),
+    let Err(why) = panic::catch_unwind(scenario) else {
+        panic!("known issue {name} does not show: is it fixed?");
     };
+    if !why.downcast_ref::<String>().is_some_and(|why| all_show(why, symptom)) {
+        panic::resume_unwind(why);
+    }
     // Unlike `eprintln!`, this is shown although the test passes.
-    writeln!(std::io::stderr(), "{outcome}, known issue {name}").unwrap();
+    writeln!(std::io::stderr(), "expected failure, known issue {name}").unwrap();
+}
+
+#[test]
+#[should_panic(expected = "does not show")]
+fn a_known_failure_that_does_not_show_fails() {
+    let name = "that-is-no-known-issue";
+    expect_failure(name, "the known bug", || ());
 }
 
 #[test]
