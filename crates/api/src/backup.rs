@@ -185,6 +185,9 @@ pub enum BackupChange {
     Skip(Range<Position>),
     /// From level 14: ends the temporary keys for a bucket, which is about to get another's objects.
     EndTemporaryKeys(String),
+    /// From level 14: gives no new token a serial number up to `last`, so that a later `Merge` can. Nobody
+    /// may know the `random` text.
+    ReserveSerials { last: TokenSerial, random: Secret },
 }
 
 /// What a backup or a restore wants to know.

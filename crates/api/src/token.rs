@@ -17,6 +17,7 @@ pub const MAX_BUCKET_TOKENS: usize = 1000;
 /// The most tokens in one page of a listing.
 pub const TOKENS_PER_PAGE: usize = 1000;
 const ID_PREFIX: &str = "TOKEN";
+const PLACEHOLDER_PREFIX: &str = "placeholder-";
 const ONE_TERM_PREFIX: &str = "term-";
 
 /// Tokens are numbered 1, 2, 3… as they are issued. No number is used twice.
@@ -45,6 +46,16 @@ impl Secret {
     /// Whether it is [such a key](Secret::for_one_term).
     pub fn is_for_one_term(&self) -> bool {
         self.0.starts_with(ONE_TERM_PREFIX)
+    }
+
+    /// A key that signs nothing. It holds the place of those that a restore has yet to bring.
+    pub fn as_placeholder(&self) -> Secret {
+        Secret(format!("{PLACEHOLDER_PREFIX}{}", self.0))
+    }
+
+    /// Whether it is [such a key](Secret::as_placeholder).
+    pub fn is_placeholder(&self) -> bool {
+        self.0.starts_with(PLACEHOLDER_PREFIX)
     }
 }
 

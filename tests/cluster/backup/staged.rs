@@ -227,14 +227,14 @@ async fn the_heads_tokens_come_back_although_the_cluster_has_issued_others_betwe
     let earlier = issue(&source).await;
     ok(&source, &store, "run").await;
     ok(&new, &store, &format!("restore --only {BUCKET}")).await;
+    confirm(&new).await;
+    assert_eq!(statuses(&new, &earlier).await, [403; 2]);
     let later = issue(&new).await;
     ok(&new, &store, "restore --keep").await;
-    confirm(&new).await;
+    assert_eq!(statuses(&new, &earlier).await, [403; 2]);
     assert_eq!(statuses(&new, &later).await, [200; 2]);
-    let [key, token] = statuses(&new, &earlier).await;
-    assert_eq!(key, 200);
-    let verdict = (token == 200).then_some(()).with_context(|| format!("its token gets {token}"));
-    expect_failure("staged-restore-loses-tokens", "its token gets 403", verdict);
+    confirm(&new).await;
+    assert_eq!(statuses(&new, &earlier).await, [200; 2]);
 }
 
 #[tokio::test]

@@ -6,7 +6,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use shardwright_api::{
-    Access, AttemptId, BackupChange, Credential, Grant, KeyIdentity, RevokedTokens, token_id,
+    Access, AttemptId, BackupChange, Credential, Grant, KeyIdentity, RevokedTokens, Secret,
+    token_id,
 };
 use shardwright_client::Client;
 use time::OffsetDateTime;
@@ -112,6 +113,13 @@ impl Credentials {
         found.listed.tokens.retain(|&(serial, _)| !revoked.contains(serial));
         found.listed.revoked_tokens = revoked;
         Ok(found)
+    }
+
+    /// Keeps the numbers of the head's tokens free for a later restore of all of it.
+    pub fn reservation(&self) -> Option<BackupChange> {
+        let random = Secret(format!("{:032x}", rand::random::<u128>()));
+        let last = self.listed.last_token;
+        (!self.listed.tokens.is_empty()).then_some(BackupChange::ReserveSerials { last, random })
     }
 
     fn note<T>(&mut self, read: Result<T>) -> Result<Option<T>> {

@@ -270,6 +270,9 @@ impl Restore<'_> {
         // do no harm before its locks and tags are set.
         let begun = self.change(BackupChange::Begin { head, skip_from: None }).await;
         begun.context("cannot begin the restore")?;
+        if let Some(change) = self.credentials.reservation().filter(|_| !self.scope.is_all()) {
+            self.change_from_level_14(change).await?;
+        }
         self.credentials
             .withdraw(client, (self.attempt, &self.options.own_key), |bucket| {
                 let is_only_own = cluster.snapshot.buckets.contains_key(bucket)

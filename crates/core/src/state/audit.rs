@@ -96,6 +96,7 @@ fn describe_backup(change: &BackupChange) -> String {
         BackupChange::Mark { bucket, .. } => format!("note the origin of {bucket}"),
         BackupChange::Skip(skipped) => format!("skip to position {}", skipped.end),
         BackupChange::EndTemporaryKeys(bucket) => format!("end the temporary keys for {bucket}"),
+        BackupChange::ReserveSerials { last, .. } => format!("reserve {last} ids of tokens"),
         BackupChange::ReadSecrets => "read the secrets of all keys and tokens".into(),
         BackupChange::Begin { head, .. } => format!("begin to restore position {}", head.position),
         BackupChange::Configure { bucket, .. } => format!("restore the configuration of {bucket}"),

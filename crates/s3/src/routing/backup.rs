@@ -76,8 +76,12 @@ pub async fn change(
     {
         crate::bucket::notification::check_level(service).await?;
     }
-    if matches!(unfenced(&mut change), BackupChange::Skip(_) | BackupChange::EndTemporaryKeys(_))
-        && !service.has_level(14).await.map_err(from_service)?
+    if matches!(
+        unfenced(&mut change),
+        BackupChange::Skip(_)
+            | BackupChange::EndTemporaryKeys(_)
+            | BackupChange::ReserveSerials { .. }
+    ) && !service.has_level(14).await.map_err(from_service)?
     {
         return Err(s3_error!(NotImplemented, "this step of a restore needs level 14"));
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use shardwright_api::{
     Access, Attributes, BackupChange, BucketConfig, BucketSetting, Info, KeyIdentity, Keyring,
-    MAX_TOKENS, Point, Position, Refusal, Suspended, TokenKey,
+    MAX_TOKENS, Point, Position, Refusal, Secret, Suspended, TokenKey, TokenSerial,
 };
 
 use super::Machine;
@@ -70,6 +70,9 @@ impl Machine {
                 Err(Refusal::ConditionFailed)
             }
             BackupChange::EndTemporaryKeys(bucket) => Ok(self.end_temporary_keys(&bucket)),
+            BackupChange::ReserveSerials { last, random } => {
+                Ok(self.reserve_serials(last, &random))
+            }
             BackupChange::Skip(skipped) => self.skip(skipped).map(|()| true),
             BackupChange::Configure { bucket, config, is_suspended } => {
                 self.configure_wholly(&bucket, config, is_suspended || self.has_suspensions())
@@ -278,27 +281,58 @@ impl Machine {
         Ok(Ok((self.meta.catalog.keyring.revision, self.meta.tokens) != before))
     }
 
+    fn reserve_serials(&mut self, last: TokenSerial, random: &Secret) -> bool {
+        let (previous, last) = (self.meta.tokens.last_serial, last.min(RESTORED_LIMIT));
+        if last > previous {
+            self.meta.tokens.last_serial = last;
+            self.keyring().close_token_key(previous);
+            self.keyring().earlier_token_keys.push((last, random.as_placeholder()));
+        }
+        last > previous
+    }
+
+    /// Gives a key those of these numbers that are reserved, and then those beyond the last that was given out.
+    /// It may have signed more tokens after the head was made, so it gets no further ones. Returns its new numbers.
+    fn add_token_key(&mut self, secret: &Secret, serials: Range<u64>) -> Vec<Range<u64>> {
+        let (mut added, previous) = (Vec::new(), self.meta.tokens.last_serial);
+        for (place, own) in self.token_keys().into_iter().enumerate().rev() {
+            let end = serials.end.min(own.serials.end);
+            if own.secret.is_some_and(|it| it.is_placeholder() && it != *secret)
+                && serials.start.max(own.serials.start) < end
+            {
+                let keys = &mut self.keyring().earlier_token_keys;
+                let replaced = usize::from(end == own.serials.end);
+                keys.splice(place..place + replaced, [(end - 1, secret.clone())]);
+                added.push(own.serials.start..end);
+            }
+        }
+        if serials.end > previous + 1 {
+            self.meta.tokens.last_serial = serials.end - 1;
+            let keyring = self.keyring();
+            keyring.close_token_key(previous);
+            keyring.earlier_token_keys.pop_if(|(_, earlier)| earlier == secret);
+            keyring.earlier_token_keys.push((serials.end - 1, secret.clone()));
+            added.push(previous + 1..serials.end);
+        }
+        added
+    }
+
     fn merge_tokens(&mut self, access: Access) -> Result<()> {
         for key in &access.token_keys {
             let last = key.serials.end.saturating_sub(1).min(access.last_token).min(RESTORED_LIMIT);
             let own = self.token_keys().into_iter().find(|own| own.digest == key.digest);
             if let Some(secret) = own.and_then(|own| own.secret).or(key.secret.clone())
-                && last > self.meta.tokens.last_serial
                 && !self.is_revoked(&key.identity())?
             {
-                // The key may have signed more tokens after the head was made, so it gets no further numbers.
-                let previous = std::mem::replace(&mut self.meta.tokens.last_serial, last);
                 let all = self.has_suspensions().then_some(0..u64::MAX);
-                let keyring = self.keyring();
-                keyring.close_token_key(previous);
-                keyring.earlier_token_keys.pop_if(|(_, earlier)| *earlier == secret);
-                keyring.earlier_token_keys.push((last, secret));
-                let suspended = access.suspended.tokens.iter().chain(all);
-                let suspended =
-                    suspended.map(|it| it.start.max(previous + 1)..it.end.min(last + 1));
-                suspended
-                    .filter(|it| !it.is_empty())
-                    .for_each(|it| keyring.suspended.tokens.insert(it));
+                for added in self.add_token_key(&secret, key.serials.start..last + 1) {
+                    let suspended = access.suspended.tokens.iter().chain(all.clone());
+                    let suspended =
+                        suspended.map(|it| it.start.max(added.start)..it.end.min(added.end));
+                    suspended
+                        .filter(|it| !it.is_empty())
+                        .for_each(|it| self.keyring().suspended.tokens.insert(it));
+                }
             }
         }
         let keys = self.token_keys();

@@ -135,7 +135,7 @@ impl Machine {
         if self.meta.catalog.keyring.earlier_token_keys.len() > IDLE_KEYS {
             let (before, mut first) = (self.meta.catalog.keyring.clone(), 1);
             for (last, key) in std::mem::take(&mut self.keyring().earlier_token_keys) {
-                if self.has_token_in(first..last + 1)? {
+                if key.is_placeholder() || self.has_token_in(first..last + 1)? {
                     self.keyring().earlier_token_keys.push((last, key));
                 }
                 first = last + 1;
@@ -162,7 +162,7 @@ impl Machine {
         if self.meta.tokens.count == 0 {
             let keyring = self.keyring();
             keyring.token_key = None;
-            keyring.earlier_token_keys.clear();
+            keyring.earlier_token_keys.retain(|(_, key)| key.is_placeholder());
         }
         Ok(Ok(()))
     }
@@ -173,7 +173,10 @@ impl Machine {
             return self.revoke_in_one_pass(bucket);
         }
         let serials = self.serials_for(bucket, usize::MAX)?;
-        if serials.len() as u64 * ROWS_PER_REVOCATION > self.meta.tokens.count {
+        // One pass would revoke the reserved numbers too.
+        let keys = &self.meta.catalog.keyring.earlier_token_keys;
+        let has_reserved = keys.iter().any(|(_, key)| key.is_placeholder());
+        if serials.len() as u64 * ROWS_PER_REVOCATION > self.meta.tokens.count && !has_reserved {
             return self.revoke_in_one_pass(bucket);
         }
         for serial in serials {
