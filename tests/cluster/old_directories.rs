@@ -195,7 +195,7 @@ async fn servers_with_newer_shares_serve_an_old_history_only_at_an_operators_wor
 }
 
 #[tokio::test]
-async fn voters_that_all_boot_on_old_directories_deny_no_newer_key() {
+async fn voters_whose_whole_machines_go_back_deny_no_newer_key() {
     let mut cluster = Cluster::new(3).await;
     restart(&mut cluster, Cluster::back_up).await;
     cluster.client().put(BUCKET, "key", "value").await.unwrap();

@@ -1,10 +1,11 @@
-//! Every data directory goes back while its machine stays up, as when a mount is missing.
+//! Every data directory goes back, but not its machine, as when a mount is missing.
 
 use std::fs;
+use std::path::Path;
 
 use shardwright_client::Status;
 
-use crate::harness::{BUCKET, Cluster, expect_failure, shardwright, succeeds};
+use crate::harness::{BUCKET, Cluster, eventually, shardwright, succeeds};
 
 const NEWER_KEYS: usize = 50;
 
@@ -24,13 +25,36 @@ async fn run_and_go_back(mut cluster: Cluster) -> Cluster {
     for key in 0..NEWER_KEYS {
         cluster.client().put(BUCKET, &key.to_string(), "value").await.unwrap();
     }
-    swap_directories(&mut cluster);
+    swap_directories(&mut cluster).await;
     cluster
 }
 
-fn swap_directories(cluster: &mut Cluster) {
+/// Cuts the power, once the machines' own disks know how far the voters have got by now.
+async fn boot(cluster: &mut Cluster) {
+    let progress = |file: &Path| -> anyhow::Result<u64> {
+        Ok(u64::from_le_bytes(fs::read(file)?[..8].try_into()?))
+    };
+    for id in cluster.all() {
+        let bookmark = cluster.site.bookmark(id).unwrap();
+        let copy = cluster.site.path(&bookmark.replace("/dev/shm/shardwright", ".reached"));
+        let reached = progress(bookmark.as_ref()).unwrap_or(0);
+        eventually("the copy", async || {
+            anyhow::ensure!(progress(&copy)? >= reached, "it is behind");
+            Ok(())
+        })
+        .await;
+    }
+    cluster.kill(&cluster.all());
+    cluster.site.clear_bookmarks();
+}
+
+async fn swap_directories(cluster: &mut Cluster) {
     let (all, away) = (cluster.all(), cluster.site.path("away"));
-    cluster.kill(&all);
+    if cluster.has_machine_dir {
+        boot(cluster).await;
+    } else {
+        cluster.kill(&all);
+    }
     for &id in &all {
         let (current, backup) = (cluster.data_dir(id), &*cluster.backup_dir(id));
         for (from, to) in [(current, &*away), (backup, current), (&away, backup)] {
@@ -56,6 +80,32 @@ async fn voters_that_are_all_on_old_directories_deny_no_newer_key() {
 }
 
 #[tokio::test]
+async fn voters_that_boot_on_old_directories_deny_no_newer_key_and_can_be_told_to_go_on() {
+    let mut cluster = Cluster::formatted(3).await;
+    cluster.has_machine_dir = true;
+    let mut cluster = refuse_until_the_right_ones_return(run_and_go_back(cluster).await).await;
+
+    swap_directories(&mut cluster).await;
+    all_refuse(&mut cluster).await;
+    succeeds(shardwright("cluster go-on --yes --dir").arg(cluster.site.dir())).await;
+    cluster.open().await;
+    cluster.recovered().await;
+    for id in cluster.all() {
+        let bookmark = cluster.site.bookmark(id).unwrap();
+        let copy = cluster.site.path(&bookmark.replace("/dev/shm/shardwright", ".reached"));
+        let is_warning = || Ok::<_, anyhow::Error>(fs::read(&copy)?[7] >= 128);
+        eventually("the warning to end", async || {
+            anyhow::ensure!(!is_warning()?, "it stands");
+            Ok(())
+        })
+        .await;
+    }
+    boot(&mut cluster).await;
+    cluster.start(&cluster.all());
+    cluster.serving().await;
+}
+
+#[tokio::test]
 async fn voters_on_directories_from_before_their_first_start_deny_no_newer_key() {
     refuse_until_the_right_ones_return(run_and_go_back(Cluster::formatted(3).await).await).await;
 }
@@ -67,18 +117,19 @@ async fn voters_on_directories_from_before_a_migration_deny_no_newer_key() {
     refuse_until_the_right_ones_return(run_and_go_back(cluster).await).await;
 }
 
-async fn refuse_until_the_right_ones_return(mut cluster: Cluster) {
+async fn refuse_until_the_right_ones_return(mut cluster: Cluster) -> Cluster {
     all_refuse(&mut cluster).await;
     cluster.kill(&cluster.all());
     cluster.start(&cluster.all());
     all_refuse(&mut cluster).await;
 
-    swap_directories(&mut cluster);
+    swap_directories(&mut cluster).await;
 
     cluster.serving().await;
     for key in 0..NEWER_KEYS {
         assert!(cluster.client().get(BUCKET, &key.to_string()).await.unwrap().is_some());
     }
+    cluster
 }
 
 #[tokio::test]
@@ -108,11 +159,9 @@ async fn voters_on_directories_of_earlier_incarnations_deny_no_newer_key() {
     }
     cluster.settled().await;
     cluster.client().put(BUCKET, "key", "value").await.unwrap();
-    swap_directories(&mut cluster);
-    cluster.until(0, "the port to open", |_| true).await;
-    let verdict = match cluster.client().get(BUCKET, "key").await {
-        Ok(None) => Err(anyhow::anyhow!("the key is denied")),
-        _ => Ok(()),
-    };
-    expect_failure("old-data-directories-empty-drives", "the key is denied", verdict);
+    swap_directories(&mut cluster).await;
+    all_refuse(&mut cluster).await;
+    swap_directories(&mut cluster).await;
+    cluster.serving().await;
+    assert!(cluster.client().get(BUCKET, "key").await.unwrap().is_some());
 }

@@ -54,10 +54,20 @@ pub struct LogMark {
     pub progress: u64,
 }
 
+impl LogMark {
+    /// Added to the progress of a mark that vouches for no log. One with less progress is still outdated.
+    pub const WARNING: u64 = 1 << 63;
+
+    /// This mark, as such a warning.
+    pub fn as_warning(self) -> LogMark {
+        LogMark { progress: self.progress | LogMark::WARNING, ..self }
+    }
+}
+
 /// A place in the machine's memory. It outlasts the server's process but not a boot, so no disk that
 /// goes back in time takes it along.
 pub trait Bookmark: Send + Sync {
-    /// What was last set, unless that has been lost.
+    /// What was last set. If that has been lost, it may be an earlier mark, [as a warning](LogMark::as_warning).
     fn get(&self) -> Option<LogMark>;
     /// Replaces it. If that fails, the old mark is lost too. It waits for no disk.
     fn set(&self, mark: Option<LogMark>);

@@ -55,6 +55,8 @@ pub struct Server {
     bays: Bays,
     /// What its memory keeps until the power is cut.
     pub bookmark: Arc<Mutex<Option<LogMark>>>,
+    /// Whether a copy of that is on another disk than its data's, which never goes back.
+    pub has_machine_disk: bool,
     resignation: Arc<Mutex<Option<Generation>>>,
     pub timing: Arc<Mutex<Timing>>,
     pub process: Option<(Pid, Arc<Node>)>,
@@ -168,6 +170,7 @@ impl Cluster {
             disk: MemoryDisk::new(rng.bits()),
             bays: Bays::default(),
             bookmark: Arc::default(),
+            has_machine_disk: false,
             resignation: Arc::default(),
             timing: Arc::default(),
             process: None,
@@ -390,7 +393,10 @@ impl Cluster {
         let has_index = disk.durable_copy().contents("index/manifest").is_some();
         let was_sound = has_index && !self.server(id).rotten && open().is_ok();
         disk.crash();
-        *self.server(id).bookmark.lock() = None;
+        let server = self.server(id);
+        let last = server.bookmark.lock().filter(|_| server.has_machine_disk);
+        *server.bookmark.lock() = last.map(LogMark::as_warning);
+        drop(server);
         if was_sound && let Err(error) = open() {
             panic!("not durable: after a power cut of server {id}, {error}");
         }

@@ -1,11 +1,15 @@
-# A restore in stages leaves out the head's first tokens
+# A restore in stages left out the head's first tokens
 
-**Found by** a model, as a tester. It is open, and `f2a1a64e` has it too.
+**Found by** a model, as a tester. `f2a1a64e` has it too.
 
 **How it shows.** `--only` adds no tokens, so the encoders get new ones, with the serial numbers 1 to N. The closing restore names the head's tokens 1 to N as not restored, and exits with 0. Their holders get 403.
 
 **Cause.** A serial number belongs to one signing key, and a cluster's keys follow each other by those numbers. A part leaves the head's numbers free.
 
-**A fix, not yet tried.** A part could add the head's signing keys, which reserves their numbers. But a signature alone lets a token in, so their tokens must stay suspended, even through `key confirm --all`, until the closing restore. That needs a state of its own.
+**Fix.** From level 14 a part reserves the head's numbers, under a placeholder key that signs nothing. The closing restore puts the head's keys in its place.
 
-**Test.** `the_heads_tokens_come_back_although_the_cluster_has_issued_others_between_the_stages`, an expected failure.
+We first meant a part to add the head's signing keys. But a signature alone lets a token in, so those tokens would have needed a suspension that `key confirm --all` does not end, and a part would have needed the passphrase.
+
+**Cost.** New tokens' ids begin after the head's. Until the closing restore, deleting a bucket revokes its tokens one by one. Tokens that a cluster had issued before its first part still take the head's numbers, as in any restore, which names them.
+
+**Test.** `the_heads_tokens_come_back_although_the_cluster_has_issued_others_between_the_stages`, which was the expected failure. It also shows that no such token works before the closing restore has been confirmed.

@@ -1,6 +1,6 @@
 # A cluster that started on old data directories deleted the newer shares on its drives
 
-**What holds now.** [Stamps in the batches](../../decisions/history-stamps.md) have replaced the note. Voters whose machines have not booted [know that their disks are old](../../decisions/outdated-logs.md), and elect nobody. The case of a boot is open, and so is that of directories from before their servers rejoined: `voters_on_directories_of_earlier_incarnations_deny_no_newer_key` is expected to fail.
+**What holds now.** [Stamps in the batches](../../decisions/history-stamps.md) have replaced the note. Voters whose machines have not booted [know that their disks are old](../../decisions/outdated-logs.md), and elect nobody. So do those that [have a disk of their own](../../decisions/outdated-logs.md#after-a-boot), and those on directories from before they rejoined. Whole machines that go back are open.
 
 **How it showed.** The voters' data directories were copied to new disks, which were mounted over the originals. At a later start those mounts were missing, but the drives were there.
 Within seconds the servers had deleted every volume that was written since the copy. When the right directories were mounted again, those values were gone. Restoring every `data_dir` from a backup does the same.
@@ -25,7 +25,7 @@ A server that was away during `cluster reopen` needs the command again. An old c
 **What is left.** This only limits the harm of more than F failures. A server with no newer stamp still serves the old history, and what it acknowledges is lost when the right directories return.
 `shares/` has [a note of its own](restored-around-shares.md). A backup that is newer than a drive's note goes unnoticed, which puts the last second of that drive's writes at risk.
 If no newer share is in sight, no fix is possible: every server is as it would be after a power cut at the time of the copy.
-`voters_that_all_boot_on_old_directories_deny_no_newer_key` is expected to fail.
+`voters_whose_whole_machines_go_back_deny_no_newer_key` is expected to fail.
 
 **Cost.** A new note on each drive; a drive that has none is trusted. Two syncs a second on a drive that is being written to. After a start, a drive is pruned only once its server has seen a state that continues the note, and its index is walked twice.
 

@@ -21,6 +21,8 @@ pub struct Cluster {
     file: ClusterFile,
     /// Whether servers that start from now on have a thread for each core, as they do for users, and not two.
     pub has_default_threads: bool,
+    /// Whether they have a directory on their machine's own disk, as under the systemd unit. It is the site's.
+    pub has_machine_dir: bool,
     /// This field is last, so that the servers are dead before their directories are removed.
     pub site: Site,
 }
@@ -83,8 +85,14 @@ impl Cluster {
             join_into_one_set(&site);
         }
         let file = ClusterFile::load(&site.path(ClusterFile::NAME)).unwrap();
-        let mut cluster =
-            Cluster { servers: Vec::new(), set_size, file, has_default_threads: false, site };
+        let mut cluster = Cluster {
+            servers: Vec::new(),
+            set_size,
+            file,
+            has_default_threads: false,
+            has_machine_dir: false,
+            site,
+        };
         cluster.format_new_servers().await;
         cluster
     }
@@ -344,6 +352,9 @@ impl Cluster {
         command.arg("--config").arg(self.config(id)).env("TOKIO_WORKER_THREADS", "2");
         if self.has_default_threads {
             command.env_remove("TOKIO_WORKER_THREADS");
+        }
+        if self.has_machine_dir {
+            command.env("SHARDWRIGHT_MACHINE_DIR", self.site.dir());
         }
         command
     }

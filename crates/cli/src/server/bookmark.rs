@@ -1,12 +1,17 @@
 //! A voter's [`Bookmark`], as a small file in the machine's shared memory.
 //!
+//! A boot clears that. So where the machine has [a directory of its own](super::ticket::machine_dir), a copy
+//! follows a little behind. It cannot show that a log is current, but it can show that one is old.
+//!
 //! Without it a voter only waits for more of its peers after a restart. So no failure here is an error.
 
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Once};
+use std::sync::{Arc, Once, mpsc};
+use std::thread;
+use std::time::Duration;
 
 use anyhow::{Result, anyhow};
 use rustix::fs::{Mode, OFlags};
@@ -15,27 +20,57 @@ use shardwright_env::Disk;
 use shardwright_node::{Bookmark, LogMark};
 
 use super::config::Config;
+use super::ticket;
 
 const MARK_BYTES: usize = 16;
+/// The commits of this long share one write of the copy.
+const COPY_INTERVAL: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+struct MarkFile(PathBuf);
+
+impl MarkFile {
+    fn read(&self) -> Option<LogMark> {
+        let mut bytes = [0; MARK_BYTES];
+        open_own(&self.0, OFlags::RDONLY).ok()?.read_exact_at(&mut bytes, 0).ok()?;
+        let number = u128::from_le_bytes(bytes);
+        Some(LogMark { incarnation: Incarnation((number >> 64) as u32), progress: number as u64 })
+    }
+
+    fn write(&self, LogMark { incarnation, progress }: LogMark) -> io::Result<()> {
+        let number = u128::from(incarnation.0) << 64 | u128::from(progress);
+        open_own(&self.0, OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&number.to_le_bytes(), 0)
+    }
+
+    fn copy_to(&self, copy: &MarkFile) {
+        _ = self.read().map(|mark| copy.write(mark));
+    }
+}
 
 pub(super) struct SharedMemory {
-    file: PathBuf,
+    file: MarkFile,
+    /// The copy, and what wakes the thread that writes it. No commit waits for that disk.
+    copy: Option<(MarkFile, mpsc::SyncSender<()>)>,
 }
 
 impl SharedMemory {
     /// The address tells the original's server from that of a copy which has no id of its own.
     pub fn of(config: &Config) -> SharedMemory {
-        let (name, address) = (config.name_on_machine(), config.peer_listen.replace('/', "_"));
-        SharedMemory { file: format!("/dev/shm/shardwright-{name}-{address}").into() }
-    }
-
-    fn open(&self, flags: OFlags) -> io::Result<File> {
-        open_own(&self.file, flags)
-    }
-
-    fn write(&self, LogMark { incarnation, progress }: LogMark) -> io::Result<()> {
-        let number = u128::from(incarnation.0) << 64 | u128::from(progress);
-        self.open(OFlags::WRONLY | OFlags::CREATE)?.write_all_at(&number.to_le_bytes(), 0)
+        let name = format!("{}-{}", config.name_on_machine(), config.peer_listen.replace('/', "_"));
+        let file = MarkFile(format!("/dev/shm/shardwright-{name}").into());
+        let copy = ticket::machine_dir().map(|dir| {
+            let copy = MarkFile(dir.join(format!(".reached-{name}")));
+            let ((wake, changes), (from, to)) =
+                (mpsc::sync_channel(1), (file.clone(), copy.clone()));
+            thread::spawn(move || {
+                for () in changes {
+                    from.copy_to(&to);
+                    thread::sleep(COPY_INTERVAL);
+                }
+            });
+            (copy, wake)
+        });
+        SharedMemory { file, copy }
     }
 }
 
@@ -50,23 +85,20 @@ pub(super) fn open_own(path: &Path, flags: OFlags) -> io::Result<File> {
 
 impl Bookmark for SharedMemory {
     fn get(&self) -> Option<LogMark> {
-        let mut bytes = [0; MARK_BYTES];
-        self.open(OFlags::RDONLY).ok()?.read_exact_at(&mut bytes, 0).ok()?;
-        let number = u128::from_le_bytes(bytes);
-        Some(LogMark { incarnation: Incarnation((number >> 64) as u32), progress: number as u64 })
+        self.file.read().or_else(|| Some(self.copy.as_ref()?.0.read()?.as_warning()))
     }
 
     fn set(&self, mark: Option<LogMark>) {
         static WARNING: Once = Once::new();
-        match mark.map(|mark| self.write(mark)) {
-            Some(Ok(())) => return,
+        match mark.map(|mark| self.file.write(mark)) {
+            Some(Ok(())) => return self.copy.iter().for_each(|(_, wake)| _ = wake.try_send(())),
             Some(Err(error)) => WARNING.call_once(|| {
-                let path = self.file.display();
+                let path = self.file.0.display();
                 tracing::warn!(%error, "cannot write {path}, so a restart will count as a boot");
             }),
             None => {}
         }
-        _ = fs::remove_file(&self.file);
+        _ = fs::remove_file(&self.file.0);
     }
 }
 
@@ -75,8 +107,12 @@ pub(super) fn vouch(config: &Config, disk: &Arc<dyn Disk>) -> Result<()> {
     if !config.data_dir.join("raft").exists() {
         return Ok(());
     }
-    shardwright_node::vouch_for_log(config.identity()?.owner(), disk, &SharedMemory::of(config))
-        .map_err(|stop| anyhow!("cannot read the new Raft log: {stop}"))
+    let bookmark = SharedMemory::of(config);
+    shardwright_node::vouch_for_log(config.identity()?.owner(), disk, &bookmark)
+        .map_err(|stop| anyhow!("cannot read the new Raft log: {stop}"))?;
+    // The command may end before the thread has run.
+    bookmark.copy.iter().for_each(|(copy, _)| bookmark.file.copy_to(copy));
+    Ok(())
 }
 
 #[cfg(test)]

@@ -27,8 +27,6 @@ use crate::files::{birth_line, read_text, write_private};
 
 const NEVER_RUN: &str = ".never-run";
 const LIFETIME: Duration = Duration::days(7);
-/// One more directory for a stub. The systemd unit names one that is not on the data's disk.
-const STUB_DIR: &str = "SHARDWRIGHT_MACHINE_DIR";
 const RESIGNED: &str = "The voters have moved to a later set, in generation ";
 const ADVICE: &str = "Mount this server's disk, or start it on the empty directory, and it rejoins. \
                       For a new, empty cluster, run `shardwright cluster init` again";
@@ -124,11 +122,16 @@ fn resignation_in(stub: &Path) -> Option<Generation> {
     read_text(stub).ok()?.strip_prefix(RESIGNED)?.trim().parse().ok().map(Generation)
 }
 
+/// A directory that is not on the data's disk. The systemd unit names one.
+pub(super) fn machine_dir() -> Option<PathBuf> {
+    std::env::var_os("SHARDWRIGHT_MACHINE_DIR").map(PathBuf::from)
+}
+
 fn stubs<'a>(file: &'a Path, config: &'a Config) -> impl Iterator<Item = PathBuf> {
     let name = format!(".formatted-{}", config.name_on_machine());
     // The parent of a directory with any other name is probably not the cluster's to write to.
     let data_dir = Some(&*config.data_dir).filter(|it| it.ends_with(format!("node-{}", config.id)));
     let neighbours = [file].into_iter().chain(data_dir).flat_map(std::path::absolute);
-    let own = std::env::var_os(STUB_DIR).map(|dir| Path::new(&dir).join(&name));
+    let own = machine_dir().map(|dir| dir.join(&name));
     neighbours.map(move |path| path.with_file_name(&name)).chain(own)
 }

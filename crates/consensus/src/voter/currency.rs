@@ -19,8 +19,7 @@ use shardwright_runtime::stop::Stop;
 use shardwright_runtime::surroundings::{Bookmark, LogMark};
 use shardwright_store::RaftLog;
 
-/// Added to a bookmark's progress, so that it vouches for no log. A log with less progress is outdated.
-const WARNING: u64 = 1 << 63;
+const WARNING: u64 = LogMark::WARNING;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Standing {
@@ -28,6 +27,8 @@ enum Standing {
     Unknown,
     /// The log must stay behind this progress.
     Outdated(u64),
+    /// A later incarnation has run here. Its mark fits no state of this log, and is needed if its own disk returns.
+    Superseded,
 }
 
 pub(super) struct Currency {
@@ -41,6 +42,7 @@ impl Currency {
     pub(super) fn new(bookmark: Arc<dyn Bookmark>, log: &RaftLog) -> Currency {
         let (found, mark) = (mark_of(log), bookmark.get());
         let own = mark.filter(|mark| mark.incarnation == found.incarnation);
+        let has_successor = mark.is_some_and(|mark| mark.incarnation > found.incarnation);
         let standing = match own.map(|mark| mark.progress) {
             Some(marked) if found.progress < marked & !WARNING => {
                 Standing::Outdated(marked & !WARNING)
@@ -50,12 +52,11 @@ impl Currency {
             Some(marked) if matches!(found.progress.checked_sub(marked), Some(0 | 1)) => {
                 Standing::Current
             }
+            // An heir's empty log is not an old one.
+            _ if has_successor && found.progress > 0 => Standing::Superseded,
             _ => Standing::Unknown,
         };
-        // A later incarnation's mark fits no state of this log, and is needed if its own disk returns.
-        if standing == Standing::Unknown
-            && mark.is_none_or(|it| it.incarnation <= found.incarnation)
-        {
+        if standing == Standing::Unknown && !has_successor {
             bookmark.set(None);
         }
         let currency = Currency { bookmark, state: Mutex::new((found, standing)) };
@@ -68,7 +69,7 @@ impl Currency {
     }
 
     pub(super) fn is_outdated(&self) -> bool {
-        matches!(self.state.lock().1, Standing::Outdated(_))
+        matches!(self.state.lock().1, Standing::Outdated(_) | Standing::Superseded)
     }
 
     /// Notes a commit of the log.
@@ -77,7 +78,7 @@ impl Currency {
         *mark = mark_of(log);
         match *standing {
             Standing::Current => self.bookmark.set(Some(*mark)),
-            Standing::Unknown => {}
+            Standing::Unknown | Standing::Superseded => {}
             // An outdated log grows too, by entering terms, and may do so once more before its next mark.
             Standing::Outdated(marked) => {
                 let progress = marked.max(mark.progress + 2) | WARNING;
@@ -112,7 +113,7 @@ pub fn vouch_for_log(
 
 /// Has the bookmark vouch for no log. It still shows that one with less progress is outdated.
 pub fn stop_vouching(bookmark: &dyn Bookmark) {
-    bookmark.set(bookmark.get().map(|mark| LogMark { progress: mark.progress | WARNING, ..mark }));
+    bookmark.set(bookmark.get().map(LogMark::as_warning));
 }
 
 /// Makes way for the empty log of an heir whose voters still lead, so that it has yet to promise anything.
